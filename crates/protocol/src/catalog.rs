@@ -1,0 +1,93 @@
+//! Containers, snapshots and revoked credentials.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogVersion, ContainerId, CredentialId, Epoch, Redundancy};
+
+/// Upper bound of the length of a container, snapshot or array name.
+pub const NAME_BYTES_MAX: usize = 1024;
+/// How long unpinned epochs stay readable by default.
+pub const DEFAULT_HISTORY_WINDOW: Duration = Duration::from_secs(10);
+
+/// The settings of a container.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContainerOptions {
+    /// The widest stripe.
+    pub redundancy: Redundancy,
+    /// How long overwritten versions stay readable without a snapshot, unless space or memory is short.
+    pub history_window: Duration,
+}
+
+impl Default for ContainerOptions {
+    fn default() -> Self {
+        Self { redundancy: Redundancy::default(), history_window: DEFAULT_HISTORY_WINDOW }
+    }
+}
+
+/// A named, pinned epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Unique in its container.
+    pub name: String,
+    /// The pinned epoch.
+    pub epoch: Epoch,
+    /// Time since 1970, by the pool service's clock, after which the snapshot is deleted.
+    pub expiry_time: Option<Duration>,
+}
+
+/// The epochs of a container that must stay readable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// The catalog version that last changed `horizon` or `pins`.
+    pub version: CatalogVersion,
+    /// Every epoch at or above this is readable. It never decreases, and no new epoch is pinned below it.
+    pub horizon: Epoch,
+    /// The pinned epochs, ascending and distinct.
+    pub pins: Vec<Epoch>,
+}
+
+impl Retention {
+    /// Returns whether a read at `epoch` is still possible.
+    pub fn is_readable(&self, epoch: Epoch) -> bool {
+        epoch >= self.horizon || self.pins.binary_search(&epoch).is_ok()
+    }
+}
+
+/// A container, as the pool service records it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContainerRecord {
+    /// The id.
+    pub id: ContainerId,
+    /// Unique in the pool.
+    pub name: String,
+    /// The settings.
+    pub options: ContainerOptions,
+    /// The snapshots, in creation order.
+    pub snapshots: Vec<Snapshot>,
+    /// The horizon and pins.
+    pub retention: Retention,
+}
+
+/// The pool service's state that every server caches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The version.
+    pub version: CatalogVersion,
+    /// The highest container id that was ever assigned.
+    pub last_container: ContainerId,
+    /// The existing containers.
+    pub containers: BTreeMap<ContainerId, Arc<ContainerRecord>>,
+    /// Credentials that servers refuse.
+    pub revoked_credentials: BTreeSet<CredentialId>,
+}
+
+impl Catalog {
+    /// Returns whether `container` existed and was deleted. An id above `last_container` may be newer than this copy.
+    pub fn is_deleted(&self, container: ContainerId) -> bool {
+        container <= self.last_container && !self.containers.contains_key(&container)
+    }
+}

@@ -1,0 +1,31 @@
+//! What an authenticated peer may do.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ContainerId, CredentialId, PoolId};
+
+/// The rights of a credential.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A server of the pool.
+    Server,
+    /// Manages the pool, and reads and writes every container.
+    Administrator,
+    /// Reads and writes one container.
+    ReadWrite(ContainerId),
+    /// Reads one container.
+    ReadOnly(ContainerId),
+}
+
+/// The public part of a credential. Its secret is derived from these fields, so they cannot be altered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// The pool.
+    pub pool: PoolId,
+    /// The id.
+    pub id: CredentialId,
+    /// The rights.
+    pub role: Role,
+    /// Seconds since 1970 after which servers refuse the credential.
+    pub expiry_unix_seconds: Option<u64>,
+}

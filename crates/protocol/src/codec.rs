@@ -1,0 +1,36 @@
+//! Format versions, serialization and the checksum function.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Error, Result};
+
+/// Version of frames and messages. Peers compare it in the handshake.
+pub const WIRE_FORMAT_VERSION: u16 = 1;
+/// Version of everything in a target directory.
+pub const DISK_FORMAT_VERSION: u16 = 1;
+
+/// Serializes `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    encode_into(value, Vec::new())
+}
+
+/// Appends the serialization of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
+    postcard::to_extend(value, buffer).expect("serialization into a Vec cannot fail")
+}
+
+/// Deserializes exactly one value from bytes that came from a disk or a peer.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let type_name = std::any::type_name::<T>();
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, rest)) => Err(Error::Malformed(format!("{} trailing bytes after {type_name}", rest.len()))),
+        Err(error) => Err(Error::Malformed(format!("cannot decode {} bytes as {type_name}: {error}", bytes.len()))),
+    }
+}
+
+/// Returns the CRC-32C of `bytes`.
+pub fn compute_crc32c(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}

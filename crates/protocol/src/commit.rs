@@ -1,0 +1,169 @@
+//! Writes, as clients send them to a group's leader.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkRegion, CommitId, ContainerId, Epoch, GroupId, NewStripe, ObjectId, Span, StripeId, compute_crc32c};
+
+/// Upper bound of the length of a dkey or an akey.
+pub const KEY_BYTES_MAX: usize = 4096;
+/// Upper bound of the length of a value that is stored in the index.
+pub const INLINE_VALUE_BYTES_MAX: usize = 2048;
+
+/// A box of an array, stored dense and row-major in one stripe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The box.
+    pub region: ChunkRegion,
+    /// The stripe.
+    pub stripe: StripeId,
+    /// Offset of the box's first byte in the stripe's payload.
+    pub offset: u32,
+    /// Result of [`Extent::compute_checksum`]. The writer computes it; leaders and readers verify it.
+    pub checksum: u32,
+}
+
+impl Extent {
+    /// Returns an extent with its checksum.
+    pub fn new(container: ContainerId, object: ObjectId, region: ChunkRegion, stripe: StripeId, offset: u32) -> Self {
+        let mut extent = Self { region, stripe, offset, checksum: 0 };
+        extent.checksum = extent.compute_checksum(container, object);
+        extent
+    }
+
+    /// Returns the checksum that binds the key and the box to the stored bytes.
+    pub fn compute_checksum(&self, container: ContainerId, object: ObjectId) -> u32 {
+        let mut buffer = [0; 192];
+        let descriptor = (container, object, &self.region, self.stripe, self.offset);
+        // Only a box with too many dimensions overflows the buffer, and validation refuses that.
+        postcard::to_slice(&descriptor, &mut buffer).map_or(0, |bytes| compute_crc32c(bytes))
+    }
+}
+
+/// A byte range of a stripe's payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeSlice {
+    /// The stripe.
+    pub stripe: StripeId,
+    /// The byte range.
+    pub range: Span,
+}
+
+/// Where a single value's bytes are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ValueData {
+    /// In the index, up to [`INLINE_VALUE_BYTES_MAX`].
+    Inline(Bytes),
+    /// The concatenation of these slices.
+    Striped(Vec<StripeSlice>),
+}
+
+/// A single value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Value {
+    /// The bytes.
+    pub data: ValueData,
+    /// End-to-end checksum of the key and the bytes. Servers store it without interpreting it.
+    pub checksum: u32,
+}
+
+/// The key of a single value. `object` and `dkey` select the group.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ValueKey {
+    /// The object.
+    pub object: ObjectId,
+    /// The distribution key.
+    pub dkey: Bytes,
+    /// The attribute key.
+    pub akey: Bytes,
+}
+
+/// One change to a group's index. Mutations of one write share an epoch, and a later one hides an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mutation {
+    /// Writes boxes of an array.
+    WriteExtents {
+        /// The array's object.
+        object: ObjectId,
+        /// An epoch at which the client saw that the array exists. If the group has since dropped the tombstone of a
+        /// later [`Mutation::DestroyObject`] in this container, it answers `Error::StaleHandle`.
+        validated_epoch: Epoch,
+        /// The boxes.
+        extents: Vec<Extent>,
+    },
+    /// Makes boxes of an array unwritten.
+    PunchExtents {
+        /// The array's object.
+        object: ObjectId,
+        /// The boxes.
+        regions: Vec<ChunkRegion>,
+    },
+    /// Sets a single value.
+    PutValue {
+        /// The key.
+        key: ValueKey,
+        /// The value.
+        value: Value,
+    },
+    /// Removes a single value.
+    PunchValue(ValueKey),
+    /// Removes every akey of a dkey.
+    PunchDkey {
+        /// The object.
+        object: ObjectId,
+        /// The distribution key.
+        dkey: Bytes,
+    },
+    /// Removes every extent and value of an object.
+    PunchObject(ObjectId),
+    /// Punches an array's object and refuses later extents for it with `Error::NotFound`.
+    DestroyObject(ObjectId),
+    /// Refuses the whole commit with `Error::ConditionFailed` unless the key's latest value has the expected epoch.
+    /// Allowed only in the first part of a commit.
+    Require {
+        /// The key.
+        key: ValueKey,
+        /// `None` requires that the key has no value.
+        expected_epoch: Option<Epoch>,
+    },
+    /// Refuses later commits to this container whose `fence_token` is below this token.
+    RaiseWriteFence(u64),
+    /// Makes the state at a pinned epoch the latest state again, without copying data.
+    Rollback {
+        /// One object, or the whole container.
+        object: Option<ObjectId>,
+        /// The epoch to restore.
+        epoch: Epoch,
+    },
+}
+
+/// The share of a commit that belongs to one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitPart {
+    /// The group.
+    pub group: GroupId,
+    /// The stripes that this part introduces. Its mutations reference no others.
+    pub stripes: Vec<NewStripe>,
+    /// The writes; write `i` gets the commit's epoch plus `i` ticks. A commit with several parts has exactly one.
+    pub writes: Vec<Vec<Mutation>>,
+}
+
+/// An atomic update. It is sent to the leader of the first part's group, which coordinates any other parts.
+///
+/// A retry keeps `id` and may replace receipts or whole stripes. After a final refusal (`Aborted`, `ConditionFailed`,
+/// `Fenced`, `StaleHandle`, `NotFound`) `id` can never commit, and its stripes must not be used again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// Identifies the commit across retries.
+    pub id: CommitId,
+    /// The client has finished with all its commit sequence numbers below this, so their results can be dropped.
+    pub completed_below: u32,
+    /// The container.
+    pub container: ContainerId,
+    /// The highest epoch that the client has seen. The commit gets a higher one.
+    pub minimum_epoch: Epoch,
+    /// Compared with the container's write fence, if present.
+    pub fence_token: Option<u64>,
+    /// One part per group.
+    pub parts: Vec<CommitPart>,
+}

@@ -1,0 +1,120 @@
+//! The errors of every operation, classified by what the caller can do next.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Generation, GroupId, MapVersion};
+
+/// The result of an epochstore operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failed operation. Variants with a string carry a message that names the parameters and values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The request is wrong, and nothing was changed. Correct it.
+    #[error("invalid argument: {0}")]
+    InvalidArgument(String),
+    /// A container, array, snapshot or key does not exist.
+    #[error("not found: {0}")]
+    NotFound(String),
+    /// The name is taken. Open the existing item or choose another name.
+    #[error("already exists: {0}")]
+    AlreadyExists(String),
+    /// The credential is wrong, expired, revoked or insufficient.
+    #[error("permission denied: {0}")]
+    PermissionDenied(String),
+    /// Nothing was written. Delete data or extend the pool, then retry.
+    #[error("no space: {0}; delete snapshots or arrays, or extend the pool")]
+    NoSpace(String),
+    /// The pool cannot serve the request now, and nothing was changed. Retry later.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// Too few fragments are readable. The data becomes readable again if the named servers return.
+    #[error("data is unreadable: {0}")]
+    DataUnreadable(String),
+    /// The write was applied once or not at all. Read to find out, or repeat it.
+    #[error("outcome unknown: {0}")]
+    OutcomeUnknown(String),
+    /// Aggregation has dropped versions that this epoch needs. Read a snapshot or the latest state.
+    #[error("epoch {epoch} is below horizon {horizon} and no snapshot pins it; read a snapshot or the latest state")]
+    EpochReclaimed {
+        /// The requested epoch.
+        epoch: Epoch,
+        /// The container's horizon.
+        horizon: Epoch,
+    },
+    /// No server has issued an epoch this high.
+    #[error("epoch {epoch} is in the future; the latest known epoch is {last_epoch}")]
+    EpochInFuture {
+        /// The requested epoch.
+        epoch: Epoch,
+        /// The highest epoch that was seen.
+        last_epoch: Epoch,
+    },
+    /// A conditional write found another state, and nothing was changed. Read the key again.
+    #[error("condition failed: {0}")]
+    ConditionFailed(String),
+    /// A newer writer has taken over the container, and nothing was changed. Stop writing.
+    #[error("write with fence_token={token} is refused: the container's write fence is {fence}")]
+    Fenced {
+        /// The write's token.
+        token: u64,
+        /// The container's fence.
+        fence: u64,
+    },
+    /// Bytes failed verification.
+    #[error("corrupt data: {0}")]
+    Corrupt(String),
+    /// A frame or record cannot be decoded.
+    #[error("malformed input: {0}")]
+    Malformed(String),
+    /// A local file or device failed.
+    #[error("I/O error: {0}")]
+    Io(String),
+
+    // The client library handles the remaining variants, so applications do not see them.
+    /// The request's map, or a receipt in it, is out of date. Fetch the map, then retry.
+    #[error("the request is based on a pool map older than map_version={current}")]
+    StaleMap {
+        /// The server's version.
+        current: MapVersion,
+    },
+    /// The server does not serve the group now. Retry.
+    #[error("group {group} is not being served: {reason}")]
+    GroupNotReady {
+        /// The group.
+        group: GroupId,
+        /// What the group waits for.
+        reason: String,
+    },
+    /// The commit's id is unknown and below the expiry fence, or one of its stripes is below the fence.
+    #[error("an id in the request is below expiry_fence={fence}")]
+    Expired {
+        /// The group's fence.
+        fence: Generation,
+    },
+    /// The cross-group commit was aborted for good. Repeat it with new commit and stripe ids.
+    #[error("the cross-group commit was aborted")]
+    Aborted,
+    /// Check that the array still exists at `minimum_epoch` or later, then repeat the write with new ids.
+    #[error("the array handle must be validated at or above epoch {minimum_epoch}")]
+    StaleHandle {
+        /// The highest epoch of a dropped tombstone.
+        minimum_epoch: Epoch,
+    },
+    /// Split the query.
+    #[error("the query result exceeds the entry limit")]
+    ResultTooLarge,
+    /// The holder does not have the fragment. Decode around it, or repeat the lookup.
+    #[error("the holder does not have the fragment")]
+    FragmentNotFound,
+    /// The connection failed.
+    #[error("connection to {address} failed: {reason}")]
+    Disconnected {
+        /// The peer.
+        address: String,
+        /// The cause.
+        reason: String,
+        /// Whether the peer may have received the request.
+        was_sent: bool,
+    },
+}

@@ -1,0 +1,160 @@
+//! Stripes, their fragments, and the requests that holders serve.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{ContainerId, Error, Generation, GroupId, Result, ServerId, ServerInstance, Span, StripeId};
+
+/// Upper bound of a stripe's data fragment count.
+pub const DATA_FRAGMENT_COUNT_MAX: usize = 16;
+/// Every stripe has this many parity fragments, so it survives any two failures.
+pub const PARITY_FRAGMENT_COUNT: usize = 2;
+/// Upper bound of a group's member count and of a stripe's width.
+pub const MEMBER_COUNT_MAX: usize = DATA_FRAGMENT_COUNT_MAX + PARITY_FRAGMENT_COUNT;
+/// Upper bound of the payload bytes in one fragment, checksums excluded.
+pub const FRAGMENT_BYTES_MAX: u32 = 512 << 10;
+
+/// A container's widest stripe: `data_count` data fragments and two parities. One data fragment means three copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redundancy {
+    /// From 1 to [`DATA_FRAGMENT_COUNT_MAX`].
+    pub data_count: u8,
+}
+
+impl Default for Redundancy {
+    fn default() -> Self {
+        Self { data_count: DATA_FRAGMENT_COUNT_MAX as u8 }
+    }
+}
+
+impl FromStr for Redundancy {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let data_count = match text.to_ascii_lowercase().as_str() {
+            "3x" => Some(1),
+            other => other.strip_suffix("+2").and_then(|count| count.parse().ok()),
+        };
+        match data_count {
+            Some(data_count) if (1..=DATA_FRAGMENT_COUNT_MAX as u8).contains(&data_count) => Ok(Self { data_count }),
+            _ => Err(Error::InvalidArgument(format!(
+                "redundancy must be 3x or K+2 with K from 1 to {DATA_FRAGMENT_COUNT_MAX}, got {text:?}; \
+                 every stripe has exactly two parities"
+            ))),
+        }
+    }
+}
+
+impl fmt::Display for Redundancy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.data_count {
+            1 => formatter.write_str("3x"),
+            data_count => write!(formatter, "{data_count}+{PARITY_FRAGMENT_COUNT}"),
+        }
+    }
+}
+
+/// How a payload is cut: `data_count` contiguous data fragments of equal length, then P, then Q.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeShape {
+    /// Payload length in bytes.
+    pub payload_bytes: u32,
+    /// Data fragment count.
+    pub data_count: u8,
+}
+
+impl StripeShape {
+    /// Checks a shape that came from a disk or a peer.
+    pub fn validate(self) -> Result<()> {
+        let is_width_valid = (1..=DATA_FRAGMENT_COUNT_MAX).contains(&usize::from(self.data_count));
+        if is_width_valid && (1..=FRAGMENT_BYTES_MAX * u32::from(self.data_count)).contains(&self.payload_bytes) {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!("invalid stripe shape {self:?}")))
+    }
+
+    /// Returns the count of data and parity fragments.
+    pub fn get_width(self) -> usize {
+        usize::from(self.data_count) + PARITY_FRAGMENT_COUNT
+    }
+
+    /// Returns the coded length of each fragment. The payload is padded with zeros to `data_count` times this.
+    pub fn get_fragment_bytes(self) -> u32 {
+        self.payload_bytes.div_ceil(u32::from(self.data_count))
+    }
+}
+
+/// A stripe that is stored, but not yet referenced by a log entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewStripe {
+    /// The stripe.
+    pub id: StripeId,
+    /// Its shape.
+    pub shape: StripeShape,
+    /// The instance that made each fragment durable, by fragment index.
+    pub receipts: Vec<ServerInstance>,
+}
+
+/// Where a committed stripe's fragments are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeLocation {
+    /// The stripe.
+    pub id: StripeId,
+    /// Its shape.
+    pub shape: StripeShape,
+    /// The holder of each fragment, by fragment index.
+    pub holders: Vec<ServerId>,
+}
+
+/// The container and group that own a stripe. Authorization and inventories are per scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StripeScope {
+    /// The container.
+    pub container: ContainerId,
+    /// The group.
+    pub group: GroupId,
+}
+
+/// Names a fragment inside a [`StripeScope`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FragmentId {
+    /// The stripe.
+    pub stripe: StripeId,
+    /// The fragment index.
+    pub index: u8,
+}
+
+/// Names a stored copy of a fragment.
+///
+/// A client's copy has its stripe's generation, and a rebuilt copy has the generation of the rebuild. A holder keeps
+/// the highest generation under which it stored a fragment. A delete removes only copies up to its own generation, so
+/// a delayed delete cannot remove a copy that has moved back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CopyId {
+    /// The fragment.
+    pub fragment: FragmentId,
+    /// The generation of this copy.
+    pub generation: Generation,
+}
+
+/// A request to a holder of fragments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FragmentRequest {
+    /// Verifies the frame's payload, a self-describing stored fragment, and makes it durable. Answered by
+    /// `Response::Receipt`.
+    Store(CopyId),
+    /// Answered by `Response::Done`, with the concatenated ranges as the frame's payload.
+    Fetch {
+        /// The fragment.
+        fragment: FragmentId,
+        /// Ascending, disjoint byte ranges of the stored fragment.
+        ranges: SmallVec<[Span; 2]>,
+    },
+    /// Removes copies that a log entry made unreferenced for good. Answered by `Response::Done`.
+    Delete(Vec<CopyId>),
+    /// Answered by `Response::Fragments`, with those of the listed fragments that the holder lacks.
+    FindMissing(Vec<FragmentId>),
+}

@@ -1,0 +1,36 @@
+//! Identifiers, epochs, extents, errors and messages shared by all epochstore crates.
+//!
+//! Messages and records use postcard, which has no field tags. A released layout therefore changes only by appending
+//! enum variants, or together with [`WIRE_FORMAT_VERSION`] or [`DISK_FORMAT_VERSION`].
+
+mod catalog;
+mod claims;
+mod codec;
+mod commit;
+mod epoch;
+mod error;
+mod fragment;
+mod geometry;
+mod ids;
+mod message;
+mod pool_map;
+mod pool_request;
+mod query;
+mod replica;
+mod status;
+
+pub use catalog::*;
+pub use claims::*;
+pub use codec::*;
+pub use commit::*;
+pub use epoch::*;
+pub use error::*;
+pub use fragment::*;
+pub use geometry::*;
+pub use ids::*;
+pub use message::*;
+pub use pool_map::*;
+pub use pool_request::*;
+pub use query::*;
+pub use replica::*;
+pub use status::*;

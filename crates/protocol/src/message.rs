@@ -1,0 +1,144 @@
+//! The top-level requests and responses. Bulk data travels beside them, as a frame's payload.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Commit, ContainerId, CopyId, Epoch, FragmentId, FragmentRequest, GroupId, MapDelta, MapVersion, PoolReply,
+    PoolRequest, Query, QueryResult, ReadEpoch, ServerInstance, ServerStatus, StripeScope,
+};
+
+/// Upper bound of a serialized request or response.
+pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
+/// Upper bound of a frame's payload.
+pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
+
+/// A request to a group's leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupRequest {
+    /// Answered by [`GroupReply::Epoch`], with the epoch of the first write.
+    Commit(Commit),
+    /// Answered by [`GroupReply::Read`].
+    Read {
+        /// The container.
+        container: ContainerId,
+        /// The epoch.
+        epoch: ReadEpoch,
+        /// The question.
+        query: Query,
+    },
+    /// Confirms leadership. Answered by [`GroupReply::Epoch`], with the group's last epoch.
+    GetLastEpoch,
+    /// Confirms leadership and ensures that no later commit falls at or below an epoch that a server issued. Answered
+    /// by [`GroupReply::Epoch`], with the group's last epoch, which is at least the closed one.
+    Close(Epoch),
+    /// Answered by [`GroupReply::Garbage`], with those of the holder's copies that are unreferenced for good.
+    FindGarbage {
+        /// The container.
+        container: ContainerId,
+        /// The holder.
+        holder: ServerInstance,
+        /// Its copies.
+        copies: Vec<CopyId>,
+    },
+}
+
+/// The answer to a [`GroupRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupReply {
+    /// An epoch.
+    Epoch(Epoch),
+    /// The result of a query.
+    Read {
+        /// The epoch at which it was evaluated.
+        epoch: Epoch,
+        /// The result.
+        result: QueryResult,
+    },
+    /// The classification of a holder's copies. The others are referenced.
+    Garbage {
+        /// Copies that are unreferenced and below the expiry fence.
+        garbage: Vec<CopyId>,
+        /// Copies that are unreferenced, but that a commit or relocation can still name.
+        undecided: Vec<CopyId>,
+    },
+}
+
+/// A request to a server. Those with a `map_version` are refused if it is older than the server's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by [`Response::Map`], once the server has at least `minimum_version`.
+    GetMap {
+        /// The version that the sender has.
+        known_version: MapVersion,
+        /// The version that the sender has heard of.
+        minimum_version: MapVersion,
+    },
+    /// To a holder.
+    Fragment {
+        /// The sender's map version.
+        map_version: MapVersion,
+        /// The owner of the fragments.
+        scope: StripeScope,
+        /// The operation.
+        request: FragmentRequest,
+    },
+    /// To a group's leader. Answered by [`Response::Group`].
+    Group {
+        /// The sender's map version.
+        map_version: MapVersion,
+        /// The group.
+        group: GroupId,
+        /// The operation.
+        request: GroupRequest,
+    },
+    /// Tells a group's leader that a fragment failed verification or was not found. The leader checks it, and rebuilds
+    /// it if need be. Answered by [`Response::Done`] at once.
+    ReportBadFragment {
+        /// The owner of the fragment.
+        scope: StripeScope,
+        /// The fragment.
+        fragment: FragmentId,
+    },
+    /// To the pool service. Answered by [`Response::Pool`].
+    Pool(PoolRequest),
+    /// Answered by [`Response::Status`].
+    GetStatus,
+    /// Starts a scrub of everything that the server holds or leads. Answered by [`Response::Done`] when it ends.
+    Scrub,
+    /// Messages between group state machines, in the format of the `group` crate. Never answered.
+    GroupPeer {
+        /// The sender.
+        sender: ServerInstance,
+        /// Each message with the group that receives it.
+        messages: Vec<(GroupId, Bytes)>,
+    },
+    /// Raft and membership traffic, in the format of the `pool` crate. Answered by [`Response::PoolPeer`].
+    PoolPeer(Bytes),
+}
+
+/// The answer to a successful [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// Success without a result.
+    Done,
+    /// The pool map.
+    Map {
+        /// What the sender lacks.
+        delta: MapDelta,
+        /// The server's clock, from which the client derives generations and snapshot epochs.
+        clock: Epoch,
+    },
+    /// The fragment is durable on this instance.
+    Receipt(ServerInstance),
+    /// A list of fragments.
+    Fragments(Vec<FragmentId>),
+    /// From a group's leader.
+    Group(GroupReply),
+    /// From the pool service.
+    Pool(PoolReply),
+    /// The server's state.
+    Status(Box<ServerStatus>),
+    /// In the format of the `pool` crate.
+    PoolPeer(Bytes),
+}

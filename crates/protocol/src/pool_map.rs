@@ -1,0 +1,131 @@
+//! The versioned list of servers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Incarnation, MapVersion, PoolId, Result, ServerId, ServerInstance};
+
+/// The smallest pool that can be created.
+pub const SERVER_COUNT_MIN: usize = 5;
+/// Upper bound of the entries in a pool map.
+pub const SERVER_COUNT_MAX: usize = 16_384;
+
+/// Whether a server takes part in the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerState {
+    /// A member of groups.
+    Up,
+    /// Failed or not yet started. It is readmitted automatically.
+    Down,
+    /// A member of no group, but still a source of its fragments and index replicas.
+    Draining,
+    /// Removed by an administrator.
+    Excluded,
+}
+
+/// One server in the pool map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerEntry {
+    /// `host:port`, for TCP and UDP.
+    pub address: String,
+    /// Servers with the same non-empty name can fail together. An empty name is a fault domain of its own.
+    pub fault_domain: String,
+    /// The state.
+    pub state: ServerState,
+    /// The latest registered process lifetime.
+    pub incarnation: Incarnation,
+    /// The map version that last changed this entry.
+    pub changed_version: MapVersion,
+}
+
+impl ServerEntry {
+    /// Returns whether the server is expected to answer requests.
+    pub fn is_reachable(&self) -> bool {
+        matches!(self.state, ServerState::Up | ServerState::Draining)
+    }
+}
+
+/// The parameters that are fixed at pool creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolParameters {
+    /// The pool.
+    pub pool: PoolId,
+    /// Count of redundancy groups.
+    pub group_count: u16,
+    /// Count of servers at creation. Later entries are extensions.
+    pub initial_server_count: u32,
+}
+
+/// The servers of a pool at one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolMap {
+    /// The fixed parameters.
+    pub parameters: PoolParameters,
+    /// The version.
+    pub version: MapVersion,
+    /// The servers, by id.
+    pub servers: Vec<ServerEntry>,
+}
+
+/// The entries of a pool map that changed after `base_version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapDelta {
+    /// The fixed parameters.
+    pub parameters: PoolParameters,
+    /// The delta applies to maps of this version or later. Zero means that it is a whole map.
+    pub base_version: MapVersion,
+    /// The resulting version.
+    pub version: MapVersion,
+    /// The changed entries, in ascending order.
+    pub servers: Vec<(ServerId, ServerEntry)>,
+}
+
+impl PoolMap {
+    /// Returns the map that precedes version 1.
+    pub fn new(parameters: PoolParameters) -> Self {
+        Self { parameters, version: MapVersion(0), servers: Vec::new() }
+    }
+
+    /// Returns a server's entry.
+    pub fn get_server(&self, server: ServerId) -> Option<&ServerEntry> {
+        self.servers.get(server.0 as usize)
+    }
+
+    /// Returns a server's current instance.
+    pub fn get_instance(&self, server: ServerId) -> Option<ServerInstance> {
+        self.get_server(server).map(|entry| ServerInstance { server, incarnation: entry.incarnation })
+    }
+
+    /// Iterates over the servers with their ids.
+    pub fn iter_servers(&self) -> impl Iterator<Item = (ServerId, &ServerEntry)> {
+        (0..).map(ServerId).zip(&self.servers)
+    }
+
+    /// Returns what a holder of `base_version` lacks.
+    pub fn compute_delta(&self, base_version: MapVersion) -> MapDelta {
+        let changed = self.iter_servers().filter(|(_, entry)| entry.changed_version > base_version);
+        let servers = changed.map(|(server, entry)| (server, entry.clone())).collect();
+        MapDelta { parameters: self.parameters, base_version, version: self.version, servers }
+    }
+
+    /// Returns the map after `delta`, or `None` if `delta` is not newer.
+    pub fn apply_delta(&self, delta: &MapDelta) -> Result<Option<Self>> {
+        if delta.version <= self.version {
+            return Ok(None);
+        }
+        if delta.parameters != self.parameters || delta.base_version > self.version {
+            return Err(Error::Malformed(format!(
+                "map delta from version {} with {:?} does not apply to version {} with {:?}",
+                delta.base_version, delta.parameters, self.version, self.parameters
+            )));
+        }
+        let mut servers = self.servers.clone();
+        for (server, entry) in &delta.servers {
+            match server.0 as usize {
+                index if index < servers.len() => servers[index] = entry.clone(),
+                index if index == servers.len() && index < SERVER_COUNT_MAX => servers.push(entry.clone()),
+                _ => return Err(Error::Malformed(format!("map delta skips the entries before server {server}"))),
+            }
+        }
+        Ok(Some(Self { parameters: self.parameters, version: delta.version, servers }))
+    }
+}

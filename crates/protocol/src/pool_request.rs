@@ -1,0 +1,167 @@
+//! Requests to the pool service. Any server accepts them and forwards them to the service's leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ConfigurationId, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, GroupConfiguration, GroupId,
+    MapVersion, ServerId, ServerInstance, Snapshot,
+};
+
+/// Identifies a pool service update across retries. The client draws it at random.
+pub type RequestToken = u64;
+
+/// A server to add to the pool map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewServer {
+    /// `host:port`, exactly as the server advertises it.
+    pub address: String,
+    /// See `ServerEntry::fault_domain`.
+    pub fault_domain: String,
+}
+
+/// A compare-and-swap of one group's recorded configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigurationSwap {
+    /// The group.
+    pub group: GroupId,
+    /// The configuration whose log was adopted.
+    pub expected: ConfigurationId,
+    /// Its successor.
+    pub configuration: GroupConfiguration,
+}
+
+/// A linearizable operation of the pool service. Each can be retried: a repeated `token` returns the first result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PoolRequest {
+    /// Creates the pool service and the first map on servers that belong to no pool service yet. Answered by `Done`.
+    Format {
+        /// The servers; their order gives their ids.
+        servers: Vec<NewServer>,
+        /// Count of redundancy groups.
+        group_count: u16,
+    },
+    /// Adds servers, which are `Down` until they register. Answered by `Done`.
+    Extend(Vec<NewServer>),
+    /// Moves servers to `Draining`. Answered by `Done`.
+    Drain(Vec<ServerId>),
+    /// Moves servers to `Excluded`. Answered by `Done`.
+    Exclude(Vec<ServerId>),
+    /// Returns `Draining` or `Excluded` servers to the pool. Answered by `Done`.
+    Reintegrate(Vec<ServerId>),
+    /// Answered by `Service`.
+    GetServiceStatus,
+    /// Reports that a request to a server failed or timed out. Probes decide. Answered by `Done` at once.
+    ReportUnreachable {
+        /// The suspect.
+        instance: ServerInstance,
+        /// Whether the connection was refused or reset, rather than silent.
+        is_refused: bool,
+    },
+    /// Answered by `Container`.
+    CreateContainer {
+        /// The retry token.
+        token: RequestToken,
+        /// The name.
+        name: String,
+        /// The settings.
+        options: ContainerOptions,
+    },
+    /// Finds a container by name. Each server coalesces concurrent lookups into one request. Answered by `Container`.
+    OpenContainer(String),
+    /// Finds a container by id, like `OpenContainer`.
+    GetContainer(ContainerId),
+    /// Answered by `Containers`.
+    ListContainers,
+    /// Answered by `Done`, also if the container is already deleted.
+    DeleteContainer(ContainerId),
+    /// Takes an expiring provisional pin, which freezes the horizon. Answered by `Horizon`.
+    BeginSnapshot {
+        /// Names the pin.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+    },
+    /// Records a snapshot and releases the pin `token`. The epoch must be at or above the horizon, or already pinned.
+    /// Answered by `Snapshot`.
+    RecordSnapshot {
+        /// The retry token, and the name of the provisional pin if there is one.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// The name.
+        name: String,
+        /// An epoch that is closed in every group.
+        epoch: Epoch,
+        /// The snapshot expires this long after it was recorded or last renewed.
+        lifetime: Option<Duration>,
+    },
+    /// Extends an expiring snapshot. Answered by `Snapshot`.
+    RenewSnapshot {
+        /// The container.
+        container: ContainerId,
+        /// The name.
+        name: String,
+        /// The new remaining lifetime.
+        lifetime: Duration,
+    },
+    /// Answered by `Done`.
+    DeleteSnapshot {
+        /// The retry token.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// The name.
+        name: String,
+        /// Refuses the request unless the snapshot is an expiring one. Read-only credentials must set this.
+        is_expiring_only: bool,
+    },
+    /// Raises a container's horizon towards `limit`, as far as its history window and provisional pins allow.
+    /// Answered by `Container`.
+    AdvanceHorizon {
+        /// The container.
+        container: ContainerId,
+        /// An epoch that a server issued.
+        limit: Epoch,
+        /// Whether space or memory is short, so that the history window is ignored.
+        is_urgent: bool,
+    },
+    /// Answered by `Configurations`.
+    GetConfigurations(Vec<GroupId>),
+    /// Answered by `Configurations`, with each group's recorded configuration after its swap was tried.
+    SwapConfigurations(Vec<ConfigurationSwap>),
+    /// Answered by `Done`.
+    RevokeCredential(CredentialId),
+}
+
+/// The state of the pool service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceStatus {
+    /// The leader.
+    pub leader: ServerId,
+    /// The voters.
+    pub voters: Vec<ServerId>,
+    /// The latest map version.
+    pub map_version: MapVersion,
+}
+
+/// The answer to a [`PoolRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PoolReply {
+    /// Success without a result.
+    Done,
+    /// The state of the pool service.
+    Service(ServiceStatus),
+    /// One container.
+    Container(Arc<ContainerRecord>),
+    /// All containers.
+    Containers(Vec<Arc<ContainerRecord>>),
+    /// The frozen horizon.
+    Horizon(Epoch),
+    /// One snapshot.
+    Snapshot(Snapshot),
+    /// Recorded configurations, in request order.
+    Configurations(Vec<(GroupId, GroupConfiguration)>),
+}

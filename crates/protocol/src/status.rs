@@ -1,0 +1,94 @@
+//! What a server reports about itself and the groups that it leads.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ContainerId, Epoch, GroupId, MapVersion, ServerInstance};
+
+/// The space and I/O counters of a server's targets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    /// Count of stored fragments.
+    pub fragment_count: u64,
+    /// Bytes of stored fragments, checksums included.
+    pub stored_bytes: u64,
+    /// Bytes of segments in use, dead records included.
+    pub used_bytes: u64,
+    /// Bytes that can still be used.
+    pub available_bytes: u64,
+    /// Bytes written to the device since the process started.
+    pub device_write_bytes: u64,
+    /// Bytes read from the device since the process started.
+    pub device_read_bytes: u64,
+    /// Count of `fdatasync` calls since the process started.
+    pub sync_count: u64,
+    /// Moving average of the duration of one group commit.
+    pub commit_latency_microseconds: u64,
+}
+
+/// One container's share of a group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContainerUsage {
+    /// The container.
+    pub container: ContainerId,
+    /// Count of extents, values and punches.
+    pub index_entry_count: u64,
+    /// Count of stripes.
+    pub stripe_count: u64,
+    /// Payload bytes that index entries reference.
+    pub live_bytes: u64,
+    /// Bytes of all fragments of the stripes.
+    pub stored_bytes: u64,
+    /// The lowest epoch of a write for which aggregation still has work, now or when the horizon passes it.
+    pub pending_aggregation_epoch: Option<Epoch>,
+}
+
+/// The state of a group, as its serving leader reports it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The group.
+    pub group: GroupId,
+    /// The group's last epoch.
+    pub last_epoch: Epoch,
+    /// Count of stripes with a fragment that is missing or on an unreachable server.
+    pub degraded_stripe_count: u64,
+    /// Count of stripes with a readable fragment on a server that is not a member.
+    pub misplaced_stripe_count: u64,
+    /// The most fragments that any one stripe lacks.
+    pub missing_fragment_count_max: u8,
+    /// Count of holders whose inventory has not been compared with the index since they or the leader started.
+    pub unverified_holder_count: u32,
+    /// Count of unreferenced fragments whose holders have not yet confirmed the delete.
+    pub pending_delete_count: u64,
+    /// The containers with entries or stripes.
+    pub containers: Vec<ContainerUsage>,
+}
+
+/// The counters of a server's background work since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaintenanceStatus {
+    /// Count of stripes that rebuild repaired or moved.
+    pub rebuilt_stripe_count: u64,
+    /// Recent rebuild rate.
+    pub rebuilt_stripes_per_second: u64,
+    /// Payload bytes that aggregation rewrote.
+    pub rewritten_bytes: u64,
+    /// Bytes that the scrub verified.
+    pub scrubbed_bytes: u64,
+    /// Count of fragments that failed verification.
+    pub corrupt_fragment_count: u64,
+}
+
+/// The answer to `Request::GetStatus`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// The server.
+    pub instance: ServerInstance,
+    /// Its map version.
+    pub map_version: MapVersion,
+    /// The sum over its targets.
+    pub storage: StorageStatus,
+    /// Its background work.
+    pub maintenance: MaintenanceStatus,
+    /// The groups that it leads and serves under `map_version`.
+    pub groups: Vec<GroupStatus>,
+}
