@@ -1,0 +1,153 @@
+//! The settings of one server process.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use epochstore_protocol::{Error, Result};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// The port of a server whose configuration names none.
+pub const DEFAULT_PORT: u16 = 7400;
+/// Upper bound of a server's target count.
+pub const TARGET_COUNT_MAX: usize = 256;
+
+/// The settings of one server process, from a TOML file or from flags.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerConfig {
+    /// A pool file with the server credential and the seed addresses.
+    pub key_file: PathBuf,
+    /// One directory per target. Their count and order are fixed once the server has started.
+    pub directories: Vec<PathBuf>,
+    /// The TCP and UDP address to bind.
+    #[serde(default = "get_default_listen_address")]
+    pub listen: SocketAddr,
+    /// `host:port` under which the pool map lists this server. The default is `listen`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advertise: Option<String>,
+    /// Seed addresses besides those in `key_file`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<String>,
+    /// Bytes that each target may use. The default is the file system's free space.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_size")]
+    pub capacity: Option<u64>,
+    /// The address of the Prometheus endpoint. The default is a free loopback port, which `status` shows.
+    #[serde(default = "get_default_metrics_address")]
+    pub metrics_listen: SocketAddr,
+}
+
+fn get_default_listen_address() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, DEFAULT_PORT).into()
+}
+
+fn get_default_metrics_address() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 0).into()
+}
+
+/// Parses a byte count such as `4096`, `64k` or `8GiB`. Every unit is a power of 1024.
+pub fn parse_size(text: &str) -> Result<u64> {
+    parse_size::Config::new().with_binary().parse_size(text).map_err(|error| {
+        Error::InvalidArgument(format!("expected a size such as 4096, 64KiB or 8GiB, got {text:?}: {error}"))
+    })
+}
+
+fn deserialize_size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a byte count or a size such as \"8GiB\"")]
+    enum Size {
+        Bytes(u64),
+        Text(String),
+    }
+    match Size::deserialize(deserializer)? {
+        Size::Bytes(byte_count) => Ok(Some(byte_count)),
+        Size::Text(text) => parse_size(&text).map(Some).map_err(serde::de::Error::custom),
+    }
+}
+
+impl ServerConfig {
+    /// Returns the default settings for these files.
+    pub fn new(key_file: PathBuf, directories: Vec<PathBuf>) -> Self {
+        Self {
+            key_file,
+            directories,
+            listen: get_default_listen_address(),
+            advertise: None,
+            seeds: Vec::new(),
+            capacity: None,
+            metrics_listen: get_default_metrics_address(),
+        }
+    }
+
+    /// Reads a TOML file. Relative paths in it start at the file's directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| Error::Io(format!("cannot read server configuration {}: {error}", path.display())))?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|error| Error::InvalidArgument(format!("server configuration {}: {error}", path.display())))?;
+        let base_directory = path.parent().unwrap_or(Path::new(""));
+        for relative_path in config.directories.iter_mut().chain([&mut config.key_file]) {
+            *relative_path = base_directory.join(&*relative_path);
+        }
+        Ok(config)
+    }
+
+    /// Writes a TOML file.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let text = toml::to_string(self)
+            .map_err(|error| Error::InvalidArgument(format!("server configuration {}: {error}", path.display())))?;
+        std::fs::write(path, text)
+            .map_err(|error| Error::Io(format!("cannot write server configuration {}: {error}", path.display())))
+    }
+
+    /// Returns the address under which the pool map lists this server.
+    pub fn get_advertised_address(&self) -> String {
+        self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
+    }
+
+    /// Checks the relations between the settings.
+    pub fn validate(&self) -> Result<()> {
+        if !(1..=TARGET_COUNT_MAX).contains(&self.directories.len()) {
+            return Err(Error::InvalidArgument(format!(
+                "directories must list 1 to {TARGET_COUNT_MAX} paths, got {}",
+                self.directories.len()
+            )));
+        }
+        if self.listen.port() == 0 {
+            return Err(Error::InvalidArgument(format!("listen={} needs a fixed port", self.listen)));
+        }
+        if self.listen.ip().is_unspecified() && self.advertise.is_none() {
+            return Err(Error::InvalidArgument(format!(
+                "listen={} is a wildcard address, so advertise must give the host:port that peers use",
+                self.listen
+            )));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load_text(text: &str) -> (tempfile::TempDir, Result<ServerConfig>) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("server.toml");
+        std::fs::write(&path, text).unwrap();
+        (directory, ServerConfig::load(&path))
+    }
+
+    #[test]
+    fn defaults_are_loopback_and_paths_start_at_the_file() {
+        let (directory, config) = load_text("key_file = 'key.toml'\r\ndirectories = ['data']\r\ncapacity = '64k'\r\n");
+        let config = config.unwrap();
+        assert!(config.listen.ip().is_loopback() && config.metrics_listen.ip().is_loopback());
+        assert_eq!(config.directories, [directory.path().join("data")]);
+        assert_eq!(config.capacity, Some(65_536));
+    }
+
+    #[test]
+    fn mistyped_key_is_named() {
+        let (_directory, config) = load_text("key_file = 'key.toml'\ndirectories = ['data']\nlisen = '127.0.0.1:1'\n");
+        assert!(config.unwrap_err().to_string().contains("unknown field `lisen`"));
+    }
+}
