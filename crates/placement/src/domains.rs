@@ -1,0 +1,34 @@
+//! The fault domain of each server, as a number.
+
+use std::collections::BTreeMap;
+
+use epochstore_protocol::{PoolMap, ServerId};
+
+/// Maps each server to the lowest server id in its fault domain.
+#[derive(Debug)]
+pub(crate) struct FaultDomains(Vec<ServerId>);
+
+impl FaultDomains {
+    pub(crate) fn new(map: &PoolMap) -> Self {
+        let mut first_servers = BTreeMap::new();
+        let domains = map.iter_servers().map(|(server, entry)| match entry.fault_domain.as_str() {
+            "" => server,
+            name => *first_servers.entry(name).or_insert(server),
+        });
+        Self(domains.collect())
+    }
+
+    pub(crate) fn get_server_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn get_domain(&self, server: ServerId) -> ServerId {
+        self.0[server.0 as usize]
+    }
+
+    /// Returns how many of `servers` are in the fault domain of `server`.
+    pub(crate) fn count_in_domain(&self, servers: &[ServerId], server: ServerId) -> usize {
+        let domain = self.get_domain(server);
+        servers.iter().filter(|&&other| self.get_domain(other) == domain).count()
+    }
+}

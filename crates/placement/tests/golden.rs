@@ -1,0 +1,34 @@
+//! Placement is part of the stored format: an existing pool would not find its data if these values changed.
+
+mod common;
+
+use common::{compute_layouts, create_map};
+use epochstore_placement::{locate_chunk, locate_dkey};
+use epochstore_protocol::{ContainerId, Generation, ObjectId, ServerState, StripeId, compute_crc32c, encode};
+
+#[test]
+fn keys_map_to_the_released_groups() {
+    let object = ObjectId(0x0123_4567_89ab_cdef_0011_2233_4455_6677);
+    let groups = [
+        locate_chunk(1000, ContainerId(1), object, 0),
+        locate_chunk(144, ContainerId(2), object, 1 << 50),
+        locate_dkey(1000, ContainerId(1), object, b""),
+        locate_dkey(1000, ContainerId(1), object, b"temperature"),
+    ];
+    assert_eq!(groups.map(|group| group.0), [745, 83, 538, 15]);
+}
+
+#[test]
+fn groups_map_to_the_released_servers() {
+    let stripe = StripeId { generation: Generation(7), client: 8, sequence: 9 };
+    let pools = [(5, 5, 0), (5, 30, 0), (36, 36, 0), (36, 45, 9), (1000, 1000, 40)];
+    let checksums = pools.map(|(initial_count, server_count, domain_count)| {
+        let mut map = create_map(initial_count, server_count, domain_count);
+        map.servers[2].state = ServerState::Down;
+        let layouts = compute_layouts(&map);
+        let servers: Vec<(Vec<_>, _)> =
+            layouts.iter().map(|layout| (layout.choose_holders(stripe, 18).collect(), &layout.replicas)).collect();
+        compute_crc32c(&encode(&servers))
+    });
+    assert_eq!(checksums, [2111154032, 677562462, 3878765099, 906916587, 3421219918]);
+}

@@ -1,0 +1,204 @@
+//! Balance, declustering, fault domain spread and minimal movement.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use common::{compute_layouts, create_map};
+use epochstore_placement::{GroupLayout, Placement, locate_chunk};
+use epochstore_protocol::{ContainerId, Generation, GroupId, ObjectId, ServerId, ServerState, StripeId};
+
+const SERVER_COUNTS: [usize; 7] = [5, 18, 20, 36, 64, 512, 1000];
+
+type Role = fn(&GroupLayout) -> &[ServerId];
+const MEMBERS: Role = |layout| &layout.members;
+const REPLICAS: Role = |layout| &layout.replicas;
+const LEADER: Role = |layout| &layout.replicas[..1];
+
+fn count_slots(layouts: &[GroupLayout], server_count: usize, role: Role) -> Vec<usize> {
+    let mut counts = vec![0; server_count];
+    layouts.iter().flat_map(role).for_each(|server| counts[server.0 as usize] += 1);
+    counts
+}
+
+fn get_spread(counts: &[usize]) -> usize {
+    counts.iter().max().unwrap() - counts.iter().min().unwrap()
+}
+
+fn subtract_servers(left: &[ServerId], right: &[ServerId]) -> Vec<ServerId> {
+    left.iter().copied().filter(|server| !right.contains(server)).collect()
+}
+
+fn count_domain_max(servers: &[ServerId], domain_count: usize) -> usize {
+    let mut counts = vec![0; domain_count];
+    servers.iter().for_each(|server| counts[server.0 as usize % domain_count] += 1);
+    counts.into_iter().max().unwrap()
+}
+
+#[test]
+fn every_role_is_exactly_balanced() {
+    for (server_count, domain_count) in SERVER_COUNTS.into_iter().flat_map(|count| [0, 3, 32].map(|d| (count, d))) {
+        let layouts = compute_layouts(&create_map(server_count, server_count, domain_count));
+        for layout in &layouts {
+            assert_eq!(layout.members.iter().collect::<BTreeSet<_>>().len(), server_count.min(18));
+            assert_eq!(layout.replicas, layout.members[..4]);
+        }
+        for role in [MEMBERS, REPLICAS, LEADER] {
+            assert_eq!(get_spread(&count_slots(&layouts, server_count, role)), 0, "server_count={server_count}");
+        }
+    }
+}
+
+#[test]
+fn runs_of_consecutive_groups_are_balanced() {
+    for server_count in SERVER_COUNTS {
+        let layouts = compute_layouts(&create_map(server_count, server_count, 0));
+        let runs = [3, 17, 64, 100].into_iter().flat_map(|length| layouts.windows(length).step_by(7));
+        let spread = runs.map(|run| get_spread(&count_slots(run, server_count, MEMBERS))).max().unwrap();
+        println!("server_count={server_count} run_spread={spread}");
+        assert!(spread <= 4, "server_count={server_count} spread={spread}");
+    }
+}
+
+#[test]
+fn a_server_has_many_peers() {
+    for (server_count, domain_count, expected_min) in [(36, 0, 34), (512, 18, 200), (1000, 0, 220), (1000, 500, 220)] {
+        let layouts = compute_layouts(&create_map(server_count, server_count, domain_count));
+        for server in (0..server_count as u32).step_by(11).map(ServerId) {
+            let groups = layouts.iter().filter(|layout| layout.members.contains(&server));
+            let peer_count = groups.flat_map(MEMBERS).collect::<BTreeSet<_>>().len() - 1;
+            assert!(peer_count >= expected_min, "server_count={server_count} peer_count={peer_count}");
+        }
+    }
+}
+
+#[test]
+fn members_spread_over_fault_domains_also_after_a_failure() {
+    for (server_count, domain_count) in [(36, 3), (36, 9), (36, 18), (512, 32), (1000, 10)] {
+        let mut map = create_map(server_count, server_count, domain_count);
+        for layout in compute_layouts(&map) {
+            assert!(count_domain_max(&layout.replicas, domain_count) <= 2);
+        }
+        map.servers[7].state = ServerState::Down;
+        for layout in compute_layouts(&map) {
+            assert_eq!(layout.members.len(), 18);
+            assert!(count_domain_max(&layout.members, domain_count) <= 18usize.div_ceil(domain_count));
+        }
+    }
+}
+
+#[test]
+fn each_failure_replaces_only_the_failed_server() {
+    for (initial_count, server_count, domain_count) in [(5, 5, 0), (20, 20, 0), (36, 36, 9), (10, 40, 4), (512, 512, 0)]
+    {
+        let mut map = create_map(initial_count, server_count, domain_count);
+        let mut before = compute_layouts(&map);
+        for failed in (0..server_count.min(40)).map(|index| ServerId((index * 7 % server_count) as u32)) {
+            map.servers[failed.0 as usize].state = ServerState::Down;
+            let after = compute_layouts(&map);
+            let up_count = map.servers.iter().filter(|entry| entry.state == ServerState::Up).count();
+            for (old, new) in before.iter().zip(&after) {
+                assert_eq!(new.members.len(), up_count.min(18));
+                assert!(subtract_servers(&old.members, &new.members).iter().all(|&server| server == failed));
+                if domain_count == 0 {
+                    assert!(new.replicas.starts_with(&subtract_servers(&old.replicas, &[failed])));
+                }
+                assert!(new.get_leader().is_none_or(|leader| old.replicas.contains(&leader)));
+            }
+            before = after;
+        }
+    }
+}
+
+#[test]
+fn replacements_spread_evenly() {
+    for (server_count, added_count_max) in [(20, 7), (36, 5), (512, 2), (1000, 2)] {
+        let mut map = create_map(server_count, server_count, 0);
+        let before = count_slots(&compute_layouts(&map), server_count, MEMBERS)[0];
+        map.servers[3].state = ServerState::Down;
+        let after = count_slots(&compute_layouts(&map), server_count, MEMBERS).into_iter().max().unwrap();
+        println!("server_count={server_count} slots_before={before} slots_after_max={after}");
+        assert!(after - before <= added_count_max, "server_count={server_count} before={before} after={after}");
+    }
+}
+
+#[test]
+fn extension_moves_only_the_share_of_the_new_server() {
+    for (initial_count, final_count) in [(5, 40), (18, 24), (36, 72), (1000, 1003)] {
+        let mut before = compute_layouts(&create_map(initial_count, initial_count, 0));
+        for server_count in initial_count + 1..=final_count {
+            let mut map = create_map(initial_count, server_count, 0);
+            let added = ServerId(server_count as u32 - 1);
+            let after = compute_layouts(&map);
+            for (role, spread_max) in [(MEMBERS, 3), (REPLICAS, 4), (LEADER, 2)] {
+                for (old, new) in before.iter().zip(&after) {
+                    assert!(subtract_servers(role(new), role(old)).iter().all(|&server| server == added));
+                }
+                let counts = count_slots(&after, server_count, role);
+                assert!(counts[server_count - 1] + 1 >= counts.iter().sum::<usize>() / server_count);
+                assert!(get_spread(&counts) <= spread_max, "initial_count={initial_count} counts={counts:?}");
+            }
+            map.servers[server_count - 1].state = ServerState::Down;
+            for (old, unregistered) in before.iter().zip(compute_layouts(&map)) {
+                assert_eq!(subtract_servers(&old.members, &unregistered.members), []);
+                assert_eq!(subtract_servers(&old.replicas, &unregistered.replicas), []);
+                assert_eq!(old.get_leader(), unregistered.get_leader());
+            }
+            before = after;
+        }
+    }
+}
+
+#[test]
+fn extension_respects_fault_domains() {
+    let layouts = compute_layouts(&create_map(36, 54, 9));
+    assert!(layouts.iter().all(|layout| count_domain_max(&layout.members, 9) == 2));
+    let counts = count_slots(&layouts, 54, MEMBERS);
+    assert!(get_spread(&counts) <= 10, "counts={counts:?}");
+}
+
+#[test]
+fn replicated_groups_match_the_layouts() {
+    for down_count in [0, 3, 33, 40] {
+        let mut map = create_map(36, 40, 0);
+        map.servers.iter_mut().take(down_count).for_each(|entry| entry.state = ServerState::Down);
+        let layouts = compute_layouts(&map);
+        let placement = Placement::new(Arc::new(map));
+        for server in (0..41).map(ServerId) {
+            let groups = (0..).map(GroupId).zip(&layouts).filter(|(_, layout)| layout.replicas.contains(&server));
+            assert_eq!(placement.list_replicated_groups(server), groups.map(|(group, _)| group).collect::<Vec<_>>());
+        }
+    }
+}
+
+#[test]
+fn degenerate_maps_have_valid_layouts() {
+    for (initial_count, server_count) in [(0, 0), (5, 0), (0, 25), (1, 1), (3, 20), (30, 10)] {
+        for layout in compute_layouts(&create_map(initial_count, server_count, 2)) {
+            assert_eq!(layout.members.len(), server_count.min(18));
+        }
+    }
+}
+
+#[test]
+fn narrow_stripes_load_members_evenly() {
+    let layout = compute_layouts(&create_map(18, 18, 0)).remove(0);
+    let mut counts = [0; 18];
+    for sequence in 0..18_000 {
+        let stripe = StripeId { generation: Generation(1), client: 5, sequence };
+        let holders: Vec<_> = layout.choose_holders(stripe, 3).collect();
+        holders.iter().for_each(|server| counts[server.0 as usize] += 1);
+        assert!(layout.choose_replacement(stripe, &holders).is_some_and(|server| !holders.contains(&server)));
+        assert_eq!(layout.choose_replacement(stripe, &layout.members), None);
+    }
+    assert!(get_spread(&counts) < 300, "counts={counts:?}");
+}
+
+#[test]
+fn consecutive_chunks_go_to_consecutive_groups() {
+    let locate = |chunk| locate_chunk(144, ContainerId(1), ObjectId(9), chunk).0;
+    for chunk in [0, 143, 1 << 40, u64::MAX - 1] {
+        assert_eq!(locate(chunk + 1), (locate(chunk) + 1) % 144);
+    }
+}
