@@ -15,9 +15,9 @@ mod table;
 
 use std::sync::{Arc, OnceLock};
 
-use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, ServerState};
+use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, ServerState, StripeId};
 
-use crate::hash::{hash_bytes, hash_words};
+use crate::hash::{choose_index, hash_bytes, hash_words};
 pub use crate::layout::GroupLayout;
 use crate::table::PreferenceTable;
 
@@ -39,6 +39,12 @@ pub fn locate_chunk(group_count: u16, container: ContainerId, object: ObjectId, 
 /// Returns the group of all values under `dkey`.
 pub fn locate_dkey(group_count: u16, container: ContainerId, object: ObjectId, dkey: &[u8]) -> GroupId {
     GroupId((hash_bytes(hash_object(container, object), dkey) % u64::from(group_count.max(1))) as u16)
+}
+
+/// Returns the index of the target that stores a server's fragment of `stripe`.
+pub fn locate_target(stripe: StripeId, target_count: usize) -> usize {
+    // The holder rotation hashes only the first two words, so the two choices are independent.
+    choose_index([stripe.client, u64::from(stripe.sequence), u64::from(stripe.generation.0)], target_count)
 }
 
 fn hash_object(container: ContainerId, object: ObjectId) -> u64 {

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{compute_layouts, create_map};
-use epochstore_placement::{locate_chunk, locate_dkey};
+use epochstore_placement::{locate_chunk, locate_dkey, locate_target};
 use epochstore_protocol::{ContainerId, Generation, ObjectId, ServerState, StripeId, compute_crc32c, encode};
 
 #[test]
@@ -31,4 +31,10 @@ fn groups_map_to_the_released_servers() {
         compute_crc32c(&encode(&servers))
     });
     assert_eq!(checksums, [2111154032, 677562462, 3878765099, 906916587, 3421219918]);
+}
+
+#[test]
+fn stripes_map_to_the_released_targets() {
+    let locate = |sequence| locate_target(StripeId { generation: Generation(7), client: 8, sequence }, 16);
+    assert_eq!([1, 2, 3].map(locate), [12, 9, 12]);
 }

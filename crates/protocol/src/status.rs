@@ -83,6 +83,8 @@ pub struct MaintenanceStatus {
 pub struct ServerStatus {
     /// The server.
     pub instance: ServerInstance,
+    /// `host:port` of its Prometheus endpoint, or empty if it has none.
+    pub metrics_address: String,
     /// Its map version.
     pub map_version: MapVersion,
     /// The sum over its targets.

@@ -1,0 +1,31 @@
+//! P+Q erasure coding and end-to-end checksums of immutable stripes. This crate performs no I/O.
+//!
+//! A payload is cut into contiguous data fragments, followed by the RAID-6 parities P and Q. Encoding is a pure
+//! function of the stripe id, the shape and the payload, so a rebuilt fragment equals the original byte for byte.
+
+mod buffer;
+mod coding;
+mod encode;
+mod format;
+mod reader;
+
+use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, FRAGMENT_BYTES_MAX, StripeShape};
+
+pub use crate::buffer::release_buffers;
+pub use crate::encode::{EncodedFragment, encode_stripe};
+pub use crate::format::{BLOCK_BYTES, get_stored_bytes, verify_fragment};
+pub use crate::reader::{FetchPlan, StripeReader, decode_payload, rebuild_fragments};
+
+/// Returns the widest shape whose fragments have at least `fragment_bytes_min` bytes.
+///
+/// The shape is valid if `payload_bytes` is from 1 to [`get_payload_bytes_max`] of `data_count_max`.
+pub fn choose_shape(payload_bytes: u32, data_count_max: u8, fragment_bytes_min: u32) -> StripeShape {
+    let data_count = (payload_bytes / fragment_bytes_min.max(1)).max(payload_bytes.div_ceil(FRAGMENT_BYTES_MAX));
+    let data_count_max = u32::from(data_count_max).clamp(1, DATA_FRAGMENT_COUNT_MAX as u32);
+    StripeShape { payload_bytes, data_count: data_count.clamp(1, data_count_max) as u8 }
+}
+
+/// Returns the largest payload of a stripe with `data_count` data fragments.
+pub fn get_payload_bytes_max(data_count: u8) -> u32 {
+    u32::from(data_count) * FRAGMENT_BYTES_MAX
+}

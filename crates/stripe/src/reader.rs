@@ -1,0 +1,305 @@
+//! Reads ranges of a stripe's payload, without I/O.
+//!
+//! The reader asks for the data blocks that cover the ranges. For a block on an unavailable or slow fragment it asks
+//! for the same block of other fragments, and decodes. Blocks are kept per fragment index, so a repeated answer never
+//! counts twice.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, FragmentId, MEMBER_COUNT_MAX, Result, Span, StripeId, StripeShape};
+use smallvec::SmallVec;
+
+use crate::buffer::Buffer;
+use crate::coding::Decoder;
+use crate::encode::{EncodedFragment, encode_stripe};
+use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, compute_crc, create_corrupt_error};
+
+/// One request to the holder of a fragment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FetchPlan {
+    /// The fragment index.
+    pub index: u8,
+    /// Ascending, disjoint ranges of the stored fragment.
+    pub ranges: SmallVec<[Span; 2]>,
+    blocks: BlockMask,
+}
+
+/// Ordered by preference as a source for decoding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    #[default]
+    Responsive,
+    Slow,
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Default)]
+struct FragmentState {
+    health: Health,
+    /// The blocks that contain bytes of the result.
+    required: BlockMask,
+    /// The blocks to fetch: the required ones, and sources for decoding.
+    planned: BlockMask,
+    requested: BlockMask,
+    verified: BlockMask,
+    /// The verified blocks by block index, without their own checksum.
+    blocks: SmallVec<[Bytes; 1]>,
+}
+
+impl FragmentState {
+    fn has_block(&self, block: usize) -> bool {
+        self.verified & 1 << block != 0
+    }
+
+    fn insert_block(&mut self, block: usize, bytes: Bytes) {
+        if self.blocks.len() <= block {
+            self.blocks.resize(block + 1, Bytes::new());
+        }
+        self.blocks[block] = bytes;
+        self.verified |= 1 << block;
+    }
+}
+
+/// The fragments whose block is in a row's decoding, one bit per fragment index, with the decoder for that pattern.
+type CachedDecoder = Option<(u32, Decoder)>;
+
+/// The state of one read of one stripe.
+#[derive(Debug)]
+pub struct StripeReader {
+    id: StripeId,
+    geometry: Geometry,
+    ranges: SmallVec<[Span; 2]>,
+    fragments: Vec<FragmentState>,
+}
+
+impl StripeReader {
+    /// Returns a reader of `payload_ranges`, which may be unordered, overlapping or empty.
+    pub fn new(id: StripeId, shape: StripeShape, payload_ranges: &[Span]) -> Result<Self> {
+        shape.validate()?;
+        let geometry = Geometry::new(shape);
+        let mut fragments = vec![FragmentState::default(); shape.get_width()];
+        for &range in payload_ranges {
+            if range.get_end() > shape.payload_bytes {
+                return Err(Error::InvalidArgument(format!("{range:?} is outside stripe {id} with {shape:?}")));
+            }
+            for (index, block, _) in split_range(geometry, range) {
+                fragments[index].required |= 1 << block;
+                fragments[index].planned |= 1 << block;
+            }
+        }
+        Ok(Self { id, geometry, ranges: payload_ranges.into(), fragments })
+    }
+
+    /// Stops asking for fragment `index`, and decodes what it has not delivered.
+    pub fn mark_unavailable(&mut self, index: u8) {
+        self.degrade_fragment(usize::from(index), Health::Unavailable);
+    }
+
+    /// Fetches enough to decode around fragment `index`, but still accepts its answer.
+    pub fn mark_slow(&mut self, index: u8) {
+        self.degrade_fragment(usize::from(index), Health::Slow);
+    }
+
+    /// Returns the next request to send. Call it until it returns `None`, and again after every other call.
+    pub fn poll_fetch(&mut self) -> Option<FetchPlan> {
+        let get_unrequested = |fragment: &FragmentState| fragment.planned & !fragment.requested & !fragment.verified;
+        let is_pending =
+            |fragment: &FragmentState| fragment.health != Health::Unavailable && get_unrequested(fragment) != 0;
+        let index = self.fragments.iter().position(is_pending)?;
+        let blocks = get_unrequested(&self.fragments[index]);
+        self.fragments[index].requested |= blocks;
+        let mut ranges = SmallVec::<[Span; 2]>::new();
+        for stored in iter_blocks(blocks).map(|block| self.geometry.get_stored_range(index, block)) {
+            match ranges.last_mut() {
+                Some(last) if last.get_end() as usize == stored.start => last.length += stored.len() as u32,
+                _ => ranges.push(Span::from_bounds(stored.start as u32, stored.end as u32)),
+            }
+        }
+        Some(FetchPlan { index: index as u8, ranges, blocks })
+    }
+
+    /// Verifies the concatenated ranges of `plan`. After `Error::Corrupt` the fragment is unavailable.
+    pub fn handle_fetch(&mut self, plan: &FetchPlan, bytes: Bytes) -> Result<()> {
+        self.insert_blocks(plan, bytes).inspect_err(|_| self.mark_unavailable(plan.index))
+    }
+
+    /// Returns the verified bytes of each range in pieces, or `Error::DataUnreadable` once too few fragments remain.
+    /// `None` means that fetches are outstanding or that [`StripeReader::poll_fetch`] has more.
+    pub fn poll_result(&mut self) -> Option<Result<Vec<Vec<Bytes>>>> {
+        let mut decoder = None;
+        loop {
+            let missing = self.fragments.iter().fold(0, |mask, fragment| mask | fragment.required & !fragment.verified);
+            if missing == 0 {
+                return Some(Ok(self.ranges.iter().map(|&range| self.collect_range(range)).collect()));
+            }
+            if iter_blocks(self.get_bypassed_blocks(Health::Unavailable)).any(|block| !self.can_decode_later(block)) {
+                return Some(Err(self.create_unreadable_error()));
+            }
+            let count_sources = |block| self.fragments.iter().filter(|fragment| fragment.has_block(block)).count();
+            if iter_blocks(missing).any(|block| count_sources(block) < self.geometry.data_count) {
+                return None;
+            }
+            for block in iter_blocks(missing) {
+                if let Err(parity_index) = self.decode_row(block, &mut decoder) {
+                    // The writer stored a wrong parity under a valid checksum. The other parity may be right.
+                    self.fragments[parity_index].verified = 0;
+                    self.fragments[parity_index].planned = 0;
+                    self.degrade_fragment(parity_index, Health::Unavailable);
+                    break;
+                }
+            }
+        }
+    }
+
+    fn insert_blocks(&mut self, plan: &FetchPlan, mut bytes: Bytes) -> Result<()> {
+        let id = FragmentId { stripe: self.id, index: plan.index };
+        let index = usize::from(plan.index);
+        let get_length = |block| self.geometry.get_stored_range(index, block).len();
+        let expected_bytes: usize = iter_blocks(plan.blocks).map(get_length).sum();
+        if bytes.len() != expected_bytes {
+            return Err(create_corrupt_error(id, format_args!("got {} bytes, expected {expected_bytes}", bytes.len())));
+        }
+        for block in iter_blocks(plan.blocks) {
+            let mut stored = bytes.split_to(get_length(block));
+            self.geometry.verify_block(id, block, &stored)?;
+            bytes::Buf::advance(&mut stored, CHECKSUM_BYTES);
+            self.fragments[index].insert_block(block, stored);
+        }
+        Ok(())
+    }
+
+    /// Lowers a fragment's health, and plans `data_count` sources for every block that has to be decoded.
+    fn degrade_fragment(&mut self, index: usize, health: Health) {
+        let Some(fragment) = self.fragments.get_mut(index) else { return };
+        fragment.health = fragment.health.max(health);
+        for block in iter_blocks(self.get_bypassed_blocks(Health::Slow)) {
+            let mut sources: SmallVec<[_; MEMBER_COUNT_MAX]> = self.fragments.iter_mut().collect();
+            sources.sort_by_key(|source| (!source.has_block(block), source.health, source.planned & 1 << block == 0));
+            sources.into_iter().take(self.geometry.data_count).for_each(|source| source.planned |= 1 << block);
+        }
+    }
+
+    /// Returns the required blocks that a fragment of `health` or worse has not delivered.
+    fn get_bypassed_blocks(&self, health: Health) -> BlockMask {
+        let bypassed = self.fragments.iter().filter(|fragment| fragment.health >= health);
+        bypassed.fold(0, |mask, fragment| mask | fragment.required & !fragment.verified)
+    }
+
+    fn can_decode_later(&self, block: usize) -> bool {
+        let is_source = |fragment: &&FragmentState| fragment.has_block(block) || fragment.health != Health::Unavailable;
+        self.fragments.iter().filter(is_source).count() >= self.geometry.data_count
+    }
+
+    /// Decodes the missing data blocks of a row. If the result fails the writer's checksums, returns the index of the
+    /// first parity that was used.
+    fn decode_row(&mut self, block: usize, cache: &mut CachedDecoder) -> Result<(), usize> {
+        let Geometry { data_count, .. } = self.geometry;
+        let length = self.geometry.get_body_bytes(block);
+        let mut row: SmallVec<[Option<&[u8]>; MEMBER_COUNT_MAX]> = smallvec::smallvec![None; self.fragments.len()];
+        let mut pattern = 0;
+        for index in (0..row.len()).filter(|&index| self.fragments[index].has_block(block)).take(data_count) {
+            let bytes = &self.fragments[index].blocks[block];
+            row[index] = Some(&bytes[bytes.len() - length..]);
+            pattern |= 1 << index;
+        }
+        let targets: SmallVec<[usize; 2]> = (0..data_count).filter(|&index| row[index].is_none()).collect();
+        cache.take_if(|(cached_pattern, _)| *cached_pattern != pattern);
+        let (_, decoder) = cache.get_or_insert_with(|| (pattern, Decoder::new(&row, &targets)));
+        let mut buffer = Buffer::allocate(targets.len() * length);
+        let mut outputs: SmallVec<[_; 2]> = buffer.as_mut().chunks_mut(length).take(targets.len()).collect();
+        decoder.decode_row(&row, &mut outputs);
+
+        let parity_index = if row[data_count].is_some() { data_count } else { data_count + 1 };
+        let (data_checksums, _) = self.fragments[parity_index].blocks[block].as_chunks::<CHECKSUM_BYTES>();
+        for (&index, output) in targets.iter().zip(outputs) {
+            if self.geometry.compute_checksum(self.id, (index, block), compute_crc(output), &[])
+                != data_checksums[index]
+            {
+                return Err(parity_index);
+            }
+        }
+        drop(row);
+        let mut decoded = buffer.freeze();
+        targets.into_iter().for_each(|index| self.fragments[index].insert_block(block, decoded.split_to(length)));
+        Ok(())
+    }
+
+    fn collect_range(&self, range: Span) -> Vec<Bytes> {
+        let pieces = split_range(self.geometry, range);
+        pieces.map(|(index, block, offsets)| self.fragments[index].blocks[block].slice(offsets)).collect()
+    }
+
+    fn create_unreadable_error(&self) -> Error {
+        let unavailable: Vec<_> =
+            (0..self.fragments.len()).filter(|&index| self.fragments[index].health == Health::Unavailable).collect();
+        Error::DataUnreadable(format!(
+            "stripe {} needs {} of its {} fragments, and fragments {unavailable:?} are missing or corrupt",
+            self.id,
+            self.geometry.data_count,
+            self.fragments.len()
+        ))
+    }
+}
+
+/// Returns the verified payload, in pieces, from whole stored fragments with their indexes. Corrupt ones are ignored.
+pub fn decode_payload(id: StripeId, shape: StripeShape, sources: &[(u8, Bytes)]) -> Result<Vec<Bytes>> {
+    let mut reader = StripeReader::new(id, shape, &[Span { start: 0, length: shape.payload_bytes }])?;
+    loop {
+        if let Some(result) = reader.poll_result() {
+            return result.map(|ranges| ranges.into_iter().flatten().collect());
+        }
+        let plan = reader.poll_fetch().expect("a reader without a result or outstanding fetches plans another");
+        let stored_bytes = reader.geometry.get_stored_bytes(usize::from(plan.index));
+        let mut candidates =
+            sources.iter().filter(|(index, bytes)| *index == plan.index && bytes.len() == stored_bytes);
+        let is_verified = candidates.any(|(_, stored)| {
+            let get_range = |span: &Span| stored.slice(span.start as usize..span.get_end() as usize);
+            let bytes = match plan.ranges.as_slice() {
+                [span] => get_range(span),
+                spans => spans.iter().flat_map(get_range).collect(),
+            };
+            reader.insert_blocks(&plan, bytes).is_ok()
+        });
+        if !is_verified {
+            reader.mark_unavailable(plan.index);
+        }
+    }
+}
+
+/// Returns the fragments `indexes` as the writer encoded them, from any `data_count` intact `sources`.
+pub fn rebuild_fragments(
+    id: StripeId,
+    shape: StripeShape,
+    sources: &[(u8, Bytes)],
+    indexes: &[u8],
+) -> Result<Vec<EncodedFragment>> {
+    let fragments = encode_stripe(id, shape, &decode_payload(id, shape, sources)?);
+    let get_fragment = |&index: &u8| {
+        let fragment = fragments.get(usize::from(index)).cloned();
+        fragment.ok_or_else(|| Error::InvalidArgument(format!("fragment index {index} is outside {shape:?}")))
+    };
+    indexes.iter().map(get_fragment).collect()
+}
+
+/// Splits a payload range into (fragment index, block index, offsets in the block's body).
+fn split_range(geometry: Geometry, range: Span) -> impl Iterator<Item = (usize, usize, Range<usize>)> {
+    let (mut position, end) = (range.start as usize, range.get_end() as usize);
+    std::iter::from_fn(move || {
+        (position < end).then(|| {
+            let (index, fragment_offset) = (position / geometry.fragment_bytes, position % geometry.fragment_bytes);
+            let (block, offset) = (fragment_offset / BLOCK_BYTES, fragment_offset % BLOCK_BYTES);
+            let length = (end - position).min(geometry.get_body_bytes(block) - offset);
+            position += length;
+            (index, block, offset..offset + length)
+        })
+    })
+}
+
+fn iter_blocks(mut mask: BlockMask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let block = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(block)
+    })
+}

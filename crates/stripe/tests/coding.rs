@@ -1,0 +1,245 @@
+//! Compares the encoder with a plain implementation of the format, and reads under every loss pattern.
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, FragmentId, Generation, Result, Span, StripeId, StripeShape, compute_crc32c};
+use epochstore_stripe::{
+    BLOCK_BYTES, FetchPlan, StripeReader, choose_shape, encode_stripe, get_payload_bytes_max, get_stored_bytes,
+    rebuild_fragments, verify_fragment,
+};
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, RngCore, SeedableRng};
+
+const ID: StripeId = StripeId { generation: Generation(3), client: 0x1122_3344_5566_7788, sequence: 5 };
+
+struct Stripe {
+    shape: StripeShape,
+    payload: Bytes,
+    stored: Vec<Bytes>,
+}
+
+impl Stripe {
+    fn new(rng: &mut SmallRng, payload_bytes: u32, data_count: u8) -> Self {
+        let mut payload = vec![0; payload_bytes as usize];
+        rng.fill_bytes(&mut payload);
+        let (shape, payload) = (StripeShape { payload_bytes, data_count }, Bytes::from(payload));
+        let part_bytes_max = 1 << rng.random_range(1..24);
+        let (mut rest, mut parts) = (payload.clone(), Vec::new());
+        while !rest.is_empty() {
+            parts.push(rest.split_to(rng.random_range(0..=part_bytes_max).min(rest.len())));
+        }
+        let stored = encode_stripe(ID, shape, &parts).iter().map(|fragment| fragment.parts.concat().into()).collect();
+        Self { shape, payload, stored }
+    }
+
+    fn create_random(rng: &mut SmallRng) -> Self {
+        let data_count = rng.random_range(1..=16);
+        let payload_bytes_max = get_payload_bytes_max(data_count).min(1 << rng.random_range(0..21));
+        let payload_bytes = rng.random_range(1..=payload_bytes_max);
+        Self::new(rng, payload_bytes, data_count)
+    }
+
+    fn fetch_ranges(&self, plan: &FetchPlan) -> Bytes {
+        let stored = &self.stored[usize::from(plan.index)];
+        plan.ranges.iter().map(|span| slice_span(stored, *span)).collect::<Vec<_>>().concat().into()
+    }
+
+    /// Answers the fetches in random order, each twice. `missing` fragments fail, and `silent` ones never answer.
+    fn read_ranges(&self, rng: &mut SmallRng, ranges: &[Span], missing: &[u8], silent: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let mut reader = StripeReader::new(ID, self.shape, ranges)?;
+        let mut plans = Vec::new();
+        loop {
+            if let Some(result) = reader.poll_result() {
+                return Ok(result?.iter().map(|pieces| pieces.concat()).collect());
+            }
+            plans.extend(std::iter::from_fn(|| reader.poll_fetch()));
+            let plan = plans.swap_remove(rng.random_range(0..plans.len()));
+            if missing.contains(&plan.index) {
+                reader.mark_unavailable(plan.index);
+            } else if silent.contains(&plan.index) {
+                reader.mark_slow(plan.index);
+            } else if reader.handle_fetch(&plan, self.fetch_ranges(&plan)).is_ok() {
+                reader.handle_fetch(&plan, self.fetch_ranges(&plan))?;
+            }
+        }
+    }
+
+    fn get_whole_range(&self) -> [Span; 1] {
+        [Span { start: 0, length: self.shape.payload_bytes }]
+    }
+
+    fn list_sources(&self, excluded: &[u8]) -> Vec<(u8, Bytes)> {
+        (0..).zip(self.stored.iter().cloned()).filter(|(index, _)| !excluded.contains(index)).collect()
+    }
+}
+
+fn slice_span(bytes: &[u8], span: Span) -> &[u8] {
+    &bytes[span.start as usize..span.get_end() as usize]
+}
+
+fn flip_bit(stored: &Bytes, offset: usize) -> Bytes {
+    let mut bytes = stored.to_vec();
+    bytes[offset] ^= 0x10;
+    bytes.into()
+}
+
+/// Returns the data bodies, P and Q, byte by byte.
+fn compute_expected_bodies(stripe: &Stripe) -> Vec<Vec<u8>> {
+    let length = stripe.shape.get_fragment_bytes() as usize;
+    let mut padded = stripe.payload.to_vec();
+    padded.resize(length * usize::from(stripe.shape.data_count), 0);
+    let (mut p, mut q) = (vec![0u8; length], vec![0u8; length]);
+    for (offset, &byte) in padded.chunks(length).rev().flat_map(|body| body.iter().enumerate()) {
+        p[offset] ^= byte;
+        q[offset] = (q[offset] << 1) ^ ((q[offset] >> 7) * 0x1d) ^ byte;
+    }
+    padded.chunks(length).map(<[u8]>::to_vec).chain([p, q]).collect()
+}
+
+/// Returns the stored fragments with the given bodies.
+fn format_fragments(shape: StripeShape, bodies: &[Vec<u8>]) -> Vec<Bytes> {
+    let header = [&[1, shape.data_count][..], &shape.payload_bytes.to_le_bytes()].concat();
+    let identity = [&ID.client.to_le_bytes()[..], &ID.generation.0.to_le_bytes(), &ID.sequence.to_le_bytes()].concat();
+    let mut data_checksums = vec![Vec::new(); bodies[0].len().div_ceil(BLOCK_BYTES)];
+    let mut fragments = Vec::new();
+    for (index, fragment_body) in (0..).zip(bodies) {
+        let mut stored = header.clone();
+        for (block, body) in fragment_body.chunks(BLOCK_BYTES).enumerate() {
+            let copied = if index < shape.data_count { &[][..] } else { &data_checksums[block] };
+            let crcs = [body, copied].map(|bytes| compute_crc32c(bytes).to_le_bytes()).concat();
+            let checksum = compute_crc32c(&[&identity[..], &header, &[index, block as u8], &crcs].concat());
+            stored.extend([&checksum.to_le_bytes(), copied, body].concat());
+            if index < shape.data_count {
+                data_checksums[block].extend(checksum.to_le_bytes());
+            }
+        }
+        fragments.push(stored.into());
+    }
+    fragments
+}
+
+#[test]
+fn encoder_matches_the_plain_implementation() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut stripes: Vec<_> = (0..400).map(|_| Stripe::create_random(rng)).collect();
+    stripes.extend([1, 16].map(|data_count| Stripe::new(rng, get_payload_bytes_max(data_count), data_count)));
+    for stripe in stripes {
+        let expected = format_fragments(stripe.shape, &compute_expected_bodies(&stripe));
+        assert!(stripe.stored == expected, "{:?}", stripe.shape);
+        for (index, stored) in stripe.list_sources(&[]) {
+            assert_eq!(verify_fragment(FragmentId { stripe: ID, index }, &stored), Ok(stripe.shape));
+            assert_eq!(get_stored_bytes(stripe.shape, index) as usize, stored.len());
+        }
+    }
+}
+
+#[test]
+fn any_two_losses_are_read_and_rebuilt() {
+    let rng = &mut SmallRng::seed_from_u64(2);
+    for data_count in [1, 2, 3, 15, 16] {
+        let stripe = Stripe::new(rng, u32::from(data_count) * 17_000 - 1, data_count);
+        for lost in (0..data_count + 2).flat_map(|second| (0..=second).map(move |first| [first, second])) {
+            assert!(stripe.read_ranges(rng, &stripe.get_whole_range(), &lost, &[]).unwrap()[0] == stripe.payload);
+            let rebuilt = rebuild_fragments(ID, stripe.shape, &stripe.list_sources(&lost), &lost).unwrap();
+            for (index, fragment) in lost.into_iter().zip(rebuilt) {
+                assert!(fragment.parts.concat() == stripe.stored[usize::from(index)]);
+            }
+        }
+    }
+}
+
+#[test]
+fn ranges_survive_two_missing_silent_or_corrupt_fragments() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    for _ in 0..600 {
+        let mut stripe = Stripe::create_random(rng);
+        let mut indexes: Vec<u8> = (0..stripe.shape.get_width() as u8).collect();
+        indexes.shuffle(rng);
+        let mut faults = [Vec::new(), Vec::new(), Vec::new()];
+        indexes[..2].iter().for_each(|&index| faults[rng.random_range(0..3)].push(index));
+        for &index in &faults[2] {
+            let stored = &mut stripe.stored[usize::from(index)];
+            *stored = flip_bit(stored, rng.random_range(0..stored.len()));
+        }
+        let create_range = |_| {
+            let start = rng.random_range(0..=stripe.shape.payload_bytes);
+            Span { start, length: rng.random_range(0..=stripe.shape.payload_bytes - start) >> rng.random_range(0..8) }
+        };
+        let ranges: Vec<_> = (0..3).map(create_range).collect();
+        let expected: Vec<_> = ranges.iter().map(|&range| slice_span(&stripe.payload, range)).collect();
+        assert!(stripe.read_ranges(rng, &ranges, &faults[0], &faults[1]).unwrap() == expected);
+    }
+}
+
+#[test]
+fn three_losses_are_an_error_even_with_repeated_sources() {
+    let rng = &mut SmallRng::seed_from_u64(4);
+    let mut stripe = Stripe::new(rng, 100_000, 16);
+    stripe.stored[17] = flip_bit(&stripe.stored[17], 20);
+    let result = stripe.read_ranges(rng, &stripe.get_whole_range(), &[0, 5], &[]);
+    assert!(matches!(result, Err(Error::DataUnreadable(message)) if message.contains("[0, 5, 17]")));
+    let repeated = [stripe.list_sources(&[0, 5]), stripe.list_sources(&[0, 5])].concat();
+    assert!(matches!(rebuild_fragments(ID, stripe.shape, &repeated, &[0]), Err(Error::DataUnreadable(_))));
+    let intact_range = Span { start: 7000, length: 10 };
+    assert_eq!(stripe.read_ranges(rng, &[intact_range], &[0, 5], &[]).unwrap()[0], stripe.payload[7000..7010]);
+}
+
+#[test]
+fn wrong_parity_under_a_valid_checksum_is_never_returned() {
+    let rng = &mut SmallRng::seed_from_u64(5);
+    let mut stripe = Stripe::new(rng, 200_000, 4);
+    let mut bodies = compute_expected_bodies(&stripe);
+    bodies[4][20_000] ^= 1;
+    stripe.stored = format_fragments(stripe.shape, &bodies);
+    assert!(stripe.read_ranges(rng, &stripe.get_whole_range(), &[1], &[]).unwrap()[0] == stripe.payload);
+    assert!(matches!(stripe.read_ranges(rng, &stripe.get_whole_range(), &[1, 2], &[]), Err(Error::DataUnreadable(_))));
+}
+
+#[test]
+fn verification_detects_every_flip_truncation_and_misdirection() {
+    let stripe = Stripe::new(&mut SmallRng::seed_from_u64(6), 900, 3);
+    for (index, stored) in stripe.list_sources(&[]) {
+        let id = FragmentId { stripe: ID, index };
+        for offset in 0..stored.len() {
+            assert!(verify_fragment(id, &flip_bit(&stored, offset)).is_err());
+            assert!(verify_fragment(id, &stored[..offset]).is_err());
+        }
+        assert!(verify_fragment(id, &vec![0; stored.len()]).is_err());
+        assert!(verify_fragment(FragmentId { stripe: StripeId { sequence: 6, ..ID }, index }, &stored).is_err());
+        for other in (0..=u8::MAX).filter(|&other| other != index) {
+            assert!(verify_fragment(FragmentId { stripe: ID, index: other }, &stored).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_small_range_is_one_fetch_of_one_block() {
+    let shape = choose_shape(4 << 20, 16, 4096);
+    let mut reader = StripeReader::new(ID, shape, &[Span { start: 1_000_000, length: 100 }]).unwrap();
+    let plan = reader.poll_fetch().unwrap();
+    assert_eq!((plan.index, plan.ranges.len(), plan.ranges[0].length as usize), (3, 1, BLOCK_BYTES + 4));
+    assert_eq!(reader.poll_fetch(), None);
+    assert!(StripeReader::new(ID, shape, &[Span { start: u32::MAX, length: 2 }]).is_err());
+}
+
+#[test]
+fn large_parts_are_not_copied() {
+    let payload = Bytes::from(vec![7; 1 << 20]);
+    for data_count in [1, 16] {
+        let payload = payload.slice(..get_payload_bytes_max(data_count).min(1 << 20) as usize);
+        let shape = StripeShape { payload_bytes: payload.len() as u32, data_count };
+        let fragments = encode_stripe(ID, shape, std::slice::from_ref(&payload));
+        let parts = fragments[..usize::from(data_count)].iter().flat_map(|fragment| &fragment.parts);
+        let referenced = parts.filter(|part| payload.as_ptr_range().contains(&part.as_ptr()));
+        assert_eq!(referenced.map(Bytes::len).sum::<usize>(), payload.len());
+    }
+}
+
+#[test]
+fn shapes_are_as_wide_as_the_minimum_fragment_allows() {
+    let get_data_count = |(payload_bytes, minimum)| choose_shape(payload_bytes, 16, minimum).data_count;
+    let cases = [(1, 4096), (8191, 4096), (65_535, 4096), (65_536, 4096), (8 << 20, 4096), (600_000, 1 << 20)];
+    assert_eq!(cases.map(get_data_count), [1, 1, 15, 16, 16, 2]);
+    let stored_bytes: u32 = (0..18).map(|index| get_stored_bytes(choose_shape(65_536, 16, 4096), index)).sum();
+    assert!(stored_bytes < 18 * 4096 * 1005 / 1000, "stored_bytes={stored_bytes}");
+}
