@@ -1,0 +1,140 @@
+//! The records of background work: what a leader plans, and what its log then stores.
+
+use epochstore_protocol::{
+    ChunkBox, ChunkRegion, ContainerId, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId,
+    StripeId, StripeLocation, StripeSlice,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::update::{reduce_receipts, validate_location};
+
+/// Adopts a container's retention, then does a bounded amount of the resulting work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionStep {
+    /// The container.
+    pub container: ContainerId,
+    /// The horizon and pins. The log entry must also close the horizon.
+    pub retention: Retention,
+    /// The data fragment count of a full-width stripe, given the container's redundancy and the group's members.
+    pub data_count_max: u8,
+}
+
+/// Moves one fragment to another holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relocation {
+    /// The container.
+    pub container: ContainerId,
+    /// The fragment.
+    pub fragment: FragmentId,
+    /// The holder that the index must still record.
+    pub old_holder: ServerId,
+    /// The server that stores the new copy.
+    pub new_holder: ServerId,
+}
+
+/// Describes the payload of one new stripe. Read `slices`, store their concatenation, then log [`Self::into_swap`].
+///
+/// A plan with no slices stores nothing. Its swap must still be logged, because it advances the planner's cursor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RewritePlan {
+    /// The container.
+    pub container: ContainerId,
+    /// The payload ranges to concatenate. Ranges of one stripe are in no particular order, and may repeat.
+    pub slices: Vec<StripeSlice>,
+    /// Each stripe that `slices` names, once, in ascending id order.
+    pub sources: Vec<StripeLocation>,
+    pub(crate) targets: Vec<SwapTarget>,
+    pub(crate) progress: Option<MergeProgress>,
+}
+
+impl RewritePlan {
+    /// Returns the length of the new payload.
+    pub fn get_payload_bytes(&self) -> u32 {
+        self.slices.iter().map(|slice| slice.range.length).sum()
+    }
+
+    /// Binds the plan to the stripe that stores its payload. `stripe` is `None` exactly if there are no slices.
+    pub fn into_swap(mut self, stripe: Option<&NewStripe>) -> Result<Swap> {
+        let (expected, actual) = (self.get_payload_bytes(), stripe.map_or(0, |stripe| stripe.shape.payload_bytes));
+        if actual != expected {
+            let message = format!("the rewrite plan has payload_bytes={expected}, but its stripe has {actual}");
+            return Err(Error::InvalidArgument(message));
+        }
+        let stripe = stripe.map(reduce_receipts);
+        if let Some(stripe) = &stripe {
+            validate_location(stripe)?;
+            let mut offset = 0;
+            for target in &mut self.targets {
+                if let Some((object, chunk)) = target.chunk {
+                    let region = ChunkRegion { chunk, bounds: target.bounds.clone() };
+                    target.checksum = Extent::new(self.container, object, region, stripe.id, offset).checksum;
+                }
+                offset += target.bounds.get_byte_count() as u32;
+            }
+        }
+        Ok(Swap { container: self.container, stripe, targets: self.targets, progress: self.progress })
+    }
+}
+
+/// Makes index entries reference a new stripe with the same bytes. It assigns no epoch and changes no read's result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swap {
+    pub(crate) container: ContainerId,
+    pub(crate) stripe: Option<StripeLocation>,
+    pub(crate) targets: Vec<SwapTarget>,
+    pub(crate) progress: Option<MergeProgress>,
+}
+
+impl Swap {
+    /// Returns the container.
+    pub fn get_container(&self) -> ContainerId {
+        self.container
+    }
+
+    /// Returns the stripe that the swap introduces.
+    pub fn get_stripe(&self) -> Option<&StripeLocation> {
+        self.stripe.as_ref()
+    }
+}
+
+/// One extent of the new stripe. Targets are consecutive in the payload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SwapTarget {
+    /// The object and chunk index, or `None` for a slice of a single value.
+    pub chunk: Option<(ObjectId, u64)>,
+    pub bounds: ChunkBox,
+    pub checksum: u32,
+    /// The parts of old extents that tile `bounds`.
+    pub parts: Vec<SwapPart>,
+}
+
+/// A box inside an old extent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SwapPart {
+    pub stripe: StripeId,
+    pub extent_index: u32,
+    pub bounds: ChunkBox,
+}
+
+/// Advances a chunk's merge pass from row `start` to row `end`, or ends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MergeProgress {
+    pub chunk_slot: u32,
+    pub start: u32,
+    pub end: Option<u32>,
+}
+
+/// The position of a scan over a container's stripes. The default is the start.
+///
+/// A scan returns every stripe that exists throughout it exactly once. It may miss stripes that are added meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StripeCursor(pub(crate) u32);
+
+/// One page of a scan over a container's stripes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StripePage {
+    /// The matching stripes. A page can be empty although another follows.
+    pub stripes: Vec<StripeLocation>,
+    /// Present if another page follows.
+    pub cursor: Option<StripeCursor>,
+}
