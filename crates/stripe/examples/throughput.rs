@@ -4,27 +4,31 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochstore_protocol::{FragmentId, Generation, StripeId};
+use epochstore_protocol::{FragmentId, Generation, StripeId, compute_crc32c};
 use epochstore_stripe::{choose_shape, decode_payload, encode_stripe, verify_fragment};
 use rand::{RngCore, SeedableRng};
 
 /// Larger than the processor's caches.
-const INPUT_BYTES: usize = 1 << 30;
+const INPUT_BYTES: usize = 512 << 20;
 /// Encoded stripes are dropped in batches of this many payload bytes, as a client's are when replies arrive.
 const BATCH_BYTES: usize = 128 << 20;
 const ID: StripeId = StripeId { generation: Generation(1), client: 2, sequence: 3 };
 
-/// Returns the payload GiB/s of calling `process` with consecutive offsets.
-fn measure_rate(payload_bytes: usize, process: impl FnMut(usize)) -> f64 {
+/// Returns the payload GiB/s of calling `process` with consecutive offsets, after one untimed pass.
+fn measure_rate(payload_bytes: usize, mut process: impl FnMut(usize)) -> f64 {
+    let mut run_pass = || (0..=INPUT_BYTES - payload_bytes).step_by(payload_bytes).for_each(&mut process);
+    run_pass();
     let start = Instant::now();
-    (0..=INPUT_BYTES - payload_bytes).step_by(payload_bytes).for_each(process);
-    1.0 / start.elapsed().as_secs_f64()
+    run_pass();
+    INPUT_BYTES as f64 / f64::from(1 << 30) / start.elapsed().as_secs_f64()
 }
 
 fn main() {
     let mut input = vec![0; INPUT_BYTES];
     rand::rngs::SmallRng::seed_from_u64(1).fill_bytes(&mut input);
     let input = Bytes::from(input);
+    let read_rate = measure_rate(1 << 20, |offset| _ = black_box(compute_crc32c(&input[offset..][..1 << 20])));
+    println!("one sequential checksum pass, the upper bound of encoding: {read_rate:.1} GiB/s");
     println!("payload_bytes part_bytes  encode_GiB/s  verify_cached_GiB/s  decode_two_cached_GiB/s");
     for (payload_bytes, part_bytes) in
         [(65_536, 65_536), (70_001, 70_001), (1_000_003, 1_000_003), (4 << 20, 4 << 20), (1 << 20, 4096), (1 << 20, 64)]

@@ -3,23 +3,47 @@
 //! The allocator returns large freed blocks to the kernel, which then faults in and zeroes every page again. A reused
 //! buffer costs neither.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 /// Smaller buffers come from the allocator.
 const POOLED_BYTES_MIN: usize = 8 << 10;
 /// Upper bound of the total length of the free buffers.
-const FREE_BYTES_MAX: usize = 64 << 20;
-const CLASS_COUNT: usize = usize::BITS as usize;
+const FREE_BYTES_MAX: usize = 256 << 20;
+/// Lengths are rounded up to one of this many size classes per doubling. Parity is often just above a power of two.
+const CLASSES_PER_DOUBLING: usize = 4;
 
 struct Pool {
-    /// Class `n` holds free buffers of `2^n` bytes.
-    classes: [Vec<Vec<u8>>; CLASS_COUNT],
+    /// The free buffers by length. No list is empty.
+    classes: BTreeMap<usize, Vec<Vec<u8>>>,
     free_bytes: usize,
 }
 
 impl Pool {
-    const EMPTY: Self = Self { classes: [const { Vec::new() }; CLASS_COUNT], free_bytes: 0 };
+    const EMPTY: Self = Self { classes: BTreeMap::new(), free_bytes: 0 };
+
+    fn take_buffer(&mut self, length: usize) -> Option<Vec<u8>> {
+        let buffers = self.classes.get_mut(&length)?;
+        let buffer = buffers.pop();
+        if buffers.is_empty() {
+            self.classes.remove(&length);
+        }
+        self.free_bytes -= length;
+        buffer
+    }
+
+    /// Adds `buffer`. A full pool evicts from its fullest class, so that an earlier workload's sizes cannot fill it.
+    fn insert_buffer(&mut self, buffer: Vec<u8>) {
+        self.free_bytes += buffer.len();
+        self.classes.entry(buffer.len()).or_default().push(buffer);
+        while self.free_bytes > FREE_BYTES_MAX
+            && let Some((&length, _)) = self.classes.iter().max_by_key(|(length, buffers)| *length * buffers.len())
+        {
+            self.take_buffer(length);
+        }
+    }
 }
 
 /// Accessed only with `try_lock`: nobody waits, and a child process survives a `fork` that happened while it was held.
@@ -40,12 +64,8 @@ impl Buffer {
         if length < POOLED_BYTES_MIN {
             return Self(vec![0; length]);
         }
-        let length = length.next_power_of_two();
-        let reused = POOL.try_lock().and_then(|mut pool| {
-            let bytes = pool.classes[length.ilog2() as usize].pop()?;
-            pool.free_bytes -= length;
-            Some(bytes)
-        });
+        let length = length.next_multiple_of((1 << length.ilog2()) / CLASSES_PER_DOUBLING);
+        let reused = POOL.try_lock().and_then(|mut pool| pool.take_buffer(length));
         Self(reused.unwrap_or_else(|| vec![0; length]))
     }
 
@@ -69,13 +89,10 @@ impl AsMut<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let length = self.0.len();
-        if length >= POOLED_BYTES_MIN
+        if self.0.len() >= POOLED_BYTES_MIN
             && let Some(mut pool) = POOL.try_lock()
-            && pool.free_bytes + length <= FREE_BYTES_MAX
         {
-            pool.free_bytes += length;
-            pool.classes[length.ilog2() as usize].push(std::mem::take(&mut self.0));
+            pool.insert_buffer(std::mem::take(&mut self.0));
         }
     }
 }
