@@ -1,0 +1,139 @@
+//! The table of which role may send which request.
+//!
+//! The matches have no wildcard arms, so a new request does not compile until it is assigned a right.
+
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Claims, ContainerId, Error, FragmentRequest, GroupRequest, PoolReply, PoolRequest, Request, Response, Result, Role,
+    StripeScope,
+};
+
+/// The longest lifetime that a read-only credential can give a snapshot. It can renew the snapshot.
+pub const READ_ONLY_SNAPSHOT_LIFETIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// What a request requires of its sender.
+#[derive(Clone, Copy)]
+enum Right {
+    Connect,
+    Read(ContainerId),
+    Write(ContainerId),
+    Administer,
+    Serve,
+}
+
+/// Returns `Error::PermissionDenied` unless the role in `claims` may send `request`.
+pub fn authorize(claims: &Claims, request: &Request) -> Result<()> {
+    let (operation, right) = classify_request(request);
+    check_right(claims, operation, right)
+}
+
+/// Returns `Error::PermissionDenied` unless the role in `claims` may receive `response`.
+///
+/// `OpenContainer` carries a name, so its container is known only from the result. Every
+/// [`Responder`](crate::Responder) applies this check.
+pub fn authorize_response(claims: &Claims, response: &Response) -> Result<()> {
+    match response {
+        Response::Pool(PoolReply::Container(record)) => {
+            check_right(claims, "opening this container", Right::Read(record.id))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_right(claims: &Claims, operation: &str, right: Right) -> Result<()> {
+    let is_granted = match (claims.role, right) {
+        (Role::Server, _) | (_, Right::Connect) => true,
+        (_, Right::Serve) => false,
+        (Role::Administrator, _) => true,
+        (Role::ReadWrite(own), Right::Read(container) | Right::Write(container))
+        | (Role::ReadOnly(own), Right::Read(container)) => own == container,
+        (Role::ReadOnly(_), Right::Write(_)) | (_, Right::Administer) => false,
+    };
+    if is_granted {
+        return Ok(());
+    }
+    let requirement = match right {
+        Right::Read(container) => format!("read access to container {container}"),
+        Right::Write(container) => format!("write access to container {container}"),
+        Right::Administer => "an administrator credential".to_owned(),
+        Right::Connect | Right::Serve => "a server credential".to_owned(),
+    };
+    let role = match claims.role {
+        Role::Server => "a server credential".to_owned(),
+        Role::Administrator => "an administrator credential".to_owned(),
+        Role::ReadWrite(container) => format!("limited to container {container}"),
+        Role::ReadOnly(container) => format!("limited to reading container {container}"),
+    };
+    Err(Error::PermissionDenied(format!("{operation} requires {requirement}, but credential {} is {role}", claims.id)))
+}
+
+fn classify_request(request: &Request) -> (&'static str, Right) {
+    match request {
+        Request::GetMap { .. } => ("reading the pool map", Right::Connect),
+        Request::Fragment { scope, request, .. } => classify_fragment_request(*scope, request),
+        Request::Group { request, .. } => classify_group_request(request),
+        Request::ReportBadFragment { scope, .. } => ("reporting a bad fragment", Right::Read(scope.container)),
+        Request::Pool(request) => classify_pool_request(request),
+        Request::GetStatus => ("reading a server's status", Right::Administer),
+        Request::Scrub => ("starting a scrub", Right::Administer),
+        Request::GroupPeer { .. } | Request::PoolPeer(_) => ("a peer message", Right::Serve),
+    }
+}
+
+fn classify_fragment_request(scope: StripeScope, request: &FragmentRequest) -> (&'static str, Right) {
+    match request {
+        FragmentRequest::Store(copy) if copy.generation == copy.fragment.stripe.generation => {
+            ("storing a fragment", Right::Write(scope.container))
+        }
+        FragmentRequest::Store(_) => ("storing a rebuilt fragment", Right::Serve),
+        FragmentRequest::Fetch { .. } => ("fetching a fragment", Right::Read(scope.container)),
+        FragmentRequest::Delete(_) => ("deleting fragments", Right::Serve),
+        FragmentRequest::FindMissing(_) => ("checking an inventory", Right::Serve),
+    }
+}
+
+fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
+    match request {
+        GroupRequest::Commit(commit) => ("a commit", Right::Write(commit.container)),
+        GroupRequest::Read { container, .. } => ("a read", Right::Read(*container)),
+        GroupRequest::GetLastEpoch => ("reading the last epoch", Right::Connect),
+        GroupRequest::Close(_) => ("closing an epoch", Right::Connect),
+        GroupRequest::FindGarbage { .. } => ("finding garbage", Right::Serve),
+    }
+}
+
+fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
+    let is_short = |lifetime: Duration| lifetime <= READ_ONLY_SNAPSHOT_LIFETIME_MAX;
+    match *request {
+        PoolRequest::Format { .. } => ("formatting the pool", Right::Administer),
+        PoolRequest::Extend(_) | PoolRequest::Drain(_) | PoolRequest::Exclude(_) | PoolRequest::Reintegrate(_) => {
+            ("changing the pool's servers", Right::Administer)
+        }
+        PoolRequest::GetServiceStatus => ("reading the pool service's status", Right::Administer),
+        PoolRequest::ReportUnreachable { .. } => ("reporting an unreachable server", Right::Connect),
+        PoolRequest::CreateContainer { .. } => ("creating a container", Right::Administer),
+        PoolRequest::OpenContainer(_) => ("opening a container", Right::Connect),
+        PoolRequest::GetContainer(container) => ("opening a container", Right::Read(container)),
+        PoolRequest::ListContainers => ("listing containers", Right::Administer),
+        PoolRequest::DeleteContainer(_) => ("deleting a container", Right::Administer),
+        PoolRequest::BeginSnapshot { container, .. } => ("beginning a snapshot", Right::Read(container)),
+        PoolRequest::RecordSnapshot { container, lifetime: Some(lifetime), .. }
+        | PoolRequest::RenewSnapshot { container, lifetime, .. }
+            if is_short(lifetime) =>
+        {
+            ("holding an expiring snapshot", Right::Read(container))
+        }
+        PoolRequest::RecordSnapshot { container, .. } | PoolRequest::RenewSnapshot { container, .. } => {
+            ("a snapshot that is permanent or lasts over 7 days", Right::Write(container))
+        }
+        PoolRequest::DeleteSnapshot { container, is_expiring_only: true, .. } => {
+            ("deleting an expiring snapshot", Right::Read(container))
+        }
+        PoolRequest::DeleteSnapshot { container, .. } => ("deleting a snapshot", Right::Write(container)),
+        PoolRequest::AdvanceHorizon { .. } => ("advancing a horizon", Right::Serve),
+        PoolRequest::GetConfigurations(_) => ("reading group configurations", Right::Administer),
+        PoolRequest::SwapConfigurations(_) => ("swapping group configurations", Right::Serve),
+        PoolRequest::RevokeCredential(_) => ("revoking a credential", Right::Administer),
+    }
+}

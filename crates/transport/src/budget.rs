@@ -1,0 +1,147 @@
+//! A resource that a server's connections share, and that stalled peers cannot monopolize.
+//!
+//! A connection that holds part of the budget while it waits for its peer is *stalled*. When stalled connections hold
+//! more than half of the budget, the one that has stalled longest is closed. The other half therefore stays available
+//! to peers that make progress.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, Result};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::Instant;
+
+/// A shorter stall is normal on a busy host, and never closes a connection.
+const EVICTABLE_STALL_DURATION: Duration = Duration::from_secs(1);
+
+pub(crate) struct Budget {
+    /// Names the resource in errors.
+    name: &'static str,
+    capacity: usize,
+    permits: Arc<Semaphore>,
+    stalls: Mutex<StallTable>,
+    excess_stalls: Notify,
+}
+
+#[derive(Default)]
+struct StallTable {
+    /// Tickets ascend with time, so the first entry has stalled longest.
+    by_ticket: BTreeMap<u64, Stall>,
+    next_ticket: u64,
+    total_amount: usize,
+}
+
+struct Stall {
+    start_time: Instant,
+    amount: usize,
+    /// Dropping this evicts the connection.
+    _eviction: oneshot::Sender<Infallible>,
+}
+
+impl Budget {
+    pub(crate) fn new(name: &'static str, capacity: usize) -> Self {
+        let permits = Arc::new(Semaphore::new(capacity));
+        Self { name, capacity, permits, stalls: Mutex::default(), excess_stalls: Notify::new() }
+    }
+
+    /// Waits in FIFO order for `amount`, which must not exceed half of the capacity.
+    pub(crate) async fn acquire_permit(&self, amount: usize) -> OwnedSemaphorePermit {
+        self.permits.clone().acquire_many_owned(amount as u32).await.expect("the semaphore is never closed")
+    }
+
+    /// Returns a permit only if half of the budget stays free.
+    pub(crate) fn try_acquire_spare_permit(&self, amount: usize) -> Option<OwnedSemaphorePermit> {
+        let is_spare = self.permits.available_permits() >= self.capacity / 2 + amount;
+        is_spare.then(|| self.permits.clone().try_acquire_many_owned(amount as u32).ok())?
+    }
+
+    /// Awaits `progress`, which depends on the peer, while the connection holds `get_amount()` of the budget. Returns
+    /// an error if the connection is evicted first.
+    pub(crate) async fn wait_for_peer<T>(
+        &self,
+        get_amount: impl Fn() -> usize,
+        progress: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut progress = pin!(progress);
+        let mut registration = None;
+        poll_fn(|context| {
+            // Progress comes first: a peer is not at fault if this process was slow to poll its socket.
+            if let Poll::Ready(result) = progress.as_mut().poll(context) {
+                return Poll::Ready(result);
+            }
+            let registration = registration.get_or_insert_with(|| self.register_stall());
+            self.set_stalled_amount(registration.ticket, get_amount());
+            Pin::new(&mut registration.eviction).poll(context).map(|_| {
+                Err(Error::Unavailable(format!("the connection stalled longest while the {} was short", self.name)))
+            })
+        })
+        .await
+    }
+
+    /// Evicts connections for as long as it is polled. It runs no timer while stalls are within their share.
+    pub(crate) async fn evict_stalled_connections(&self) -> Infallible {
+        loop {
+            match self.evict_expired_stalls() {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => self.excess_stalls.notified().await,
+            }
+        }
+    }
+
+    /// Returns when the next stall becomes evictable, if stalls still exceed their share.
+    fn evict_expired_stalls(&self) -> Option<Instant> {
+        let stalls = &mut *self.stalls.lock();
+        while stalls.total_amount > self.capacity / 2 {
+            let oldest = stalls.by_ticket.first_entry()?;
+            let deadline = oldest.get().start_time + EVICTABLE_STALL_DURATION;
+            if deadline > Instant::now() {
+                return Some(deadline);
+            }
+            stalls.total_amount -= oldest.remove().amount;
+        }
+        None
+    }
+
+    fn register_stall(&self) -> StallRegistration<'_> {
+        let (sender, eviction) = oneshot::channel();
+        let mut stalls = self.stalls.lock();
+        let ticket = stalls.next_ticket;
+        stalls.next_ticket += 1;
+        stalls.by_ticket.insert(ticket, Stall { start_time: Instant::now(), amount: 0, _eviction: sender });
+        StallRegistration { budget: self, ticket, eviction }
+    }
+
+    fn set_stalled_amount(&self, ticket: u64, amount: usize) {
+        let stalls = &mut *self.stalls.lock();
+        if let Some(stall) = stalls.by_ticket.get_mut(&ticket) {
+            stalls.total_amount = stalls.total_amount - stall.amount + amount;
+            stall.amount = amount;
+        }
+        if stalls.total_amount > self.capacity / 2 {
+            self.excess_stalls.notify_one();
+        }
+    }
+}
+
+struct StallRegistration<'a> {
+    budget: &'a Budget,
+    ticket: u64,
+    eviction: oneshot::Receiver<Infallible>,
+}
+
+impl Drop for StallRegistration<'_> {
+    fn drop(&mut self) {
+        // Otherwise removing the entry would wake this task.
+        self.eviction.close();
+        let mut stalls = self.budget.stalls.lock();
+        if let Some(stall) = stalls.by_ticket.remove(&self.ticket) {
+            stalls.total_amount -= stall.amount;
+        }
+    }
+}

@@ -1,0 +1,345 @@
+//! The client side: one multiplexed connection per address.
+//!
+//! Queueing a request never waits. Each connection dials, authenticates, sends and receives in its own task, so a host
+//! that never answers delays only the requests that are addressed to it.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, MESSAGE_BYTES_MAX, Request, Response, Result, decode};
+use foldhash::{HashMap, HashSet};
+use parking_lot::{Mutex, RwLock};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout};
+
+use crate::buffer_pool::BufferPool;
+use crate::credential::Credential;
+use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
+use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
+use crate::outbox::Outbox;
+use crate::reader::FrameReader;
+use crate::socket::{configure_stream, convert_io_error};
+
+/// A new attempt notices the end of a partition sooner than the kernel's exponential backoff does.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Further requests on a connection fail with `Error::Unavailable`.
+const OUTSTANDING_REQUEST_COUNT_MAX: usize = 1 << 20;
+/// A notification is discarded while this many bytes of frames without payload are queued.
+const NOTIFICATION_QUEUE_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
+
+/// The answer to a successful request.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    /// The message.
+    pub response: Response,
+    /// The bytes that travelled beside it.
+    pub payload: Bytes,
+}
+
+/// Sends requests to servers. Clones share their connections, which close when the last clone and the last
+/// [`ReplyFuture`] are dropped.
+#[derive(Clone)]
+pub struct Connector(Arc<ConnectionTable>);
+
+struct ConnectionTable {
+    dialer: Arc<Dialer>,
+    runtime: Handle,
+    next_request_id: AtomicU64,
+    /// A failed connection stays here until its address is used again.
+    connections: RwLock<HashMap<String, Arc<Connection>>>,
+}
+
+/// What the connections' tasks share.
+struct Dialer {
+    credential: Credential,
+    pool: Arc<BufferPool>,
+    /// Whether any server has accepted the credential.
+    is_credential_verified: AtomicBool,
+}
+
+struct Connection {
+    address: String,
+    outbox: Outbox<()>,
+    requests: Mutex<RequestTable>,
+    is_closed: AtomicBool,
+    closed: Notify,
+}
+
+struct RequestTable {
+    /// A request that is cancelled after it was sent stays here until its reply, so it still counts as silence.
+    outstanding: HashMap<u64, oneshot::Sender<Result<Reply>>>,
+    /// The later of the last received byte and the time at which `outstanding` became non-empty.
+    silence_start_time: Instant,
+    failure: Option<Failure>,
+}
+
+/// Why a connection ended.
+#[derive(Clone)]
+enum Failure {
+    /// A new connection may succeed.
+    Transient(String),
+    /// The credential, the pool or the wire version is wrong.
+    Refused(String),
+}
+
+impl Connector {
+    /// Returns a connector that spawns its tasks on the current tokio runtime.
+    pub fn new(credential: Credential) -> Self {
+        let dialer = Dialer { credential, pool: BufferPool::new(), is_credential_verified: AtomicBool::new(false) };
+        Self(Arc::new(ConnectionTable {
+            dialer: Arc::new(dialer),
+            runtime: Handle::current(),
+            next_request_id: AtomicU64::new(1),
+            connections: RwLock::default(),
+        }))
+    }
+
+    /// Queues a request at once, from any thread. Requests without a payload overtake queued ones with a payload.
+    ///
+    /// The future has no timeout, and dropping it cancels a request that is still queued. A connection failure gives
+    /// `Error::Disconnected`. A refused handshake gives `Error::PermissionDenied`, unless another server has accepted
+    /// the credential before: then that one address is at fault, and the error is `Error::Disconnected` too.
+    pub fn send_request(&self, address: &str, request: &Request, payload: Payload) -> ReplyFuture {
+        let (sender, receiver) = oneshot::channel();
+        let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let connection = self.get_or_open_connection(address);
+        match EncodedFrame::new(FrameKind::Request, request_id, request, payload) {
+            Ok(frame) => connection.queue_request(frame, sender),
+            Err(error) => drop(sender.send(Err(error))),
+        }
+        ReplyFuture { receiver, request_id, connection, is_complete: false, _connector: self.clone() }
+    }
+
+    /// Queues a request that gets no reply. Notifications arrive in order, but are lost if the queue is full or the
+    /// connection fails.
+    pub fn send_notification(&self, address: &str, request: &Request) {
+        let connection = self.get_or_open_connection(address);
+        if connection.outbox.get_control_bytes() >= NOTIFICATION_QUEUE_BYTES_MAX {
+            return;
+        }
+        match EncodedFrame::new(FrameKind::Notification, 0, request, Payload::new()) {
+            Ok(frame) => connection.outbox.push_frame(frame, ()),
+            Err(error) => tracing::error!(address, %error, "discarded a notification"),
+        }
+    }
+
+    /// Returns how long no byte has arrived from `address`, or `None` if no request to it is outstanding.
+    pub fn get_silence(&self, address: &str) -> Option<Duration> {
+        let connections = self.0.connections.read();
+        let requests = connections.get(address)?.requests.lock();
+        (!requests.outstanding.is_empty()).then(|| requests.silence_start_time.elapsed())
+    }
+
+    /// Closes the connection to `address`, which fails its outstanding requests.
+    pub fn close_connection(&self, address: &str) {
+        let connection = self.0.connections.write().remove(address);
+        if let Some(connection) = connection {
+            connection.close_locally();
+        }
+    }
+
+    fn get_or_open_connection(&self, address: &str) -> Arc<Connection> {
+        let find_open = |connections: &HashMap<String, Arc<Connection>>| {
+            connections.get(address).filter(|connection| !connection.is_closed.load(Ordering::Acquire)).cloned()
+        };
+        if let Some(connection) = find_open(&self.0.connections.read()) {
+            return connection;
+        }
+        let mut connections = self.0.connections.write();
+        find_open(&connections).unwrap_or_else(|| {
+            let connection = Arc::new(Connection::new(address));
+            connections.insert(address.to_owned(), connection.clone());
+            self.0
+                .runtime
+                .spawn(ConnectionTask { connection: connection.clone(), dialer: self.0.dialer.clone() }.run());
+            connection
+        })
+    }
+}
+
+impl Drop for ConnectionTable {
+    fn drop(&mut self) {
+        self.connections.get_mut().values().for_each(|connection| connection.close_locally());
+    }
+}
+
+impl Connection {
+    fn new(address: &str) -> Self {
+        let requests =
+            RequestTable { outstanding: HashMap::default(), silence_start_time: Instant::now(), failure: None };
+        Self {
+            address: address.to_owned(),
+            outbox: Outbox::new(),
+            requests: Mutex::new(requests),
+            is_closed: AtomicBool::new(false),
+            closed: Notify::new(),
+        }
+    }
+
+    fn queue_request(&self, frame: EncodedFrame, sender: oneshot::Sender<Result<Reply>>) {
+        let mut requests = self.requests.lock();
+        if let Some(failure) = &requests.failure {
+            return drop(sender.send(Err(self.create_error(failure, false))));
+        }
+        match requests.outstanding.len() {
+            0 => requests.silence_start_time = Instant::now(),
+            OUTSTANDING_REQUEST_COUNT_MAX.. => {
+                let reason = format!("{OUTSTANDING_REQUEST_COUNT_MAX} requests to {} are outstanding", self.address);
+                return drop(sender.send(Err(Error::Unavailable(reason))));
+            }
+            _ => {}
+        }
+        requests.outstanding.insert(frame.request_id, sender);
+        drop(requests);
+        self.outbox.push_frame(frame, ());
+    }
+
+    fn close_locally(&self) {
+        self.fail_requests(Failure::Transient("the connection was closed locally".to_owned()));
+    }
+
+    /// Ends the connection. Only the first failure counts.
+    fn fail_requests(&self, failure: Failure) {
+        let mut requests = self.requests.lock();
+        if self.is_closed.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let unsent_ids: HashSet<u64> = self.outbox.close_queue().into_iter().collect();
+        let outstanding = std::mem::take(&mut requests.outstanding);
+        requests.failure = Some(failure.clone());
+        drop(requests);
+        self.closed.notify_one();
+        for (request_id, sender) in outstanding {
+            // The receiver is gone if the request was cancelled.
+            let _ = sender.send(Err(self.create_error(&failure, !unsent_ids.contains(&request_id))));
+        }
+    }
+
+    fn create_error(&self, failure: &Failure, was_sent: bool) -> Error {
+        match failure.clone() {
+            Failure::Transient(reason) => Error::Disconnected { address: self.address.clone(), reason, was_sent },
+            Failure::Refused(reason) => Error::PermissionDenied(format!("server {}: {reason}", self.address)),
+        }
+    }
+}
+
+/// Owns a connection's socket. Dropping it, as a runtime does when it shuts down, fails the outstanding requests.
+struct ConnectionTask {
+    connection: Arc<Connection>,
+    dialer: Arc<Dialer>,
+}
+
+impl ConnectionTask {
+    async fn run(self) {
+        tokio::select! {
+            biased;
+            Err(error) = self.exchange_frames() => self.connection.fail_requests(self.classify_error(error)),
+            () = self.connection.closed.notified() => {}
+        }
+    }
+
+    fn classify_error(&self, error: Error) -> Failure {
+        let is_verified = self.dialer.is_credential_verified.load(Ordering::Relaxed);
+        match error {
+            Error::PermissionDenied(reason) | Error::Malformed(reason) if !is_verified => Failure::Refused(reason),
+            Error::Io(reason) => Failure::Transient(reason),
+            error => Failure::Transient(error.to_string()),
+        }
+    }
+
+    async fn exchange_frames(&self) -> Result<()> {
+        // Boxed, so that an idle connection does not keep the handshake's state.
+        let mut stream = Box::pin(self.open_stream()).await?;
+        let (read_half, write_half) = stream.split();
+        let (outbox, stream) = (&self.connection.outbox, write_half.as_ref());
+        tokio::select! {
+            biased;
+            Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.pool, None)) => Err(error),
+            result = outbox.send_frames(stream, || async { stream.writable().await.map_err(convert_io_error) }) => result,
+        }
+    }
+
+    async fn open_stream(&self) -> Result<TcpStream> {
+        let connect = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.connection.address)).await;
+        let connect = connect.map_err(|_| Error::Io(format!("no TCP connection within {CONNECT_TIMEOUT:?}")))?;
+        let mut stream = connect.map_err(convert_io_error)?;
+        // A connect to a closed local port in the ephemeral range can reach its own socket.
+        if stream.local_addr().ok() == stream.peer_addr().ok() {
+            return Err(convert_io_error(std::io::ErrorKind::ConnectionRefused.into()));
+        }
+        configure_stream(&stream)?;
+        let handshake = timeout(HANDSHAKE_TIMEOUT, authenticate_server(&mut stream, &self.dialer.credential)).await;
+        handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
+        self.dialer.is_credential_verified.store(true, Ordering::Relaxed);
+        Ok(stream)
+    }
+
+    async fn receive_replies(&self, mut reader: FrameReader<'_>) -> Result<Infallible> {
+        loop {
+            self.connection.requests.lock().silence_start_time = Instant::now();
+            while let Some(frame) = reader.take_frame()? {
+                self.complete_request(frame)?;
+            }
+            reader.receive_bytes().await?;
+        }
+    }
+
+    fn complete_request(&self, frame: Frame<'_>) -> Result<()> {
+        let result: Result<Response> = match frame.kind {
+            FrameKind::Reply => decode(frame.message)?,
+            FrameKind::Refusal => return Err(decode(frame.message)?),
+            kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),
+        };
+        let sender = self.connection.requests.lock().outstanding.remove(&frame.request_id);
+        let sender =
+            sender.ok_or_else(|| Error::Malformed(format!("reply to unknown request {}", frame.request_id)))?;
+        if !sender.is_closed() {
+            let reply = result.map(|response| Reply { response, payload: self.dialer.pool.copy_bytes(frame.payload) });
+            // The request can still be cancelled after the check.
+            let _ = sender.send(reply);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ConnectionTask {
+    fn drop(&mut self) {
+        self.connection.close_locally();
+    }
+}
+
+/// The reply to a request. Dropping it cancels the request if that is still queued.
+#[must_use = "dropping the future cancels the request"]
+pub struct ReplyFuture {
+    receiver: oneshot::Receiver<Result<Reply>>,
+    request_id: u64,
+    connection: Arc<Connection>,
+    is_complete: bool,
+    /// Keeps the connection open.
+    _connector: Connector,
+}
+
+impl Future for ReplyFuture {
+    type Output = Result<Reply>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let result = ready!(Pin::new(&mut self.receiver).poll(context));
+        self.is_complete = true;
+        Poll::Ready(result.expect("a request's sender is dropped unused only when its future is dropped"))
+    }
+}
+
+impl Drop for ReplyFuture {
+    fn drop(&mut self) {
+        if !self.is_complete && self.connection.outbox.cancel_frame(self.request_id) {
+            self.connection.requests.lock().outstanding.remove(&self.request_id);
+        }
+    }
+}

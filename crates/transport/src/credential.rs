@@ -1,0 +1,163 @@
+//! Credentials and the derivation of their secrets.
+//!
+//! A derived secret is the HMAC of its claims under its issuer's secret. Servers hold the root key, so each can
+//! recompute any secret from the public claims alone, with no table and no request to another server.
+
+use std::fmt;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use epochstore_protocol::{Claims, CredentialId, Error, PoolId, Result, Role, encode};
+use hmac::{Hmac, KeyInit, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+
+pub(crate) const SECRET_BYTES: usize = 32;
+const DATAGRAM_TAG_BYTES: usize = 16;
+
+/// Separates the uses of one secret, so that a tag from one use is never valid for another.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Derivation = 1,
+    ServerProof = 2,
+    ClientProof = 3,
+    Datagram = 4,
+}
+
+/// An HMAC-SHA-256 key.
+#[derive(Clone)]
+pub(crate) struct Secret(pub(crate) [u8; SECRET_BYTES]);
+
+impl Secret {
+    pub(crate) fn compute_tag(&self, purpose: Purpose, bytes: &[u8]) -> [u8; SECRET_BYTES] {
+        self.compute_mac(purpose, bytes).finalize().into_bytes().into()
+    }
+
+    /// Compares `tag` with a prefix of the expected tag, in constant time.
+    pub(crate) fn verify_tag<const LENGTH: usize>(&self, purpose: Purpose, bytes: &[u8], tag: &[u8; LENGTH]) -> bool {
+        self.compute_mac(purpose, bytes).verify_truncated_left(tag).is_ok()
+    }
+
+    fn compute_mac(&self, purpose: Purpose, bytes: &[u8]) -> Hmac<Sha256> {
+        let mac = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC accepts keys of any length");
+        mac.chain_update([purpose as u8]).chain_update(bytes)
+    }
+}
+
+/// The public part of a credential, as a client presents it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub(crate) claims: Claims,
+    /// The administrator that derived the credential. `None` means the root key.
+    pub(crate) issuer: Option<Claims>,
+}
+
+impl Identity {
+    /// Refuses a credential that has expired or was revoked, or whose issuer has.
+    pub(crate) fn check_validity(&self, is_revoked: impl Fn(CredentialId) -> bool) -> Result<()> {
+        if self.claims.role == Role::Server {
+            return Ok(());
+        }
+        for (name, claims) in [("credential", Some(&self.claims)), ("issuing credential", self.issuer.as_ref())] {
+            let Some(&Claims { id, expiry_unix_seconds, .. }) = claims else { continue };
+            if let Some(expiry) = expiry_unix_seconds
+                && SystemTime::now().duration_since(UNIX_EPOCH).is_ok_and(|now| now.as_secs() >= expiry)
+            {
+                return Err(Error::PermissionDenied(format!("{name} {id} expired at Unix time {expiry}")));
+            }
+            if is_revoked(id) {
+                return Err(Error::PermissionDenied(format!("{name} {id} was revoked")));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Claims with the secret that proves them. The secret of the `Server` role is the pool's root key.
+#[derive(Clone)]
+pub struct Credential {
+    /// What the holder may do.
+    pub claims: Claims,
+    pub(crate) issuer: Option<Claims>,
+    pub(crate) secret: Secret,
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Credential").field("claims", &self.claims).finish_non_exhaustive()
+    }
+}
+
+impl Credential {
+    /// Returns the server credential of a new pool, with a random id and root key.
+    pub fn generate_pool() -> Self {
+        let pool = PoolId(u128::from_le_bytes(generate_random_bytes()));
+        let claims = Claims { pool, id: generate_credential_id(), role: Role::Server, expiry_unix_seconds: None };
+        Self { claims, issuer: None, secret: Secret(generate_random_bytes()) }
+    }
+
+    /// Returns a new credential with fewer rights, without contacting the pool.
+    ///
+    /// A server derives administrator and container credentials. An administrator derives container credentials, which
+    /// also end when the administrator's credential expires or is revoked.
+    pub fn derive(&self, role: Role, expiry_unix_seconds: Option<u64>) -> Result<Self> {
+        self.derive_with_claims(Claims {
+            pool: self.claims.pool,
+            id: generate_credential_id(),
+            role,
+            expiry_unix_seconds,
+        })
+    }
+
+    /// Returns `bytes` followed by a tag that only servers of this pool can compute.
+    pub fn seal_datagram(&self, bytes: &[u8]) -> Vec<u8> {
+        [bytes, &self.secret.compute_tag(Purpose::Datagram, bytes)[..DATAGRAM_TAG_BYTES]].concat()
+    }
+
+    /// Returns the contents of a result of [`Credential::seal_datagram`], or `None` if its tag is invalid.
+    pub fn open_datagram<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        let (bytes, tag) = datagram.split_last_chunk::<DATAGRAM_TAG_BYTES>()?;
+        self.secret.verify_tag(Purpose::Datagram, bytes, tag).then_some(bytes)
+    }
+
+    pub(crate) fn get_identity(&self) -> Identity {
+        Identity { claims: self.claims, issuer: self.issuer }
+    }
+
+    /// Recomputes the secret that the holder of `identity` must know. `self` is the server credential.
+    pub(crate) fn recompute_secret(&self, identity: &Identity) -> Result<Secret> {
+        if identity.claims.pool != self.claims.pool {
+            return Err(Error::PermissionDenied(format!(
+                "the credential is for pool {}, but the server belongs to pool {}",
+                identity.claims.pool, self.claims.pool
+            )));
+        }
+        match identity.issuer {
+            None if identity.claims.role == Role::Server => Ok(self.secret.clone()),
+            None => Ok(self.derive_with_claims(identity.claims)?.secret),
+            Some(issuer) => Ok(self.derive_with_claims(issuer)?.derive_with_claims(identity.claims)?.secret),
+        }
+    }
+
+    fn derive_with_claims(&self, claims: Claims) -> Result<Self> {
+        let issuer = match (self.claims.role, claims.role) {
+            (Role::Server, Role::Administrator | Role::ReadWrite(_) | Role::ReadOnly(_)) => None,
+            (Role::Administrator, Role::ReadWrite(_) | Role::ReadOnly(_)) => Some(self.claims),
+            (own_role, role) => {
+                return Err(Error::PermissionDenied(format!(
+                    "a credential with role {own_role:?} cannot derive one with role {role:?}"
+                )));
+            }
+        };
+        Ok(Self { claims, issuer, secret: Secret(self.secret.compute_tag(Purpose::Derivation, &encode(&claims))) })
+    }
+}
+
+fn generate_credential_id() -> CredentialId {
+    CredentialId(u64::from_le_bytes(generate_random_bytes()))
+}
+
+pub(crate) fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).expect("the operating system's random number generator failed");
+    bytes
+}

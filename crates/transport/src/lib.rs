@@ -1,0 +1,31 @@
+//! Framing, connections, authentication and authorization.
+//!
+//! A [`Connector`] multiplexes requests over one TCP connection per address, and [`serve`] passes them to a
+//! [`Service`]. Both ends prove knowledge of the client's [`Credential`] when the connection opens, and every request
+//! then passes [`authorize`].
+//!
+//! Each connection is one task. It moves many frames per system call, never copies a payload that it sends, and owns
+//! no buffer while it is idle. See `journal/transport.md` for measurements and `docs/security.md` for the threat model.
+
+mod authorization;
+mod budget;
+mod buffer_pool;
+mod connector;
+mod credential;
+mod frame;
+mod handshake;
+mod outbox;
+mod pool_file;
+mod reader;
+mod responder;
+mod server;
+mod socket;
+
+pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_response};
+pub use connector::{Connector, Reply, ReplyFuture};
+pub use credential::Credential;
+pub use frame::Payload;
+pub use pool_file::PoolFile;
+pub use responder::Responder;
+pub use server::{Service, serve};
+pub use socket::{bind_listener, raise_open_file_limit};

@@ -1,0 +1,143 @@
+//! The TOML file that names a pool: seed addresses and one credential.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::credential::{Credential, SECRET_BYTES, Secret};
+
+/// Longer files are refused. This holds the addresses of the largest pool.
+const POOL_FILE_BYTES_MAX: u64 = 4 << 20;
+const POOL_FILE_COMMENT: &str = "# epochstore pool file. It contains a secret: keep its mode at 0600.\n";
+
+/// Everything that a process needs to connect to a pool.
+#[derive(Clone, Debug)]
+pub struct PoolFile {
+    /// `host:port` of servers to ask for the pool map.
+    pub servers: Vec<String>,
+    /// The credential.
+    pub credential: Credential,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    pool: String,
+    servers: Vec<String>,
+    secret: String,
+    credential: ClaimsTable,
+    issuer: Option<ClaimsTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ClaimsTable {
+    id: String,
+    role: RoleName,
+    container: Option<u32>,
+    expiry_unix_seconds: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum RoleName {
+    Server,
+    Administrator,
+    ReadWrite,
+    ReadOnly,
+}
+
+impl PoolFile {
+    /// Reads a pool file. Errors name the key or line, and never quote the secret.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut text = String::new();
+        File::open(path).and_then(|file| file.take(POOL_FILE_BYTES_MAX + 1).read_to_string(&mut text)).map_err(
+            |error| match error.kind() {
+                io::ErrorKind::NotFound => Error::NotFound(format!("pool file {}", path.display())),
+                _ => Error::Io(format!("cannot read pool file {}: {error}", path.display())),
+            },
+        )?;
+        Self::parse_text(&text)
+            .map_err(|reason| Error::InvalidArgument(format!("pool file {}: {reason}", path.display())))
+    }
+
+    /// Writes the file atomically and durably, with mode 0600.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let document = Document {
+            pool: self.credential.claims.pool.to_string(),
+            servers: self.servers.clone(),
+            secret: hex::encode(self.credential.secret.0),
+            credential: ClaimsTable::new(self.credential.claims),
+            issuer: self.credential.issuer.map(ClaimsTable::new),
+        };
+        let text = toml::to_string_pretty(&document)
+            .map_err(|error| Error::InvalidArgument(format!("cannot encode pool file {}: {error}", path.display())))?;
+        write_private_file(path, [POOL_FILE_COMMENT, &text].concat().as_bytes())
+            .map_err(|error| Error::Io(format!("cannot write pool file {}: {error}", path.display())))
+    }
+
+    fn parse_text(text: &str) -> Result<Self, String> {
+        if text.len() as u64 > POOL_FILE_BYTES_MAX {
+            return Err(format!("the file exceeds {POOL_FILE_BYTES_MAX} bytes"));
+        }
+        // The `Display` form of a TOML error quotes the source line, which can be the secret.
+        let document: Document = toml::from_str(text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            format!("line {line_number}: {}", error.message())
+        })?;
+        let pool = PoolId(u128::from_be_bytes(parse_hexadecimal("pool", &document.pool)?));
+        let credential = Credential {
+            claims: document.credential.parse_claims(pool)?,
+            issuer: document.issuer.map(|issuer| issuer.parse_claims(pool)).transpose()?,
+            secret: Secret(parse_hexadecimal::<SECRET_BYTES>("secret", &document.secret)?),
+        };
+        Ok(Self { servers: document.servers, credential })
+    }
+}
+
+impl ClaimsTable {
+    fn new(claims: Claims) -> Self {
+        let (role, container) = match claims.role {
+            Role::Server => (RoleName::Server, None),
+            Role::Administrator => (RoleName::Administrator, None),
+            Role::ReadWrite(container) => (RoleName::ReadWrite, Some(container.0)),
+            Role::ReadOnly(container) => (RoleName::ReadOnly, Some(container.0)),
+        };
+        Self { id: claims.id.to_string(), role, container, expiry_unix_seconds: claims.expiry_unix_seconds }
+    }
+
+    fn parse_claims(self, pool: PoolId) -> Result<Claims, String> {
+        let role = match (self.role, self.container.map(ContainerId)) {
+            (RoleName::Server, None) => Role::Server,
+            (RoleName::Administrator, None) => Role::Administrator,
+            (RoleName::ReadWrite, Some(container)) => Role::ReadWrite(container),
+            (RoleName::ReadOnly, Some(container)) => Role::ReadOnly(container),
+            _ => return Err("`container` must be set if and only if `role` is read-write or read-only".to_owned()),
+        };
+        let id = CredentialId(u64::from_be_bytes(parse_hexadecimal("id", &self.id)?));
+        Ok(Claims { pool, id, role, expiry_unix_seconds: self.expiry_unix_seconds })
+    }
+}
+
+fn parse_hexadecimal<const LENGTH: usize>(key: &str, text: &str) -> Result<[u8; LENGTH], String> {
+    let mut bytes = [0; LENGTH];
+    hex::decode_to_slice(text, &mut bytes).map_err(|_| format!("`{key}` must be {} hexadecimal digits", 2 * LENGTH))?;
+    Ok(bytes)
+}
+
+fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return Err(io::Error::other("the path exists and is not a regular file"));
+    }
+    let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    // A temporary file is created with mode 0600, so the secret is never readable by other users.
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,248 @@
+//! Accepts connections, authenticates them, and passes authorized requests to a [`Service`].
+//!
+//! Servers and clients have separate budgets, and clients cannot take all file descriptors, so no amount of client
+//! traffic blocks replication or the pool service.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Claims, CredentialId, Error, FRAGMENT_BYTES_MAX, FragmentRequest, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request,
+    Result, Role, decode,
+};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::authorization::authorize;
+use crate::budget::Budget;
+use crate::buffer_pool::BufferPool;
+use crate::credential::{Credential, Identity};
+use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
+use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_client};
+use crate::reader::FrameReader;
+use crate::responder::{ReplyChannel, Responder};
+use crate::socket::{configure_stream, get_open_file_limit};
+
+/// Bound of the receive buffers of all clients. Peer servers have the same again.
+const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
+/// Bound of the fetched bytes that are being read or sent, for all clients. Peer servers have the same again.
+const REPLY_BUDGET_BYTES: usize = 256 << 20;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a refused connection stays open so that its peer can read the reason.
+const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
+
+const _: () = assert!(2 * (MESSAGE_BYTES_MAX + 2 * PAYLOAD_BYTES_MAX) <= RECEIVE_BUDGET_BYTES);
+
+/// Handles the requests that passed authentication and authorization.
+pub trait Service: Send + Sync + 'static {
+    /// Handles one request. The connection reads no further frame until this returns, which is the backpressure. Long
+    /// work keeps `responder` and returns.
+    fn handle_request(
+        &self,
+        claims: &Claims,
+        request: Request,
+        payload: &[u8],
+        responder: Responder,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// Returns whether `credential` was revoked. It is called for every request from a client.
+    fn is_revoked(&self, credential: CredentialId) -> bool;
+}
+
+/// Serves `listener` with the pool's server credential. It never returns; dropping the future closes every connection.
+pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, service: Arc<S>) {
+    let open_file_limit = get_open_file_limit();
+    let server = Arc::new(Server {
+        credential,
+        service,
+        pool: BufferPool::new(),
+        handshakes: Budget::new("budget for handshakes", open_file_limit / 2),
+        // An eighth of the descriptors is reserved for peers and files.
+        clients: PeerClass::new(open_file_limit - open_file_limit / 8),
+        servers: PeerClass::new(open_file_limit),
+    });
+    tokio::select! {
+        _ = server.accept_connections(listener) => {}
+        _ = server.handshakes.evict_stalled_connections() => {}
+        _ = server.clients.evict_stalled_connections() => {}
+        _ = server.servers.evict_stalled_connections() => {}
+    }
+}
+
+struct Server<S> {
+    credential: Credential,
+    service: Arc<S>,
+    pool: Arc<BufferPool>,
+    handshakes: Budget,
+    clients: PeerClass,
+    servers: PeerClass,
+}
+
+/// The resources of either all clients or all peer servers.
+struct PeerClass {
+    connection_count_max: usize,
+    connections: Semaphore,
+    receive_budget: Budget,
+    reply_budget: Budget,
+}
+
+impl PeerClass {
+    fn new(connection_count_max: usize) -> Self {
+        Self {
+            connection_count_max,
+            connections: Semaphore::new(connection_count_max),
+            receive_budget: Budget::new("memory for partial frames", RECEIVE_BUDGET_BYTES),
+            reply_budget: Budget::new("memory for unsent replies", REPLY_BUDGET_BYTES),
+        }
+    }
+
+    async fn evict_stalled_connections(&self) -> Infallible {
+        tokio::select! {
+            never = self.receive_budget.evict_stalled_connections() => never,
+            never = self.reply_budget.evict_stalled_connections() => never,
+        }
+    }
+}
+
+impl<S: Service> Server<S> {
+    async fn accept_connections(self: &Arc<Self>, listener: TcpListener) -> Infallible {
+        let mut tasks = JoinSet::new();
+        let mut is_failing = false;
+        loop {
+            let permit = self.handshakes.acquire_permit(1).await;
+            let accepted = tokio::select! {
+                accepted = listener.accept() => accepted,
+                Some(_) = tasks.join_next() => continue,
+            };
+            match accepted {
+                Ok((stream, peer)) => {
+                    is_failing = false;
+                    tasks.spawn(self.clone().run_connection(stream, peer, permit));
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut is_failing, true) {
+                        tracing::warn!(%error, "cannot accept connections; retrying");
+                    }
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn run_connection(self: Arc<Self>, mut stream: TcpStream, peer: SocketAddr, permit: OwnedSemaphorePermit) {
+        // Boxed, so that an idle connection does not keep the handshake's state.
+        let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
+            Ok(identity) => self.serve_connection(&mut stream, identity).await,
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(()) | Err(Error::Io(_)) => tracing::debug!(%peer, ?result, "connection ended"),
+            Err(error) => tracing::warn!(%peer, %error, "closed a connection"),
+        }
+    }
+
+    async fn run_handshake(&self, stream: &mut TcpStream, _permit: OwnedSemaphorePermit) -> Result<Identity> {
+        configure_stream(stream)?;
+        let handshake = self.handshakes.wait_for_peer(|| 1, authenticate_client(stream, &self.credential));
+        let timeout_error = |_| Error::Unavailable(format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timeout_error)?
+    }
+
+    async fn serve_connection(&self, stream: &mut TcpStream, identity: Identity) -> Result<()> {
+        let class = if identity.claims.role == Role::Server { &self.servers } else { &self.clients };
+        let connection =
+            Connection { service: &*self.service, class, identity, channel: ReplyChannel::new(identity.claims) };
+        let (channel, outbox) = (&connection.channel, &connection.channel.outbox);
+        let (read_half, write_half) = stream.split();
+        let stream = write_half.as_ref();
+        let mut writer = pin!(outbox.send_frames(stream, || {
+            class.reply_budget.wait_for_peer(|| channel.get_charged_bytes(), outbox.wait_until_writable(stream))
+        }));
+        let reader = FrameReader::new(read_half, &self.pool, Some(&class.receive_budget));
+        // The reader is polled first, so that the replies to a batch of requests leave in one system call.
+        let Err(error) = tokio::select! {
+            biased;
+            result = connection.receive_requests(reader) => result,
+            result = &mut writer => return result,
+        };
+        if !matches!(error, Error::Io(_)) {
+            outbox.push_frame(EncodedFrame::new(FrameKind::Refusal, 0, &error, Payload::new())?, None);
+            // `error` is the cause to report, whether or not the refusal is delivered.
+            let _ = timeout(REFUSAL_LINGER_DURATION, writer).await;
+        }
+        Err(error)
+    }
+}
+
+/// An authenticated connection.
+struct Connection<'a, S> {
+    service: &'a S,
+    class: &'a PeerClass,
+    identity: Identity,
+    channel: Arc<ReplyChannel>,
+}
+
+impl<S: Service> Connection<'_, S> {
+    async fn receive_requests(&self, mut reader: FrameReader<'_>) -> Result<Infallible> {
+        let _permit = self.class.connections.try_acquire().map_err(|_| {
+            let limit = self.class.connection_count_max;
+            Error::Unavailable(format!("the server has reached its limit of {limit} connections; raise RLIMIT_NOFILE"))
+        })?;
+        loop {
+            while let Some(frame) = reader.take_frame()? {
+                self.dispatch_frame(frame).await?;
+            }
+            self.channel.wait_for_window().await;
+            reader.receive_bytes().await?;
+        }
+    }
+
+    async fn dispatch_frame(&self, frame: Frame<'_>) -> Result<()> {
+        self.channel.wait_for_window().await;
+        let request = self.decode_request(frame.message);
+        let responder = match frame.kind {
+            FrameKind::Request => {
+                let permit = match request.as_ref().ok().and_then(estimate_reply_payload_bytes) {
+                    Some(bytes) => Some(self.class.reply_budget.acquire_permit(bytes).await),
+                    None => None,
+                };
+                Responder::new(&self.channel, frame.request_id, permit)
+            }
+            FrameKind::Notification => Responder::for_notification(),
+            kind => return Err(Error::Malformed(format!("expected a request, but received a {kind:?} frame"))),
+        };
+        match request {
+            Ok(request) => self.service.handle_request(&self.identity.claims, request, frame.payload, responder).await,
+            Err(error) => responder.send(Err(error)),
+        }
+        Ok(())
+    }
+
+    fn decode_request(&self, message: &[u8]) -> Result<Request> {
+        self.identity.check_validity(|credential| self.service.is_revoked(credential))?;
+        let request = decode(message)?;
+        authorize(&self.identity.claims, &request)?;
+        Ok(request)
+    }
+}
+
+impl<S> Drop for Connection<'_, S> {
+    fn drop(&mut self) {
+        // Queued replies reference the channel, so they must be removed to free it.
+        self.channel.outbox.close_queue();
+    }
+}
+
+/// Returns the payload size of the reply to a fetch, so that its memory is reserved before the disk is read.
+fn estimate_reply_payload_bytes(request: &Request) -> Option<usize> {
+    let Request::Fragment { request: FragmentRequest::Fetch { ranges, .. }, .. } = request else { return None };
+    if ranges.is_empty() {
+        return Some(FRAGMENT_BYTES_MAX as usize);
+    }
+    Some(ranges.iter().map(|range| range.length as usize).sum::<usize>().min(PAYLOAD_BYTES_MAX))
+}

@@ -1,0 +1,62 @@
+//! Socket options and the process's file descriptor limit.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// The kernel accepts no more data while this much is unsent. The rest waits in the outbox, where a commit can
+/// overtake it.
+const KERNEL_UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// Keepalive probes free the connections of hosts that lost power.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// All ranks of a job connect at the same instant. The kernel lowers this to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+
+/// Binds a listener with a backlog for thousands of simultaneous connects. Call it inside a tokio runtime.
+pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().map_err(|error| Error::Io(format!("cannot listen on {address}: {error}")))
+}
+
+/// Raises this process's soft limit of open files to its hard limit. Each connection needs one descriptor.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, ?maximum, "cannot raise RLIMIT_NOFILE");
+    }
+}
+
+pub(crate) fn get_open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize
+}
+
+pub(crate) fn configure_stream(stream: &TcpStream) -> Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true).map_err(convert_io_error)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    // These options only improve latency and cleanup, and some sandboxed kernels lack them.
+    for result in [socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX), socket.set_tcp_keepalive(&keepalive)] {
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot set a TCP option");
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn convert_io_error(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => Error::Io("the peer closed the connection".to_owned()),
+        _ => Error::Io(error.to_string()),
+    }
+}
