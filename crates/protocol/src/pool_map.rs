@@ -42,6 +42,11 @@ impl ServerEntry {
     pub fn is_reachable(&self) -> bool {
         matches!(self.state, ServerState::Up | ServerState::Draining)
     }
+
+    /// Returns whether the server has ever registered, so that it may hold data.
+    pub fn has_started(&self) -> bool {
+        self.incarnation != Incarnation::default()
+    }
 }
 
 /// The parameters that are fixed at pool creation.
@@ -88,6 +93,11 @@ impl PoolMap {
     /// Returns a server's entry.
     pub fn get_server(&self, server: ServerId) -> Option<&ServerEntry> {
         self.servers.get(server.0 as usize)
+    }
+
+    /// Returns the server that advertises `address`.
+    pub fn find_server(&self, address: &str) -> Option<(ServerId, &ServerEntry)> {
+        self.iter_servers().find(|(_, entry)| entry.address == address)
     }
 
     /// Returns a server's current instance.

@@ -1,0 +1,131 @@
+//! The catalog together with the version of each part's last change, from which any holder computes deltas.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochstore_protocol::{
+    Catalog, CatalogVersion, ContainerId, ContainerRecord, CredentialId, Error, PoolReply, Result,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VersionedCatalog {
+    catalog: Arc<Catalog>,
+    changed_versions: BTreeMap<ContainerId, CatalogVersion>,
+    deletion_version: CatalogVersion,
+    revocation_version: CatalogVersion,
+}
+
+/// The parts of a catalog that changed after `base_version`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CatalogDelta {
+    base_version: CatalogVersion,
+    version: CatalogVersion,
+    last_container: ContainerId,
+    containers: Vec<(CatalogVersion, Arc<ContainerRecord>)>,
+    /// After a deletion, the containers that remain. Tombstones would need a table without a bound.
+    remaining_containers: Option<(CatalogVersion, BTreeSet<ContainerId>)>,
+    revoked_credentials: Option<(CatalogVersion, BTreeSet<CredentialId>)>,
+}
+
+impl VersionedCatalog {
+    pub fn get_catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    pub fn get_record(&self, container: ContainerId) -> Result<&Arc<ContainerRecord>> {
+        self.catalog.containers.get(&container).ok_or_else(|| Error::NotFound(format!("container with id {container}")))
+    }
+
+    pub fn find_record(&self, name: &str) -> Option<&Arc<ContainerRecord>> {
+        self.catalog.containers.values().find(|record| record.name == name)
+    }
+
+    /// Answers `GetContainer`.
+    pub fn get_container(&self, container: ContainerId) -> Result<PoolReply> {
+        self.get_record(container).cloned().map(PoolReply::Container)
+    }
+
+    /// Answers `OpenContainer`.
+    pub fn open_container(&self, name: &str) -> Result<PoolReply> {
+        let record = self.find_record(name).ok_or_else(|| Error::NotFound(format!("container {name:?}")))?;
+        Ok(PoolReply::Container(record.clone()))
+    }
+
+    /// Answers `ListContainers`.
+    pub fn list_containers(&self) -> PoolReply {
+        PoolReply::Containers(self.catalog.containers.values().cloned().collect())
+    }
+
+    /// Inserts or replaces `record` as a new version, and derives its pins from its snapshots.
+    pub(super) fn put_record(&mut self, mut record: ContainerRecord) -> Arc<ContainerRecord> {
+        let catalog = self.begin_version();
+        let pins: BTreeSet<_> = record.snapshots.iter().map(|snapshot| snapshot.epoch).collect();
+        record.retention.pins = pins.into_iter().collect();
+        if catalog.containers.get(&record.id).is_none_or(|previous| previous.retention != record.retention) {
+            record.retention.version = catalog.version;
+        }
+        let record = Arc::new(record);
+        catalog.last_container = catalog.last_container.max(record.id);
+        catalog.containers.insert(record.id, record.clone());
+        self.changed_versions.insert(record.id, self.catalog.version);
+        record
+    }
+
+    pub(super) fn remove_record(&mut self, container: ContainerId) {
+        self.begin_version().containers.remove(&container);
+        self.changed_versions.remove(&container);
+        self.deletion_version = self.catalog.version;
+    }
+
+    pub(super) fn add_revocation(&mut self, credential: CredentialId) {
+        self.begin_version().revoked_credentials.insert(credential);
+        self.revocation_version = self.catalog.version;
+    }
+
+    fn begin_version(&mut self) -> &mut Catalog {
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.version.0 += 1;
+        catalog
+    }
+
+    /// Returns what a holder of `base_version` lacks, if anything.
+    pub fn compute_delta(&self, base_version: CatalogVersion) -> Option<CatalogDelta> {
+        let Catalog { version, last_container, containers, revoked_credentials } = &*self.catalog;
+        let changed = self.changed_versions.iter().filter(|(_, version)| **version > base_version);
+        (*version > base_version).then(|| CatalogDelta {
+            base_version,
+            version: *version,
+            last_container: *last_container,
+            containers: changed.filter_map(|(id, version)| Some((*version, containers.get(id)?.clone()))).collect(),
+            remaining_containers: (self.deletion_version > base_version)
+                .then(|| (self.deletion_version, containers.keys().copied().collect())),
+            revoked_credentials: (self.revocation_version > base_version)
+                .then(|| (self.revocation_version, revoked_credentials.clone())),
+        })
+    }
+
+    /// Returns `false`, and changes nothing, if `delta` is not newer or starts after this version.
+    pub fn apply_delta(&mut self, delta: CatalogDelta) -> bool {
+        if !(delta.base_version..delta.version).contains(&self.catalog.version) {
+            return false;
+        }
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.version = delta.version;
+        catalog.last_container = delta.last_container;
+        for (version, record) in delta.containers {
+            self.changed_versions.insert(record.id, version);
+            catalog.containers.insert(record.id, record);
+        }
+        if let Some((version, remaining)) = delta.remaining_containers {
+            self.deletion_version = version;
+            self.changed_versions.retain(|container, _| remaining.contains(container));
+            catalog.containers.retain(|container, _| remaining.contains(container));
+        }
+        if let Some((version, credentials)) = delta.revoked_credentials {
+            self.revocation_version = version;
+            catalog.revoked_credentials = credentials;
+        }
+        true
+    }
+}

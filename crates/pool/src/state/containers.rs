@@ -1,0 +1,265 @@
+//! The rules for containers, snapshots, provisional pins and horizons.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{
+    ContainerId, ContainerOptions, ContainerRecord, CredentialId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error,
+    MESSAGE_BYTES_MAX, NAME_BYTES_MAX, RequestToken, Result, Retention, Snapshot,
+};
+use serde::{Deserialize, Serialize};
+
+use super::VersionedCatalog;
+
+/// How long a client that died between `BeginSnapshot` and `RecordSnapshot` freezes the horizon.
+pub(super) const PROVISIONAL_PIN_LIFETIME: Duration = Duration::from_secs(30);
+/// Upper bound of one container's provisional pins.
+const PROVISIONAL_PIN_COUNT_MAX: usize = 4096;
+/// An advance that stops short of its `limit` must be at least this long.
+const HORIZON_STEP_MIN: Duration = Duration::from_secs(1);
+/// Upper bound of the encoded catalog, which must fit into one message with the rest of the state.
+const CATALOG_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
+/// Upper bound of the encoded size of a container or snapshot without its name.
+const RECORD_OVERHEAD_BYTES: usize = 64;
+const REVOKED_CREDENTIAL_COUNT_MAX: usize = 65_536;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct ProvisionalPin {
+    frozen_horizon: Epoch,
+    expiry_time: Duration,
+}
+
+/// The snapshots that are being created in one container.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct HorizonFreeze {
+    pins: BTreeMap<RequestToken, ProvisionalPin>,
+    /// The horizon that the pins hold back. New pins freeze this one, so overlapping pins cannot starve an advance.
+    deferred_horizon: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ContainerTable {
+    catalog: VersionedCatalog,
+    /// Has an entry only while a container has provisional pins.
+    freezes: BTreeMap<ContainerId, HorizonFreeze>,
+}
+
+impl ContainerTable {
+    pub fn get_catalog(&self) -> &VersionedCatalog {
+        &self.catalog
+    }
+
+    pub fn create_container(&mut self, name: &str, options: ContainerOptions) -> Result<Arc<ContainerRecord>> {
+        validate_name("container", name)?;
+        let data_count = options.redundancy.data_count;
+        if !(1..=DATA_FRAGMENT_COUNT_MAX).contains(&usize::from(data_count)) {
+            return Err(Error::InvalidArgument(format!(
+                "redundancy has data_count={data_count}; expected 1 to {DATA_FRAGMENT_COUNT_MAX}"
+            )));
+        }
+        if self.catalog.find_record(name).is_some() {
+            return Err(Error::AlreadyExists(format!("container {name:?}")));
+        }
+        self.verify_capacity(name)?;
+        let id = self.catalog.get_catalog().last_container.0.checked_add(1).map(ContainerId);
+        let id = id.ok_or_else(|| Error::NoSpace("all container ids are used".into()))?;
+        let retention = Retention::default();
+        Ok(self.catalog.put_record(ContainerRecord { id, name: name.into(), options, snapshots: vec![], retention }))
+    }
+
+    pub fn delete_container(&mut self, container: ContainerId) -> Result<()> {
+        if container == ContainerId::default() || !self.catalog.get_catalog().is_deleted(container) {
+            self.catalog.get_record(container)?;
+            self.catalog.remove_record(container);
+            self.freezes.remove(&container);
+        }
+        Ok(())
+    }
+
+    pub fn revoke_credential(&mut self, credential: CredentialId) -> Result<()> {
+        let revoked = &self.catalog.get_catalog().revoked_credentials;
+        if revoked.contains(&credential) {
+            return Ok(());
+        }
+        if revoked.len() >= REVOKED_CREDENTIAL_COUNT_MAX {
+            return Err(Error::NoSpace(format!("{REVOKED_CREDENTIAL_COUNT_MAX} credentials are already revoked")));
+        }
+        self.catalog.add_revocation(credential);
+        Ok(())
+    }
+
+    pub fn begin_snapshot(&mut self, now: Duration, token: RequestToken, container: ContainerId) -> Result<Epoch> {
+        let horizon = self.catalog.get_record(container)?.retention.horizon;
+        let freeze = self.freezes.entry(container).or_default();
+        if freeze.pins.len() >= PROVISIONAL_PIN_COUNT_MAX && !freeze.pins.contains_key(&token) {
+            return Err(Error::Unavailable(format!(
+                "{PROVISIONAL_PIN_COUNT_MAX} snapshots are already being created in container {container}"
+            )));
+        }
+        let pin = freeze.pins.entry(token).or_insert(ProvisionalPin {
+            frozen_horizon: horizon.max(freeze.deferred_horizon),
+            expiry_time: now.saturating_add(PROVISIONAL_PIN_LIFETIME),
+        });
+        Ok(pin.frozen_horizon)
+    }
+
+    pub fn release_provisional_pin(&mut self, container: ContainerId, token: RequestToken) {
+        if let Some(freeze) = self.freezes.get_mut(&container) {
+            freeze.pins.remove(&token);
+            self.raise_horizon(container, Epoch::ZERO);
+        }
+    }
+
+    pub fn record_snapshot(
+        &mut self,
+        container: ContainerId,
+        name: &str,
+        epoch: Epoch,
+        expiry_time: Option<Duration>,
+    ) -> Result<Snapshot> {
+        validate_name("snapshot", name)?;
+        let mut record = self.clone_record(container)?;
+        if find_snapshot(&record, name).is_ok() {
+            return Err(Error::AlreadyExists(format!("snapshot {name:?} in container {:?}", record.name)));
+        }
+        if !record.retention.is_readable(epoch) {
+            return Err(Error::EpochReclaimed { epoch, horizon: record.retention.horizon });
+        }
+        self.verify_capacity(name)?;
+        let snapshot = Snapshot { name: name.into(), epoch, expiry_time };
+        record.snapshots.push(snapshot.clone());
+        self.catalog.put_record(record);
+        Ok(snapshot)
+    }
+
+    pub fn renew_snapshot(&mut self, container: ContainerId, name: &str, expiry_time: Duration) -> Result<Snapshot> {
+        let mut record = self.clone_record(container)?;
+        let index = find_snapshot(&record, name)?;
+        let Some(recorded_time) = &mut record.snapshots[index].expiry_time else {
+            return Err(Error::InvalidArgument(format!("snapshot {name:?} does not expire, so it cannot be renewed")));
+        };
+        // Several readers can share a snapshot, and none may shorten the lifetime that another one relies on.
+        *recorded_time = expiry_time.max(*recorded_time);
+        Ok(self.catalog.put_record(record).snapshots[index].clone())
+    }
+
+    pub fn delete_snapshot(&mut self, container: ContainerId, name: &str, is_expiring_only: bool) -> Result<()> {
+        let mut record = self.clone_record(container)?;
+        let snapshot = record.snapshots.remove(find_snapshot(&record, name)?);
+        if is_expiring_only && snapshot.expiry_time.is_none() {
+            return Err(Error::PermissionDenied(format!(
+                "snapshot {name:?} is permanent, and the request may delete only expiring snapshots"
+            )));
+        }
+        self.catalog.put_record(record);
+        Ok(())
+    }
+
+    /// Returns the horizon that an advance aims at, or `None` if the gain does not justify a log entry.
+    pub fn compute_horizon_target(
+        &self,
+        now: Duration,
+        container: ContainerId,
+        limit: Epoch,
+        is_urgent: bool,
+    ) -> Option<Epoch> {
+        let record = self.catalog.get_record(container).ok()?;
+        let deferred_horizon = self.freezes.get(&container).map_or(Epoch::ZERO, |freeze| freeze.deferred_horizon);
+        let current = record.retention.horizon.max(deferred_horizon);
+        let window_start = Epoch::from_unix_time(now.saturating_sub(record.options.history_window));
+        let target = if is_urgent { limit } else { limit.min(window_start) };
+        let is_significant = target == limit || target.to_unix_time() >= current.to_unix_time() + HORIZON_STEP_MIN;
+        (target > current && is_significant).then_some(target)
+    }
+
+    pub fn advance_horizon(&mut self, now: Duration, container: ContainerId, limit: Epoch, is_urgent: bool) {
+        if let Some(target) = self.compute_horizon_target(now, container, limit, is_urgent) {
+            self.raise_horizon(container, target);
+        }
+    }
+
+    /// Raises the horizon towards `target` and any deferred horizon, as far as the provisional pins allow.
+    fn raise_horizon(&mut self, container: ContainerId, mut target: Epoch) {
+        if let Some(freeze) = self.freezes.get_mut(&container) {
+            freeze.deferred_horizon = freeze.deferred_horizon.max(target);
+            target = freeze.pins.values().map(|pin| pin.frozen_horizon).fold(freeze.deferred_horizon, Epoch::min);
+            if freeze.pins.is_empty() {
+                self.freezes.remove(&container);
+            }
+        }
+        if let Ok(record) = self.catalog.get_record(container)
+            && target > record.retention.horizon
+        {
+            let mut record = ContainerRecord::clone(record);
+            record.retention.horizon = target;
+            self.catalog.put_record(record);
+        }
+    }
+
+    pub fn get_next_expiry(&self) -> Option<Duration> {
+        let pin_times = self.freezes.values().flat_map(|freeze| freeze.pins.values()).map(|pin| pin.expiry_time);
+        let snapshots = self.catalog.get_catalog().containers.values().flat_map(|record| &record.snapshots);
+        pin_times.chain(snapshots.filter_map(|snapshot| snapshot.expiry_time)).min()
+    }
+
+    pub fn expire_pins(&mut self, now: Duration) {
+        self.update_expiry_times(|time| (time > now).then_some(time));
+    }
+
+    pub fn rebase_clock(&mut self, old_time: Duration, new_time: Duration) {
+        self.update_expiry_times(|time| Some(new_time.saturating_add(time.saturating_sub(old_time))));
+    }
+
+    /// Replaces the expiry time of every provisional pin and expiring snapshot. `None` removes it.
+    fn update_expiry_times(&mut self, compute_time: impl Fn(Duration) -> Option<Duration>) {
+        let update_time = |time: &mut Duration| compute_time(*time).map(|new_time| *time = new_time).is_some();
+        for (container, previous) in &self.catalog.get_catalog().clone().containers {
+            let mut record = ContainerRecord::clone(previous);
+            record.snapshots.retain_mut(|snapshot| snapshot.expiry_time.as_mut().is_none_or(update_time));
+            if record != **previous {
+                self.catalog.put_record(record);
+            }
+            if let Some(freeze) = self.freezes.get_mut(container) {
+                freeze.pins.retain(|_, pin| update_time(&mut pin.expiry_time));
+                self.raise_horizon(*container, Epoch::ZERO);
+            }
+        }
+    }
+
+    fn clone_record(&self, container: ContainerId) -> Result<ContainerRecord> {
+        self.catalog.get_record(container).map(|record| ContainerRecord::clone(record))
+    }
+
+    fn verify_capacity(&self, new_name: &str) -> Result<()> {
+        let records = self.catalog.get_catalog().containers.values();
+        let names = records.flat_map(|record| record.snapshots.iter().map(|entry| &entry.name).chain([&record.name]));
+        let used_bytes: usize = names.map(|name| name.len() + RECORD_OVERHEAD_BYTES).sum();
+        if used_bytes + new_name.len() + RECORD_OVERHEAD_BYTES > CATALOG_BYTES_MAX {
+            return Err(Error::NoSpace(format!(
+                "the catalog of containers and snapshots has reached its limit of {CATALOG_BYTES_MAX} bytes"
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn find_snapshot(record: &ContainerRecord, name: &str) -> Result<usize> {
+    let index = record.snapshots.iter().position(|snapshot| snapshot.name == name);
+    index.ok_or_else(|| Error::NotFound(format!("snapshot {name:?} in container {:?}", record.name)))
+}
+
+fn validate_name(kind: &str, name: &str) -> Result<()> {
+    if !(1..=NAME_BYTES_MAX).contains(&name.len()) {
+        let length = name.len();
+        return Err(Error::InvalidArgument(format!("{kind} name has {length} bytes; expected 1 to {NAME_BYTES_MAX}")));
+    }
+    if name.contains(char::is_control) {
+        return Err(Error::InvalidArgument(format!("{kind} name {name:?} contains a control character")));
+    }
+    // `CONTAINER/ARRAY` paths are split at the first slash.
+    if kind == "container" && name.contains('/') {
+        return Err(Error::InvalidArgument(format!("container name {name:?} contains '/'")));
+    }
+    Ok(())
+}

@@ -1,0 +1,209 @@
+//! The pool service's replicated state machine.
+//!
+//! It has no I/O, clock or randomness: the leader's time is a parameter of every change. A refused request changes
+//! neither the map nor the catalog.
+
+mod catalog;
+mod containers;
+mod servers;
+#[cfg(test)]
+mod tests;
+mod tokens;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId, INDEX_REPLICA_COUNT, PoolId,
+    PoolMap, PoolReply, PoolRequest, Result, ServerInstance,
+};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use catalog::{CatalogDelta, VersionedCatalog};
+use containers::ContainerTable;
+pub use servers::MembershipChange;
+use servers::ServerTable;
+use tokens::{TokenKey, TokenTable};
+
+/// The pool map, the catalog and the recorded group configurations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PoolState {
+    pool: PoolId,
+    /// `None` until `Format`.
+    servers: Option<ServerTable>,
+    containers: ContainerTable,
+    /// Indexed by group id.
+    configurations: Vec<GroupConfiguration>,
+    tokens: TokenTable,
+}
+
+impl PoolState {
+    /// Returns the state that precedes `PoolRequest::Format`.
+    pub fn new(pool: PoolId) -> Self {
+        Self {
+            pool,
+            servers: None,
+            containers: ContainerTable::default(),
+            configurations: Vec::new(),
+            tokens: TokenTable::default(),
+        }
+    }
+
+    /// Returns the pool map, or `None` before `Format`. All servers are `Down` until they register.
+    pub fn get_map(&self) -> Option<&Arc<PoolMap>> {
+        self.servers.as_ref().map(ServerTable::get_map)
+    }
+
+    /// Returns the catalog.
+    pub fn get_catalog(&self) -> &Arc<Catalog> {
+        self.containers.get_catalog().get_catalog()
+    }
+
+    pub(crate) fn get_versioned_catalog(&self) -> &VersionedCatalog {
+        self.containers.get_catalog()
+    }
+
+    /// Executes a read or an update at the leader's time `now`, which counts from 1970.
+    ///
+    /// `ReportUnreachable` changes nothing, and `GetServiceStatus` is refused: both concern the surrounding service.
+    pub fn execute_request(&mut self, now: Duration, request: &PoolRequest) -> Result<PoolReply> {
+        if self.servers.is_none() && !matches!(request, PoolRequest::Format { .. }) {
+            return Err(make_unformatted_error());
+        }
+        let Some(key) = TokenKey::from_request(request) else { return self.execute_once(now, request) };
+        if let Some(result) = self.tokens.get_result(key) {
+            return result.clone();
+        }
+        let result = self.execute_once(now, request);
+        self.tokens.insert_result(key, result.clone());
+        result
+    }
+
+    /// Applies registrations, failures and readmissions as one map version. Stale changes are skipped.
+    pub fn change_membership(&mut self, changes: &[MembershipChange]) {
+        if let Some(servers) = &mut self.servers {
+            servers.change_membership(changes);
+        }
+    }
+
+    /// Returns the current instance of the server process that registered with `process_token`, if it is the latest.
+    pub fn find_registration(&self, address: &str, process_token: u64) -> Option<ServerInstance> {
+        self.servers.as_ref()?.find_registration(address, process_token)
+    }
+
+    /// Returns whether one more server can be marked `Down` without an administrator.
+    pub fn is_automatic_exclusion_allowed(&self) -> bool {
+        self.servers.as_ref().is_some_and(ServerTable::is_automatic_exclusion_allowed)
+    }
+
+    /// Returns the earliest time at which `expire_pins` has an effect.
+    pub fn get_next_expiry(&self) -> Option<Duration> {
+        self.containers.get_next_expiry()
+    }
+
+    /// Removes the provisional pins and expiring snapshots whose time is at or before `now`.
+    pub fn expire_pins(&mut self, now: Duration) {
+        self.containers.expire_pins(now);
+    }
+
+    /// Continues on another leader's clock: each pin keeps at `new_time` the lifetime that it had at `old_time`.
+    pub fn rebase_clock(&mut self, old_time: Duration, new_time: Duration) {
+        self.containers.rebase_clock(old_time, new_time);
+    }
+
+    /// Returns whether `AdvanceHorizon` with these arguments would change the state.
+    pub fn is_horizon_advance_due(&self, now: Duration, container: ContainerId, limit: Epoch, is_urgent: bool) -> bool {
+        self.containers.compute_horizon_target(now, container, limit, is_urgent).is_some()
+    }
+
+    /// Answers `GetConfigurations`.
+    pub fn get_configurations(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<PoolReply> {
+        let configurations = groups.into_iter().map(|group| Ok((group, self.get_configuration(group)?.clone())));
+        Ok(PoolReply::Configurations(configurations.collect::<Result<_>>()?))
+    }
+
+    fn execute_once(&mut self, now: Duration, request: &PoolRequest) -> Result<PoolReply> {
+        match request {
+            PoolRequest::Format { servers, group_count } => match &self.servers {
+                Some(table) => table.verify_same_format(servers, *group_count)?,
+                None => {
+                    self.servers = Some(ServerTable::new(self.pool, servers, *group_count)?);
+                    self.configurations = vec![GroupConfiguration::default(); usize::from(*group_count)];
+                }
+            },
+            PoolRequest::Extend(servers) => self.get_servers_mut()?.extend_pool(servers)?,
+            PoolRequest::Drain(servers) => self.get_servers_mut()?.drain_servers(servers)?,
+            PoolRequest::Exclude(servers) => self.get_servers_mut()?.exclude_servers(servers)?,
+            PoolRequest::Reintegrate(servers) => self.get_servers_mut()?.reintegrate_servers(servers)?,
+            PoolRequest::GetServiceStatus => {
+                return Err(Error::InvalidArgument("GetServiceStatus needs a running pool service".into()));
+            }
+            PoolRequest::ReportUnreachable { .. } => {}
+            PoolRequest::CreateContainer { name, options, .. } => {
+                return self.containers.create_container(name, *options).map(PoolReply::Container);
+            }
+            PoolRequest::OpenContainer(name) => return self.get_versioned_catalog().open_container(name),
+            PoolRequest::GetContainer(container) => return self.get_versioned_catalog().get_container(*container),
+            PoolRequest::ListContainers => return Ok(self.get_versioned_catalog().list_containers()),
+            PoolRequest::DeleteContainer(container) => self.containers.delete_container(*container)?,
+            PoolRequest::BeginSnapshot { token, container } => {
+                return self.containers.begin_snapshot(now, *token, *container).map(PoolReply::Horizon);
+            }
+            PoolRequest::RecordSnapshot { token, container, name, epoch, lifetime } => {
+                let expiry_time = lifetime.map(|lifetime| now.saturating_add(lifetime));
+                let result = self.containers.record_snapshot(*container, name, *epoch, expiry_time);
+                self.containers.release_provisional_pin(*container, *token);
+                return result.map(PoolReply::Snapshot);
+            }
+            PoolRequest::RenewSnapshot { container, name, lifetime } => {
+                let expiry_time = now.saturating_add(*lifetime);
+                return self.containers.renew_snapshot(*container, name, expiry_time).map(PoolReply::Snapshot);
+            }
+            PoolRequest::DeleteSnapshot { container, name, is_expiring_only, .. } => {
+                self.containers.delete_snapshot(*container, name, *is_expiring_only)?;
+            }
+            PoolRequest::AdvanceHorizon { container, limit, is_urgent } => {
+                self.containers.advance_horizon(now, *container, *limit, *is_urgent);
+                return self.get_versioned_catalog().get_container(*container);
+            }
+            PoolRequest::GetConfigurations(groups) => return self.get_configurations(groups.iter().copied()),
+            PoolRequest::SwapConfigurations(swaps) => return self.swap_configurations(swaps),
+            PoolRequest::RevokeCredential(credential) => self.containers.revoke_credential(*credential)?,
+        }
+        Ok(PoolReply::Done)
+    }
+
+    fn get_servers_mut(&mut self) -> Result<&mut ServerTable> {
+        self.servers.as_mut().ok_or_else(make_unformatted_error)
+    }
+
+    fn get_configuration(&self, group: GroupId) -> Result<&GroupConfiguration> {
+        self.configurations.get(usize::from(group.0)).ok_or_else(|| {
+            Error::InvalidArgument(format!("group {group} is not below group_count={}", self.configurations.len()))
+        })
+    }
+
+    fn swap_configurations(&mut self, swaps: &[ConfigurationSwap]) -> Result<PoolReply> {
+        for ConfigurationSwap { group, configuration, .. } in swaps {
+            self.get_configuration(*group)?;
+            let replica_count = configuration.replicas.len();
+            if !(1..=INDEX_REPLICA_COUNT).contains(&replica_count) {
+                return Err(Error::InvalidArgument(format!(
+                    "the configuration of group {group} has {replica_count} replicas; expected 1 to {INDEX_REPLICA_COUNT}"
+                )));
+            }
+        }
+        for swap in swaps {
+            let recorded = &mut self.configurations[usize::from(swap.group.0)];
+            // Ascending ids keep a delayed duplicate from matching a second time.
+            if recorded.id == swap.expected && swap.configuration.id > recorded.id {
+                *recorded = swap.configuration.clone();
+            }
+        }
+        self.get_configurations(swaps.iter().map(|swap| swap.group))
+    }
+}
+
+pub(crate) fn make_unformatted_error() -> Error {
+    Error::Unavailable("the pool is not formatted yet".into())
+}

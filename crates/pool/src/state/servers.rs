@@ -1,0 +1,282 @@
+//! The rules for changes to the pool map.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use epochstore_protocol::{
+    Error, GROUP_COUNT_MAX, Incarnation, MapVersion, NewServer, PARITY_FRAGMENT_COUNT, PoolId, PoolMap, PoolParameters,
+    Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerEntry, ServerId, ServerInstance, ServerState,
+};
+use serde::{Deserialize, Serialize};
+
+/// Upper bound of the length of an address or a fault domain name.
+const LABEL_BYTES_MAX: usize = 255;
+/// Automatic exclusion pauses once one in this many servers is down: the cause is then probably not in the servers.
+const DOWN_FRACTION_DIVISOR: usize = 4;
+/// In a small pool, this many servers can be down although they exceed the fraction.
+const DOWN_COUNT_ALLOWANCE: usize = 3;
+/// Automatic exclusion leaves enough servers for the narrowest stripe.
+const UP_COUNT_MIN: usize = 1 + PARITY_FRAGMENT_COUNT;
+
+/// A change of a server's liveness, decided by the pool service's leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MembershipChange {
+    /// Gives a new process the incarnation after `previous`, if that is still the current one. The comparison keeps a
+    /// delayed request of a dead process from displacing its successor.
+    Register {
+        /// The server and the incarnation that the map has for it.
+        previous: ServerInstance,
+        /// Drawn at random by the process, which recognizes its registration by it.
+        process_token: u64,
+    },
+    /// Marks a failed instance `Down`, unless automatic exclusion is paused.
+    MarkDown(ServerInstance),
+    /// Returns a live instance that is `Down` to the pool, with the same incarnation.
+    Readmit(ServerInstance),
+}
+
+/// What the pool service knows about a server beyond its map entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct ServerRecord {
+    /// The state that the administrator chose: the entry has it whenever the server is alive. Never `Down`.
+    assigned_state: ServerState,
+    process_token: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ServerTable {
+    map: Arc<PoolMap>,
+    /// Parallel to `map.servers`.
+    records: Vec<ServerRecord>,
+}
+
+impl ServerTable {
+    pub fn new(pool: PoolId, servers: &[NewServer], group_count: u16) -> Result<Self> {
+        if servers.len() < SERVER_COUNT_MIN {
+            let server_count = servers.len();
+            return Err(Error::InvalidArgument(format!(
+                "a pool needs at least {SERVER_COUNT_MIN} servers, got {server_count}"
+            )));
+        }
+        if !(1..=GROUP_COUNT_MAX).contains(&usize::from(group_count)) {
+            return Err(Error::InvalidArgument(format!("group_count={group_count}; expected 1 to {GROUP_COUNT_MAX}")));
+        }
+        let parameters = PoolParameters { pool, group_count, initial_server_count: servers.len() as u32 };
+        let mut table = Self { map: Arc::new(PoolMap::new(parameters)), records: Vec::new() };
+        table.extend_pool(servers)?;
+        Ok(table)
+    }
+
+    pub fn get_map(&self) -> &Arc<PoolMap> {
+        &self.map
+    }
+
+    /// Accepts only a repetition of the `Format` that created the pool.
+    pub fn verify_same_format(&self, servers: &[NewServer], group_count: u16) -> Result<()> {
+        let parameters = self.map.parameters;
+        let is_same = parameters.group_count == group_count
+            && parameters.initial_server_count as usize == servers.len()
+            && servers
+                .iter()
+                .zip(&self.map.servers)
+                .all(|(server, entry)| server.address == entry.address && server.fault_domain == entry.fault_domain);
+        if is_same {
+            return Ok(());
+        }
+        Err(Error::AlreadyExists(format!(
+            "pool {} was formatted with other servers or another group_count ({} servers, group_count={})",
+            parameters.pool, parameters.initial_server_count, parameters.group_count
+        )))
+    }
+
+    /// Skips servers that are already in the pool, so that the request can be repeated.
+    pub fn extend_pool(&mut self, servers: &[NewServer]) -> Result<()> {
+        let mut addresses = BTreeSet::new();
+        let mut additions = Vec::new();
+        for server in servers {
+            validate_server(server)?;
+            let address = &server.address;
+            if !addresses.insert(address) {
+                return Err(Error::InvalidArgument(format!("address {address} is listed twice")));
+            }
+            match self.map.find_server(address) {
+                None => additions.push(server),
+                Some((id, entry)) if entry.state == ServerState::Excluded => {
+                    return Err(Error::AlreadyExists(format!("{address} is excluded server {id}; reintegrate it")));
+                }
+                Some((id, entry)) if entry.fault_domain != server.fault_domain => {
+                    let domain = &entry.fault_domain;
+                    return Err(Error::AlreadyExists(format!("{address} is server {id} in fault domain {domain:?}")));
+                }
+                Some(_) => {}
+            }
+        }
+        let server_count = self.records.len() + additions.len();
+        if server_count > SERVER_COUNT_MAX {
+            return Err(Error::InvalidArgument(format!(
+                "the pool would have {server_count} servers; the limit is {SERVER_COUNT_MAX}"
+            )));
+        }
+        let version = self.get_next_version();
+        for NewServer { address, fault_domain } in additions {
+            let map = Arc::make_mut(&mut self.map);
+            map.version = version;
+            map.servers.push(ServerEntry {
+                address: address.clone(),
+                fault_domain: fault_domain.clone(),
+                state: ServerState::Down,
+                incarnation: Incarnation::default(),
+                changed_version: version,
+            });
+            self.records.push(ServerRecord { assigned_state: ServerState::Up, process_token: None });
+        }
+        Ok(())
+    }
+
+    pub fn drain_servers(&mut self, servers: &[ServerId]) -> Result<()> {
+        let mut indexes = self.resolve_servers(servers)?;
+        indexes.retain(|&index| self.records[index].assigned_state == ServerState::Up);
+        self.verify_remaining_servers(&indexes)?;
+        self.assign_state(&indexes, ServerState::Draining);
+        Ok(())
+    }
+
+    pub fn exclude_servers(&mut self, servers: &[ServerId]) -> Result<()> {
+        let mut indexes = self.resolve_servers(servers)?;
+        indexes.retain(|&index| self.records[index].assigned_state != ServerState::Excluded);
+        self.verify_remaining_servers(&indexes)?;
+        // Excluding only servers that are already down makes nothing unreadable, so other failures do not count then.
+        let is_any_reachable = indexes.iter().any(|&index| self.map.servers[index].is_reachable());
+        let is_lost = |(index, entry): &(usize, &ServerEntry)| {
+            entry.has_started() && (indexes.contains(index) || is_any_reachable && entry.state == ServerState::Down)
+        };
+        let lost: Vec<_> = self.map.servers.iter().enumerate().filter(is_lost).map(|(index, _)| index).collect();
+        if lost.len() > PARITY_FRAGMENT_COUNT {
+            return Err(Error::InvalidArgument(format!(
+                "servers {lost:?} would be excluded or down at once, but stripes survive only \
+                 {PARITY_FRAGMENT_COUNT} losses; exclude fewer at a time, and wait for the rebuild in between"
+            )));
+        }
+        self.assign_state(&indexes, ServerState::Excluded);
+        Ok(())
+    }
+
+    pub fn reintegrate_servers(&mut self, servers: &[ServerId]) -> Result<()> {
+        let indexes = self.resolve_servers(servers)?;
+        self.assign_state(&indexes, ServerState::Up);
+        Ok(())
+    }
+
+    pub fn change_membership(&mut self, changes: &[MembershipChange]) {
+        let version = self.get_next_version();
+        for change in changes {
+            let (MembershipChange::Register { previous: instance, .. }
+            | MembershipChange::MarkDown(instance)
+            | MembershipChange::Readmit(instance)) = *change;
+            if self.map.get_instance(instance.server) != Some(instance) {
+                continue;
+            }
+            let index = instance.server.0 as usize;
+            let entry = &self.map.servers[index];
+            let assigned_state = self.records[index].assigned_state;
+            match *change {
+                MembershipChange::Register { process_token, .. } => {
+                    if self.records[index].process_token.replace(process_token) != Some(process_token) {
+                        let entry = self.change_entry(index, version);
+                        entry.incarnation.0 += 1;
+                        entry.state = assigned_state;
+                    }
+                }
+                MembershipChange::MarkDown(_) => {
+                    if entry.is_reachable() && self.is_automatic_exclusion_allowed() {
+                        self.change_entry(index, version).state = ServerState::Down;
+                    }
+                }
+                MembershipChange::Readmit(_) => {
+                    if entry.state == ServerState::Down && entry.has_started() {
+                        self.change_entry(index, version).state = assigned_state;
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn find_registration(&self, address: &str, process_token: u64) -> Option<ServerInstance> {
+        let (server, entry) = self.map.find_server(address)?;
+        let is_match = self.records[server.0 as usize].process_token == Some(process_token);
+        is_match.then_some(ServerInstance { server, incarnation: entry.incarnation })
+    }
+
+    pub fn is_automatic_exclusion_allowed(&self) -> bool {
+        let servers = &self.map.servers;
+        let down_count = servers.iter().filter(|entry| entry.has_started() && entry.state == ServerState::Down).count();
+        let reachable_count = servers.iter().filter(|entry| entry.is_reachable()).count();
+        let down_count_max = DOWN_COUNT_ALLOWANCE.max((down_count + reachable_count) / DOWN_FRACTION_DIVISOR);
+        down_count < down_count_max && reachable_count > UP_COUNT_MIN
+    }
+
+    fn get_next_version(&self) -> MapVersion {
+        MapVersion(self.map.version.0 + 1)
+    }
+
+    fn change_entry(&mut self, index: usize, version: MapVersion) -> &mut ServerEntry {
+        let map = Arc::make_mut(&mut self.map);
+        map.version = version;
+        map.servers[index].changed_version = version;
+        &mut map.servers[index]
+    }
+
+    fn resolve_servers(&self, servers: &[ServerId]) -> Result<BTreeSet<usize>> {
+        let server_count = self.records.len();
+        let resolve_server = |server: &ServerId| match server.0 as usize {
+            index if index < server_count => Ok(index),
+            _ => Err(Error::NotFound(format!("server {server}; the pool's ids are below {server_count}"))),
+        };
+        servers.iter().map(resolve_server).collect()
+    }
+
+    /// Refuses to take `indexes` out of their groups if too few servers would remain.
+    fn verify_remaining_servers(&self, indexes: &BTreeSet<usize>) -> Result<()> {
+        let is_up = |index: &usize| self.map.servers[*index].state == ServerState::Up;
+        let is_assigned = |index: &usize| self.records[*index].assigned_state == ServerState::Up;
+        let others = (0..self.records.len()).filter(|index| !indexes.contains(index));
+        // Servers that are down count as remaining only if the request removes none that is up.
+        let remaining_count =
+            if indexes.iter().any(is_up) { others.filter(is_up).count() } else { others.filter(is_assigned).count() };
+        if remaining_count < SERVER_COUNT_MIN && !indexes.is_empty() {
+            return Err(Error::InvalidArgument(format!(
+                "removing servers {indexes:?} would leave {remaining_count} servers, and a pool needs \
+                 {SERVER_COUNT_MIN}; extend the pool first"
+            )));
+        }
+        Ok(())
+    }
+
+    fn assign_state(&mut self, indexes: &BTreeSet<usize>, assigned_state: ServerState) {
+        let version = self.get_next_version();
+        for &index in indexes {
+            self.records[index].assigned_state = assigned_state;
+            let entry = &self.map.servers[index];
+            // An excluded server is not probed, so it returns as `Down` and asks for readmission if it is alive.
+            let is_immediate = assigned_state == ServerState::Excluded || entry.is_reachable();
+            let state = if is_immediate { assigned_state } else { ServerState::Down };
+            if state != entry.state {
+                self.change_entry(index, version).state = state;
+            }
+        }
+    }
+}
+
+fn validate_server(NewServer { address, fault_domain }: &NewServer) -> Result<()> {
+    if address.len() > LABEL_BYTES_MAX || fault_domain.len() > LABEL_BYTES_MAX {
+        return Err(Error::InvalidArgument(format!(
+            "address has {} bytes and fault_domain has {}; the limit for each is {LABEL_BYTES_MAX}",
+            address.len(),
+            fault_domain.len()
+        )));
+    }
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => Ok(()),
+        _ => Err(Error::InvalidArgument(format!("address {address:?} is not of the form host:port"))),
+    }
+}

@@ -1,0 +1,259 @@
+use epochstore_protocol::{
+    CatalogVersion, ConfigurationId, ContainerOptions, CredentialId, Incarnation, MapVersion, NewServer, Redundancy,
+    Retention, ServerId, ServerState, decode, encode,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::containers::PROVISIONAL_PIN_LIFETIME;
+use super::*;
+
+const NOW: Duration = Duration::from_secs(1_000_000);
+const SECOND: Duration = Duration::from_secs(1);
+const CONTAINER: ContainerId = ContainerId(1);
+
+fn make_server(index: u32) -> NewServer {
+    NewServer { address: format!("host-{index}:7000"), fault_domain: String::new() }
+}
+
+fn make_format(server_count: u32) -> PoolRequest {
+    PoolRequest::Format { servers: (0..server_count).map(make_server).collect(), group_count: 8 }
+}
+
+fn make_instance(server: u32, incarnation: u32) -> ServerInstance {
+    ServerInstance { server: ServerId(server), incarnation: Incarnation(incarnation) }
+}
+
+fn make_registration(server: u32, previous: u32, process_token: u64) -> MembershipChange {
+    MembershipChange::Register { previous: make_instance(server, previous), process_token }
+}
+
+fn make_creation(token: u64, name: &str) -> PoolRequest {
+    PoolRequest::CreateContainer { token, name: name.into(), options: ContainerOptions::default() }
+}
+
+fn make_recording(token: u64, name: &str, epoch: Epoch, lifetime: Option<Duration>) -> PoolRequest {
+    PoolRequest::RecordSnapshot { token, container: CONTAINER, name: name.into(), epoch, lifetime }
+}
+
+fn make_ids(servers: &[u32]) -> Vec<ServerId> {
+    servers.iter().copied().map(ServerId).collect()
+}
+
+/// Returns a pool with all servers up and one container.
+fn create_pool(server_count: u32) -> PoolState {
+    let mut state = PoolState::new(PoolId(1));
+    state.execute_request(NOW, &make_format(server_count)).unwrap();
+    state.change_membership(&(0..server_count).map(|server| make_registration(server, 0, 1)).collect::<Vec<_>>());
+    state.execute_request(NOW, &make_creation(0, "storm")).unwrap();
+    state
+}
+
+fn get_server_state(state: &PoolState, server: usize) -> ServerState {
+    state.get_map().unwrap().servers[server].state
+}
+
+fn get_retention(state: &PoolState) -> &Retention {
+    &state.get_catalog().containers[&CONTAINER].retention
+}
+
+fn advance_horizon(state: &mut PoolState, now: Duration, limit: Epoch, is_urgent: bool) -> Epoch {
+    state.execute_request(now, &PoolRequest::AdvanceHorizon { container: CONTAINER, limit, is_urgent }).unwrap();
+    get_retention(state).horizon
+}
+
+#[track_caller]
+fn assert_refused(state: &mut PoolState, request: PoolRequest, expected_text: &str) {
+    let before = (state.get_map().cloned(), state.get_catalog().clone());
+    let message = state.execute_request(NOW, &request).unwrap_err().to_string();
+    assert!(message.contains(expected_text), "{message:?} does not contain {expected_text:?}");
+    assert_eq!((state.get_map().cloned(), state.get_catalog().clone()), before);
+}
+
+#[test]
+fn format_is_validated_and_idempotent() {
+    let mut state = PoolState::new(PoolId(1));
+    assert_refused(&mut state, PoolRequest::ListContainers, "not formatted");
+    assert_refused(&mut state, make_format(4), "at least 5 servers");
+    assert_refused(&mut state, PoolRequest::Format { servers: vec![make_server(0); 5], group_count: 8 }, "twice");
+    let mut state = create_pool(5);
+    assert_eq!(state.execute_request(NOW, &make_format(5)), Ok(PoolReply::Done));
+    assert_eq!(state.get_map().unwrap().version, MapVersion(2));
+    assert_refused(&mut state, make_format(6), "formatted with other servers");
+    let server = NewServer { address: "host".into(), fault_domain: String::new() };
+    assert_refused(&mut state, PoolRequest::Extend(vec![make_server(5), server]), "host:port");
+    for _ in 0..2 {
+        state.execute_request(NOW, &PoolRequest::Extend(vec![make_server(5)])).unwrap();
+        assert_eq!(state.get_map().unwrap().version, MapVersion(3));
+    }
+}
+
+#[test]
+fn delayed_changes_do_not_affect_a_newer_incarnation() {
+    let mut state = create_pool(5);
+    state.change_membership(&[make_registration(0, 1, 20), make_registration(0, 2, 20)]);
+    state.change_membership(&[make_registration(0, 1, 10), MembershipChange::MarkDown(make_instance(0, 1))]);
+    assert_eq!(state.find_registration("host-0:7000", 20), Some(make_instance(0, 2)));
+    assert_eq!(state.find_registration("host-0:7000", 10), None);
+    assert_eq!(get_server_state(&state, 0), ServerState::Up);
+    assert_eq!(state.get_map().unwrap().version, MapVersion(3));
+}
+
+#[test]
+fn automatic_exclusion_pauses_above_a_fraction() {
+    for (server_count, expected_down_count) in [(5, 2), (6, 3), (18, 4), (20, 5), (1000, 250)] {
+        let mut state = create_pool(server_count);
+        let changes: Vec<_> = (0..server_count).map(|id| MembershipChange::MarkDown(make_instance(id, 1))).collect();
+        state.change_membership(&changes);
+        let down_count = state.get_map().unwrap().servers.iter().filter(|entry| !entry.is_reachable()).count();
+        assert_eq!(down_count, expected_down_count, "server_count={server_count}");
+    }
+}
+
+#[test]
+fn draining_and_excluded_states_survive_failures_and_restarts() {
+    let mut state = create_pool(8);
+    state.execute_request(NOW, &PoolRequest::Drain(make_ids(&[0]))).unwrap();
+    state.execute_request(NOW, &PoolRequest::Exclude(make_ids(&[1]))).unwrap();
+    state.change_membership(&[MembershipChange::MarkDown(make_instance(0, 1))]);
+    assert_eq!(get_server_state(&state, 0), ServerState::Down);
+    state.change_membership(&[make_registration(0, 1, 2), make_registration(1, 1, 2)]);
+    assert_eq!([0, 1].map(|server| get_server_state(&state, server)), [ServerState::Draining, ServerState::Excluded]);
+    state.execute_request(NOW, &PoolRequest::Reintegrate(make_ids(&[0, 1]))).unwrap();
+    state.change_membership(&[MembershipChange::Readmit(make_instance(1, 2))]);
+    assert_eq!([0, 1].map(|server| get_server_state(&state, server)), [ServerState::Up; 2]);
+}
+
+#[test]
+fn removal_beyond_the_redundancy_is_refused() {
+    let mut state = create_pool(10);
+    assert_refused(&mut state, PoolRequest::Drain(make_ids(&[0, 1, 2, 3, 4, 5])), "would leave 4 servers");
+    assert_refused(&mut state, PoolRequest::Exclude(make_ids(&[0, 1, 2])), "only 2 losses");
+    assert_refused(&mut state, PoolRequest::Exclude(make_ids(&[10])), "server 10");
+    state.change_membership(&[7, 8, 9].map(|server| MembershipChange::MarkDown(make_instance(server, 1))));
+    assert_refused(&mut state, PoolRequest::Exclude(make_ids(&[0])), "[0, 7, 8, 9]");
+    state.execute_request(NOW, &PoolRequest::Exclude(make_ids(&[7, 8]))).unwrap();
+    state.execute_request(NOW, &PoolRequest::Exclude(make_ids(&[0]))).unwrap();
+}
+
+#[test]
+fn repeated_token_returns_the_first_result() {
+    let mut state = create_pool(5);
+    let first = state.execute_request(NOW, &make_creation(7, "other"));
+    assert_eq!(state.execute_request(NOW, &make_creation(7, "other")), first);
+    assert_refused(&mut state, make_creation(8, "other"), "already exists");
+
+    let deletion =
+        PoolRequest::DeleteSnapshot { token: 2, container: CONTAINER, name: "a".into(), is_expiring_only: false };
+    state.execute_request(NOW, &make_recording(1, "a", Epoch(5), None)).unwrap();
+    state.execute_request(NOW, &deletion).unwrap();
+    state.execute_request(NOW, &make_recording(3, "a", Epoch(6), None)).unwrap();
+    assert_eq!(state.execute_request(NOW, &deletion), Ok(PoolReply::Done));
+    assert_eq!(get_retention(&state).pins, [Epoch(6)]);
+
+    for token in 0..tokens::TOKEN_COUNT_MAX as u64 {
+        state.execute_request(NOW, &make_creation(100 + token, "")).unwrap_err();
+    }
+    assert_refused(&mut state, make_creation(7, "other"), "already exists");
+}
+
+#[test]
+fn invalid_catalog_requests_are_refused() {
+    let mut state = create_pool(5);
+    assert_refused(&mut state, make_creation(1, "a/b"), "'/'");
+    assert_refused(&mut state, make_creation(2, "a\n"), "control character");
+    let options = ContainerOptions { redundancy: Redundancy { data_count: 0 }, ..ContainerOptions::default() };
+    assert_refused(&mut state, PoolRequest::CreateContainer { token: 3, name: "a".into(), options }, "data_count=0");
+    assert_refused(&mut state, PoolRequest::DeleteContainer(ContainerId(2)), "id 2");
+    state.execute_request(NOW, &make_recording(4, "a", Epoch(5), None)).unwrap();
+    let deletion =
+        PoolRequest::DeleteSnapshot { token: 5, container: CONTAINER, name: "a".into(), is_expiring_only: true };
+    assert_refused(&mut state, deletion, "permanent");
+    advance_horizon(&mut state, NOW, Epoch(9), true);
+    assert_refused(&mut state, make_recording(6, "b", Epoch(6), None), "below horizon 9");
+    state.execute_request(NOW, &make_recording(7, "b", Epoch(5), None)).unwrap();
+}
+
+#[test]
+fn horizon_trails_by_the_history_window_and_reaches_the_limit() {
+    let mut state = create_pool(5);
+    let limit = Epoch(Epoch::from_unix_time(NOW - 9 * SECOND - SECOND / 2).0 + 3);
+    assert_eq!(advance_horizon(&mut state, NOW, limit, false), Epoch::from_unix_time(NOW - 10 * SECOND));
+    assert!(!state.is_horizon_advance_due(NOW + SECOND / 4, CONTAINER, limit, false));
+    assert_eq!(advance_horizon(&mut state, NOW + SECOND * 3 / 4, limit, false), limit);
+    assert_eq!(advance_horizon(&mut state, NOW, Epoch::from_unix_time(NOW), true), Epoch::from_unix_time(NOW));
+}
+
+#[test]
+fn overlapping_provisional_pins_freeze_the_horizon_without_starving_it() {
+    let mut state = create_pool(5);
+    let begin_snapshot = |state: &mut PoolState, token| {
+        state.execute_request(NOW, &PoolRequest::BeginSnapshot { token, container: CONTAINER }).unwrap()
+    };
+    assert_eq!(begin_snapshot(&mut state, 1), PoolReply::Horizon(Epoch::ZERO));
+    assert_eq!(advance_horizon(&mut state, NOW, Epoch(50), true), Epoch::ZERO);
+    assert_eq!(begin_snapshot(&mut state, 2), PoolReply::Horizon(Epoch(50)));
+    assert_eq!(advance_horizon(&mut state, NOW, Epoch(90), true), Epoch::ZERO);
+    state.execute_request(NOW, &make_recording(1, "a", Epoch(10), None)).unwrap();
+    assert_eq!((get_retention(&state).horizon, &get_retention(&state).pins[..]), (Epoch(50), &[Epoch(10)][..]));
+    assert_eq!(state.get_next_expiry(), Some(NOW + PROVISIONAL_PIN_LIFETIME));
+    state.expire_pins(NOW + PROVISIONAL_PIN_LIFETIME);
+    assert_eq!(get_retention(&state).horizon, Epoch(90));
+    assert_refused(&mut state, make_recording(2, "b", Epoch(60), None), "below horizon");
+}
+
+#[test]
+fn expiring_snapshot_keeps_its_lifetime_on_a_skewed_clock() {
+    let mut state = create_pool(5);
+    state.execute_request(NOW, &make_recording(1, "a", Epoch(10), Some(5 * SECOND))).unwrap();
+    let renewal = PoolRequest::RenewSnapshot { container: CONTAINER, name: "a".into(), lifetime: 20 * SECOND };
+    state.execute_request(NOW, &renewal).unwrap();
+    let skewed = NOW + 3600 * SECOND;
+    state.rebase_clock(NOW, skewed);
+    state.expire_pins(skewed + 19 * SECOND);
+    assert_eq!(get_retention(&state).pins, [Epoch(10)]);
+    state.expire_pins(skewed + 20 * SECOND);
+    assert_eq!((get_retention(&state).pins.len(), state.get_next_expiry()), (0, None));
+}
+
+#[test]
+fn configuration_swap_succeeds_only_from_the_recorded_id() {
+    let mut state = create_pool(5);
+    let make_id = |version| ConfigurationId { map_version: MapVersion(version), attempt: 0 };
+    let make_configuration = |version| GroupConfiguration { id: make_id(version), replicas: vec![make_instance(0, 1)] };
+    for (expected, proposed, recorded) in [(0, 2, 2), (0, 3, 2), (2, 1, 2), (2, 4, 4)] {
+        let (group, configuration) = (GroupId(7), make_configuration(proposed));
+        let swaps = vec![ConfigurationSwap { group, expected: make_id(expected), configuration }];
+        let reply = state.execute_request(NOW, &PoolRequest::SwapConfigurations(swaps));
+        assert_eq!(reply, Ok(PoolReply::Configurations(vec![(group, make_configuration(recorded))])));
+    }
+    assert_refused(&mut state, PoolRequest::GetConfigurations(vec![GroupId(8)]), "group_count=8");
+}
+
+#[test]
+fn catalog_delta_from_any_older_version_reproduces_the_catalog() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut state = create_pool(5);
+    let mut history = vec![VersionedCatalog::default()];
+    for token in 1..500 {
+        let container = ContainerId(state.get_catalog().last_container.0.saturating_sub(random.random_range(0..3)));
+        let name = format!("name-{}", random.random_range(0..20));
+        let request = match random.random_range(0..6) {
+            0 => make_creation(token, &name),
+            1 => PoolRequest::DeleteContainer(container),
+            2 => PoolRequest::RevokeCredential(CredentialId(token)),
+            3 => PoolRequest::AdvanceHorizon { container, limit: Epoch(token), is_urgent: true },
+            4 => PoolRequest::DeleteSnapshot { token, container, name, is_expiring_only: false },
+            _ => PoolRequest::RecordSnapshot { token, container, name, epoch: Epoch(token), lifetime: None },
+        };
+        let _ = state.execute_request(NOW, &request);
+        let mut copy = history[random.random_range(0..history.len())].clone();
+        let base_version = CatalogVersion(random.random_range(0..=copy.get_catalog().version.0));
+        if let Some(delta) = state.get_versioned_catalog().compute_delta(base_version) {
+            copy.apply_delta(delta);
+        }
+        assert_eq!(&copy, state.get_versioned_catalog());
+        history.push(copy);
+    }
+    assert_eq!(decode::<PoolState>(&encode(&state)), Ok(state));
+}
