@@ -20,6 +20,8 @@ mod reader;
 mod responder;
 mod server;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_response};
 pub use connector::{Connector, Reply, ReplyFuture};

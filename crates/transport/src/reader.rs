@@ -4,8 +4,9 @@
 //! call reads a batch of frames. If the batch ends inside a large frame, the next call reads only slightly past that
 //! frame's end, so the bytes that must be moved to the front of the buffer are few.
 //!
-//! On a server, buffers are charged to a [`Budget`]. When it is short, readers use buffers that just fit one frame, and
-//! small frames such as commits and lookups need no budget at all.
+//! On a server, buffers are charged to a [`Budget`]. When it is short, a frame stays in the kernel until all of it has
+//! arrived and then gets a buffer that just fits, so a peer that pauses mid-frame takes no budget. Small frames such as
+//! commits and lookups never need any.
 
 use std::future::poll_fn;
 use std::io;
@@ -13,7 +14,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use epochstore_protocol::Result;
+use epochstore_protocol::{PAYLOAD_BYTES_MAX, Result};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::ReadHalf;
 use tokio::sync::OwnedSemaphorePermit;
@@ -21,7 +22,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::budget::Budget;
 use crate::buffer_pool::{Buffer, BufferPool};
 use crate::frame::{Frame, HEADER_BYTES, Header};
-use crate::socket::convert_io_error;
+use crate::socket::{convert_io_error, wait_for_received_bytes};
 
 /// The size of one read. The data is still in the L2 cache when its frames are handled.
 const BATCH_BYTES: usize = 192 << 10;
@@ -75,7 +76,7 @@ impl<'a> FrameReader<'a> {
         }
         loop {
             self.wait_until_readable().await?;
-            let limit = self.reserve_space().await;
+            let limit = self.reserve_space().await?;
             let mut space = ReadBuf::new(&mut self.buffer[self.end..limit]);
             // Unlike `try_read`, `poll_read` clears the readiness after a short read, which saves a system call.
             let poll = poll_fn(|context| Poll::Ready(Pin::new(&mut self.stream).poll_read(context, &mut space))).await;
@@ -104,18 +105,18 @@ impl<'a> FrameReader<'a> {
     }
 
     /// Makes the current frame fit in the buffer, and returns the index up to which to read.
-    async fn reserve_space(&mut self) -> usize {
+    async fn reserve_space(&mut self) -> Result<usize> {
         let frame_bytes = self.header.map_or(HEADER_BYTES, |header| header.get_frame_bytes());
         if frame_bytes > self.buffer.len() {
-            self.grow_buffer(frame_bytes).await;
+            self.grow_buffer(frame_bytes).await?;
         } else if self.end - self.start <= SMALL_BUFFER_BYTES || self.start + frame_bytes > self.buffer.len() {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        (self.start + frame_bytes + SMALL_BUFFER_BYTES).max(BATCH_BYTES).min(self.buffer.len())
+        Ok((self.start + frame_bytes + SMALL_BUFFER_BYTES).max(BATCH_BYTES).min(self.buffer.len()))
     }
 
-    async fn grow_buffer(&mut self, frame_bytes: usize) {
+    async fn grow_buffer(&mut self, frame_bytes: usize) -> Result<()> {
         let preferred_bytes = frame_bytes.max(BATCH_BUFFER_BYTES);
         let (length, permit) = match self.budget {
             None => (preferred_bytes, None),
@@ -125,11 +126,16 @@ impl<'a> FrameReader<'a> {
                 None => {
                     // Readers that kept one permit while they waited for another could deadlock.
                     self.replace_buffer(Buffer::from(vec![0; self.end - self.start]), None);
+                    if self.end <= SMALL_BUFFER_BYTES {
+                        let missing_bytes = (frame_bytes - self.end).min(PAYLOAD_BYTES_MAX);
+                        wait_for_received_bytes(self.stream.as_ref(), missing_bytes).await.map_err(convert_io_error)?;
+                    }
                     (frame_bytes, Some(budget.acquire_permit(frame_bytes).await))
                 }
             },
         };
         self.replace_buffer(self.pool.take_buffer(length), permit);
+        Ok(())
     }
 
     /// Moves the unreturned bytes to the front of `buffer`.

@@ -2,11 +2,14 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use epochstore_protocol::{Error, Result};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// The kernel accepts no more data while this much is unsent. The rest waits in the outbox, where a commit can
@@ -52,6 +55,28 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Waits until the kernel holds `byte_count` received bytes, can buffer no more, or has seen the end of the stream.
+pub(crate) async fn wait_for_received_bytes(stream: &TcpStream, byte_count: usize) -> io::Result<()> {
+    set_receive_low_watermark(stream, byte_count)?;
+    let check_readable = || match poll(&mut [PollFd::new(stream, PollFlags::IN)], Some(&Timespec::default())) {
+        Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
+        // After an interrupted `poll` the caller reads early, which is harmless.
+        _ => Ok(()),
+    };
+    stream.async_io(Interest::READABLE, check_readable).await?;
+    set_receive_low_watermark(stream, 1)
+}
+
+fn set_receive_low_watermark(stream: &TcpStream, byte_count: usize) -> io::Result<()> {
+    let value = libc::c_int::try_from(byte_count).unwrap_or(libc::c_int::MAX);
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the descriptor is open while `stream` is borrowed, and `pointer` refers to `length` readable bytes.
+    match unsafe { libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 pub(crate) fn convert_io_error(error: io::Error) -> Error {

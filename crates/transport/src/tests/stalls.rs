@@ -1,0 +1,88 @@
+//! Peers that stop in the middle of a frame or stop reading.
+
+use tokio::io::AsyncWriteExt;
+
+use super::*;
+
+async fn open_partial_frame(server: &TestServer, prefix: &[u8]) -> TcpStream {
+    let mut stream = server.open_authenticated_stream().await;
+    stream.write_all(prefix).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn paused_clients_beyond_the_budget_delay_nobody_and_can_resume() {
+    let server = TestServer::start_new_pool();
+    let payload = vec![9; PAYLOAD_BYTES_MAX];
+    let frame = encode_frame(FrameKind::Request, &create_store(), &payload);
+    let (prefix, suffix) = frame.split_at(1000);
+    let mut streams = Vec::new();
+    for _ in 0..300 {
+        streams.push(open_partial_frame(&server, prefix).await);
+    }
+    server.assert_serving().await;
+    // No connection was closed, so the served client did not wait for an eviction.
+    for mut stream in streams.into_iter().rev().step_by(13) {
+        limit_time(stream.write_all(suffix)).await.unwrap();
+        assert_eq!(read_message::<Result<Response>>(&mut stream, FrameKind::Reply).await, Ok(Response::Done));
+    }
+}
+
+#[tokio::test]
+async fn longest_stalled_partial_frame_is_closed() {
+    let server = TestServer::start_new_pool();
+    let frame = encode_frame(FrameKind::Request, &Request::PoolPeer(vec![0; 30 << 20].into()), &[]);
+    // The whole frame is charged only when more than one batch of it has arrived.
+    let (prefix, suffix) = frame.split_at(300 << 10);
+    let mut streams = Vec::new();
+    for _ in 0..3 {
+        streams.push(open_partial_frame(&server, prefix).await);
+        server.assert_serving().await;
+    }
+    assert_contains(read_message::<Error>(&mut streams[0], FrameKind::Refusal).await, "partial frames");
+    streams[1].write_all(suffix).await.unwrap();
+    let reply: Result<Response> = read_message(&mut streams[1], FrameKind::Reply).await;
+    assert!(matches!(reply, Err(Error::PermissionDenied(_))));
+}
+
+#[tokio::test]
+async fn clients_that_stop_reading_are_bounded_and_closed() {
+    const CLIENT_COUNT: usize = 12;
+    const REQUEST_COUNT: usize = 200;
+    let server = TestServer::start_new_pool();
+    let requests = encode_frame(FrameKind::Request, &create_fetch(1 << 20), &[]).repeat(REQUEST_COUNT);
+    let mut streams = Vec::new();
+    for _ in 0..CLIENT_COUNT {
+        streams.push(open_partial_frame(&server, &requests).await);
+    }
+    server.assert_serving().await;
+    assert!(server.service.requests.lock().len() < CLIENT_COUNT * REQUEST_COUNT / 4);
+    // The server resets a closed connection when it receives more bytes.
+    wait_until(|| streams.iter().any(|stream| stream.try_write(&[0]).is_err())).await;
+    server.assert_serving().await;
+}
+
+#[tokio::test]
+async fn outstanding_requests_are_bounded_by_backpressure() {
+    const WINDOW_REQUEST_COUNT: usize = 16_384;
+    let server = TestServer::start_new_pool();
+    let connector = Connector::new(server.derive_administrator());
+    let send_held_request = |_| connector.send_request(&server.address, &Request::Scrub, create_payload(b"hold"));
+    let replies: Vec<_> = (0..WINDOW_REQUEST_COUNT + 100).map(send_held_request).collect();
+    for expected_count in [WINDOW_REQUEST_COUNT, 100] {
+        wait_until(|| server.service.responders.lock().len() >= expected_count).await;
+        server.assert_serving().await;
+        let responders = std::mem::take(&mut *server.service.responders.lock());
+        assert_eq!(responders.len(), expected_count);
+        responders.into_iter().for_each(|responder| responder.send(Ok(Response::Done)));
+    }
+    limit_time(futures::future::try_join_all(replies)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_handshake_times_out() {
+    let server = TestServer::start_new_pool();
+    let mut stream = TcpStream::connect(&server.address).await.unwrap();
+    stream.write_all(b"EPST").await.unwrap();
+    assert!(!matches!(stream.read(&mut [0]).await, Ok(1)));
+}
