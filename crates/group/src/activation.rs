@@ -1,0 +1,348 @@
+//! Failover: how the leader under a new map takes over a group.
+//!
+//! 1. **Seal** replicas of the recorded configuration, the predecessor, so that it commits nothing more.
+//! 2. **Fetch** a log that is certain to contain every committed record.
+//! 3. **Install** it on all new replicas, under a new configuration id.
+//! 4. **Record** the new configuration at the pool service, by compare-and-swap against the predecessor.
+//!
+//! A wrong guess of the predecessor fails in step 4 and harms nothing. A surviving replica therefore starts from the
+//! configuration that it knows, adopts its own log, and serves after one round trip and one swap.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    ConfigurationId, ConfigurationSwap, GroupConfiguration, GroupId, ReplicaKey, Result, ServerId, ServerInstance,
+};
+
+use crate::context::Context;
+use crate::entry::LogPosition;
+use crate::message::PeerMessage;
+use crate::replica::Replica;
+use crate::state::GroupState;
+use crate::timer::Backoff;
+use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
+
+/// Bounds of the interval at which an unanswered step is repeated.
+const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(800);
+/// A fetch that makes no progress over this many retries chooses its source again.
+const FETCH_RETRY_COUNT_MAX: u32 = 5;
+
+/// The replicas that this host stores for a group.
+pub(crate) type ReplicaSet = BTreeMap<ConfigurationId, Replica>;
+
+/// One attempt to activate `configuration`.
+pub(crate) struct Activation {
+    group: GroupId,
+    pub configuration: GroupConfiguration,
+    /// `None` until the pool service has answered. The group then starts another attempt.
+    pub predecessor: Option<GroupConfiguration>,
+    step: Step,
+    retry: Backoff,
+}
+
+enum Step {
+    Seal(BTreeMap<ServerId, SealAnswer>),
+    Fetch {
+        source: ServerInstance,
+        buffer: ImageBuffer,
+        retry_count: u32,
+    },
+    /// `pending` has the received bytes of each replica that is not yet durable, this host's included.
+    Install {
+        image: Bytes,
+        pending: BTreeMap<ServerInstance, u64>,
+    },
+    Record,
+}
+
+#[derive(Clone, Copy)]
+struct SealAnswer {
+    instance: ServerInstance,
+    /// `None` if the replica is missing or corrupt.
+    position: Option<LogPosition>,
+}
+
+impl Activation {
+    /// Starts an attempt. The caller has sealed this host's replicas.
+    pub fn start(
+        group: GroupId,
+        configuration: GroupConfiguration,
+        predecessor: Option<GroupConfiguration>,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) -> Self {
+        let retry = Backoff::new(context.now.monotonic, RETRY_INTERVAL_MIN, RETRY_INTERVAL_MAX);
+        let mut activation = Self { group, configuration, predecessor, step: Step::Record, retry };
+        activation.begin_seal(replicas, context);
+        activation
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.retry.get_deadline()
+    }
+
+    pub fn handle_timeout(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
+        if !self.retry.advance_if_due(context.now.monotonic) {
+            return;
+        }
+        for server in self.list_awaited_servers() {
+            if let Some(peer) = context.get_reachable_instance(server).filter(|peer| *peer != context.options.instance)
+            {
+                context.record_retransmission(peer);
+            }
+        }
+        if let Step::Fetch { retry_count, .. } = &mut self.step {
+            *retry_count += 1;
+            if *retry_count > FETCH_RETRY_COUNT_MAX {
+                return self.begin_seal(replicas, context);
+            }
+        }
+        self.send_requests(true, context);
+    }
+
+    /// Reconsiders whom to wait for, under a map that keeps the new replicas.
+    pub fn handle_map(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
+        match &self.step {
+            Step::Seal(_) => {
+                self.try_adoption(replicas, context);
+                if matches!(self.step, Step::Seal(_)) {
+                    self.send_requests(false, context);
+                }
+            }
+            Step::Fetch { source, .. } if context.get_reachable_instance(source.server) != Some(*source) => {
+                self.begin_seal(replicas, context);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns what the group waits for, to tell a client.
+    pub fn describe_wait(&self) -> String {
+        let servers = format_servers(self.list_awaited_servers());
+        match (&self.step, &self.predecessor) {
+            (Step::Seal(_), Some(predecessor)) => format!(
+                "its index is stored on servers [{}]; adoption needs one of them that has not restarted, or two that \
+                 have their data and an answer from all that are up; waiting for servers [{servers}]",
+                format_servers(predecessor.replicas.iter().map(|replica| replica.server)),
+            ),
+            (Step::Seal(_), None) | (Step::Record, _) => "waiting for the pool service".to_owned(),
+            (Step::Fetch { .. }, _) => format!("copying its index from server {servers}"),
+            (Step::Install { .. }, _) => format!("waiting for servers [{servers}] to store its index"),
+        }
+    }
+
+    fn list_awaited_servers(&self) -> Vec<ServerId> {
+        match &self.step {
+            Step::Seal(answers) => {
+                self.iter_old_replicas().map(|old| old.server).filter(|server| !answers.contains_key(server)).collect()
+            }
+            Step::Fetch { source, .. } => vec![source.server],
+            Step::Install { pending, .. } => pending.keys().map(|replica| replica.server).collect(),
+            Step::Record => Vec::new(),
+        }
+    }
+
+    fn iter_old_replicas(&self) -> impl Iterator<Item = &ServerInstance> {
+        self.predecessor.iter().flat_map(|predecessor| &predecessor.replicas)
+    }
+
+    fn get_predecessor_id(&self) -> ConfigurationId {
+        self.predecessor.as_ref().map(|predecessor| predecessor.id).unwrap_or_default()
+    }
+
+    fn enter_step(&mut self, step: Step, context: &mut Context) {
+        self.step = step;
+        self.restart_timer(context);
+        self.send_requests(false, context);
+    }
+
+    fn restart_timer(&mut self, context: &Context) {
+        self.retry = Backoff::new(context.now.monotonic, RETRY_INTERVAL_MIN, RETRY_INTERVAL_MAX);
+    }
+
+    fn send_requests(&self, is_retry: bool, context: &mut Context) {
+        let predecessor = self.get_predecessor_id();
+        match &self.step {
+            Step::Seal(_) => {
+                // The known predecessor may have been replaced, and its replicas removed.
+                context.pool.request_lookup(self.group);
+                let message = PeerMessage::Seal { configuration: predecessor, map_version: context.get_map_version() };
+                for server in self.list_awaited_servers() {
+                    // A server that the map has given up may still be alive, and may have the only copy.
+                    if is_retry || context.get_reachable_instance(server).is_some() {
+                        context.send_message(server, self.group, &message);
+                    }
+                }
+            }
+            Step::Fetch { source, buffer, .. } => {
+                let message = PeerMessage::Fetch { configuration: predecessor, offset: buffer.get_received_bytes() };
+                context.send_message(source.server, self.group, &message);
+            }
+            Step::Install { image, pending } => {
+                for (replica, offset) in pending {
+                    self.send_chunk(*replica, image, *offset, context);
+                }
+            }
+            Step::Record => context.pool.request_swap(ConfigurationSwap {
+                group: self.group,
+                expected: predecessor,
+                configuration: self.configuration.clone(),
+            }),
+        }
+    }
+
+    fn send_chunk(&self, replica: ServerInstance, image: &Bytes, offset: u64, context: &mut Context) {
+        if replica != context.options.instance {
+            let chunk = ImageChunk::new(image, offset, context.options.transfer_chunk_bytes);
+            let message = PeerMessage::Install { configuration: self.configuration.clone(), chunk };
+            context.send_message(replica.server, self.group, &message);
+        }
+    }
+
+    fn begin_seal(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
+        if self.predecessor.as_ref().is_some_and(|predecessor| predecessor.replicas.is_empty()) {
+            return self.begin_install(GroupState::new(self.group), replicas, context);
+        }
+        let instance = context.options.instance;
+        let position = replicas.get(&self.get_predecessor_id()).map(|replica| replica.state.position);
+        self.step = Step::Seal(BTreeMap::from([(instance.server, SealAnswer { instance, position })]));
+        self.try_adoption(replicas, context);
+        if matches!(self.step, Step::Seal(_)) {
+            self.restart_timer(context);
+            self.send_requests(false, context);
+        }
+    }
+
+    pub fn handle_seal_reply(
+        &mut self,
+        sender: ServerInstance,
+        configuration: ConfigurationId,
+        position: Option<LogPosition>,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) {
+        if configuration != self.get_predecessor_id() {
+            return;
+        }
+        match &mut self.step {
+            Step::Seal(answers) => {
+                if answers.get(&sender.server).is_none_or(|answer| answer.instance <= sender) {
+                    answers.insert(sender.server, SealAnswer { instance: sender, position });
+                }
+                self.try_adoption(replicas, context);
+            }
+            // The source has removed its replica, so a successor is recorded.
+            Step::Fetch { source, .. } if *source == sender && position.is_none() => {
+                context.pool.request_lookup(self.group);
+            }
+            _ => {}
+        }
+    }
+
+    fn try_adoption(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
+        let (Step::Seal(answers), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
+        // A server that restarted after it answered may now have another log.
+        answers.retain(|server, answer| {
+            context.get_reachable_instance(*server).is_none_or(|current| current <= answer.instance)
+        });
+        let Some(source) = choose_source(predecessor, answers, context) else { return };
+        match replicas.get(&predecessor.id).filter(|_| source == context.options.instance) {
+            Some(replica) => self.begin_install(replica.state.clone(), replicas, context),
+            None => self.enter_step(Step::Fetch { source, buffer: ImageBuffer::default(), retry_count: 0 }, context),
+        }
+    }
+
+    pub fn handle_fetch_reply(
+        &mut self,
+        sender: ServerInstance,
+        configuration: ConfigurationId,
+        chunk: &ImageChunk,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) -> Result<()> {
+        let key = ReplicaKey { group: self.group, configuration: self.get_predecessor_id() };
+        let Step::Fetch { source, buffer, retry_count } = &mut self.step else { return Ok(()) };
+        // One instance has one sealed log, so its image is the log whose position it reported.
+        if sender != *source || configuration != key.configuration {
+            return Ok(());
+        }
+        match buffer.add_chunk(chunk) {
+            TransferStep::Ignored => {}
+            TransferStep::Advanced => {
+                *retry_count = 0;
+                self.restart_timer(context);
+                self.send_requests(false, context);
+            }
+            TransferStep::Complete(image) => {
+                let adopted = Replica::decode_image(key, &image, &context.options)?;
+                self.begin_install(adopted.state, replicas, context);
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_install(&mut self, mut state: GroupState, replicas: &mut ReplicaSet, context: &mut Context) {
+        state.members = context.list_members(self.group);
+        let mut replica = Replica::new(self.configuration.clone(), state);
+        let image = replica.write_checkpoint(&[], context);
+        replicas.insert(self.configuration.id, replica);
+        let pending = self.configuration.replicas.iter().map(|replica| (*replica, 0)).collect();
+        self.enter_step(Step::Install { image, pending }, context);
+    }
+
+    /// Notes that `replica` has `received_bytes` of the image, or all of it durably.
+    pub fn handle_install_progress(
+        &mut self,
+        replica: ServerInstance,
+        received_bytes: u64,
+        is_durable: bool,
+        context: &mut Context,
+    ) {
+        let Step::Install { image, pending } = &mut self.step else { return };
+        let Some(offset) = pending.get_mut(&replica) else { return };
+        if is_durable {
+            pending.remove(&replica);
+            if pending.is_empty() {
+                self.enter_step(Step::Record, context);
+            }
+        } else if received_bytes > std::mem::replace(offset, received_bytes) && received_bytes < image.len() as u64 {
+            let image = image.clone();
+            self.restart_timer(context);
+            self.send_chunk(replica, &image, received_bytes, context);
+        }
+    }
+}
+
+/// Returns a replica of `predecessor` whose log contains every committed record, if the answers prove that of one.
+///
+/// A committed record is on every replica, so any replica that has not restarted will do. A restarted one may have an
+/// old disk, so it takes the longest log of at least two, and of all that the map expects to answer.
+fn choose_source(
+    predecessor: &GroupConfiguration,
+    answers: &BTreeMap<ServerId, SealAnswer>,
+    context: &Context,
+) -> Option<ServerInstance> {
+    let logs = || {
+        let answers = predecessor.replicas.iter().filter_map(|replica| answers.get(&replica.server));
+        answers.filter_map(|answer| Some((answer.position?, answer.instance)))
+    };
+    if let Some((_, survivor)) = logs().find(|(_, instance)| predecessor.replicas.contains(instance)) {
+        return Some(survivor);
+    }
+    let is_awaited = |replica: &ServerInstance| {
+        !answers.contains_key(&replica.server) && context.get_reachable_instance(replica.server).is_some()
+    };
+    if logs().count() < 2 || predecessor.replicas.iter().any(is_awaited) {
+        return None;
+    }
+    let longest = logs().max_by_key(|(position, instance)| (*position, *instance == context.options.instance));
+    longest.map(|(_, instance)| instance)
+}
+
+/// Returns a comma-separated list of server ids.
+pub(crate) fn format_servers(servers: impl IntoIterator<Item = ServerId>) -> String {
+    servers.into_iter().map(|server| server.to_string()).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,186 @@
+//! What the groups of a host share: settings, clocks, the map, the catalog, and the outputs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_placement::Placement;
+use epochstore_protocol::{
+    Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, ReplicaKey, ReplicaWrite,
+    Result, ServerId, ServerInstance, encode,
+};
+
+use crate::entry::LogPosition;
+use crate::message::PeerMessage;
+use crate::pool_client::PoolClient;
+use crate::{Action, HostOptions, Now};
+
+/// A peer that answers nothing for this long after a retransmission is reported to the pool service.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// A write that waits for [`Event::Persisted`](crate::Event::Persisted).
+pub(crate) struct PendingWrite {
+    sequence: u64,
+    pub key: ReplicaKey,
+    pub position: LogPosition,
+}
+
+pub(crate) struct Context {
+    pub options: HostOptions,
+    pub now: Now,
+    pub catalog: Arc<Catalog>,
+    pub is_under_pressure: bool,
+    pub pool: PoolClient,
+    pub actions: VecDeque<Action>,
+    placement: Option<Arc<Placement>>,
+    required_map_version: MapVersion,
+    /// The writes of the next `Action::Persist`.
+    writes: Vec<(ReplicaKey, ReplicaWrite)>,
+    last_write_sequence: u64,
+    pending_writes: VecDeque<PendingWrite>,
+    /// When each peer first left a retransmission unanswered. Bounded by the pool map.
+    silent_peers: BTreeMap<ServerInstance, Duration>,
+}
+
+impl Context {
+    pub fn new(options: HostOptions) -> Self {
+        Self {
+            options,
+            now: Now::default(),
+            catalog: Arc::default(),
+            is_under_pressure: false,
+            pool: PoolClient::default(),
+            actions: VecDeque::new(),
+            placement: None,
+            required_map_version: MapVersion(0),
+            writes: Vec::new(),
+            last_write_sequence: 0,
+            pending_writes: VecDeque::new(),
+            silent_peers: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_placement(&mut self, placement: Arc<Placement>) {
+        self.placement = Some(placement);
+        let mut silent_peers = std::mem::take(&mut self.silent_peers);
+        silent_peers.retain(|instance, _| self.get_reachable_instance(instance.server) == Some(*instance));
+        self.silent_peers = silent_peers;
+    }
+
+    pub fn get_map_version(&self) -> MapVersion {
+        self.placement.as_ref().map_or(MapVersion(0), |placement| placement.get_map().version)
+    }
+
+    pub fn get_server_count(&self) -> usize {
+        self.placement.as_ref().map_or(0, |placement| placement.get_map().servers.len())
+    }
+
+    /// Returns whether `group` is below the map's group count.
+    pub fn is_group_known(&self, group: GroupId) -> bool {
+        self.get_placement(group).is_some()
+    }
+
+    fn get_placement(&self, group: GroupId) -> Option<&Placement> {
+        self.placement.as_deref().filter(|placement| group.0 < placement.get_map().parameters.group_count)
+    }
+
+    pub fn get_leader(&self, group: GroupId) -> Option<ServerId> {
+        self.get_placement(group)?.get_layout(group).get_leader()
+    }
+
+    /// Returns the index replicas of `group` under the map, the leader first.
+    pub fn list_replicas(&self, group: GroupId) -> Vec<ServerInstance> {
+        self.get_placement(group)
+            .map_or_else(Vec::new, |placement| list_instances(placement, &placement.get_layout(group).replicas))
+    }
+
+    /// Returns the members of `group` under the map.
+    pub fn list_members(&self, group: GroupId) -> Vec<ServerInstance> {
+        self.get_placement(group)
+            .map_or_else(Vec::new, |placement| list_instances(placement, &placement.get_layout(group).members))
+    }
+
+    /// Returns the current instance of `server` if the map expects it to answer.
+    pub fn get_reachable_instance(&self, server: ServerId) -> Option<ServerInstance> {
+        let map = self.placement.as_ref()?.get_map();
+        map.get_server(server).filter(|entry| entry.is_reachable()).and(map.get_instance(server))
+    }
+
+    pub fn require_map(&mut self, version: MapVersion) {
+        if version > self.get_map_version().max(self.required_map_version) {
+            self.required_map_version = version;
+            self.actions.push_back(Action::RequireMap(version));
+        }
+    }
+
+    /// Returns the newest known record of a container, from the catalog or from the pool service's last reply.
+    pub fn get_container(&self, container: ContainerId) -> Option<&Arc<ContainerRecord>> {
+        let records = [self.catalog.containers.get(&container), self.pool.get_container(container)];
+        records.into_iter().flatten().max_by_key(|record| record.retention.version)
+    }
+
+    pub fn get_clock(&self) -> Epoch {
+        Epoch::from_unix_time(self.now.unix)
+    }
+
+    pub fn send_reply(&mut self, token: u64, result: Result<GroupReply>) {
+        self.actions.push_back(Action::Reply { token, result });
+    }
+
+    /// Answers a request that had no effect and can be retried.
+    pub fn send_not_ready(&mut self, token: u64, group: GroupId, reason: impl Into<String>) {
+        self.send_reply(token, Err(Error::GroupNotReady { group, reason: reason.into() }));
+    }
+
+    pub fn send_message(&mut self, server: ServerId, group: GroupId, message: &PeerMessage) {
+        self.send_encoded(server, group, encode(message).into());
+    }
+
+    pub fn send_encoded(&mut self, server: ServerId, group: GroupId, message: Bytes) {
+        self.actions.push_back(Action::Send { server, group, message });
+    }
+
+    /// Notes a retransmission to `peer`, and reports the peer if it has been silent for too long.
+    pub fn record_retransmission(&mut self, peer: ServerInstance) {
+        let now = self.now.monotonic;
+        let silent_since = self.silent_peers.entry(peer).or_insert(now);
+        if now >= *silent_since + SILENCE_TIMEOUT {
+            *silent_since = now;
+            self.pool.report_unreachable(peer);
+        }
+    }
+
+    pub fn record_reply(&mut self, peer: ServerInstance) {
+        self.silent_peers.remove(&peer);
+    }
+
+    /// Queues a write that makes the replica `key` durable up to `position`.
+    pub fn write_replica(&mut self, key: ReplicaKey, write: ReplicaWrite, position: LogPosition) {
+        self.writes.push((key, write));
+        self.pending_writes.push_back(PendingWrite { sequence: self.last_write_sequence + 1, key, position });
+    }
+
+    pub fn remove_replica(&mut self, key: ReplicaKey) {
+        self.writes.push((key, ReplicaWrite::Remove));
+    }
+
+    /// Returns the next write that is durable once `sequence` is.
+    pub fn take_durable_write(&mut self, sequence: u64) -> Option<PendingWrite> {
+        self.pending_writes.pop_front_if(|write| write.sequence <= sequence)
+    }
+
+    /// Emits the queued writes and pool service requests of all groups.
+    pub fn flush_outputs(&mut self) {
+        if !self.writes.is_empty() {
+            self.last_write_sequence += 1;
+            let writes = std::mem::take(&mut self.writes);
+            self.actions.push_back(Action::Persist { sequence: self.last_write_sequence, writes });
+        }
+        self.pool.flush_requests(&mut self.actions);
+    }
+}
+
+fn list_instances(placement: &Placement, servers: &[ServerId]) -> Vec<ServerInstance> {
+    servers.iter().filter_map(|server| placement.get_map().get_instance(*server)).collect()
+}

@@ -1,0 +1,112 @@
+//! Log entries and the records that carry them.
+//!
+//! A record is one batch: its position, then its entries, each encoded once. The same bytes go to the disk and, behind
+//! a short header, to the backups. This is a stored format: change it only by appending variants.
+
+use epochstore_index::{IndexUpdate, RetentionStep};
+use epochstore_protocol::{
+    CatalogVersion, CommitId, ContainerId, Epoch, Error, Generation, GroupId, Result, ServerInstance,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::MaintenanceCommand;
+
+/// Upper bound of an encoded entry, which keeps every peer message below the transport's limit.
+pub(crate) const ENTRY_BYTES_MAX: usize = 16 << 20;
+
+/// The count of records in a group's log, over all its configurations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition(pub u64);
+
+impl LogPosition {
+    pub fn get_next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+/// The fields that all parts of a commit share.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CommitHeader {
+    pub id: CommitId,
+    pub completed_below: u32,
+    /// Includes the leader's clock, so that applying the entry needs none.
+    pub minimum_epoch: Epoch,
+    pub fence_token: Option<u64>,
+}
+
+/// One group's share of a commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LoggedPart {
+    pub header: CommitHeader,
+    pub update: IndexUpdate,
+    /// Whether all receipts name the members of the last `Members` entry before this one. The leader evaluates that
+    /// when it appends, so that incarnations need not be logged. A part that fails is logged nevertheless, because an
+    /// earlier attempt may precede it in the log.
+    pub are_receipts_valid: bool,
+}
+
+/// The catalog's knowledge of deleted containers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ContainerList {
+    pub version: CatalogVersion,
+    pub last_container: ContainerId,
+    /// Ascending.
+    pub existing: Vec<ContainerId>,
+}
+
+impl ContainerList {
+    pub fn is_deleted(&self, container: ContainerId) -> bool {
+        container <= self.last_container && self.existing.binary_search(&container).is_err()
+    }
+}
+
+/// A request to change a group's state. It is validated when it is applied, and may then be refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// A single-group commit, or the coordinator's part and decision of a commit that all `participants` prepared.
+    Commit { part: LoggedPart, participants: Vec<GroupId> },
+    /// A participant's intent.
+    Prepare { part: LoggedPart, coordinator: GroupId },
+    /// The coordinator's decision, at a participant. `None` is an abort.
+    Resolve { id: CommitId, coordinator: GroupId, decision: Option<Epoch> },
+    /// The coordinator refuses a commit for good, unless it has a result already.
+    Abort { id: CommitId, error: Error },
+    /// Every participant has applied these decisions.
+    Forget(Vec<CommitId>),
+    /// Later commits get a higher epoch.
+    Close(Epoch),
+    /// The instances whose receipts are valid from here on.
+    Members(Vec<ServerInstance>),
+    /// Raises the expiry fence, and drops the results below it that were recorded up to `position`.
+    Expire { fence: Generation, position: LogPosition },
+    /// Closes a container's horizon, adopts its pins, and does one bounded step of aggregation.
+    Retain(RetentionStep),
+    /// Drops the state of deleted containers.
+    DropContainers(ContainerList),
+    /// Relocations or swaps.
+    Maintain(MaintenanceCommand),
+}
+
+/// Decodes one value from the start of `bytes`, and returns it with the remaining bytes.
+pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    postcard::take_from_bytes(bytes).map_err(|error| {
+        Error::Malformed(format!("cannot decode {} from {} bytes: {error}", std::any::type_name::<T>(), bytes.len()))
+    })
+}
+
+/// Returns a record's position and its encoded entries.
+pub(crate) fn split_record(record: &[u8]) -> Result<(LogPosition, &[u8])> {
+    decode_prefix(record)
+}
+
+/// Decodes the entries that [`split_record`] returned.
+pub(crate) fn decode_entries(mut bytes: &[u8]) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    while !bytes.is_empty() {
+        let (entry, rest) = decode_prefix(bytes)?;
+        entries.push(entry);
+        bytes = rest;
+    }
+    Ok(entries)
+}

@@ -1,0 +1,161 @@
+//! Dispatch of peer messages, and the passive side of replication and failover.
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    ConfigurationId, GroupConfiguration, MapVersion, ReplicaKey, Result, ServerId, ServerInstance,
+};
+
+use super::requests::Input;
+use super::{Group, Role, get_successor};
+use crate::context::Context;
+use crate::message::PeerMessage;
+use crate::replica::Replica;
+use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
+
+impl Group {
+    /// Processes `message`. `trailer` has the bytes after it, which are the record of an `Append`.
+    pub fn handle_message(
+        &mut self,
+        sender: ServerInstance,
+        message: PeerMessage,
+        trailer: Bytes,
+        context: &mut Context,
+    ) -> Result<()> {
+        match (message, &mut self.role) {
+            (PeerMessage::Append(configuration), _) => {
+                if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
+                    replica.handle_append(trailer, context)?;
+                }
+            }
+            (PeerMessage::Probe { configuration, round }, _) => {
+                if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
+                    replica.handle_probe(round, context);
+                }
+            }
+            (PeerMessage::Transaction(envelope), _) => self.submit_input(Input::Transaction(envelope), context),
+            (PeerMessage::Sealed { minimum_open, map_version }, _) => {
+                self.handle_seal(minimum_open, map_version, context);
+            }
+            (PeerMessage::Seal { configuration, map_version }, _) => {
+                self.handle_seal(get_successor(configuration), map_version, context);
+                self.send_seal_reply(sender.server, configuration, context);
+            }
+            (PeerMessage::Fetch { configuration, offset }, _) => {
+                self.handle_fetch(sender.server, configuration, offset, context);
+            }
+            (PeerMessage::Install { configuration, chunk }, _) => {
+                self.handle_install(sender, &configuration, &chunk, context)?;
+            }
+            (PeerMessage::Recorded(configuration), _) => self.handle_recorded(configuration, context),
+            (PeerMessage::Acknowledge { configuration, progress }, Role::Serving(leader))
+                if configuration == self.minimum_open =>
+            {
+                leader.handle_acknowledgment(sender, progress, context);
+            }
+            (PeerMessage::SealReply { configuration, position }, Role::Activating(activation)) => {
+                activation.handle_seal_reply(sender, configuration, position, &mut self.replicas, context);
+            }
+            (PeerMessage::FetchReply { configuration, chunk }, Role::Activating(activation)) => {
+                activation.handle_fetch_reply(sender, configuration, &chunk, &mut self.replicas, context)?;
+            }
+            (PeerMessage::InstallReply { configuration, received_bytes, is_durable }, Role::Activating(activation))
+                if configuration == self.minimum_open =>
+            {
+                activation.handle_install_progress(sender, received_bytes, is_durable, context);
+            }
+            // A reply to a role that has ended.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the open replica that `sender` leads, or tells `sender` that its configuration is sealed.
+    fn get_backup_replica(
+        &mut self,
+        sender: ServerInstance,
+        configuration: ConfigurationId,
+        context: &mut Context,
+    ) -> Option<&mut Replica> {
+        if configuration < self.minimum_open {
+            self.send_sealed(sender.server, context);
+            return None;
+        }
+        // Without the replica, this process is a successor of the instance that `sender` means. Its silence gets it
+        // reported, and the next map ends the configuration.
+        self.replicas.get_mut(&configuration).filter(|replica| replica.get_leader() == Some(sender))
+    }
+
+    fn handle_seal(&mut self, minimum_open: ConfigurationId, map_version: MapVersion, context: &mut Context) {
+        if minimum_open > self.minimum_open {
+            self.observe_map_version(map_version, context);
+            self.seal_below(minimum_open, context);
+            self.reconcile(context);
+        }
+    }
+
+    pub(super) fn send_sealed(&self, server: ServerId, context: &mut Context) {
+        let map_version = self.known_map_version.max(context.get_map_version());
+        context.send_message(server, self.id, &PeerMessage::Sealed { minimum_open: self.minimum_open, map_version });
+    }
+
+    fn send_seal_reply(&self, server: ServerId, configuration: ConfigurationId, context: &mut Context) {
+        let position = self.replicas.get(&configuration).map(|replica| replica.state.position);
+        context.send_message(server, self.id, &PeerMessage::SealReply { configuration, position });
+    }
+
+    fn handle_fetch(&mut self, server: ServerId, configuration: ConfigurationId, offset: u64, context: &mut Context) {
+        if configuration >= self.minimum_open {
+            return;
+        }
+        let Some(replica) = self.replicas.get_mut(&configuration) else {
+            return self.send_seal_reply(server, configuration, context);
+        };
+        let chunk = ImageChunk::new(replica.get_sealed_image(), offset, context.options.transfer_chunk_bytes);
+        context.send_message(server, self.id, &PeerMessage::FetchReply { configuration, chunk });
+    }
+
+    fn handle_install(
+        &mut self,
+        sender: ServerInstance,
+        configuration: &GroupConfiguration,
+        chunk: &ImageChunk,
+        context: &mut Context,
+    ) -> Result<()> {
+        let id = configuration.id;
+        let Some((leader, backups)) = configuration.replicas.split_first() else { return Ok(()) };
+        if *leader != sender || !backups.contains(&context.options.instance) {
+            return Ok(());
+        }
+        self.handle_seal(id, id.map_version, context);
+        if id == self.minimum_open && !self.replicas.contains_key(&id) {
+            let buffer = self.incoming_image.get_or_insert_with(ImageBuffer::default);
+            if let TransferStep::Complete(image) = buffer.add_chunk(chunk) {
+                self.incoming_image = None;
+                let key = ReplicaKey { group: self.id, configuration: id };
+                let mut replica = Replica::decode_image(key, &image, &context.options)?;
+                replica.write_image(image, replica.state.position, context);
+                self.replicas.insert(id, replica);
+                self.reconcile(context);
+            }
+        }
+        match &self.incoming_image {
+            _ if id < self.minimum_open => self.send_sealed(sender.server, context),
+            Some(buffer) => {
+                let received_bytes = buffer.get_received_bytes();
+                let reply = PeerMessage::InstallReply { configuration: id, received_bytes, is_durable: false };
+                context.send_message(sender.server, self.id, &reply);
+            }
+            None => self.send_install_reply(id, context),
+        }
+        Ok(())
+    }
+
+    /// Tells the leader that the whole image has arrived, and whether it is durable.
+    pub(super) fn send_install_reply(&self, configuration: ConfigurationId, context: &mut Context) {
+        let Some(replica) = self.replicas.get(&configuration) else { return };
+        let Some(leader) = replica.get_leader() else { return };
+        let is_durable = replica.durable_position.is_some();
+        let reply = PeerMessage::InstallReply { configuration, received_bytes: u64::MAX, is_durable };
+        context.send_message(leader.server, self.id, &reply);
+    }
+}

@@ -1,0 +1,201 @@
+//! The groups of one target: routing of events, timers and batching.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_placement::Placement;
+use epochstore_protocol::{Error, GroupId, RecoveredReplica, Result, ServerInstance};
+
+use crate::context::Context;
+use crate::fault::InjectedFault;
+use crate::group::Group;
+use crate::message::PeerMessage;
+use crate::pool_client::PoolUpdate;
+use crate::{Action, Event, HostOptions, LeaderView, Now};
+
+/// The state machine of all groups on one target.
+///
+/// The driver calls [`handle_event`](Self::handle_event) for each available event, then [`flush`](Self::flush), then
+/// [`poll_action`](Self::poll_action) until it returns `None`. It also calls `flush` at
+/// [`get_deadline`](Self::get_deadline). The entries that a group receives between two flushes form one log record.
+pub struct GroupHost {
+    context: Context,
+    /// A group is never removed, because it remembers which configurations this process has sealed.
+    groups: BTreeMap<GroupId, HostedGroup>,
+    /// The groups that received an event since the last flush.
+    dirty_groups: Vec<GroupId>,
+    deadlines: BTreeSet<(Duration, GroupId)>,
+}
+
+struct HostedGroup {
+    group: Group,
+    is_dirty: bool,
+    deadline: Option<Duration>,
+}
+
+impl GroupHost {
+    /// Returns a host with the replicas that its target recovered. It serves nothing before its first map.
+    pub fn new(options: HostOptions, recovered: Vec<RecoveredReplica>) -> Self {
+        let context = Context::new(options);
+        let mut host = Self { context, groups: BTreeMap::new(), dirty_groups: Vec::new(), deadlines: BTreeSet::new() };
+        for replica in recovered {
+            host.update_group(replica.key.group, |group, context| group.recover_replica(&replica, context));
+        }
+        host
+    }
+
+    /// Processes one input.
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.context.now = now;
+        match event {
+            Event::Map(placement) => self.handle_map(placement),
+            Event::Catalog(catalog) => {
+                if catalog.version > self.context.catalog.version {
+                    self.context.pool.drop_deleted_containers(&catalog);
+                    self.context.catalog = catalog;
+                    self.schedule_retention_checks();
+                }
+            }
+            Event::Request { token, group, request } => match self.check_group(group) {
+                Ok(()) => self.update_group(group, |group, context| group.handle_request(token, request, context)),
+                Err(error) => self.context.send_reply(token, Err(error)),
+            },
+            Event::Maintenance { token, group, command } => match self.check_group(group) {
+                Ok(()) => self.update_group(group, |group, context| group.handle_maintenance(token, command, context)),
+                Err(error) => self.context.actions.push_back(Action::MaintenanceReply { token, result: Err(error) }),
+            },
+            Event::Peer { sender, group, message } => {
+                if let Err(error) = self.handle_peer_message(sender, group, &message) {
+                    tracing::warn!(%group, sender = %sender.server, %error, "dropped a peer message");
+                }
+            }
+            Event::Persisted { sequence } => self.handle_persisted(sequence),
+            Event::PoolReply { token, result } => match self.context.pool.handle_reply(token, result) {
+                PoolUpdate::Configurations(configurations) => {
+                    for (group, recorded) in configurations {
+                        self.update_group(group, |group, context| group.handle_recorded(recorded, context));
+                    }
+                }
+                PoolUpdate::Retention => self.schedule_retention_checks(),
+                PoolUpdate::Nothing => {}
+            },
+            Event::RewriteReplica(key) => {
+                self.update_group(key.group, |group, context| group.rewrite_replica(key.configuration, context));
+            }
+            Event::Pressure(is_under_pressure) => self.context.is_under_pressure = is_under_pressure,
+        }
+    }
+
+    /// Runs the timers that are due, and emits each group's pending entries as one record.
+    pub fn flush(&mut self, now: Now) {
+        self.context.now = now;
+        while let Some(&(deadline, group)) = self.deadlines.first()
+            && deadline <= now.monotonic
+        {
+            self.deadlines.pop_first();
+            self.update_group(group, |group, context| group.handle_timeout(context));
+        }
+        self.flush_groups();
+        if self.context.options.has_fault(InjectedFault::AcknowledgeBeforePersistence) {
+            self.handle_persisted(u64::MAX);
+            self.flush_groups();
+        }
+        self.context.flush_outputs();
+    }
+
+    /// Returns the next output.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// Returns the monotonic time of the next [`flush`](Self::flush), as of the last one. `None` means idle.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    /// Returns the applied state of `group`, if this host serves it.
+    pub fn get_leader_view(&self, group: GroupId) -> Option<LeaderView<'_>> {
+        Some(self.groups.get(&group)?.group.get_leader()?.get_view())
+    }
+
+    /// Returns the groups that this host serves, in ascending order.
+    pub fn list_served_groups(&self) -> Vec<GroupId> {
+        self.groups.iter().filter(|(_, hosted)| hosted.group.get_leader().is_some()).map(|(id, _)| *id).collect()
+    }
+
+    fn is_hosted(&self, group: GroupId) -> bool {
+        group.0 % self.context.options.target_count.max(1) == self.context.options.target_index
+    }
+
+    fn check_group(&self, group: GroupId) -> Result<()> {
+        let has_map = self.context.get_server_count() > 0;
+        if self.is_hosted(group) && (!has_map || self.context.is_group_known(group)) {
+            return Ok(());
+        }
+        let target_index = self.context.options.target_index;
+        Err(Error::InvalidArgument(format!("group {group} does not exist on target {target_index}")))
+    }
+
+    fn update_group(&mut self, id: GroupId, update: impl FnOnce(&mut Group, &mut Context)) {
+        let create_group = || HostedGroup { group: Group::new(id), is_dirty: false, deadline: None };
+        let hosted = self.groups.entry(id).or_insert_with(create_group);
+        if !std::mem::replace(&mut hosted.is_dirty, true) {
+            self.dirty_groups.push(id);
+        }
+        update(&mut hosted.group, &mut self.context);
+    }
+
+    fn flush_groups(&mut self) {
+        for id in self.dirty_groups.drain(..) {
+            let Some(hosted) = self.groups.get_mut(&id) else { continue };
+            hosted.is_dirty = false;
+            hosted.group.flush(&mut self.context);
+            let deadline = hosted.group.get_deadline();
+            if let Some(previous) = hosted.deadline.filter(|previous| Some(*previous) != deadline) {
+                self.deadlines.remove(&(previous, id));
+            }
+            self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
+            hosted.deadline = deadline;
+        }
+    }
+
+    fn handle_map(&mut self, placement: Arc<Placement>) {
+        if placement.get_map().version <= self.context.get_map_version() {
+            return;
+        }
+        let replicated = placement.list_replicated_groups(self.context.options.instance.server);
+        self.context.set_placement(placement);
+        let mut groups: BTreeSet<GroupId> = replicated.into_iter().filter(|group| self.is_hosted(*group)).collect();
+        groups.extend(self.groups.keys());
+        for group in groups {
+            self.update_group(group, |group, context| group.handle_map(context));
+        }
+    }
+
+    fn handle_peer_message(&mut self, sender: ServerInstance, group: GroupId, bytes: &Bytes) -> Result<()> {
+        self.check_group(group)?;
+        let (message, trailer) = PeerMessage::decode(bytes)?;
+        if message.is_reply() {
+            self.context.record_reply(sender);
+        }
+        let mut result = Ok(());
+        self.update_group(group, |group, context| result = group.handle_message(sender, message, trailer, context));
+        result
+    }
+
+    fn handle_persisted(&mut self, sequence: u64) {
+        while let Some(write) = self.context.take_durable_write(sequence) {
+            self.update_group(write.key.group, |group, context| {
+                group.handle_durable(write.key.configuration, write.position, context);
+            });
+        }
+    }
+
+    fn schedule_retention_checks(&mut self) {
+        for group in self.list_served_groups() {
+            self.update_group(group, |group, context| group.schedule_retention_check(context));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Admission of commits: the checks that need no log order, and the answer to the client.
+
+use std::time::Duration;
+
+use epochstore_index::IndexUpdate;
+use epochstore_protocol::{
+    Commit, CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Result, ServerInstance,
+};
+
+use super::{Leader, Waiter};
+use crate::context::Context;
+use crate::entry::{CommitHeader, Entry, LoggedPart};
+use crate::state::{Outcome, are_receipts_valid};
+
+/// How far a request can push a group's epochs beyond the leader's clock. The protocol is correct under any jump, so
+/// this only has to keep epochs away from the end of their range. It is measured from the clock and not from the last
+/// epoch, so that repeated requests cannot ratchet it.
+const EPOCH_LEAD_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
+
+impl Leader {
+    pub(super) fn handle_commit(&mut self, token: u64, commit: Commit, context: &mut Context) -> Result<()> {
+        let Commit { id, completed_below, container, minimum_epoch, fence_token, parts } = commit;
+        let mut parts = parts.into_iter();
+        let Some(part) = parts.next().filter(|part| part.group == self.group) else {
+            let message = format!("commit {id} was sent to group {}, which is not that of its first part", self.group);
+            return Err(Error::InvalidArgument(message));
+        };
+        let header = CommitHeader { id, completed_below, minimum_epoch, fence_token };
+        if parts.len() > 0 {
+            return self.begin_coordination(token, header, container, part, parts.collect(), context);
+        }
+        let part = self.build_logged_part(header, container, part, context)?;
+        let waiter = Waiter::Commit { token, id, participants: Vec::new() };
+        self.append(Entry::Commit { part, participants: Vec::new() }, waiter, context);
+        Ok(())
+    }
+
+    /// Validates `part` for the current end of the log.
+    pub(super) fn build_logged_part(
+        &self,
+        mut header: CommitHeader,
+        container: ContainerId,
+        part: CommitPart,
+        context: &Context,
+    ) -> Result<LoggedPart> {
+        self.check_container(container, context)?;
+        let are_receipts_valid = are_receipts_valid(&self.members, iter_receipts(&part), &context.options);
+        let update = IndexUpdate::new(container, part)?;
+        // A rollback thereby closes the epoch that it restores.
+        header.minimum_epoch = update.iterate_rollback_epochs().fold(header.minimum_epoch, Epoch::max);
+        self.check_issued_epoch(header.minimum_epoch, context)?;
+        let generation_max = self.get_epoch_limit(context).to_generation();
+        let stripe_generations = update.get_stripes().iter().map(|stripe| stripe.id.generation);
+        let generation = stripe_generations.fold(header.id.generation, Ord::max);
+        if generation > generation_max {
+            let message = format!("commit {} has generation={generation}; the limit is {generation_max}", header.id);
+            return Err(Error::InvalidArgument(message));
+        }
+        header.minimum_epoch = header.minimum_epoch.max(context.get_clock());
+        Ok(LoggedPart { header, update, are_receipts_valid })
+    }
+
+    fn get_epoch_limit(&self, context: &Context) -> Epoch {
+        Epoch::from_unix_time(context.now.unix + EPOCH_LEAD_MAX).max(self.replica.state.last_epoch)
+    }
+
+    /// Refuses an epoch that no server with a working clock can have issued.
+    pub(super) fn check_issued_epoch(&self, epoch: Epoch, context: &Context) -> Result<()> {
+        if epoch > self.get_epoch_limit(context) {
+            return Err(Error::EpochInFuture { epoch, last_epoch: self.replica.state.last_epoch });
+        }
+        Ok(())
+    }
+
+    /// Returns the answer to a commit or a `Prepare`.
+    pub(super) fn convert_outcome(&mut self, outcome: Outcome, context: &Context) -> Result<Epoch> {
+        match outcome {
+            Outcome::Epoch(result) => result,
+            Outcome::StaleReceipt => Err(Error::StaleMap { current: context.get_map_version() }),
+            Outcome::Blocked(intents) => {
+                self.expedite_intents(&intents, context);
+                let reason = format!("the commit depends on {} undecided cross-group commits", intents.len());
+                Err(Error::GroupNotReady { group: self.group, reason })
+            }
+            Outcome::Done | Outcome::Items(_) => unreachable!("entries with a commit waiter have a commit outcome"),
+        }
+    }
+
+    /// Answers the client, or, for a cross-group commit, continues with its second phase.
+    pub(super) fn finish_commit(
+        &mut self,
+        token: u64,
+        id: CommitId,
+        participants: &[GroupId],
+        result: Result<Epoch>,
+        context: &mut Context,
+    ) {
+        match &result {
+            Ok(_) if self.replica.state.decisions.contains_key(&id) => {
+                return self.begin_resolution(id, Some(token), context);
+            }
+            Err(_) if !participants.is_empty() => self.announce_abort(id, participants, context),
+            _ => {}
+        }
+        context.send_reply(token, result.map(GroupReply::Epoch));
+    }
+}
+
+pub(super) fn iter_receipts(part: &CommitPart) -> impl Iterator<Item = &ServerInstance> {
+    part.stripes.iter().flat_map(|stripe| &stripe.receipts)
+}

@@ -1,0 +1,311 @@
+//! The coordinator of cross-group commits.
+//!
+//! It logs nothing in the first phase. Its own part and the decision are one entry, so a commit costs three log
+//! rounds in sequence, however many groups it has. Only the coordinator's log decides: a refusal that a retry can
+//! overcome leaves the intents in place, and an abort is logged before anyone hears of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochstore_protocol::{
+    CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Result, ServerInstance,
+};
+
+use super::commits::iter_receipts;
+use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
+use crate::context::Context;
+use crate::entry::{CommitHeader, Entry, LoggedPart};
+use crate::message::{Demand, TransactionMessage};
+use crate::state::are_receipts_valid;
+
+/// Upper bound of the commits that wait for votes.
+const PREPARATION_COUNT_MAX: usize = 1 << 14;
+/// Upper bound of the groups that an error message names.
+const NAMED_GROUP_COUNT_MAX: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Coordinator {
+    preparations: BTreeMap<CommitId, Preparation>,
+    resolutions: BTreeMap<CommitId, Resolution>,
+    /// Decisions that every participant has applied. They are dropped in one entry at the next check.
+    finished: Vec<CommitId>,
+    last_attempt: u64,
+}
+
+/// A commit that waits for votes.
+struct Preparation {
+    token: u64,
+    /// Tells a refusal of this attempt from one of an earlier attempt with other receipts.
+    attempt: u64,
+    own_part: LoggedPart,
+    own_receipts: Vec<ServerInstance>,
+    /// As the client sent it.
+    header: CommitHeader,
+    participants: Vec<GroupId>,
+    awaited_parts: BTreeMap<GroupId, CommitPart>,
+    start_time: Duration,
+    send_time: Duration,
+}
+
+/// A commit that is decided, and waits for participants to apply it.
+struct Resolution {
+    epoch: Epoch,
+    awaited_groups: BTreeSet<GroupId>,
+    /// The waiting request's token and arrival time.
+    request: Option<(u64, Duration)>,
+    send_time: Duration,
+}
+
+impl Coordinator {
+    pub fn is_idle(&self) -> bool {
+        self.preparations.is_empty() && self.resolutions.is_empty() && self.finished.is_empty()
+    }
+
+    /// Returns the requests that wait for other groups.
+    pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
+        let preparing = self.preparations.into_iter().map(|(id, preparation)| (id, preparation.token));
+        let resolving = self.resolutions.into_iter().filter_map(|(id, resolution)| Some((id, resolution.request?.0)));
+        preparing.chain(resolving).map(|(id, token)| Waiter::Commit { token, id, participants: Vec::new() })
+    }
+}
+
+impl Preparation {
+    fn send_prepares(&mut self, group: GroupId, context: &mut Context) {
+        self.send_time = context.now.monotonic;
+        let (attempt, header, container) = (self.attempt, self.header, self.own_part.update.get_container());
+        for (participant, part) in &self.awaited_parts {
+            let prepare = TransactionMessage::Prepare { attempt, header, container, part: part.clone() };
+            send_transaction(group, *participant, prepare, context);
+        }
+    }
+}
+
+impl Resolution {
+    fn send_resolves(&mut self, group: GroupId, id: CommitId, context: &mut Context) {
+        self.send_time = context.now.monotonic;
+        for participant in &self.awaited_groups {
+            send_transaction(
+                group,
+                *participant,
+                TransactionMessage::Resolve { id, decision: Some(self.epoch) },
+                context,
+            );
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn begin_coordination(
+        &mut self,
+        token: u64,
+        header: CommitHeader,
+        container: ContainerId,
+        own_part: CommitPart,
+        other_parts: Vec<CommitPart>,
+        context: &mut Context,
+    ) -> Result<()> {
+        let id = header.id;
+        let participants: Vec<_> = other_parts.iter().map(|part| part.group).collect();
+        let is_single_write = own_part.writes.len() == 1 && other_parts.iter().all(|part| part.writes.len() == 1);
+        let awaited_parts: BTreeMap<_, _> = other_parts.into_iter().map(|part| (part.group, part)).collect();
+        let is_valid_group = |group: &GroupId| *group != self.group && context.is_group_known(*group);
+        if !is_single_write || awaited_parts.len() != participants.len() || !participants.iter().all(is_valid_group) {
+            let message = format!("the parts of commit {id} need distinct, existing groups and one write each");
+            return Err(Error::InvalidArgument(message));
+        }
+        // Participants may have dropped the result of a finished commit, so they must not be asked again.
+        if let Some(result) = self.replica.state.get_outcome(id, &context.options) {
+            self.finish_commit(token, id, &[], result, context);
+            return Ok(());
+        }
+        if self.coordinator.preparations.len() >= PREPARATION_COUNT_MAX {
+            let reason = format!("{PREPARATION_COUNT_MAX} cross-group commits are waiting for votes");
+            return Err(Error::GroupNotReady { group: self.group, reason });
+        }
+        let own_receipts = iter_receipts(&own_part).copied().collect();
+        let own_part = self.build_logged_part(header, container, own_part, context)?;
+        self.coordinator.last_attempt += 1;
+        let (attempt, now) = (self.coordinator.last_attempt, context.now.monotonic);
+        let mut preparation = Preparation {
+            token,
+            attempt,
+            own_part,
+            own_receipts,
+            header,
+            participants,
+            awaited_parts,
+            start_time: now,
+            send_time: now,
+        };
+        preparation.send_prepares(self.group, context);
+        if let Some(superseded) = self.coordinator.preparations.insert(id, preparation) {
+            context.send_reply(superseded.token, Err(build_superseded_error(id)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_vote(
+        &mut self,
+        participant: GroupId,
+        attempt: u64,
+        id: CommitId,
+        proposal: Result<Epoch>,
+        context: &mut Context,
+    ) {
+        let Some(preparation) = self.coordinator.preparations.get_mut(&id) else { return };
+        if (proposal.is_err() && attempt != preparation.attempt)
+            || preparation.awaited_parts.remove(&participant).is_none()
+        {
+            return;
+        }
+        if let Ok(proposal) = proposal {
+            let minimum_epoch = &mut preparation.own_part.header.minimum_epoch;
+            *minimum_epoch = proposal.max(*minimum_epoch);
+            if !preparation.awaited_parts.is_empty() {
+                return;
+            }
+        }
+        let Some(preparation) = self.coordinator.preparations.remove(&id) else { return };
+        let Preparation { token, mut own_part, own_receipts, participants, .. } = preparation;
+        let entry = match proposal {
+            Ok(_) => {
+                own_part.are_receipts_valid = are_receipts_valid(&self.members, &own_receipts, &context.options);
+                Entry::Commit { part: own_part, participants: participants.clone() }
+            }
+            Err(error @ (Error::StaleMap { .. } | Error::Expired { .. } | Error::GroupNotReady { .. })) => {
+                return context.send_reply(token, Err(error));
+            }
+            Err(error) => Entry::Abort { id, error },
+        };
+        self.append(entry, Waiter::Commit { token, id, participants }, context);
+    }
+
+    /// Releases the intents of a commit that this group's log has refused for good. If the messages are lost, the
+    /// participants ask after their timeout.
+    pub(super) fn announce_abort(&self, id: CommitId, participants: &[GroupId], context: &mut Context) {
+        // `Expired` can also stand for a dropped result, which only a logged abort turns into a lasting refusal.
+        let outcome = self.replica.state.get_outcome(id, &context.options);
+        if matches!(outcome, Some(Err(error)) if !matches!(error, Error::Expired { .. })) {
+            for participant in participants {
+                send_transaction(self.group, *participant, TransactionMessage::Resolve { id, decision: None }, context);
+            }
+        }
+    }
+
+    pub(super) fn resume_decisions(&mut self, context: &mut Context) {
+        for id in self.replica.state.decisions.keys().copied().collect::<Vec<_>>() {
+            self.begin_resolution(id, None, context);
+        }
+    }
+
+    /// Delivers the decision `id` to its participants, and answers `token` once all have applied it.
+    pub(super) fn begin_resolution(&mut self, id: CommitId, token: Option<u64>, context: &mut Context) {
+        let Some(decision) = self.replica.state.decisions.get(&id) else { return };
+        let now = context.now.monotonic;
+        let resolution = self.coordinator.resolutions.entry(id).or_insert_with(|| Resolution {
+            epoch: decision.epoch,
+            awaited_groups: decision.participants.iter().copied().collect(),
+            request: None,
+            send_time: now,
+        });
+        resolution.send_resolves(self.group, id, context);
+        if let Some((superseded, _)) = std::mem::replace(&mut resolution.request, token.map(|token| (token, now))) {
+            context.send_reply(superseded, Err(build_superseded_error(id)));
+        }
+    }
+
+    pub(super) fn handle_resolved(&mut self, participant: GroupId, id: CommitId, context: &mut Context) {
+        let Some(resolution) = self.coordinator.resolutions.get_mut(&id) else { return };
+        resolution.awaited_groups.remove(&participant);
+        if resolution.awaited_groups.is_empty() {
+            if let Some((token, _)) = resolution.request {
+                context.send_reply(token, Ok(GroupReply::Epoch(resolution.epoch)));
+            }
+            self.coordinator.resolutions.remove(&id);
+            self.coordinator.finished.push(id);
+        }
+    }
+
+    pub(super) fn handle_inquiry(&mut self, participant: GroupId, id: CommitId, demand: Demand, context: &mut Context) {
+        let state = &self.replica.state;
+        let entry = match (state.get_outcome(id, &context.options), demand) {
+            (Some(Err(Error::Expired { .. })), _) | (None, Demand::Abort) => Entry::Abort { id, error: Error::Aborted },
+            (None, Demand::Close(epoch)) if epoch > state.last_epoch => Entry::Close(epoch),
+            _ => return self.send_verdict(participant, id, context),
+        };
+        let is_abort = matches!(entry, Entry::Abort { .. });
+        self.append(entry, Waiter::Inquiry { participant, id, is_abort }, context);
+    }
+
+    /// Continues an inquiry whose `Abort` or `Close` entry is applied.
+    pub(super) fn continue_inquiry(
+        &mut self,
+        participant: GroupId,
+        id: CommitId,
+        is_abort: bool,
+        context: &mut Context,
+    ) {
+        if is_abort {
+            self.send_verdict(participant, id, context);
+        } else {
+            self.handle_inquiry(participant, id, Demand::Close(Epoch::ZERO), context);
+        }
+    }
+
+    /// A commit whose decision is gone is applied by all its participants. Whoever still asks has no part in it, or
+    /// is a deposed leader that can no longer log the answer, so an abort is the right answer.
+    fn send_verdict(&self, participant: GroupId, id: CommitId, context: &mut Context) {
+        let state = &self.replica.state;
+        let message = if state.decisions.contains_key(&id) || state.outcomes.get_outcome(id).is_some() {
+            let decision = state.decisions.get(&id).filter(|decision| decision.participants.contains(&participant));
+            TransactionMessage::Resolve { id, decision: decision.map(|decision| decision.epoch) }
+        } else {
+            TransactionMessage::Undecided { id, closed: state.last_epoch }
+        };
+        send_transaction(self.group, participant, message, context);
+    }
+
+    pub(super) fn check_coordinations(&mut self, is_map_new: bool, context: &mut Context) {
+        let (group, now) = (self.group, context.now.monotonic);
+        let is_retry_due = |send_time| is_map_new || now >= send_time + TRANSACTION_RETRY_INTERVAL;
+        self.coordinator.preparations.retain(|_, preparation| {
+            if now >= preparation.start_time + TRANSACTION_WAIT_TIMEOUT {
+                let awaited = describe_groups(preparation.awaited_parts.keys(), context);
+                context.send_not_ready(preparation.token, group, format!("waiting for the votes of {awaited}"));
+                return false;
+            }
+            if is_retry_due(preparation.send_time) {
+                preparation.send_prepares(group, context);
+            }
+            true
+        });
+        for (id, resolution) in &mut self.coordinator.resolutions {
+            if let Some((token, _)) = resolution.request.take_if(|(_, start)| now >= *start + TRANSACTION_WAIT_TIMEOUT)
+            {
+                let awaited = describe_groups(resolution.awaited_groups.iter(), context);
+                let message = format!("commit {id} is decided, but not yet applied by {awaited}");
+                context.send_reply(token, Err(Error::OutcomeUnknown(message)));
+            }
+            if is_retry_due(resolution.send_time) {
+                resolution.send_resolves(group, *id, context);
+            }
+        }
+        if !self.coordinator.finished.is_empty() {
+            let finished = std::mem::take(&mut self.coordinator.finished);
+            self.append(Entry::Forget(finished), Waiter::Nothing, context);
+        }
+    }
+}
+
+fn build_superseded_error(id: CommitId) -> Error {
+    Error::OutcomeUnknown(format!("a later attempt of commit {id} has replaced this one"))
+}
+
+/// Names the first of `groups`, with their leaders.
+pub(super) fn describe_groups<'a>(groups: impl Iterator<Item = &'a GroupId>, context: &Context) -> String {
+    let describe = |group: &GroupId| match context.get_leader(*group) {
+        Some(leader) => format!("group {group} on server {leader}"),
+        None => format!("group {group}"),
+    };
+    groups.take(NAMED_GROUP_COUNT_MAX).map(describe).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,112 @@
+//! When the expiry fence advances, and which stored copies are garbage.
+//!
+//! The fence passes a generation one expiry window, by this leader's monotonic clock, after the leader saw it in use.
+//! It never passes what the group's own clock read at that moment, so an id from the future expires nobody else's.
+//! With nothing to expire, it stands still and no timer runs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochstore_protocol::{ContainerId, CopyId, Epoch, Generation, GroupReply, ServerId};
+
+use super::{Leader, Waiter};
+use crate::context::Context;
+use crate::entry::{Entry, LogPosition};
+use crate::timer::{find_earliest, take_if_due};
+
+/// The fence advances at most this many times per expiry window.
+const ADVANCE_COUNT_PER_WINDOW: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct ExpirySchedule {
+    advances: VecDeque<Advance>,
+    /// When the group's clock reaches a generation in the deduplication table that is ahead of it.
+    resume_time: Option<Duration>,
+    /// The group's last epoch, and when it was current. Clients extrapolate the epochs that they saw in the same way.
+    clock_reference: (Epoch, Duration),
+}
+
+/// A future `Expire` entry, which covers the activity of one interval.
+struct Advance {
+    deadline: Duration,
+    fence: Generation,
+    position: LogPosition,
+}
+
+impl ExpirySchedule {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        find_earliest([self.advances.front().map(|advance| advance.deadline), self.resume_time])
+    }
+}
+
+impl Leader {
+    /// Returns the generation of the fastest clock that this group has heard of.
+    fn get_current_generation(&mut self, context: &Context) -> Generation {
+        let (last_epoch, now) = (self.replica.state.last_epoch, context.now.monotonic);
+        let (reference_epoch, reference_time) = self.expiry.clock_reference;
+        let extrapolated = Epoch::from_unix_time(reference_epoch.to_unix_time() + now.saturating_sub(reference_time));
+        if last_epoch > extrapolated {
+            self.expiry.clock_reference = (last_epoch, now);
+        }
+        last_epoch.max(extrapolated).max(context.get_clock()).to_generation()
+    }
+
+    /// Notes that `generation` is in use at the current log position.
+    pub(super) fn schedule_expiry(&mut self, generation: Generation, context: &Context) {
+        let fence = Generation(generation.min(self.get_current_generation(context)).0.saturating_add(1));
+        let (position, window) = (self.replica.state.position, context.options.expiry_window);
+        let earliest_deadline = context.now.monotonic + window;
+        match self.expiry.advances.back_mut().filter(|advance| advance.deadline >= earliest_deadline) {
+            Some(advance) => (advance.fence, advance.position) = (advance.fence.max(fence), position),
+            None => {
+                let deadline = earliest_deadline + window / ADVANCE_COUNT_PER_WINDOW;
+                self.expiry.advances.push_back(Advance { deadline, fence, position });
+            }
+        }
+    }
+
+    /// Schedules the expiry of results that no scheduled advance covers: an earlier leader's, or those from the future.
+    pub(super) fn resume_expiry(&mut self, context: &Context) {
+        let current = self.get_current_generation(context);
+        let outcomes = &self.replica.state.outcomes;
+        let highest_past = outcomes.iter_generations().filter(|generation| *generation <= current).max();
+        let lowest_future = outcomes.iter_generations().filter(|generation| *generation > current).min();
+        self.expiry.resume_time = lowest_future
+            .map(|generation| context.now.monotonic + Duration::from_secs(u64::from(generation.0 - current.0)));
+        if let Some(generation) = highest_past.filter(|_| self.expiry.advances.is_empty()) {
+            self.schedule_expiry(generation, context);
+        }
+    }
+
+    pub(super) fn check_expiry(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        while let Some(advance) = self.expiry.advances.pop_front_if(|advance| advance.deadline <= now) {
+            self.append(Entry::Expire { fence: advance.fence, position: advance.position }, Waiter::Expiry, context);
+        }
+        if take_if_due(&mut self.expiry.resume_time, now) {
+            self.resume_expiry(context);
+        }
+    }
+
+    /// Classifies the copies of `holder`. "Unreferenced and below the fence" holds forever once it holds in committed
+    /// state, so this needs no confirmation of leadership.
+    pub(super) fn find_garbage(
+        &mut self,
+        container: ContainerId,
+        holder: ServerId,
+        mut copies: Vec<CopyId>,
+        context: &Context,
+    ) -> GroupReply {
+        if self.check_container(container, context).is_err() {
+            return GroupReply::Garbage { garbage: copies, undecided: Vec::new() };
+        }
+        let state = &self.replica.state;
+        copies.retain(|copy| !state.index.is_copy_referenced(container, copy.fragment, holder));
+        let fence = state.outcomes.get_fence();
+        let (garbage, undecided): (Vec<_>, Vec<_>) = copies.into_iter().partition(|copy| copy.generation < fence);
+        if let Some(generation) = undecided.iter().map(|copy| copy.generation).max() {
+            self.schedule_expiry(generation, context);
+        }
+        GroupReply::Garbage { garbage, undecided }
+    }
+}

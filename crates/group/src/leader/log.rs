@@ -1,0 +1,253 @@
+//! The leader's side of replication: batching, pipelining, retransmission and confirmation of leadership.
+//!
+//! A record is committed once it is durable on every replica. Records are sent once. If the oldest one stays
+//! uncommitted, a probe asks each backup what it has received, and only what was really lost is sent again, so a slow
+//! disk causes no extra traffic. The same probes confirm leadership for reads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{ConfigurationId, Error, GroupId, Result, ServerId, ServerInstance, encode_into};
+
+use super::Waiter;
+use crate::context::Context;
+use crate::entry::{ENTRY_BYTES_MAX, Entry, LogPosition};
+use crate::message::{BackupProgress, PeerMessage};
+use crate::replica::Replica;
+use crate::timer::find_earliest;
+
+/// A batch of this size is sent without waiting for the flush.
+const BATCH_BYTES_MAX: usize = 1 << 20;
+/// Initial capacity of a batch, which fits a few commits.
+const BATCH_BYTES_INITIAL: usize = 512;
+/// With this many uncommitted records, further entries share the next one.
+const PIPELINE_DEPTH_MAX: usize = 16;
+/// With this many uncommitted bytes, or requests that wait for a probe, new requests are refused.
+const PENDING_BYTES_MAX: usize = 32 << 20;
+const CONFIRMATION_COUNT_MAX: usize = 1 << 16;
+/// How long a record or a confirmation may be outstanding before the backups are probed, and again after that.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Upper bound of the bytes that one probe's answer retransmits, beyond the first record.
+const RETRANSMISSION_BYTES_MAX: usize = 4 << 20;
+
+pub(super) struct ReplicatedLog {
+    group: GroupId,
+    configuration: ConfigurationId,
+    backups: Vec<Backup>,
+    /// The position of the last record that was sent.
+    last_position: LogPosition,
+    /// The next record, already behind its message header.
+    open_buffer: Vec<u8>,
+    open_entries: Vec<(Entry, Waiter)>,
+    /// The length of the message header in front of each record.
+    header_bytes: usize,
+    /// Sent, but not yet committed.
+    batches: VecDeque<Batch>,
+    pending_bytes: usize,
+    /// The last probe round that was sent.
+    round: u64,
+    last_timeout: Duration,
+    confirmations: VecDeque<Confirmation>,
+}
+
+struct Backup {
+    instance: ServerInstance,
+    progress: BackupProgress,
+    /// A probe round, and the last record that was sent before it. If the answer lacks that record, it was lost.
+    loss_check: Option<(u64, LogPosition)>,
+}
+
+pub(super) struct Batch {
+    pub position: LogPosition,
+    pub entries: Vec<(Entry, Waiter)>,
+    message: Bytes,
+    send_time: Duration,
+}
+
+/// A request that waits for the answers to a probe that is sent after its arrival.
+struct Confirmation {
+    round: u64,
+    arrival_time: Duration,
+    waiter: Waiter,
+}
+
+impl ReplicatedLog {
+    pub fn new(replica: &Replica) -> Self {
+        let position = replica.state.position;
+        let progress = BackupProgress { round: 0, received: position, durable: position };
+        let backups = replica.configuration.replicas.iter().skip(1);
+        Self {
+            group: replica.state.group,
+            configuration: replica.configuration.id,
+            backups: backups.map(|&instance| Backup { instance, progress, loss_check: None }).collect(),
+            last_position: position,
+            open_buffer: Vec::new(),
+            open_entries: Vec::new(),
+            header_bytes: encode_into(&PeerMessage::Append(replica.configuration.id), Vec::new()).len(),
+            batches: VecDeque::new(),
+            pending_bytes: 0,
+            round: 0,
+            last_timeout: Duration::ZERO,
+            confirmations: VecDeque::new(),
+        }
+    }
+
+    /// Refuses new work while the queues are full.
+    pub fn check_capacity(&self) -> Result<()> {
+        if self.pending_bytes < PENDING_BYTES_MAX && self.confirmations.len() < CONFIRMATION_COUNT_MAX {
+            return Ok(());
+        }
+        let reason = format!("{} log bytes and {} reads are pending", self.pending_bytes, self.confirmations.len());
+        Err(Error::GroupNotReady { group: self.group, reason })
+    }
+
+    /// Adds `entry` to the next record. An oversized entry is refused, and `waiter` is returned.
+    pub fn append(
+        &mut self,
+        entry: Entry,
+        waiter: Waiter,
+        replica: &mut Replica,
+        context: &mut Context,
+    ) -> Option<(Waiter, Error)> {
+        let mut buffer = std::mem::take(&mut self.open_buffer);
+        if buffer.is_empty() {
+            buffer.reserve(BATCH_BYTES_INITIAL);
+            buffer = encode_into(&(PeerMessage::Append(self.configuration), self.last_position.get_next()), buffer);
+        }
+        let entry_offset = buffer.len();
+        self.open_buffer = encode_into(&entry, buffer);
+        let entry_bytes = self.open_buffer.len() - entry_offset;
+        if entry_bytes > ENTRY_BYTES_MAX {
+            self.open_buffer = self.open_buffer[..entry_offset].to_vec();
+            let message =
+                format!("the request needs a log entry of {entry_bytes} bytes; the limit is {ENTRY_BYTES_MAX}");
+            return Some((waiter, Error::InvalidArgument(message)));
+        }
+        self.open_entries.push((entry, waiter));
+        if self.open_buffer.len() >= BATCH_BYTES_MAX {
+            self.send_batch(replica, context);
+        }
+        None
+    }
+
+    /// Queues `waiter` until every backup has confirmed, after this call, that the configuration is still open.
+    pub fn request_confirmation(&mut self, waiter: Waiter, now: Duration) {
+        self.confirmations.push_back(Confirmation { round: self.round + 1, arrival_time: now, waiter });
+    }
+
+    /// Sends the open batch and one probe for all new confirmations.
+    pub fn flush(&mut self, replica: &mut Replica, context: &mut Context) {
+        if !self.open_entries.is_empty() && self.batches.len() < PIPELINE_DEPTH_MAX {
+            self.send_batch(replica, context);
+        }
+        if self.confirmations.back().is_some_and(|confirmation| confirmation.round > self.round) {
+            self.round += 1;
+            for backup in &self.backups {
+                self.send_probe(backup.instance.server, context);
+            }
+        }
+        if replica.is_checkpoint_due(&context.options) {
+            self.write_checkpoint(replica, context);
+        }
+    }
+
+    /// The image includes the uncommitted records, because this replica may already have counted as storing them.
+    pub fn write_checkpoint(&self, replica: &mut Replica, context: &mut Context) {
+        let records: Vec<_> = self.batches.iter().map(|batch| batch.message.slice(self.header_bytes..)).collect();
+        replica.write_checkpoint(&records, context);
+    }
+
+    fn send_batch(&mut self, replica: &mut Replica, context: &mut Context) {
+        let message = Bytes::from(std::mem::take(&mut self.open_buffer));
+        self.last_position = self.last_position.get_next();
+        for backup in &self.backups {
+            context.send_encoded(backup.instance.server, self.group, message.clone());
+        }
+        replica.write_record(message.slice(self.header_bytes..), self.last_position, context);
+        self.pending_bytes += message.len();
+        let entries = std::mem::take(&mut self.open_entries);
+        let send_time = context.now.monotonic;
+        self.batches.push_back(Batch { position: self.last_position, entries, message, send_time });
+    }
+
+    fn send_probe(&self, server: ServerId, context: &mut Context) {
+        let probe = PeerMessage::Probe { configuration: self.configuration, round: self.round };
+        context.send_message(server, self.group, &probe);
+    }
+
+    pub fn handle_acknowledgment(&mut self, sender: ServerInstance, reported: BackupProgress, context: &mut Context) {
+        let Some(backup) = self.backups.iter_mut().find(|backup| backup.instance == sender) else { return };
+        let progress = &mut backup.progress;
+        progress.round = progress.round.max(reported.round);
+        progress.received = progress.received.max(reported.received);
+        progress.durable = progress.durable.max(reported.durable);
+        let Some((_, sent_position)) = backup.loss_check.take_if(|(round, _)| *round <= progress.round) else { return };
+        let is_lost = |batch: &&Batch| batch.position > progress.received && batch.position <= sent_position;
+        let mut sent_bytes = 0;
+        for batch in self.batches.iter().filter(is_lost) {
+            context.send_encoded(sender.server, self.group, batch.message.clone());
+            sent_bytes += batch.message.len();
+            if sent_bytes > RETRANSMISSION_BYTES_MAX {
+                break;
+            }
+        }
+    }
+
+    /// Returns the oldest record if it is durable on every backup, and on this host up to `durable_position`.
+    pub fn take_committed_batch(&mut self, durable_position: Option<LogPosition>) -> Option<Batch> {
+        let committed = self.backups.iter().map(|backup| backup.progress.durable).fold(durable_position?, Ord::min);
+        let batch = self.batches.pop_front_if(|batch| batch.position <= committed)?;
+        self.pending_bytes -= batch.message.len();
+        Some(batch)
+    }
+
+    pub fn take_confirmed_waiter(&mut self) -> Option<Waiter> {
+        let confirmed_round = self.backups.iter().map(|backup| backup.progress.round).min()?;
+        let confirmation = self.confirmations.pop_front_if(|confirmation| confirmation.round <= confirmed_round)?;
+        Some(confirmation.waiter)
+    }
+
+    /// Returns since when the oldest record or confirmation has been outstanding.
+    pub fn get_oldest_wait_start(&self) -> Option<Duration> {
+        let batch_time = self.batches.front().map(|batch| batch.send_time);
+        find_earliest([batch_time, self.confirmations.front().map(|confirmation| confirmation.arrival_time)])
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        Some(self.get_oldest_wait_start()?.max(self.last_timeout) + PROBE_INTERVAL)
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        if self.get_deadline().is_none_or(|deadline| deadline > context.now.monotonic) {
+            return;
+        }
+        self.last_timeout = context.now.monotonic;
+        self.round += 1;
+        for index in 0..self.backups.len() {
+            if self.is_lagging(&self.backups[index]) {
+                let backup = &mut self.backups[index];
+                backup.loss_check.get_or_insert((self.round, self.last_position));
+                context.record_retransmission(backup.instance);
+                self.send_probe(self.backups[index].instance.server, context);
+            }
+        }
+    }
+
+    /// Returns whether a record or a confirmation waits for `backup`.
+    fn is_lagging(&self, backup: &Backup) -> bool {
+        let awaited_round = self.confirmations.back().map_or(0, |confirmation| confirmation.round);
+        backup.progress.durable < self.last_position || backup.progress.round < awaited_round
+    }
+
+    pub fn list_lagging_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.backups.iter().filter(|backup| self.is_lagging(backup)).map(|backup| backup.instance.server)
+    }
+
+    /// Ends the log, and returns all waiters.
+    pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
+        let entries = self.batches.into_iter().flat_map(|batch| batch.entries).chain(self.open_entries);
+        let confirmations = self.confirmations.into_iter().map(|confirmation| confirmation.waiter);
+        entries.map(|(_, waiter)| waiter).chain(confirmations)
+    }
+}

@@ -1,0 +1,368 @@
+//! A serving leader.
+//!
+//! Every operation has the same form: append an entry with a [`Waiter`], and continue the waiter once the entry is
+//! committed and applied. All that a leader says therefore follows from committed state. What it keeps beyond that
+//! state is only progress and timers, which a successor rebuilds or clients repeat.
+
+mod commits;
+mod coordinator;
+mod expiry;
+mod log;
+mod participant;
+mod reads;
+mod retention;
+
+use std::time::Duration;
+
+use epochstore_protocol::{
+    CommitId, ContainerId, Epoch, Error, GroupConfiguration, GroupId, GroupReply, GroupRequest, Result, ServerInstance,
+    StripeScope,
+};
+
+use self::coordinator::Coordinator;
+use self::expiry::ExpirySchedule;
+use self::log::ReplicatedLog;
+use self::participant::Participant;
+use self::reads::Read;
+use self::retention::RetentionSchedule;
+use crate::activation::format_servers;
+use crate::context::Context;
+use crate::entry::{Entry, LogPosition};
+use crate::message::{BackupProgress, PeerMessage, TransactionEnvelope, TransactionMessage};
+use crate::replica::Replica;
+use crate::state::{FreedStripes, Outcome, build_deleted_error};
+use crate::timer::{find_earliest, take_if_due};
+use crate::{Action, LeaderView, MaintenanceCommand};
+
+/// A leader whose log makes no progress for this long gives up its configuration.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Interval at which unfinished cross-group commits, intents and blocked reads are checked for timeouts.
+const TRANSACTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// An unanswered two-phase commit message is repeated after this long, and at once under a new map.
+const TRANSACTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A request that waits this long for other groups is returned to its client, which retries it.
+const TRANSACTION_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Leader {
+    group: GroupId,
+    replica: Replica,
+    log: ReplicatedLog,
+    /// The members at the end of the log, which may not be applied yet.
+    members: Vec<ServerInstance>,
+    coordinator: Coordinator,
+    participant: Participant,
+    transaction_deadline: Option<Duration>,
+    expiry: ExpirySchedule,
+    retention: RetentionSchedule,
+}
+
+/// What continues once an entry is applied, or leadership is confirmed.
+enum Waiter {
+    /// A client's commit. `participants` may have intents for it.
+    Commit {
+        token: u64,
+        id: CommitId,
+        participants: Vec<GroupId>,
+    },
+    /// A coordinator's `Prepare`.
+    Vote {
+        coordinator: GroupId,
+        attempt: u64,
+        id: CommitId,
+    },
+    /// A coordinator's `Resolve`. `coordinator` is present if it expects `Resolved`.
+    Resolution {
+        id: CommitId,
+        coordinator: Option<GroupId>,
+    },
+    /// A participant's `Inquire`, for which an `Abort` or else a `Close` was logged.
+    Inquiry {
+        participant: GroupId,
+        id: CommitId,
+        is_abort: bool,
+    },
+    /// A read whose epoch the entry closes.
+    Read(Box<Read>),
+    /// A read at the last epoch.
+    LatestRead(Box<Read>),
+    /// `Close` or `GetLastEpoch`.
+    LastEpoch {
+        token: u64,
+        minimum: Epoch,
+    },
+    Maintenance {
+        token: u64,
+    },
+    Members,
+    RetentionStep(ContainerId),
+    DroppedContainers,
+    Expiry,
+    Nothing,
+}
+
+impl Leader {
+    /// Starts to serve. `replica` is installed on all replicas of its recorded configuration.
+    pub fn new(replica: Replica, context: &mut Context) -> Self {
+        let mut leader = Self {
+            group: replica.state.group,
+            log: ReplicatedLog::new(&replica),
+            members: replica.state.members.clone(),
+            replica,
+            coordinator: Coordinator::default(),
+            participant: Participant::default(),
+            transaction_deadline: None,
+            expiry: ExpirySchedule::default(),
+            retention: RetentionSchedule::default(),
+        };
+        leader.log_members(context);
+        leader.resume_decisions(context);
+        leader.resume_intents(context);
+        leader.resume_expiry(context);
+        leader.schedule_retention_check(context.now.monotonic);
+        leader
+    }
+
+    pub fn get_configuration(&self) -> &GroupConfiguration {
+        &self.replica.configuration
+    }
+
+    pub fn get_view(&self) -> LeaderView<'_> {
+        let state = &self.replica.state;
+        LeaderView {
+            index: &state.index,
+            members: &state.members,
+            are_members_current: state.members == self.members,
+            expiry_fence: state.outcomes.get_fence(),
+            last_epoch: state.last_epoch,
+        }
+    }
+
+    pub fn handle_request(&mut self, token: u64, request: GroupRequest, context: &mut Context) {
+        let admission = self.log.check_capacity().and_then(|()| match request {
+            GroupRequest::Commit(commit) => self.handle_commit(token, commit, context),
+            GroupRequest::Read { container, epoch, query } => self.handle_read(token, container, epoch, query, context),
+            GroupRequest::GetLastEpoch => self.handle_close(token, Epoch::ZERO, context),
+            GroupRequest::Close(epoch) => self.handle_close(token, epoch, context),
+            GroupRequest::FindGarbage { container, holder, copies } => {
+                let reply = self.find_garbage(container, holder.server, copies, context);
+                context.send_reply(token, Ok(reply));
+                Ok(())
+            }
+        });
+        if let Err(error) = admission {
+            context.send_reply(token, Err(error));
+        }
+    }
+
+    pub fn handle_maintenance(&mut self, token: u64, command: MaintenanceCommand, context: &mut Context) {
+        match self.log.check_capacity() {
+            Ok(()) => self.append(Entry::Maintain(command), Waiter::Maintenance { token }, context),
+            Err(error) => context.actions.push_back(Action::MaintenanceReply { token, result: Err(error) }),
+        }
+    }
+
+    pub fn handle_transaction(&mut self, envelope: TransactionEnvelope, context: &mut Context) {
+        // Every sender repeats its message, so dropping it is the backpressure.
+        if self.log.check_capacity().is_err() {
+            return;
+        }
+        let source = envelope.source;
+        match envelope.message {
+            TransactionMessage::Prepare { attempt, header, container, part } => {
+                self.handle_prepare(source, attempt, header, container, part, context);
+            }
+            TransactionMessage::Vote { attempt, id, proposal } => {
+                self.handle_vote(source, attempt, id, proposal, context);
+            }
+            TransactionMessage::Resolve { id, decision } => self.handle_resolve(source, id, decision, context),
+            TransactionMessage::Resolved(id) => self.handle_resolved(source, id, context),
+            TransactionMessage::Inquire { id, demand } => self.handle_inquiry(source, id, demand, context),
+            TransactionMessage::Undecided { id, closed } => self.handle_undecided(id, closed),
+        }
+    }
+
+    pub fn handle_acknowledgment(&mut self, sender: ServerInstance, progress: BackupProgress, context: &mut Context) {
+        self.log.handle_acknowledgment(sender, progress, context);
+    }
+
+    pub fn handle_durable(&mut self, position: LogPosition) {
+        self.replica.durable_position = Some(position);
+    }
+
+    /// Follows a map that keeps the group's replicas. Other groups may have new leaders.
+    pub fn handle_map(&mut self, context: &mut Context) {
+        self.log_members(context);
+        self.check_transactions(true, context);
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.log.handle_timeout(context);
+        if take_if_due(&mut self.transaction_deadline, context.now.monotonic) {
+            self.check_transactions(false, context);
+        }
+        self.check_expiry(context);
+    }
+
+    /// Applies the committed records, continues what waited for them, and sends the entries that are new.
+    pub fn flush(&mut self, context: &mut Context) {
+        self.apply_committed_records(context);
+        while let Some(waiter) = self.log.take_confirmed_waiter() {
+            self.continue_waiter(waiter, Outcome::Done, context);
+        }
+        self.retry_unblocked_reads(context);
+        self.check_retention(context);
+        self.log.flush(&mut self.replica, context);
+        if self.transaction_deadline.is_none() && !(self.coordinator.is_idle() && self.participant.is_idle()) {
+            self.transaction_deadline = Some(context.now.monotonic + TRANSACTION_CHECK_INTERVAL);
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let (expiry, retention) = (self.expiry.get_deadline(), self.retention.get_deadline());
+        find_earliest([self.log.get_deadline(), self.transaction_deadline, expiry, retention])
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        self.log.get_oldest_wait_start().is_some_and(|start| now >= start + STALL_TIMEOUT)
+    }
+
+    pub fn write_checkpoint(&mut self, context: &mut Context) {
+        self.log.write_checkpoint(&mut self.replica, context);
+    }
+
+    /// Answers every pending request, and returns the replica with the applied records only. The others had no effect
+    /// yet, so a successor is free to adopt them from a backup or to drop them.
+    pub fn step_down(self: Box<Self>, context: &mut Context) -> Replica {
+        let Self { group, replica, log, coordinator, participant, .. } = *self;
+        let lagging = format_servers(log.list_lagging_servers());
+        let reason = format!("its replicas are being reconfigured; it was waiting for servers [{lagging}]");
+        let in_doubt = Error::OutcomeUnknown(format!("group {group} may have logged the update, but {reason}"));
+        let waiters = log.into_waiters().chain(participant.into_waiters());
+        for waiter in waiters.chain(coordinator.into_waiters()) {
+            let error = match waiter {
+                Waiter::Commit { .. } | Waiter::Maintenance { .. } => in_doubt.clone(),
+                _ => Error::GroupNotReady { group, reason: reason.clone() },
+            };
+            fail_request(&waiter, error, context);
+        }
+        replica
+    }
+
+    fn append(&mut self, entry: Entry, waiter: Waiter, context: &mut Context) {
+        match self.log.append(entry, waiter, &mut self.replica, context) {
+            Some((Waiter::Vote { coordinator, attempt, id }, error)) => {
+                let vote = TransactionMessage::Vote { attempt, id, proposal: Err(error) };
+                send_transaction(self.group, coordinator, vote, context);
+            }
+            Some((waiter, error)) => fail_request(&waiter, error, context),
+            None => {}
+        }
+    }
+
+    fn log_members(&mut self, context: &mut Context) {
+        let members = context.list_members(self.group);
+        if members != self.members {
+            self.members.clone_from(&members);
+            self.append(Entry::Members(members), Waiter::Members, context);
+        }
+    }
+
+    fn apply_committed_records(&mut self, context: &mut Context) {
+        let mut freed = FreedStripes::default();
+        while let Some(batch) = self.log.take_committed_batch(self.replica.durable_position) {
+            self.replica.state.position = batch.position;
+            for (entry, waiter) in batch.entries {
+                self.observe_entry(&entry, context);
+                let outcome = self.replica.state.apply_entry(entry, &context.options, &mut freed);
+                self.continue_waiter(waiter, outcome, context);
+            }
+        }
+        for (container, stripes) in freed.0 {
+            let scope = StripeScope { container, group: self.group };
+            context.actions.push_back(Action::StripesFreed { scope, stripes });
+        }
+    }
+
+    /// Schedules the background work that applying `entry` can cause.
+    fn observe_entry(&mut self, entry: &Entry, context: &Context) {
+        let id = match entry {
+            Entry::Commit { part, .. } | Entry::Prepare { part, .. } => part.header.id,
+            Entry::Resolve { id, .. } | Entry::Abort { id, .. } => *id,
+            _ => return,
+        };
+        self.schedule_expiry(id.generation, context);
+        self.retention.schedule_periodic_check(context.now.monotonic);
+    }
+
+    fn continue_waiter(&mut self, waiter: Waiter, outcome: Outcome, context: &mut Context) {
+        match waiter {
+            Waiter::Commit { token, id, participants } => {
+                let result = self.convert_outcome(outcome, context);
+                self.finish_commit(token, id, &participants, result, context);
+            }
+            Waiter::Vote { coordinator, attempt, id } => {
+                self.watch_intent(id, context);
+                let proposal = self.convert_outcome(outcome, context);
+                send_transaction(self.group, coordinator, TransactionMessage::Vote { attempt, id, proposal }, context);
+            }
+            Waiter::Resolution { id, coordinator } => self.finish_resolution(id, coordinator, context),
+            Waiter::Inquiry { participant, id, is_abort } => self.continue_inquiry(participant, id, is_abort, context),
+            Waiter::Read(read) => self.evaluate_read(read, context),
+            Waiter::LatestRead(mut read) => {
+                read.epoch = read.epoch.max(self.replica.state.last_epoch);
+                self.evaluate_read(read, context);
+            }
+            Waiter::LastEpoch { token, minimum } => {
+                context.send_reply(token, Ok(GroupReply::Epoch(minimum.max(self.replica.state.last_epoch))));
+            }
+            Waiter::Maintenance { token } => {
+                let items = if let Outcome::Items(items) = outcome { items } else { Vec::new() };
+                let stale_map = || Err(Error::StaleMap { current: context.get_map_version() });
+                let result = Ok(items.into_iter().map(|item| item.unwrap_or_else(stale_map)).collect());
+                context.actions.push_back(Action::MaintenanceReply { token, result });
+                self.schedule_retention_check(context.now.monotonic);
+            }
+            Waiter::Members => {
+                context.actions.push_back(Action::GroupChanged(self.group));
+                self.schedule_retention_check(context.now.monotonic);
+            }
+            Waiter::RetentionStep(container) => self.finish_retention_step(container, context),
+            Waiter::DroppedContainers => self.finish_container_drop(context),
+            Waiter::Expiry => self.resume_expiry(context),
+            Waiter::Nothing => {}
+        }
+    }
+
+    /// Repeats unanswered messages and ends overdue waits. Under a new map it repeats all messages.
+    fn check_transactions(&mut self, is_map_new: bool, context: &mut Context) {
+        self.check_coordinations(is_map_new, context);
+        self.check_intents(is_map_new, context);
+    }
+
+    fn check_container(&self, container: ContainerId, context: &Context) -> Result<()> {
+        if context.catalog.is_deleted(container) || self.replica.state.containers.is_deleted(container) {
+            return Err(build_deleted_error(container));
+        }
+        Ok(())
+    }
+}
+
+/// Answers the client or maintenance request of `waiter`, if it has one.
+fn fail_request(waiter: &Waiter, error: Error, context: &mut Context) {
+    match waiter {
+        Waiter::Commit { token, .. } | Waiter::LastEpoch { token, .. } => context.send_reply(*token, Err(error)),
+        Waiter::Read(read) | Waiter::LatestRead(read) => context.send_reply(read.token, Err(error)),
+        Waiter::Maintenance { token } => {
+            context.actions.push_back(Action::MaintenanceReply { token: *token, result: Err(error) });
+        }
+        _ => {}
+    }
+}
+
+/// Sends `message` from the leader of `source` to the leader of `destination` under this host's map.
+fn send_transaction(source: GroupId, destination: GroupId, message: TransactionMessage, context: &mut Context) {
+    if let Some(leader) = context.get_leader(destination) {
+        let envelope = TransactionEnvelope { source, map_version: context.get_map_version(), message };
+        context.send_message(leader, destination, &PeerMessage::Transaction(envelope));
+    }
+}

@@ -1,0 +1,203 @@
+//! A participant in cross-group commits, and the reads that its intents block.
+//!
+//! An intent excludes nobody. A read that overlaps one asks its coordinator, which returns the decision or closes the
+//! read's epoch, so a read waits for servers only. A decision always goes through this group's log before anything
+//! relies on it, because a deposed leader can be told "abort" about a commit that its successor has applied.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochstore_protocol::{CommitId, CommitPart, ContainerId, Epoch, Error, GroupId};
+
+use super::coordinator::describe_groups;
+use super::reads::Read;
+use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
+use crate::context::Context;
+use crate::entry::{CommitHeader, Entry};
+use crate::message::{Demand, TransactionMessage};
+
+/// How long an intent may block a conditional write or a rollback. A live commit normally ends well within this.
+const BLOCKING_INTENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// Upper bound of the reads that wait for coordinators.
+const BLOCKED_READ_COUNT_MAX: usize = 1 << 14;
+
+#[derive(Default)]
+pub(super) struct Participant {
+    /// One per intent.
+    watches: BTreeMap<CommitId, IntentWatch>,
+    blocked_reads: Vec<BlockedRead>,
+    is_recheck_due: bool,
+}
+
+struct IntentWatch {
+    coordinator: GroupId,
+    /// The commit is known to fall above this epoch, if it commits.
+    closed: Epoch,
+    /// The highest epoch that the coordinator was asked to close.
+    requested: Epoch,
+    abort_time: Duration,
+    send_time: Option<Duration>,
+}
+
+struct BlockedRead {
+    read: Box<Read>,
+    /// Later intents have higher proposals than the read's epoch, so this list only shrinks.
+    intents: Vec<CommitId>,
+    deadline: Duration,
+}
+
+impl Participant {
+    pub fn is_idle(&self) -> bool {
+        self.watches.is_empty() && self.blocked_reads.is_empty()
+    }
+
+    pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
+        self.blocked_reads.into_iter().map(|blocked| Waiter::Read(blocked.read))
+    }
+}
+
+impl IntentWatch {
+    fn send_inquiry(&mut self, group: GroupId, id: CommitId, context: &mut Context) {
+        let now = context.now.monotonic;
+        self.send_time = Some(now);
+        let demand = if now >= self.abort_time { Demand::Abort } else { Demand::Close(self.requested) };
+        send_transaction(group, self.coordinator, TransactionMessage::Inquire { id, demand }, context);
+    }
+}
+
+impl Leader {
+    pub(super) fn handle_prepare(
+        &mut self,
+        coordinator: GroupId,
+        attempt: u64,
+        header: CommitHeader,
+        container: ContainerId,
+        part: CommitPart,
+        context: &mut Context,
+    ) {
+        let id = header.id;
+        let error = match self.build_logged_part(header, container, part, context) {
+            Ok(part) if !part.update.has_condition() => {
+                let waiter = Waiter::Vote { coordinator, attempt, id };
+                return self.append(Entry::Prepare { part, coordinator }, waiter, context);
+            }
+            Ok(_) => Error::InvalidArgument(format!("commit {id} has a condition outside its first part")),
+            Err(error) => error,
+        };
+        let vote = TransactionMessage::Vote { attempt, id, proposal: Err(error) };
+        send_transaction(self.group, coordinator, vote, context);
+    }
+
+    /// Logs the decision even if the intent is unknown here: this may be a deposed leader that never saw it.
+    pub(super) fn handle_resolve(
+        &mut self,
+        source: GroupId,
+        id: CommitId,
+        decision: Option<Epoch>,
+        context: &mut Context,
+    ) {
+        let waiter = Waiter::Resolution { id, coordinator: decision.map(|_| source) };
+        self.append(Entry::Resolve { id, coordinator: source, decision }, waiter, context);
+    }
+
+    pub(super) fn finish_resolution(&mut self, id: CommitId, coordinator: Option<GroupId>, context: &mut Context) {
+        if !self.replica.state.intents.contains_key(&id) {
+            self.participant.is_recheck_due |= self.participant.watches.remove(&id).is_some();
+        }
+        if let Some(coordinator) = coordinator {
+            send_transaction(self.group, coordinator, TransactionMessage::Resolved(id), context);
+        }
+    }
+
+    pub(super) fn handle_undecided(&mut self, id: CommitId, closed: Epoch) {
+        if let Some(watch) = self.participant.watches.get_mut(&id) {
+            watch.closed = watch.closed.max(closed);
+            self.participant.is_recheck_due = true;
+        }
+    }
+
+    /// Brings the watches in line with the intents of the applied state.
+    pub(super) fn resume_intents(&mut self, context: &Context) {
+        let intents = &self.replica.state.intents;
+        self.participant.watches.retain(|id, _| intents.contains_key(id));
+        self.participant.is_recheck_due = true;
+        for id in intents.keys().copied().collect::<Vec<_>>() {
+            self.watch_intent(id, context);
+        }
+    }
+
+    /// Starts the timeout of the intent `id`, if it exists.
+    pub(super) fn watch_intent(&mut self, id: CommitId, context: &Context) {
+        if let Some(intent) = self.replica.state.intents.get(&id) {
+            self.participant.watches.entry(id).or_insert(IntentWatch {
+                coordinator: intent.coordinator,
+                closed: intent.proposal,
+                requested: intent.proposal,
+                abort_time: context.now.monotonic + context.options.intent_timeout,
+                send_time: None,
+            });
+        }
+    }
+
+    /// Shortens the timeout of intents that block another commit.
+    pub(super) fn expedite_intents(&mut self, intents: &[CommitId], context: &Context) {
+        for id in intents {
+            if let Some(watch) = self.participant.watches.get_mut(id) {
+                watch.abort_time = watch.abort_time.min(context.now.monotonic + BLOCKING_INTENT_TIMEOUT);
+            }
+        }
+    }
+
+    /// Answers `read` once each of `intents` is resolved, or is known to commit above the read's epoch.
+    pub(super) fn await_intents(&mut self, read: Box<Read>, mut intents: Vec<CommitId>, context: &mut Context) {
+        intents.retain(|id| {
+            let watch = self.participant.watches.get_mut(id).filter(|watch| watch.closed < read.epoch);
+            let Some(watch) = watch else { return false };
+            if watch.requested < read.epoch {
+                watch.requested = read.epoch;
+                watch.send_inquiry(self.group, *id, context);
+            }
+            true
+        });
+        if intents.is_empty() {
+            self.answer_read(&read, context);
+        } else if self.participant.blocked_reads.len() >= BLOCKED_READ_COUNT_MAX {
+            let reason = format!("{BLOCKED_READ_COUNT_MAX} reads are waiting for cross-group commits");
+            context.send_not_ready(read.token, self.group, reason);
+        } else {
+            let deadline = context.now.monotonic + TRANSACTION_WAIT_TIMEOUT;
+            self.participant.blocked_reads.push(BlockedRead { read, intents, deadline });
+        }
+    }
+
+    pub(super) fn retry_unblocked_reads(&mut self, context: &mut Context) {
+        if !std::mem::take(&mut self.participant.is_recheck_due) {
+            return;
+        }
+        let Participant { watches, blocked_reads, .. } = &mut self.participant;
+        let is_unblocked = |blocked: &mut BlockedRead| {
+            blocked.intents.retain(|id| watches.get(id).is_some_and(|watch| watch.closed < blocked.read.epoch));
+            blocked.intents.is_empty()
+        };
+        for blocked in blocked_reads.extract_if(.., is_unblocked).collect::<Vec<_>>() {
+            self.answer_read(&blocked.read, context);
+        }
+    }
+
+    pub(super) fn check_intents(&mut self, is_map_new: bool, context: &mut Context) {
+        let now = context.now.monotonic;
+        let Participant { watches, blocked_reads, .. } = &mut self.participant;
+        for (id, watch) in watches.iter_mut() {
+            let is_answer_needed = now >= watch.abort_time || watch.requested > watch.closed;
+            let is_retry_due = watch.send_time.is_none_or(|time| now >= time + TRANSACTION_RETRY_INTERVAL);
+            if is_answer_needed && (is_map_new || is_retry_due) {
+                watch.send_inquiry(self.group, *id, context);
+            }
+        }
+        for blocked in blocked_reads.extract_if(.., |blocked| blocked.deadline <= now) {
+            let coordinators = blocked.intents.iter().filter_map(|id| Some(&watches.get(id)?.coordinator));
+            let reason = format!("waiting for the decisions of {}", describe_groups(coordinators, context));
+            context.send_not_ready(blocked.read.token, self.group, reason);
+        }
+    }
+}

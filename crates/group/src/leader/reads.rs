@@ -1,0 +1,81 @@
+//! Reads, `Close` and `GetLastEpoch`.
+//!
+//! The state at a closed epoch never changes, so a read at one needs no message, and even a deposed leader answers it
+//! correctly. Only the question of which epoch is the last needs a confirmation of leadership. A committed entry is
+//! such a confirmation too, so no request pays for both.
+
+use std::time::Duration;
+
+use epochstore_protocol::{ContainerId, Epoch, Error, GroupReply, Query, ReadEpoch, Result};
+
+use super::{Leader, Waiter};
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::fault::InjectedFault;
+
+/// How far beyond the leader's clock an epoch from an application is closed without proof that a server issued it.
+const UNVERIFIED_EPOCH_LEAD_MAX: Duration = Duration::from_secs(1);
+
+pub(super) struct Read {
+    pub token: u64,
+    pub epoch: Epoch,
+    container: ContainerId,
+    query: Query,
+}
+
+impl Leader {
+    pub(super) fn handle_close(&mut self, token: u64, epoch: Epoch, context: &mut Context) -> Result<()> {
+        self.check_issued_epoch(epoch, context)?;
+        let waiter = Waiter::LastEpoch { token, minimum: epoch };
+        if self.is_closed(epoch, context) {
+            self.log.request_confirmation(waiter, context.now.monotonic);
+        } else {
+            self.append(Entry::Close(epoch), waiter, context);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_read(
+        &mut self,
+        token: u64,
+        container: ContainerId,
+        read_epoch: ReadEpoch,
+        query: Query,
+        context: &mut Context,
+    ) -> Result<()> {
+        let last_epoch = self.replica.state.last_epoch;
+        let (ReadEpoch::Latest { minimum: epoch } | ReadEpoch::Issued(epoch) | ReadEpoch::Unverified(epoch)) =
+            read_epoch;
+        self.check_issued_epoch(epoch, context)?;
+        let unverified_limit = Epoch::from_unix_time(context.now.unix + UNVERIFIED_EPOCH_LEAD_MAX).max(last_epoch);
+        if matches!(read_epoch, ReadEpoch::Unverified(_)) && epoch > unverified_limit {
+            return Err(Error::EpochInFuture { epoch, last_epoch });
+        }
+        let read = Box::new(Read { token, epoch, container, query });
+        match (matches!(read_epoch, ReadEpoch::Latest { .. }), self.is_closed(epoch, context)) {
+            (true, true) => self.log.request_confirmation(Waiter::LatestRead(read), context.now.monotonic),
+            (true, false) => self.append(Entry::Close(epoch), Waiter::LatestRead(read), context),
+            (false, true) => self.evaluate_read(read, context),
+            (false, false) => self.append(Entry::Close(epoch), Waiter::Read(read), context),
+        }
+        Ok(())
+    }
+
+    fn is_closed(&self, epoch: Epoch, context: &Context) -> bool {
+        epoch <= self.replica.state.last_epoch || context.options.has_fault(InjectedFault::SkipClose)
+    }
+
+    /// Continues a read whose epoch is closed.
+    pub(super) fn evaluate_read(&mut self, read: Box<Read>, context: &mut Context) {
+        let intents = self.replica.state.index.find_overlapping_intents(read.container, &read.query, read.epoch);
+        self.await_intents(read, intents, context);
+    }
+
+    /// Answers a read that no intent can affect.
+    pub(super) fn answer_read(&self, read: &Read, context: &mut Context) {
+        let Read { token, epoch, container, ref query } = *read;
+        let index = &self.replica.state.index;
+        let result = self.check_container(container, context).and_then(|()| index.run_query(container, query, epoch));
+        context.send_reply(token, result.map(|result| GroupReply::Read { epoch, result }));
+    }
+}

@@ -1,0 +1,114 @@
+//! Drives aggregation: asks for a higher horizon when the index has work for it, logs the index's retention steps one
+//! at a time per container, and drops deleted containers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochstore_protocol::{ContainerId, ContainerRecord, PARITY_FRAGMENT_COUNT};
+
+use super::{Leader, Waiter};
+use crate::Action;
+use crate::context::Context;
+use crate::entry::{ContainerList, Entry};
+use crate::timer::take_if_due;
+
+/// Interval at which a group that is being written, or waits for its horizon, looks for work.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Lower bound of the interval between a host's horizon requests for one container.
+const HORIZON_INTERVAL_MIN: Duration = Duration::from_millis(500);
+/// The interval grows by this per server, which bounds the pool service's load whatever the pool's size.
+const HORIZON_INTERVAL_PER_SERVER: Duration = Duration::from_millis(10);
+/// Without pressure, a host asks at most this many times per history window.
+const HORIZON_REQUEST_COUNT_PER_WINDOW: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct RetentionSchedule {
+    deadline: Option<Duration>,
+    /// The containers with a step in the log that is not applied yet.
+    stepping_containers: BTreeSet<ContainerId>,
+    is_drop_pending: bool,
+}
+
+impl RetentionSchedule {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    pub fn schedule_periodic_check(&mut self, now: Duration) {
+        self.deadline.get_or_insert(now + CHECK_INTERVAL);
+    }
+}
+
+impl Leader {
+    /// Makes the next flush look for work.
+    pub fn schedule_retention_check(&mut self, now: Duration) {
+        self.retention.deadline = Some(now);
+    }
+
+    pub(super) fn check_retention(&mut self, context: &mut Context) {
+        if !take_if_due(&mut self.retention.deadline, context.now.monotonic) {
+            return;
+        }
+        let containers = self.replica.state.index.list_containers();
+        if !self.retention.is_drop_pending && containers.iter().any(|id| context.catalog.is_deleted(*id)) {
+            self.retention.is_drop_pending = true;
+            let catalog = &context.catalog;
+            let existing = catalog.containers.keys().copied().collect();
+            let list = ContainerList { version: catalog.version, last_container: catalog.last_container, existing };
+            self.append(Entry::DropContainers(list), Waiter::DroppedContainers, context);
+        }
+        // A container that the catalog does not have yet is checked when the next catalog arrives.
+        for container in containers {
+            if let Some(record) = context.get_container(container).cloned() {
+                self.request_horizon(&record, context);
+                self.log_retention_step(&record, context);
+            }
+        }
+    }
+
+    pub(super) fn finish_container_drop(&mut self, context: &mut Context) {
+        self.retention.is_drop_pending = false;
+        self.resume_intents(context);
+        self.schedule_retention_check(context.now.monotonic);
+        context.actions.push_back(Action::GroupChanged(self.group));
+    }
+
+    pub(super) fn finish_retention_step(&mut self, container: ContainerId, context: &mut Context) {
+        self.retention.stepping_containers.remove(&container);
+        if let Some(record) = context.get_container(container).cloned() {
+            self.log_retention_step(&record, context);
+        }
+        if !self.retention.stepping_containers.contains(&container) {
+            self.retention.schedule_periodic_check(context.now.monotonic);
+            context.actions.push_back(Action::GroupChanged(self.group));
+        }
+    }
+
+    fn log_retention_step(&mut self, record: &ContainerRecord, context: &mut Context) {
+        if self.retention.stepping_containers.contains(&record.id) {
+            return;
+        }
+        let data_count_max = self.members.len().saturating_sub(PARITY_FRAGMENT_COUNT).max(1);
+        let data_count_max = record.options.redundancy.data_count.min(data_count_max as u8);
+        if let Some(step) = self.replica.state.index.plan_retention(record.id, &record.retention, data_count_max) {
+            self.retention.stepping_containers.insert(record.id);
+            self.append(Entry::Retain(step), Waiter::RetentionStep(record.id), context);
+        }
+    }
+
+    fn request_horizon(&mut self, record: &ContainerRecord, context: &mut Context) {
+        let state = &self.replica.state;
+        if record.retention.horizon >= state.last_epoch
+            || state.index.get_usage(record.id, Some(&record.retention)).pending_aggregation_epoch.is_none()
+        {
+            return;
+        }
+        let (now, is_urgent) = (context.now.monotonic, context.is_under_pressure);
+        let mut interval = HORIZON_INTERVAL_MIN.max(HORIZON_INTERVAL_PER_SERVER * context.get_server_count() as u32);
+        if !is_urgent {
+            interval = interval.max(record.options.history_window / HORIZON_REQUEST_COUNT_PER_WINDOW);
+        }
+        context.pool.request_horizon(now, interval, record.id, state.last_epoch, is_urgent);
+        self.retention.schedule_periodic_check(now);
+    }
+}

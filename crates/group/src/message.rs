@@ -1,0 +1,103 @@
+//! Messages between hosts. Each may be lost, duplicated, delayed or reordered.
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    CommitId, CommitPart, ConfigurationId, ContainerId, Epoch, GroupConfiguration, GroupId, MapVersion, Result,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{CommitHeader, LogPosition};
+use crate::transfer::ImageChunk;
+
+/// A message between the hosts of one group, or, for `Transaction`, between the leaders of two groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    /// Leader to backup. A log record follows this header. Answered by `Acknowledge` once it is durable.
+    Append(ConfigurationId),
+    /// Leader to backup. Answered by `Acknowledge` at once, so that a slow disk is not mistaken for a lost message.
+    Probe { configuration: ConfigurationId, round: u64 },
+    /// Backup to leader, only while the configuration is open on that backup.
+    Acknowledge { configuration: ConfigurationId, progress: BackupProgress },
+    /// The sender accepts no configuration below `minimum_open`, and knows of `map_version`.
+    Sealed { minimum_open: ConfigurationId, map_version: MapVersion },
+    /// New leader to a replica of the recorded configuration. Answered by `SealReply`.
+    Seal { configuration: ConfigurationId, map_version: MapVersion },
+    /// The final length of the sender's log, or `None` if it has no such replica.
+    SealReply { configuration: ConfigurationId, position: Option<LogPosition> },
+    /// New leader to the sealed replica that it adopts. Answered by `FetchReply`.
+    Fetch { configuration: ConfigurationId, offset: u64 },
+    /// A part of a sealed replica's image.
+    FetchReply { configuration: ConfigurationId, chunk: ImageChunk },
+    /// New leader to a new backup. Answered by `InstallReply`, and by another once the whole image is durable.
+    Install { configuration: GroupConfiguration, chunk: ImageChunk },
+    /// The progress of an install.
+    InstallReply { configuration: ConfigurationId, received_bytes: u64, is_durable: bool },
+    /// The pool service has recorded this configuration, so lower ones can be removed.
+    Recorded(GroupConfiguration),
+    /// Two-phase commit.
+    Transaction(TransactionEnvelope),
+}
+
+impl PeerMessage {
+    /// Returns whether the message proves that its sender receives this host's messages.
+    pub fn is_reply(&self) -> bool {
+        matches!(
+            self,
+            Self::Acknowledge { .. } | Self::SealReply { .. } | Self::FetchReply { .. } | Self::InstallReply { .. }
+        )
+    }
+
+    /// Decodes a message, and returns it with the bytes that follow it.
+    pub fn decode(bytes: &Bytes) -> Result<(Self, Bytes)> {
+        let (message, rest) = crate::entry::decode_prefix(bytes)?;
+        Ok((message, bytes.slice_ref(rest)))
+    }
+}
+
+/// What a backup has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct BackupProgress {
+    /// The highest probe round that it received.
+    pub round: u64,
+    /// Its log has no gap up to here.
+    pub received: LogPosition,
+    /// Its log is durable up to here.
+    pub durable: LogPosition,
+}
+
+/// A two-phase commit message with its origin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TransactionEnvelope {
+    /// The sending group.
+    pub source: GroupId,
+    /// The receiver holds the message until it has this map.
+    pub map_version: MapVersion,
+    pub message: TransactionMessage,
+}
+
+/// Every message but `Prepare` and `Inquire` states a fact of the sender's committed log, so it stays true however
+/// late it arrives and whichever leader receives it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum TransactionMessage {
+    /// Coordinator to participant. Answered by `Vote`.
+    Prepare { attempt: u64, header: CommitHeader, container: ContainerId, part: CommitPart },
+    /// The participant's proposed epoch, or its refusal of that attempt.
+    Vote { attempt: u64, id: CommitId, proposal: Result<Epoch> },
+    /// Coordinator to participant. `None` is an abort. A commit is answered by `Resolved`.
+    Resolve { id: CommitId, decision: Option<Epoch> },
+    /// The participant has applied the commit.
+    Resolved(CommitId),
+    /// Participant to coordinator. Answered by `Resolve`, or by `Undecided` if the demand allows it.
+    Inquire { id: CommitId, demand: Demand },
+    /// The commit will be aborted or get an epoch above `closed`.
+    Undecided { id: CommitId, closed: Epoch },
+}
+
+/// What a participant needs from the coordinator of an undecided commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Demand {
+    /// A reader needs the commit to fall above this epoch.
+    Close(Epoch),
+    /// The intent must end.
+    Abort,
+}

@@ -1,0 +1,145 @@
+//! Requests to the pool service, batched over the groups of a host.
+//!
+//! At most one lookup and one swap request are in flight; what the groups queue meanwhile forms the next batch. A
+//! failed request is dropped, and the groups repeat it on their own timers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Catalog, ConfigurationSwap, ContainerId, ContainerRecord, Epoch, GroupConfiguration, GroupId, PoolReply,
+    PoolRequest, Result, ServerInstance,
+};
+
+use crate::Action;
+
+/// A request of which at most one is in flight.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestKind {
+    Lookup,
+    Swap,
+    Horizon(ContainerId),
+    Report(ServerInstance),
+}
+
+/// The horizon requests for one container.
+#[derive(Default)]
+struct HorizonState {
+    /// The highest limit of any group, so that the rate limit starves none.
+    limit: Epoch,
+    last_request_time: Option<Duration>,
+    record: Option<Arc<ContainerRecord>>,
+}
+
+#[derive(Default)]
+pub(crate) struct PoolClient {
+    lookups: BTreeSet<GroupId>,
+    swaps: BTreeMap<GroupId, ConfigurationSwap>,
+    horizons: BTreeMap<ContainerId, HorizonState>,
+    ready: Vec<(u64, PoolRequest)>,
+    in_flight: BTreeMap<RequestKind, u64>,
+    last_token: u64,
+}
+
+impl PoolClient {
+    pub fn request_lookup(&mut self, group: GroupId) {
+        self.lookups.insert(group);
+    }
+
+    pub fn request_swap(&mut self, swap: ConfigurationSwap) {
+        self.swaps.insert(swap.group, swap);
+    }
+
+    pub fn report_unreachable(&mut self, instance: ServerInstance) {
+        self.submit(RequestKind::Report(instance), |_| PoolRequest::ReportUnreachable { instance, is_refused: false });
+    }
+
+    /// Asks for a horizon up to `limit`, unless this host did so within `interval`.
+    pub fn request_horizon(
+        &mut self,
+        now: Duration,
+        interval: Duration,
+        container: ContainerId,
+        limit: Epoch,
+        is_urgent: bool,
+    ) {
+        let state = self.horizons.entry(container).or_default();
+        state.limit = state.limit.max(limit);
+        if state.last_request_time.is_none_or(|time| now >= time.saturating_add(interval)) {
+            state.last_request_time = Some(now);
+            let limit = state.limit;
+            self.submit(RequestKind::Horizon(container), |_| PoolRequest::AdvanceHorizon {
+                container,
+                limit,
+                is_urgent,
+            });
+        }
+    }
+
+    /// Returns the record in the last answer to a horizon request.
+    pub fn get_container(&self, container: ContainerId) -> Option<&Arc<ContainerRecord>> {
+        self.horizons.get(&container)?.record.as_ref()
+    }
+
+    pub fn drop_deleted_containers(&mut self, catalog: &Catalog) {
+        self.horizons.retain(|container, _| !catalog.is_deleted(*container));
+    }
+
+    fn submit(&mut self, kind: RequestKind, build_request: impl FnOnce(&mut Self) -> PoolRequest) {
+        if !self.in_flight.contains_key(&kind) {
+            self.last_token += 1;
+            self.in_flight.insert(kind, self.last_token);
+            let request = build_request(self);
+            self.ready.push((self.last_token, request));
+        }
+    }
+
+    pub fn flush_requests(&mut self, actions: &mut VecDeque<Action>) {
+        if !self.lookups.is_empty() {
+            self.submit(RequestKind::Lookup, |client| {
+                PoolRequest::GetConfigurations(std::mem::take(&mut client.lookups).into_iter().collect())
+            });
+        }
+        if !self.swaps.is_empty() {
+            self.submit(RequestKind::Swap, |client| {
+                PoolRequest::SwapConfigurations(std::mem::take(&mut client.swaps).into_values().collect())
+            });
+        }
+        actions.extend(self.ready.drain(..).map(|(token, request)| Action::Pool { token, request }));
+    }
+
+    /// Ends a request, and returns what the groups must learn from its reply.
+    pub fn handle_reply(&mut self, token: u64, result: Result<PoolReply>) -> PoolUpdate {
+        self.in_flight.retain(|_, in_flight_token| *in_flight_token != token);
+        match result {
+            Ok(PoolReply::Configurations(configurations)) => {
+                for (group, recorded) in &configurations {
+                    self.lookups.remove(group);
+                    if self.swaps.get(group).is_some_and(|swap| swap.expected < recorded.id) {
+                        self.swaps.remove(group);
+                    }
+                }
+                PoolUpdate::Configurations(configurations)
+            }
+            Ok(PoolReply::Container(record)) => {
+                if let Some(state) = self.horizons.get_mut(&record.id) {
+                    state.record = Some(record);
+                }
+                PoolUpdate::Retention
+            }
+            Ok(_) => PoolUpdate::Nothing,
+            Err(error) => {
+                tracing::debug!(%error, "a pool service request failed");
+                PoolUpdate::Nothing
+            }
+        }
+    }
+}
+
+/// The content of a pool service reply.
+pub(crate) enum PoolUpdate {
+    Configurations(Vec<(GroupId, GroupConfiguration)>),
+    Retention,
+    Nothing,
+}

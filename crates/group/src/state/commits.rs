@@ -1,0 +1,161 @@
+//! Validation and application of commits, intents and their decisions, in log order.
+
+use std::time::Duration;
+
+use epochstore_protocol::{CommitId, ContainerId, Epoch, Error, GroupId, Mutation, Result};
+
+use super::{Decision, FreedStripes, GroupState, Intent, Outcome, build_deleted_error};
+use crate::HostOptions;
+use crate::entry::LoggedPart;
+use crate::fault::InjectedFault;
+
+/// Upper bound of a group's undecided intents, and of its decisions that participants have not applied.
+const TRANSACTION_COUNT_MAX: usize = 1 << 16;
+/// Upper bound of the deduplication table's client records and results.
+const OUTCOME_COUNT_MAX: usize = 1 << 21;
+
+impl GroupState {
+    /// Returns the result of an id that must not be applied again.
+    pub fn get_outcome(&self, id: CommitId, options: &HostOptions) -> Option<Result<Epoch>> {
+        if options.has_fault(InjectedFault::SkipDeduplication) {
+            return None;
+        }
+        self.decisions.get(&id).map(|decision| Ok(decision.epoch)).or_else(|| self.outcomes.get_outcome(id))
+    }
+
+    pub(super) fn apply_commit(
+        &mut self,
+        part: &LoggedPart,
+        participants: Vec<GroupId>,
+        options: &HostOptions,
+        freed: &mut FreedStripes,
+    ) -> Outcome {
+        let id = part.header.id;
+        let epoch = match self.admit_part(part, !participants.is_empty(), options) {
+            Ok(epoch) => epoch,
+            Err(outcome) => return outcome,
+        };
+        self.close_epoch(epoch.add_ticks(part.update.get_write_count() - 1));
+        freed.add(part.update.get_container(), self.index.apply_update(&part.update, epoch));
+        self.outcomes.record_outcome(id, part.header.completed_below, Ok(epoch), self.position);
+        if !participants.is_empty() {
+            self.decisions.insert(id, Decision { epoch, participants });
+        }
+        Outcome::Epoch(Ok(epoch))
+    }
+
+    pub(super) fn apply_prepare(&mut self, part: LoggedPart, coordinator: GroupId, options: &HostOptions) -> Outcome {
+        let id = part.header.id;
+        // The first intent stands, even if a retry names other stripes: its own are referenced and being rebuilt.
+        if let Some(intent) = self.intents.get(&id).filter(|intent| intent.coordinator == coordinator) {
+            return Outcome::Epoch(Ok(intent.proposal));
+        }
+        let proposal = match self.admit_part(&part, true, options) {
+            Ok(proposal) => proposal,
+            Err(outcome) => return outcome,
+        };
+        self.close_epoch(proposal);
+        let (container, completed_below) = (part.update.get_container(), part.header.completed_below);
+        self.intents.insert(id, Intent { coordinator, container, proposal, completed_below });
+        let write_fences = part.update.iterate_mutations().filter_map(|mutation| match mutation {
+            Mutation::RaiseWriteFence(fence) => Some(*fence),
+            _ => None,
+        });
+        self.pending_write_fences.extend(write_fences.max().map(|fence| (id, (container, fence))));
+        self.index.hold_intent(id, proposal, part.update);
+        Outcome::Epoch(Ok(proposal))
+    }
+
+    /// Returns a new epoch for `part`, or else the outcome of its entry: an earlier result, or a refusal.
+    ///
+    /// Refusals that a retry with other receipts or stripes can overcome come first and are not recorded.
+    fn admit_part(&mut self, part: &LoggedPart, is_cross_group: bool, options: &HostOptions) -> Result<Epoch, Outcome> {
+        let LoggedPart { header, update, are_receipts_valid } = part;
+        let refuse = |error| Outcome::Epoch(Err(error));
+        if let Some(result) = self.get_outcome(header.id, options) {
+            return Err(Outcome::Epoch(result));
+        }
+        if self.intents.contains_key(&header.id) {
+            return Err(refuse(Error::InvalidArgument(format!("commit {} has two coordinators", header.id))));
+        }
+        for stripe in update.get_stripes() {
+            self.outcomes.check_generation(stripe.id.generation).map_err(refuse)?;
+        }
+        if !are_receipts_valid {
+            return Err(Outcome::StaleReceipt);
+        }
+        self.check_capacity(is_cross_group).map_err(refuse)?;
+        let blocking = self.index.find_blocking_intents(update);
+        if !blocking.is_empty() {
+            return Err(Outcome::Blocked(blocking));
+        }
+        let container = update.get_container();
+        self.check_pending_write_fences(container, header.fence_token).map_err(refuse)?;
+        let verdict = if self.containers.is_deleted(container) {
+            Err(build_deleted_error(container))
+        } else {
+            self.index.check_update(update, header.fence_token)
+        };
+        if let Err(error) = verdict {
+            self.outcomes.record_outcome(header.id, header.completed_below, Err(error.clone()), self.position);
+            return Err(refuse(error));
+        }
+        Ok(self.last_epoch.max(header.minimum_epoch).compute_successor(self.group, Duration::ZERO))
+    }
+
+    /// Delays a write that a pending intent would fence. Otherwise it could get an epoch above that of the fence, and
+    /// hide writes that the new writer makes after the fence is acknowledged.
+    fn check_pending_write_fences(&self, container: ContainerId, token: Option<u64>) -> Result<()> {
+        let is_fencing =
+            |&(fenced, fence): &(ContainerId, u64)| fenced == container && token.is_some_and(|token| token < fence);
+        if self.pending_write_fences.values().any(is_fencing) {
+            let reason = format!("the write fence of container {container} is being raised");
+            return Err(Error::GroupNotReady { group: self.group, reason });
+        }
+        Ok(())
+    }
+
+    fn check_capacity(&self, is_cross_group: bool) -> Result<()> {
+        let reason = if self.outcomes.get_size() >= OUTCOME_COUNT_MAX {
+            format!("its deduplication table has reached {OUTCOME_COUNT_MAX} entries")
+        } else if is_cross_group && self.intents.len().max(self.decisions.len()) >= TRANSACTION_COUNT_MAX {
+            format!("it has {TRANSACTION_COUNT_MAX} unfinished cross-group commits")
+        } else {
+            return Ok(());
+        };
+        Err(Error::GroupNotReady { group: self.group, reason })
+    }
+
+    /// Records the result too, so that a delayed `Prepare` cannot create the intent again.
+    pub(super) fn apply_resolve(
+        &mut self,
+        id: CommitId,
+        coordinator: GroupId,
+        decision: Option<Epoch>,
+        freed: &mut FreedStripes,
+    ) {
+        let Some(&intent) = self.intents.get(&id).filter(|intent| intent.coordinator == coordinator) else { return };
+        self.intents.remove(&id);
+        self.pending_write_fences.remove(&id);
+        let stripes = match decision {
+            Some(epoch) => {
+                self.close_epoch(epoch);
+                self.index.commit_intent(id, epoch)
+            }
+            None => self.index.abort_intent(id),
+        };
+        freed.add(intent.container, stripes);
+        self.outcomes.record_outcome(id, intent.completed_below, decision.ok_or(Error::Aborted), self.position);
+    }
+
+    /// Also records an id that is already refused as completed, because that keeps the client's record, and with it
+    /// the refusal, until the fence has passed this id.
+    pub(super) fn apply_abort(&mut self, id: CommitId, error: Error) -> Outcome {
+        if let Some(decision) = self.decisions.get(&id) {
+            return Outcome::Epoch(Ok(decision.epoch));
+        }
+        let result = self.outcomes.get_outcome(id).unwrap_or(Err(error));
+        self.outcomes.record_outcome(id, 0, result.clone(), self.position);
+        Outcome::Epoch(result)
+    }
+}

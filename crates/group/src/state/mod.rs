@@ -1,0 +1,146 @@
+//! The state of a group: a deterministic function of its log.
+//!
+//! Every replica applies the same entries through [`GroupState::apply_entry`] and reaches the same result, refusals
+//! included. Nothing here reads a clock or the pool map.
+
+mod commits;
+mod maintenance;
+mod outcomes;
+
+use std::collections::BTreeMap;
+
+use epochstore_index::GroupIndex;
+use epochstore_protocol::{CommitId, ContainerId, Epoch, Error, GroupId, Result, ServerInstance, StripeLocation};
+use serde::{Deserialize, Serialize};
+
+use self::outcomes::OutcomeTable;
+use crate::HostOptions;
+use crate::entry::{ContainerList, Entry, LogPosition};
+use crate::fault::InjectedFault;
+
+/// The replicated state. A replica's image stores `index` separately, in the index's own encoding.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct GroupState {
+    pub group: GroupId,
+    /// The record that was applied last, or is being applied.
+    pub position: LogPosition,
+    /// At or above every epoch that was assigned, proposed, committed or closed here.
+    pub last_epoch: Epoch,
+    pub members: Vec<ServerInstance>,
+    pub containers: ContainerList,
+    pub outcomes: OutcomeTable,
+    /// The undecided commits in which this group participates. The index holds their updates.
+    pub intents: BTreeMap<CommitId, Intent>,
+    /// The intents that raise a container's write fence, with the new fence.
+    pub pending_write_fences: BTreeMap<CommitId, (ContainerId, u64)>,
+    /// The commits that this group coordinated, until every participant has applied them.
+    pub decisions: BTreeMap<CommitId, Decision>,
+    #[serde(skip)]
+    pub index: GroupIndex,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub coordinator: GroupId,
+    pub container: ContainerId,
+    /// The commit's epoch will be above this.
+    pub proposal: Epoch,
+    pub completed_below: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    pub epoch: Epoch,
+    pub participants: Vec<GroupId>,
+}
+
+/// The result of applying an entry.
+pub(crate) enum Outcome {
+    Done,
+    /// The epoch of a commit, the proposal of an intent, or a refusal.
+    Epoch(Result<Epoch>),
+    /// A receipt is out of date. The commit can be retried.
+    StaleReceipt,
+    /// The commit depends on the outcome of these intents. It can be retried.
+    Blocked(Vec<CommitId>),
+    /// One result per maintenance item. `None` is a receipt that is out of date.
+    Items(Vec<Option<Result<()>>>),
+}
+
+/// The stripes that entries made unreferenced for good, by container.
+#[derive(Default)]
+pub(crate) struct FreedStripes(pub BTreeMap<ContainerId, Vec<StripeLocation>>);
+
+impl FreedStripes {
+    fn add(&mut self, container: ContainerId, stripes: Vec<StripeLocation>) {
+        if !stripes.is_empty() {
+            self.0.entry(container).or_default().extend(stripes);
+        }
+    }
+}
+
+impl GroupState {
+    /// Returns the state of a group that has never served.
+    pub fn new(group: GroupId) -> Self {
+        Self { group, ..Self::default() }
+    }
+
+    /// Applies one entry of the record at `self.position`.
+    pub fn apply_entry(&mut self, entry: Entry, options: &HostOptions, freed: &mut FreedStripes) -> Outcome {
+        match entry {
+            Entry::Commit { part, participants } => return self.apply_commit(&part, participants, options, freed),
+            Entry::Prepare { part, coordinator } => return self.apply_prepare(part, coordinator, options),
+            Entry::Abort { id, error } => return self.apply_abort(id, error),
+            Entry::Maintain(command) => return self.apply_maintenance(&command, options, freed),
+            Entry::Resolve { id, coordinator, decision } => self.apply_resolve(id, coordinator, decision, freed),
+            Entry::Forget(ids) => {
+                for id in &ids {
+                    self.decisions.remove(id);
+                }
+            }
+            Entry::Close(epoch) => self.close_epoch(epoch),
+            Entry::Members(members) => self.members = members,
+            Entry::Expire { fence, position } => self.outcomes.expire(fence, position),
+            Entry::Retain(step) => {
+                self.close_epoch(step.retention.horizon);
+                if !self.containers.is_deleted(step.container) {
+                    freed.add(step.container, self.index.apply_retention(&step));
+                }
+            }
+            Entry::DropContainers(containers) => self.drop_containers(containers),
+        }
+        Outcome::Done
+    }
+
+    fn close_epoch(&mut self, epoch: Epoch) {
+        self.last_epoch = self.last_epoch.max(epoch);
+    }
+
+    /// Holders drop a deleted container's fragments when they see the catalog, so its stripes are not reported.
+    fn drop_containers(&mut self, containers: ContainerList) {
+        if containers.version > self.containers.version {
+            self.containers = containers;
+        }
+        for container in self.index.list_containers() {
+            if self.containers.is_deleted(container) {
+                self.index.delete_container(container);
+            }
+        }
+        self.intents.retain(|_, intent| !self.containers.is_deleted(intent.container));
+        self.pending_write_fences.retain(|id, _| self.intents.contains_key(id));
+    }
+}
+
+/// Returns the refusal of a request to a deleted container.
+pub(crate) fn build_deleted_error(container: ContainerId) -> Error {
+    Error::NotFound(format!("container {container} was deleted"))
+}
+
+/// Returns whether each receipt names one of `members`, with its incarnation.
+pub(crate) fn are_receipts_valid<'a>(
+    members: &[ServerInstance],
+    receipts: impl IntoIterator<Item = &'a ServerInstance>,
+    options: &HostOptions,
+) -> bool {
+    options.has_fault(InjectedFault::SkipReceiptCheck) || receipts.into_iter().all(|receipt| members.contains(receipt))
+}

@@ -1,0 +1,137 @@
+//! The deduplication table: the result of each commit that a client may still repeat.
+//!
+//! A result is dropped when its client reports that it has finished with it, or when the expiry fence has passed it
+//! and it is a full expiry window old. Either way its id is refused from then on, so it is never applied twice.
+
+use std::collections::BTreeMap;
+
+use epochstore_protocol::{CommitId, Epoch, Error, Generation, Result};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::entry::LogPosition;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct OutcomeTable {
+    fence: Generation,
+    clients: BTreeMap<u64, ClientRecord>,
+    result_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct ClientRecord {
+    completed_below: u32,
+    /// The highest generation that was recorded. Until the fence passes it, only `completed_below` refuses those ids.
+    generation_max: Generation,
+    /// Ascending by key.
+    results: SmallVec<[StoredResult; 1]>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct StoredResult {
+    key: (u32, Generation),
+    position: LogPosition,
+    result: Result<Epoch, Box<Error>>,
+}
+
+impl ClientRecord {
+    fn find_result(&self, id: CommitId) -> Result<usize, usize> {
+        self.results.binary_search_by_key(&(id.sequence, id.generation), |stored| stored.key)
+    }
+}
+
+impl OutcomeTable {
+    pub fn get_fence(&self) -> Generation {
+        self.fence
+    }
+
+    /// Returns the count of client records and results.
+    pub fn get_size(&self) -> usize {
+        self.clients.len() + self.result_count
+    }
+
+    /// Returns the generation that the fence must pass before each client's record can be dropped.
+    pub fn iter_generations(&self) -> impl Iterator<Item = Generation> {
+        self.clients.values().map(|client| client.generation_max)
+    }
+
+    /// Refuses a generation below the fence.
+    pub fn check_generation(&self, generation: Generation) -> Result<()> {
+        if generation < self.fence { Err(Error::Expired { fence: self.fence }) } else { Ok(()) }
+    }
+
+    /// Returns the first result of `id`, or `Expired` if that may have been dropped, or `None` if `id` is new.
+    pub fn get_outcome(&self, id: CommitId) -> Option<Result<Epoch>> {
+        if let Some(client) = self.clients.get(&id.client) {
+            if let Ok(index) = client.find_result(id) {
+                return Some(client.results[index].result.clone().map_err(|error| *error));
+            }
+            if id.sequence < client.completed_below {
+                return Some(Err(Error::Expired { fence: self.fence }));
+            }
+        }
+        self.check_generation(id.generation).err().map(Err)
+    }
+
+    /// Records the result of `id` unless it has one, and drops its client's results below `completed_below`.
+    pub fn record_outcome(&mut self, id: CommitId, completed_below: u32, result: Result<Epoch>, position: LogPosition) {
+        let client = self.clients.entry(id.client).or_default();
+        self.result_count = self.result_count.saturating_sub(client.results.len());
+        client.generation_max = client.generation_max.max(id.generation);
+        // A request cannot complete itself: its own result must survive until it is delivered.
+        client.completed_below = client.completed_below.max(completed_below.min(id.sequence));
+        let completed_count = client.results.partition_point(|stored| stored.key.0 < client.completed_below);
+        client.results.drain(..completed_count);
+        if let Err(index) = client.find_result(id)
+            && id.sequence >= client.completed_below
+        {
+            let key = (id.sequence, id.generation);
+            client.results.insert(index, StoredResult { key, position, result: result.map_err(Box::new) });
+        }
+        self.result_count += client.results.len();
+    }
+
+    /// Raises the fence, and drops what is below it and was recorded at or before `position`.
+    pub fn expire(&mut self, fence: Generation, position: LogPosition) {
+        let fence = self.fence.max(fence);
+        self.fence = fence;
+        self.clients.retain(|_, client| {
+            client.results.retain(|stored| stored.key.1 >= fence || stored.position > position);
+            client.results.shrink_to_fit();
+            client.generation_max >= fence || !client.results.is_empty()
+        });
+        self.result_count = self.clients.values().map(|client| client.results.len()).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn make_id(generation: u32, sequence: u32) -> CommitId {
+        CommitId { generation: Generation(generation), client: 7, sequence }
+    }
+
+    #[test]
+    fn completed_results_are_dropped_and_their_ids_stay_refused() {
+        let mut table = OutcomeTable::default();
+        for sequence in 0..100 {
+            table.record_outcome(make_id(5, sequence), sequence, Ok(Epoch(sequence.into())), LogPosition(1));
+        }
+        assert_eq!(table.get_size(), 2);
+        assert_eq!(table.get_outcome(make_id(5, 99)), Some(Ok(Epoch(99))));
+        assert_eq!(table.get_outcome(make_id(5, 98)), Some(Err(Error::Expired { fence: Generation(0) })));
+        assert_eq!(table.get_outcome(make_id(5, 100)), None);
+    }
+
+    #[test]
+    fn a_recent_result_outlives_the_fence_that_passes_its_generation() {
+        let mut table = OutcomeTable::default();
+        table.record_outcome(make_id(5, 0), 0, Err(Error::Aborted), LogPosition(9));
+        table.expire(Generation(3600), LogPosition(8));
+        assert_eq!(table.get_outcome(make_id(5, 0)), Some(Err(Error::Aborted)));
+        table.expire(Generation(3600), LogPosition(9));
+        assert_eq!(table.get_size(), 0);
+        assert_eq!(table.get_outcome(make_id(5, 0)), Some(Err(Error::Expired { fence: Generation(3600) })));
+    }
+}

@@ -1,0 +1,50 @@
+//! Transfer of a replica's image in bounded chunks, one at a time.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A part of an image. An empty chunk asks only for the receiver's progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ImageChunk {
+    total_bytes: u64,
+    offset: u64,
+    bytes: Bytes,
+}
+
+impl ImageChunk {
+    /// Returns at most `chunk_bytes` of `image`, from `offset`.
+    pub fn new(image: &Bytes, offset: u64, chunk_bytes: usize) -> Self {
+        let start = usize::try_from(offset).unwrap_or(usize::MAX).min(image.len());
+        let end = start.saturating_add(chunk_bytes.max(1)).min(image.len());
+        Self { total_bytes: image.len() as u64, offset: start as u64, bytes: image.slice(start..end) }
+    }
+}
+
+/// The chunks of one image that have arrived. It grows only by bytes that were received, never by a claimed length.
+#[derive(Default)]
+pub(crate) struct ImageBuffer(Vec<u8>);
+
+/// The effect of a chunk on an [`ImageBuffer`].
+pub(crate) enum TransferStep {
+    /// It was a duplicate, or out of order.
+    Ignored,
+    Advanced,
+    Complete(Bytes),
+}
+
+impl ImageBuffer {
+    pub fn get_received_bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    pub fn add_chunk(&mut self, chunk: &ImageChunk) -> TransferStep {
+        if chunk.offset != self.get_received_bytes() || chunk.bytes.is_empty() {
+            return TransferStep::Ignored;
+        }
+        self.0.extend_from_slice(&chunk.bytes);
+        if self.get_received_bytes() < chunk.total_bytes {
+            return TransferStep::Advanced;
+        }
+        TransferStep::Complete(std::mem::take(&mut self.0).into())
+    }
+}
