@@ -1,0 +1,93 @@
+//! Admission of stripes within the session's byte budgets.
+//!
+//! A stripe waits in a first-in, first-out queue, and only the head of the queue waits for bytes. An operation queues
+//! one stripe at a time, so a write of many GiB delays a small one by a single stripe.
+//!
+//! There is no deadlock because bytes are always taken in the order parity, in-flight (or fetch, decode), an operation
+//! that has the last of these waits only for servers, and a request above a budget's capacity is reduced to it.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, Result};
+use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
+
+use crate::{Session, SessionOptions};
+
+pub(crate) struct Budgets {
+    pub write_queue: Mutex<()>,
+    /// Held while a stripe's fragments exist in memory.
+    pub parity: ByteBudget,
+    /// Held while a stripe waits for responsive servers. It limits the queues in the network and on the servers.
+    pub in_flight: ByteBudget,
+    pub read_queue: Mutex<()>,
+    /// Held for the fetches that a read plans at its start.
+    pub fetch: ByteBudget,
+    /// Held for the fetches that a read adds after a failure or a hedge.
+    pub decode: ByteBudget,
+}
+
+impl Budgets {
+    pub fn new(options: &SessionOptions) -> Self {
+        Self {
+            write_queue: Mutex::new(()),
+            parity: ByteBudget::new(options.memory_bytes_max / 2),
+            in_flight: ByteBudget::new(options.in_flight_bytes_max),
+            read_queue: Mutex::new(()),
+            fetch: ByteBudget::new(options.memory_bytes_max / 4),
+            decode: ByteBudget::new(options.memory_bytes_max / 4),
+        }
+    }
+}
+
+pub(crate) struct ByteBudget {
+    capacity: u32,
+    semaphore: Semaphore,
+}
+
+impl ByteBudget {
+    fn new(capacity: usize) -> Self {
+        let capacity = capacity.clamp(1, Semaphore::MAX_PERMITS.min(u32::MAX as usize));
+        Self { capacity: capacity as u32, semaphore: Semaphore::new(capacity) }
+    }
+
+    /// Waits without a timeout. The current holders have timeouts of their own.
+    pub async fn acquire_bytes(&self, byte_count: u32) -> SemaphorePermit<'_> {
+        self.semaphore.acquire_many(byte_count.min(self.capacity)).await.expect("the semaphore is never closed")
+    }
+}
+
+/// The head position of a queue. Dropping it lets the next stripe proceed.
+pub(crate) struct QueueHead<'a> {
+    session: &'a Session,
+    enqueue_time: Duration,
+    _guard: MutexGuard<'a, ()>,
+}
+
+impl<'a> QueueHead<'a> {
+    pub async fn wait_in_queue(session: &'a Session, queue: &'a Mutex<()>) -> Self {
+        let enqueue_time = session.shared.watchdog.get_active_time();
+        Self { session, enqueue_time, _guard: queue.lock().await }
+    }
+
+    /// Waits for bytes of `budget`, for as long as the session makes progress. Since the queue is in arrival order,
+    /// checking the timeout only at its head fails every stripe on time, without waking the others on each tick.
+    pub async fn acquire_bytes(&self, budget: &'a ByteBudget, byte_count: u32) -> Result<SemaphorePermit<'a>> {
+        let shared = &*self.session.shared;
+        let mut permit = pin!(budget.acquire_bytes(byte_count));
+        loop {
+            let stall_start = self.enqueue_time.max(shared.watchdog.get_progress_time());
+            if shared.watchdog.get_active_time().saturating_sub(stall_start) > shared.options.timeout {
+                return Err(Error::Unavailable(format!(
+                    "the request was still queued after the pool had made no progress for timeout={:?}",
+                    shared.options.timeout
+                )));
+            }
+            tokio::select! {
+                biased;
+                permit = &mut permit => return Ok(permit),
+                () = shared.events.notified() => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Requests to holders, leaders and the pool service.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use epochstore_placement::{GroupLayout, Placement};
+use epochstore_protocol::{
+    Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest, Request, Response,
+    Result, ServerId, ServerInstance, StripeScope,
+};
+use epochstore_transport::{Payload, Reply, ReplyFuture};
+
+use crate::Session;
+use crate::retry::{Retrier, is_ambiguous};
+use crate::watchdog::SUSPECT_SILENCE;
+
+/// A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
+/// So a request other than a fragment transfer also fails after this many timeouts in total.
+const HELD_REQUEST_TIMEOUT_COUNT: u32 = 4;
+/// A pool service request moves to another contact after this many failed attempts.
+const CONTACT_ATTEMPT_COUNT_MAX: u32 = 8;
+
+/// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
+pub(crate) struct TimedOut(pub String);
+
+impl From<TimedOut> for Error {
+    fn from(timed_out: TimedOut) -> Self {
+        Self::Unavailable(timed_out.0)
+    }
+}
+
+/// An outstanding request on the data connector. The operation that owns it must keep the watchdog ticking.
+pub(crate) struct Call {
+    pub instance: ServerInstance,
+    send_time: Duration,
+    is_transfer: bool,
+    reply: ReplyFuture,
+}
+
+impl Call {
+    /// Sends `request` to `server`.
+    pub fn start(
+        session: &Session,
+        placement: &Placement,
+        server: ServerId,
+        request: &Request,
+        payload: Payload,
+    ) -> Result<Self> {
+        let map = placement.get_map();
+        let Some(entry) = map.get_server(server) else {
+            session.request_map(MapVersion(0));
+            return Err(Error::Unavailable(format!("server {server} is not in map_version={}", map.version)));
+        };
+        Ok(Self {
+            instance: ServerInstance { server, incarnation: entry.incarnation },
+            send_time: session.shared.watchdog.get_active_time(),
+            is_transfer: matches!(request, Request::Fragment { .. }),
+            reply: session.shared.data_connector.send_request(&entry.address, request, payload),
+        })
+    }
+
+    /// Polls for the reply, and starts the failure report or the map refresh that an error calls for.
+    pub fn poll_reply(&mut self, session: &Session, context: &mut Context<'_>) -> Poll<Result<Reply>> {
+        let reply = ready!(Pin::new(&mut self.reply).poll(context));
+        match &reply {
+            Ok(_) => session.shared.watchdog.record_progress(),
+            Err(Error::Disconnected { .. }) => session.report_unreachable(self.instance, true),
+            Err(Error::StaleMap { current }) if *current > session.shared.maps.get_version() => {
+                session.request_map(*current);
+            }
+            Err(Error::GroupNotReady { .. } | Error::Unavailable(_) | Error::Io(_)) => {
+                session.request_map(MapVersion(0));
+            }
+            Err(_) => {}
+        }
+        Poll::Ready(reply)
+    }
+
+    /// Fails if the server has been silent for the timeout. While it answers, this request is in a queue that advances.
+    pub fn check_timeout(&self, session: &Session) -> Result<(), TimedOut> {
+        let timeout = session.shared.options.timeout;
+        let wait_duration = session.shared.watchdog.get_active_time().saturating_sub(self.send_time);
+        if wait_duration <= timeout {
+            return Ok(());
+        }
+        let is_held = !self.is_transfer && wait_duration / HELD_REQUEST_TIMEOUT_COUNT > timeout;
+        let placement = session.get_placement();
+        if is_held || session.get_silence(&placement, self.instance.server) >= timeout {
+            let server = describe_server(&placement, self.instance.server);
+            return Err(TimedOut(format!("{server} did not answer within timeout={timeout:?}")));
+        }
+        Ok(())
+    }
+
+    /// Returns the reply, or `None` on the next watchdog tick or new map.
+    async fn wait_for_reply_or_event(&mut self, session: &Session) -> Option<Result<Reply>> {
+        tokio::select! {
+            biased;
+            reply = std::future::poll_fn(|context| self.poll_reply(session, context)) => Some(reply),
+            () = session.shared.events.notified() => None,
+        }
+    }
+
+    async fn wait_for_reply(&mut self, session: &Session) -> Result<Result<Reply>, TimedOut> {
+        loop {
+            match self.wait_for_reply_or_event(session).await {
+                Some(reply) => return Ok(reply),
+                None => self.check_timeout(session)?,
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Sends a request to the pool service, through any server.
+    pub async fn call_pool(&self, request: PoolRequest) -> Result<PoolReply> {
+        let is_update = is_update(&request);
+        let request = Request::Pool(request);
+        let mut retrier = Retrier::new(self, "a pool service request");
+        let mut may_be_applied = false;
+        let mut attempt_count = 0u32;
+        let error = loop {
+            let map_version = self.shared.maps.get_version();
+            let contact = self.shared.maps.choose_contact(None);
+            let reply = match &contact {
+                Some(address) => self.call_contact(address, &request).await,
+                None => Ok(Err(Error::Unavailable(format!("map_version={map_version} has no reachable server")))),
+            };
+            let error = match reply {
+                Ok(Ok(Reply { response: Response::Pool(reply), .. })) => return Ok(reply),
+                Ok(Ok(reply)) => return Err(make_unexpected_reply_error("a pool service request", &reply.response)),
+                Ok(Err(error)) => error,
+                Err(timed_out) => {
+                    may_be_applied = true;
+                    break timed_out.into();
+                }
+            };
+            may_be_applied |= contact.is_some() && is_ambiguous(&error);
+            attempt_count += 1;
+            let is_disconnected = matches!(error, Error::Disconnected { .. });
+            if let Some(address) = &contact
+                && (is_disconnected || attempt_count.is_multiple_of(CONTACT_ATTEMPT_COUNT_MAX))
+            {
+                self.shared.maps.abandon_contact(address);
+            }
+            if let Err(error) = retrier.back_off(map_version, error).await {
+                break error;
+            }
+        };
+        match error {
+            Error::Unavailable(message) if is_update && may_be_applied => Err(Error::OutcomeUnknown(message)),
+            error => Err(error),
+        }
+    }
+
+    /// Sends a request to a group's leader. Commits go through [`Session::write`] instead.
+    pub async fn call_group(&self, group: GroupId, request: GroupRequest) -> Result<GroupReply> {
+        if matches!(request, GroupRequest::Commit(_)) {
+            return Err(Error::InvalidArgument("call_group cannot retry a commit safely; use write".into()));
+        }
+        let mut request = Request::Group { map_version: MapVersion(0), group, request };
+        let mut retrier = Retrier::new(self, "a request to a group's leader");
+        loop {
+            let placement = self.get_placement();
+            match self.call_leader(&placement, &mut request).await? {
+                Ok(reply) => return Ok(reply),
+                Err(error) => retrier.back_off(placement.get_map().version, error).await?,
+            }
+        }
+    }
+
+    /// Sends `request` once. A failed connection gives `Disconnected`, and a timeout gives `Unavailable`.
+    /// `Request::Scrub` has no timeout: it ends when the server answers or the pool marks it down.
+    pub async fn call_server(&self, server: ServerId, request: Request) -> Result<Response> {
+        let _activity = self.begin_activity();
+        let mut call = Call::start(self, &self.get_placement(), server, &request, Payload::new())?;
+        let reply = match request {
+            Request::Scrub => std::future::poll_fn(|context| call.poll_reply(self, context)).await,
+            _ => call.wait_for_reply(self).await?,
+        };
+        Ok(reply?.response)
+    }
+
+    /// Sends a request to a holder, even one that is marked down, and repeats it only if the map was stale.
+    pub async fn call_holder(
+        &self,
+        server: ServerId,
+        scope: StripeScope,
+        request: FragmentRequest,
+        payload: Payload,
+    ) -> Result<Reply> {
+        let mut request = Request::Fragment { map_version: MapVersion(0), scope, request };
+        let mut retrier = Retrier::new(self, "a request to a holder");
+        loop {
+            let placement = self.get_placement();
+            set_map_version(&mut request, &placement);
+            match Call::start(self, &placement, server, &request, payload.clone())?.wait_for_reply(self).await? {
+                Err(error @ Error::StaleMap { .. }) => retrier.back_off(placement.get_map().version, error).await?,
+                reply => return reply,
+            }
+        }
+    }
+
+    /// Sends a `Request::Group` once, under `placement`. The attempt is abandoned if a new map names another leader.
+    pub(crate) async fn call_leader(
+        &self,
+        placement: &Placement,
+        request: &mut Request,
+    ) -> Result<Result<GroupReply>, TimedOut> {
+        set_map_version(request, placement);
+        let &mut Request::Group { group, .. } = request else { unreachable!("leaders receive only Request::Group") };
+        let call = find_leader(placement, group)
+            .and_then(|leader| Call::start(self, placement, leader, request, Payload::new()));
+        let mut call = match call {
+            Ok(call) => call,
+            Err(error) => {
+                self.request_map(MapVersion(0));
+                return Ok(Err(error));
+            }
+        };
+        let reply = loop {
+            if let Some(reply) = call.wait_for_reply_or_event(self).await {
+                break reply;
+            }
+            if find_leader(&self.get_placement(), group) != Ok(call.instance.server) {
+                break Err(Error::Unavailable(format!("the leader of group {group} changed before it answered")));
+            }
+            call.check_timeout(self)?;
+        };
+        Ok(reply.and_then(|reply| match reply.response {
+            Response::Group(reply) => {
+                if let GroupReply::Epoch(epoch) | GroupReply::Read { epoch, .. } = &reply {
+                    self.observe_epoch(*epoch);
+                }
+                Ok(reply)
+            }
+            response => Err(make_unexpected_reply_error("a group request", &response)),
+        }))
+    }
+
+    /// Returns for how long `server` has not answered any outstanding request.
+    pub(crate) fn get_silence(&self, placement: &Placement, server: ServerId) -> Duration {
+        let entry = placement.get_map().get_server(server);
+        entry.and_then(|entry| self.shared.data_connector.get_silence(&entry.address)).unwrap_or_default()
+    }
+
+    async fn call_contact(&self, address: &str, request: &Request) -> Result<Result<Reply>, TimedOut> {
+        let shared = &*self.shared;
+        let send_time = shared.watchdog.get_active_time();
+        let mut reply = shared.control_connector.send_request(address, request, Payload::new());
+        loop {
+            tokio::select! {
+                biased;
+                reply = &mut reply => return Ok(reply),
+                () = shared.events.notified() => {}
+            }
+            let timeout = shared.options.timeout;
+            if shared.watchdog.get_active_time().saturating_sub(send_time) > timeout {
+                return Err(TimedOut(format!("the pool service did not answer through {address} within {timeout:?}")));
+            }
+            // A map poll tells a slow pool service from a paused contact, and disconnects the latter.
+            if shared.control_connector.get_silence(address).is_some_and(|silence| silence >= SUSPECT_SILENCE) {
+                self.request_map(MapVersion(0));
+            }
+        }
+    }
+}
+
+/// Returns the layout of `group`. The error is transient if there is no map yet.
+pub(crate) fn find_layout(placement: &Placement, group: GroupId) -> Result<&GroupLayout> {
+    match placement.get_map().parameters.group_count {
+        0 => Err(Error::GroupNotReady { group, reason: "this server has no pool map yet".into() }),
+        group_count if group.0 < group_count => Ok(placement.get_layout(group)),
+        group_count => Err(Error::InvalidArgument(format!("group {group} is not below group_count={group_count}"))),
+    }
+}
+
+pub(crate) fn find_leader(placement: &Placement, group: GroupId) -> Result<ServerId> {
+    let leader = find_layout(placement, group)?.get_leader();
+    leader.ok_or_else(|| Error::GroupNotReady { group, reason: "no server is up".into() })
+}
+
+/// Names a server in an error message.
+pub(crate) fn describe_server(placement: &Placement, server: ServerId) -> String {
+    match placement.get_map().get_server(server) {
+        Some(entry) => format!("server {server} ({})", entry.address),
+        None => format!("server {server}"),
+    }
+}
+
+pub(crate) fn make_unexpected_reply_error(request_name: &str, reply: &impl std::fmt::Debug) -> Error {
+    Error::Malformed(format!("unexpected reply to {request_name}: {:.200}", format!("{reply:?}")))
+}
+
+fn set_map_version(request: &mut Request, placement: &Placement) {
+    if let Request::Group { map_version, .. } | Request::Fragment { map_version, .. } = request {
+        *map_version = placement.get_map().version;
+    }
+}
+
+fn is_update(request: &PoolRequest) -> bool {
+    !matches!(
+        request,
+        PoolRequest::GetServiceStatus
+            | PoolRequest::ReportUnreachable { .. }
+            | PoolRequest::OpenContainer(_)
+            | PoolRequest::GetContainer(_)
+            | PoolRequest::ListContainers
+            | PoolRequest::BeginSnapshot { .. }
+            | PoolRequest::GetConfigurations(_)
+    )
+}

@@ -1,0 +1,30 @@
+//! Client-side I/O, for applications (through `epochstore-client`) and for the maintenance tasks of servers.
+//!
+//! A [`Session`] caches the pool map, routes requests by it, and retries stale maps, failovers and reconnects, so that
+//! its callers see only application errors. Thousands of tasks can share one session.
+//!
+//! | module | job |
+//! |---|---|
+//! | `maps` | the cached map, and the single poller that refreshes it |
+//! | `watchdog` | the session's only periodic timer; finds and reports unreachable servers |
+//! | `call`, `retry` | single requests, and when to repeat them |
+//! | `budget` | first-in, first-out admission of stripes within the memory bounds |
+//! | `write` | stripes, packing and exactly-once commits |
+//! | `read` | verified, degraded and hedged stripe reads |
+
+mod budget;
+mod call;
+mod clock;
+mod ids;
+mod maps;
+mod options;
+mod read;
+mod report;
+mod retry;
+mod session;
+mod watchdog;
+mod write;
+
+pub use options::SessionOptions;
+pub use session::Session;
+pub use write::{ExtentData, Write, WriteOperation};

@@ -1,0 +1,43 @@
+//! The settings of a session.
+
+use std::time::Duration;
+
+use epochstore_protocol::FRAGMENT_BYTES_MAX;
+
+/// Stripes are cut to half the largest fragment size, so that they can be encoded again for a group that has lost up
+/// to half its members.
+pub(crate) const FRAGMENT_BYTES_TARGET: u32 = FRAGMENT_BYTES_MAX / 2;
+
+/// The settings of a [`Session`](crate::Session). `journal/client-write-path.md` has the measurements behind them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SessionOptions {
+    /// Upper bound of the time for which an operation makes no progress. Time in a queue that advances does not count,
+    /// nor does time for which this process is suspended.
+    pub timeout: Duration,
+    /// Upper bound of the buffers that the session allocates: half for parity, and half for fetched fragments. Written
+    /// data is not copied, so it does not count. A stripe that exceeds the bound is processed alone.
+    pub memory_bytes_max: usize,
+    /// Upper bound of the stripe bytes that wait for receipts from responsive servers. Further writes are queued.
+    pub in_flight_bytes_max: usize,
+    /// A stripe is narrower than the container's redundancy if its fragments would otherwise be smaller than this.
+    /// Values above 256 KiB act as 256 KiB.
+    pub fragment_bytes_min: u32,
+    /// Queued writes to one group share a stripe and a commit, up to this many bytes. Zero disables packing.
+    pub pack_bytes_max: u32,
+    /// A read decodes around a holder that has been silent for this long, and for much longer than recent reads took.
+    /// `None` disables hedging.
+    pub hedge_delay: Option<Duration>,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+            memory_bytes_max: 512 << 20,
+            in_flight_bytes_max: 64 << 20,
+            fragment_bytes_min: 4 << 10,
+            pack_bytes_max: 1 << 20,
+            hedge_delay: Some(Duration::from_millis(50)),
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Verified stripe reads, which decode around holders that are down, silent or wrong.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    Error, FragmentId, FragmentRequest, PARITY_FRAGMENT_COUNT, Result, ServerEntry, Span, StripeLocation, StripeScope,
+};
+use epochstore_stripe::{BLOCK_BYTES, FetchPlan, StripeReader};
+use epochstore_transport::Payload;
+use futures::stream::{FuturesUnordered, StreamExt};
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep};
+
+use crate::Session;
+use crate::budget::QueueHead;
+use crate::call::describe_server;
+
+/// A holder is hedged only if it has been silent for this many times the duration of recent reads.
+const HEDGE_LATENCY_FACTOR: u32 = 4;
+/// Stands in for the duration of recent reads until one has completed.
+const INITIAL_READ_LATENCY: Duration = Duration::from_millis(50);
+
+/// A moving average of the duration of stripe reads that needed no decoding. It rises when the pool is saturated.
+#[derive(Default)]
+pub(crate) struct ReadLatency {
+    /// Zero until the first sample.
+    microseconds: AtomicU64,
+}
+
+impl ReadLatency {
+    fn get_average(&self) -> Duration {
+        match self.microseconds.load(Ordering::Relaxed) {
+            0 => INITIAL_READ_LATENCY,
+            microseconds => Duration::from_micros(microseconds),
+        }
+    }
+
+    /// Concurrent calls may lose a sample, which an average tolerates.
+    fn record_sample(&self, latency: Duration) {
+        let sample = latency.as_micros() as u64 + 1;
+        let average = match self.microseconds.load(Ordering::Relaxed) {
+            0 => sample,
+            average => (average * 7 + sample).div_ceil(8),
+        };
+        self.microseconds.store(average, Ordering::Relaxed);
+    }
+}
+
+impl Session {
+    /// Returns the verified bytes of each payload range, in pieces.
+    ///
+    /// Each holder is tried once. `DataUnreadable` names those that failed. The stripe may have been moved or
+    /// rewritten, so the caller should repeat its lookup before it gives up.
+    pub async fn read_stripe(
+        &self,
+        scope: StripeScope,
+        location: &StripeLocation,
+        ranges: &[Span],
+    ) -> Result<Vec<Vec<Bytes>>> {
+        if location.holders.len() != location.shape.get_width() {
+            return Err(Error::Malformed(format!("the holders of {location:?} do not match its shape")));
+        }
+        let _activity = self.begin_activity();
+        let mut read = StripeRead { session: self, scope, location, ranges, failures: Vec::new() };
+        let mut result = read.run_pass(DownHolders::Skip).await;
+        if matches!(result, Err(Error::DataUnreadable(_))) && read.iter_down_indexes().next().is_some() {
+            result = read.run_pass(DownHolders::Try).await;
+        }
+        result.map_err(|error| read.add_failures(error))
+    }
+}
+
+/// A server that the map marks down may still answer, for example if only some servers are partitioned from it.
+#[derive(Clone, Copy, PartialEq)]
+enum DownHolders {
+    Skip,
+    Try,
+}
+
+struct StripeRead<'a> {
+    session: &'a Session,
+    scope: StripeScope,
+    location: &'a StripeLocation,
+    ranges: &'a [Span],
+    /// The fragment indexes that were fetched without success.
+    failures: Vec<(u8, Error)>,
+}
+
+impl StripeRead<'_> {
+    async fn run_pass(&mut self, down_holders: DownHolders) -> Result<Vec<Vec<Bytes>>> {
+        let (session, scope, location) = (self.session, self.scope, self.location);
+        let shared = &*session.shared;
+        let queue_head = QueueHead::wait_in_queue(session, &shared.budgets.read_queue).await;
+        let mut reader = self.create_reader(down_holders)?;
+        let mut slow_indexes = 0;
+        if !shared.watchdog.get_lagging_servers().is_empty() {
+            self.hedge_silent_holders(&mut reader, &mut slow_indexes);
+        }
+        if let Some(result) = reader.poll_result() {
+            return result;
+        }
+        let plans: Vec<FetchPlan> = std::iter::from_fn(|| reader.poll_fetch()).collect();
+        let fetch_bytes: u32 = plans.iter().flat_map(|plan| &plan.ranges).map(|range| range.length).sum();
+        let _fetch_permit =
+            queue_head.acquire_bytes(&shared.budgets.fetch, fetch_bytes.max(BLOCK_BYTES as u32)).await?;
+        drop(queue_head);
+
+        let fetch = |plan: FetchPlan| async move {
+            let fragment = FragmentId { stripe: location.id, index: plan.index };
+            let request = FragmentRequest::Fetch { fragment, ranges: plan.ranges.clone() };
+            let holder = location.holders[usize::from(plan.index)];
+            (session.call_holder(holder, scope, request, Payload::new()).await, plan)
+        };
+        let mut fetches: FuturesUnordered<_> = plans.into_iter().map(fetch).collect();
+        let mut decode_permit = None;
+        let start_time = Instant::now();
+        let hedge_delay = shared.options.hedge_delay;
+        let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
+        loop {
+            tokio::select! {
+                biased;
+                next = fetches.next() => {
+                    let (reply, plan) = next.expect("a reader without a result has an outstanding fetch");
+                    if let Err(error) = reply.and_then(|reply| reader.handle_fetch(&plan, reply.payload)) {
+                        reader.mark_unavailable(plan.index);
+                        self.record_failure(plan.index, error)?;
+                    }
+                }
+                () = &mut hedge_timer, if hedge_delay.is_some() => {
+                    let threshold = self.hedge_silent_holders(&mut reader, &mut slow_indexes);
+                    hedge_timer.set(sleep(threshold / 4));
+                }
+            }
+            if let Some(result) = reader.poll_result() {
+                if decode_permit.is_none() {
+                    shared.read_latency.record_sample(start_time.elapsed());
+                }
+                return result;
+            }
+            while let Some(plan) = reader.poll_fetch() {
+                if decode_permit.is_none() {
+                    let decode_bytes = fetch_bytes.saturating_mul(location.shape.data_count.into());
+                    let decode_bytes = decode_bytes.min(location.shape.payload_bytes);
+                    decode_permit = Some(shared.budgets.decode.acquire_bytes(decode_bytes).await);
+                }
+                fetches.push(fetch(plan));
+            }
+        }
+    }
+
+    fn create_reader(&self, down_holders: DownHolders) -> Result<StripeReader> {
+        let mut reader = StripeReader::new(self.location.id, self.location.shape, self.ranges)?;
+        for (index, _) in &self.failures {
+            reader.mark_unavailable(*index);
+        }
+        for index in self.iter_down_indexes() {
+            match down_holders {
+                DownHolders::Skip => reader.mark_unavailable(index),
+                DownHolders::Try => reader.mark_slow(index),
+            }
+        }
+        Ok(reader)
+    }
+
+    /// Decodes around the holders that have been silent for too long, and returns that threshold. `slow_indexes` has
+    /// a bit for each fragment that is hedged already.
+    fn hedge_silent_holders(&self, reader: &mut StripeReader, slow_indexes: &mut u32) -> Duration {
+        let shared = &*self.session.shared;
+        let Some(hedge_delay) = shared.options.hedge_delay else { return Duration::MAX };
+        let threshold = hedge_delay.max(shared.read_latency.get_average() * HEDGE_LATENCY_FACTOR);
+        let placement = self.session.get_placement();
+        let is_silent =
+            |index: &u8| self.session.get_silence(&placement, self.location.holders[usize::from(*index)]) >= threshold;
+        let silent_indexes: SmallVec<[u8; 4]> = (0..self.location.holders.len() as u8).filter(is_silent).collect();
+        // More silent holders than parities cannot be decoded around, and indicate saturation.
+        if silent_indexes.len() <= PARITY_FRAGMENT_COUNT {
+            for index in silent_indexes {
+                if *slow_indexes & 1 << index == 0 {
+                    *slow_indexes |= 1 << index;
+                    reader.mark_slow(index);
+                }
+            }
+        }
+        threshold
+    }
+
+    /// Fails if no other holder can do better.
+    fn record_failure(&mut self, index: u8, error: Error) -> Result<()> {
+        match error {
+            Error::PermissionDenied(_) => return Err(error),
+            Error::Corrupt(_) | Error::FragmentNotFound | Error::Io(_) => {
+                self.session.report_bad_fragment(self.scope, FragmentId { stripe: self.location.id, index });
+            }
+            _ => {}
+        }
+        if self.failures.iter().all(|(failed_index, _)| *failed_index != index) {
+            self.failures.push((index, error));
+        }
+        Ok(())
+    }
+
+    fn add_failures(&self, error: Error) -> Error {
+        let Error::DataUnreadable(mut message) = error else { return error };
+        let placement = self.session.get_placement();
+        for (index, error) in &self.failures {
+            let holder = describe_server(&placement, self.location.holders[usize::from(*index)]);
+            message += &format!("; {holder}: {error}");
+        }
+        Error::DataUnreadable(message)
+    }
+
+    fn iter_down_indexes(&self) -> impl Iterator<Item = u8> {
+        let placement = self.session.get_placement();
+        let is_reachable = move |holder| placement.get_map().get_server(holder).is_some_and(ServerEntry::is_reachable);
+        (0..).zip(&self.location.holders).filter(move |(_, holder)| !is_reachable(**holder)).map(|(index, _)| index)
+    }
+}

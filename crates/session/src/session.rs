@@ -1,0 +1,142 @@
+//! The session's shared state and its construction.
+
+use std::fmt;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use epochstore_placement::Placement;
+use epochstore_protocol::{Epoch, Generation, PoolMap, Result};
+use epochstore_transport::{Connector, Credential, PoolFile};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+
+use crate::SessionOptions;
+use crate::budget::Budgets;
+use crate::clock::ServerClock;
+use crate::ids::IdAllocator;
+use crate::maps::MapCache;
+use crate::read::ReadLatency;
+use crate::report::ReportLimits;
+use crate::watchdog::Watchdog;
+use crate::write::OpenPacks;
+
+/// A connection to a pool. Clones share their connections, map and memory bounds.
+#[derive(Clone)]
+pub struct Session {
+    pub(crate) shared: Arc<Shared>,
+}
+
+pub(crate) struct Shared {
+    pub options: SessionOptions,
+    pub runtime: Handle,
+    /// Carries requests to holders and leaders.
+    pub data_connector: Connector,
+    /// Carries map and pool service requests, which must not wait behind fragments in a socket buffer.
+    pub control_connector: Connector,
+    /// Notifies all waiters on each watchdog tick and each new map.
+    pub events: Notify,
+    pub maps: MapCache,
+    pub watchdog: Watchdog,
+    pub report_limits: ReportLimits,
+    pub clock: ServerClock,
+    pub ids: IdAllocator,
+    pub budgets: Budgets,
+    pub open_packs: OpenPacks,
+    pub read_latency: ReadLatency,
+}
+
+impl Session {
+    /// Fetches the pool map from one of the seeds in `pool_file`. Other servers are dialled on first use.
+    pub async fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
+        let session = Self::new(pool_file.credential, pool_file.servers, options);
+        session.fetch_first_map().await?;
+        Ok(session)
+    }
+
+    /// Returns a session that follows the map of the server in which it runs. It performs no I/O until it is used.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn for_server(
+        credential: Credential,
+        options: SessionOptions,
+        mut maps: watch::Receiver<Option<Arc<PoolMap>>>,
+    ) -> Self {
+        let session = Self::new(credential, Vec::new(), options);
+        session.shared.clock.observe_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        if let Some(map) = maps.borrow_and_update().clone() {
+            session.install_map(map);
+        }
+        session.shared.runtime.spawn(follow_maps(Arc::downgrade(&session.shared), maps));
+        session
+    }
+
+    fn new(credential: Credential, seeds: Vec<String>, options: SessionOptions) -> Self {
+        let shared = Shared {
+            runtime: Handle::current(),
+            events: Notify::new(),
+            maps: MapCache::new(credential.claims.pool, seeds),
+            data_connector: Connector::new(credential.clone()),
+            control_connector: Connector::new(credential),
+            watchdog: Watchdog::default(),
+            report_limits: ReportLimits::new(),
+            clock: ServerClock::new(),
+            ids: IdAllocator::new(),
+            budgets: Budgets::new(&options),
+            open_packs: OpenPacks::default(),
+            read_latency: ReadLatency::default(),
+            options,
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// Returns the settings.
+    pub fn get_options(&self) -> &SessionOptions {
+        &self.shared.options
+    }
+
+    /// Returns the placement under the cached map. A server's session has an empty map of version 0, without groups,
+    /// until the server has a map.
+    pub fn get_placement(&self) -> Arc<Placement> {
+        self.shared.maps.get_placement()
+    }
+
+    /// Returns an estimate of the most advanced server's clock.
+    pub fn get_clock(&self) -> Epoch {
+        Epoch::from_unix_time(self.shared.clock.get_time())
+    }
+
+    /// Returns the generation for new ids and copies.
+    pub fn get_generation(&self) -> Generation {
+        self.shared.clock.get_generation(Duration::ZERO)
+    }
+
+    /// Returns the highest epoch in any leader's reply to this session, or passed to [`Session::observe_epoch`].
+    pub fn get_seen_epoch(&self) -> Epoch {
+        self.shared.clock.get_seen_epoch()
+    }
+
+    /// Makes this session's later writes commit above `epoch`, which a server must have issued.
+    pub fn observe_epoch(&self, epoch: Epoch) {
+        self.shared.clock.observe_epoch(epoch);
+    }
+}
+
+impl fmt::Debug for Session {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Session")
+            .field("map_version", &self.shared.maps.get_version())
+            .field("options", &self.shared.options)
+            .finish_non_exhaustive()
+    }
+}
+
+async fn follow_maps(shared: Weak<Shared>, mut maps: watch::Receiver<Option<Arc<PoolMap>>>) {
+    while maps.changed().await.is_ok() {
+        let Some(shared) = shared.upgrade() else { return };
+        if let Some(map) = maps.borrow_and_update().clone() {
+            Session { shared }.install_map(map);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The session's only periodic timer.
+//!
+//! Requests have no timers of their own. While any operation is active, the watchdog ticks, looks for silent
+//! connections, and wakes the operations that wait for replies. Timeouts are measured in *active time*, which advances
+//! only on ticks. A process that was suspended for minutes therefore resumes with its timeouts intact.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use epochstore_protocol::{MapVersion, ServerId};
+use parking_lot::RwLock;
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep};
+
+use crate::Session;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(200);
+/// A late tick advances active time by at most this.
+const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
+/// A server that has been silent for this long is lagging: stripes that wait only for it leave the in-flight budget.
+const LAGGING_SILENCE: Duration = Duration::from_millis(150);
+/// A server that has been silent for this long is reported, or disconnected if the map says that it is unreachable.
+pub(crate) const SUSPECT_SILENCE: Duration = Duration::from_secs(1);
+/// If more servers than this are silent together, the cause is taken to be overload or this client's own network.
+const SILENT_SERVER_COUNT_MAX: usize = 3;
+/// While too many servers are silent to suspect any, the map is polled once per this many ticks.
+const OVERLOAD_POLL_TICK_COUNT: u64 = 5;
+
+pub(crate) type LaggingServers = SmallVec<[ServerId; SILENT_SERVER_COUNT_MAX]>;
+
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    active_milliseconds: AtomicU64,
+    /// The active time of the last successful reply from a holder or leader.
+    progress_milliseconds: AtomicU64,
+    activity_count: AtomicUsize,
+    is_running: AtomicBool,
+    lagging_servers: RwLock<LaggingServers>,
+}
+
+impl Watchdog {
+    pub fn get_active_time(&self) -> Duration {
+        Duration::from_millis(self.active_milliseconds.load(Ordering::Relaxed))
+    }
+
+    pub fn get_progress_time(&self) -> Duration {
+        Duration::from_millis(self.progress_milliseconds.load(Ordering::Relaxed))
+    }
+
+    pub fn record_progress(&self) {
+        let now = self.active_milliseconds.load(Ordering::Relaxed);
+        // The test keeps the cache line shared between threads, since the value changes only once per tick.
+        if self.progress_milliseconds.load(Ordering::Relaxed) != now {
+            self.progress_milliseconds.store(now, Ordering::Relaxed);
+        }
+    }
+
+    pub fn get_lagging_servers(&self) -> LaggingServers {
+        self.lagging_servers.read().clone()
+    }
+
+    /// Returns whether the tick task must exit, and if so lets the next activity start another.
+    fn try_stop(&self) -> bool {
+        if self.activity_count.load(Ordering::SeqCst) > 0 {
+            return false;
+        }
+        self.lagging_servers.write().clear();
+        self.is_running.store(false, Ordering::SeqCst);
+        // An activity that began before the store did not start a task.
+        self.activity_count.load(Ordering::SeqCst) == 0 || self.is_running.swap(true, Ordering::SeqCst)
+    }
+}
+
+/// Keeps the watchdog ticking.
+pub(crate) struct Activity<'a>(&'a Watchdog);
+
+impl Drop for Activity<'_> {
+    fn drop(&mut self) {
+        self.0.activity_count.fetch_sub(1, Ordering::SeqCst);
+    }
+}
+
+impl Session {
+    pub(crate) fn begin_activity(&self) -> Activity<'_> {
+        let watchdog = &self.shared.watchdog;
+        watchdog.activity_count.fetch_add(1, Ordering::SeqCst);
+        if !watchdog.is_running.load(Ordering::SeqCst) && !watchdog.is_running.swap(true, Ordering::SeqCst) {
+            self.shared.runtime.spawn(self.clone().run_watchdog());
+        }
+        Activity(watchdog)
+    }
+
+    async fn run_watchdog(self) {
+        let watchdog = &self.shared.watchdog;
+        let mut last_tick_time = Instant::now();
+        for tick_index in 0.. {
+            sleep(TICK_INTERVAL).await;
+            let now = Instant::now();
+            let tick_duration = (now - std::mem::replace(&mut last_tick_time, now)).min(TICK_DURATION_MAX);
+            watchdog.active_milliseconds.fetch_add(tick_duration.as_millis() as u64, Ordering::Relaxed);
+            if watchdog.try_stop() {
+                return;
+            }
+            self.check_connections(tick_index);
+            self.shared.events.notify_waiters();
+        }
+    }
+
+    fn check_connections(&self, tick_index: u64) {
+        let placement = self.get_placement();
+        let map = placement.get_map();
+        let mut lagging_servers = LaggingServers::new();
+        let mut suspects = Vec::new();
+        for (server, entry) in map.iter_servers() {
+            let silence = self.shared.data_connector.get_silence(&entry.address).unwrap_or_default();
+            if silence >= LAGGING_SILENCE {
+                lagging_servers.push(server);
+            }
+            if silence >= SUSPECT_SILENCE && entry.is_reachable() {
+                suspects.extend(map.get_instance(server));
+            } else if silence >= SUSPECT_SILENCE {
+                self.shared.data_connector.close_connection(&entry.address);
+            }
+        }
+        if lagging_servers.len() > SILENT_SERVER_COUNT_MAX {
+            lagging_servers = LaggingServers::new();
+        }
+        *self.shared.watchdog.lagging_servers.write() = lagging_servers;
+
+        let is_overload = suspects.len() > SILENT_SERVER_COUNT_MAX;
+        if !is_overload {
+            suspects.into_iter().for_each(|instance| self.report_unreachable(instance, false));
+        } else if tick_index.is_multiple_of(OVERLOAD_POLL_TICK_COUNT) {
+            self.request_map(MapVersion(0));
+        }
+    }
+}

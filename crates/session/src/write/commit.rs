@@ -1,0 +1,232 @@
+//! Stores a batch's stripes and commits them exactly once.
+//!
+//! The leader applies a commit id at most once. So the id is kept for as long as any attempt under it may have been
+//! applied, and is replaced only when the leader has shown that it never will be. Stripe ids belong to one commit id
+//! and are replaced with it.
+
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, Redundancy, Request, Result,
+};
+
+use super::WriteOperation;
+use super::plan::Plan;
+use super::store::{Admission, StoreError};
+use crate::Session;
+use crate::budget::QueueHead;
+use crate::call::{TimedOut, make_unexpected_reply_error};
+use crate::retry::{Retrier, is_ambiguous};
+
+/// Upper bound of how far a slow write dates its stripes ahead. Their garbage is collected later by as much.
+const LEAD_TIME_MAX: Duration = Duration::from_secs(3600);
+
+/// The writes of one commit. If there are several, each has at least one extent, and all are in one group.
+pub(super) struct Batch {
+    pub container: ContainerId,
+    pub redundancy: Redundancy,
+    pub fence_token: Option<u64>,
+    pub writes: Vec<Vec<WriteOperation>>,
+}
+
+/// What follows a failed attempt.
+#[derive(Debug, PartialEq)]
+enum NextStep {
+    /// Keep the commit id and the stripes, and renew the receipts that the map has invalidated.
+    Resend,
+    /// Keep the commit id, and store the data again under new stripe ids.
+    ReplaceStripes,
+    /// Start again with new commit and stripe ids.
+    ReplaceIds,
+    Fail(Error),
+}
+
+/// What is known about the attempts under the current commit id. No I/O.
+#[derive(Default)]
+struct AttemptHistory {
+    may_be_applied: bool,
+}
+
+impl AttemptHistory {
+    /// `generation` is that of the commit id.
+    fn handle_error(&mut self, generation: Generation, error: &Error) -> NextStep {
+        self.may_be_applied |= is_ambiguous(error);
+        match *error {
+            _ if is_final_refusal(error) => NextStep::Fail(error.clone()),
+            Error::Aborted => {
+                self.may_be_applied = false;
+                NextStep::ReplaceIds
+            }
+            Error::Expired { fence } if generation >= fence => NextStep::ReplaceStripes,
+            Error::Expired { .. } if self.may_be_applied => NextStep::Fail(Error::OutcomeUnknown(
+                "the commit's reply was lost, and the leader has since expired its record".into(),
+            )),
+            Error::Expired { .. } => NextStep::ReplaceIds,
+            _ => NextStep::Resend,
+        }
+    }
+
+    /// Returns the error for the application when `error` ends the attempts without a verdict from the leader.
+    fn explain_failure(&self, error: Error) -> Error {
+        match error {
+            error if !self.may_be_applied => error,
+            Error::Unavailable(message) => Error::OutcomeUnknown(message),
+            error => Error::OutcomeUnknown(format!("a commit's reply was lost, and its retry failed: {error}")),
+        }
+    }
+}
+
+/// Returns whether `error` proves that no attempt under the commit id was or will be applied.
+fn is_final_refusal(error: &Error) -> bool {
+    matches!(error, Error::ConditionFailed(_) | Error::Fenced { .. } | Error::StaleHandle { .. } | Error::NotFound(_))
+}
+
+impl Session {
+    /// Returns the epoch of the batch's first write. The caller keeps the watchdog ticking.
+    pub(super) async fn commit_batch(&self, batch: &Batch, queue_head: Option<QueueHead<'_>>) -> Result<Epoch> {
+        let shared = &*self.shared;
+        let mut plan = Plan::new(batch, &self.get_placement())?;
+        let Some(group) = plan.get_coordinator() else { return Ok(self.get_seen_epoch()) };
+        let mut admission = Admission::Queued(queue_head);
+        let mut retrier = Retrier::new(self, "a commit");
+        let mut history = AttemptHistory::default();
+        let mut ticket = None;
+        let mut last_request = None;
+        let start_time = shared.watchdog.get_active_time();
+        loop {
+            let placement = self.get_placement();
+            if !plan.stripes.iter_mut().all(|stripe| stripe.apply_placement(&placement)) {
+                let store_start_time = shared.watchdog.get_active_time();
+                match self.store_stripes(&mut plan.stripes, std::mem::replace(&mut admission, Admission::Repair)).await
+                {
+                    Ok(()) => {}
+                    Err(StoreError::PayloadTooLarge) => {
+                        (plan, admission) = self.plan_again(batch, start_time, &history)?
+                    }
+                    Err(StoreError::Failed(error)) => match last_request.filter(|_| history.may_be_applied) {
+                        Some(request) => return self.query_outcome(request, history.explain_failure(error)).await,
+                        None => return Err(error),
+                    },
+                }
+                retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time);
+                continue;
+            }
+
+            let current_ticket = ticket.get_or_insert_with(|| shared.ids.begin_commit(self.get_generation()));
+            let commit = Commit {
+                id: current_ticket.id,
+                completed_below: current_ticket.get_completed_below(),
+                container: batch.container,
+                minimum_epoch: self.get_seen_epoch(),
+                fence_token: batch.fence_token,
+                parts: plan.build_parts(),
+            };
+            let map_version = placement.get_map().version;
+            let request =
+                last_request.insert(Request::Group { map_version, group, request: GroupRequest::Commit(commit) });
+            let error = match self.call_leader(&placement, request).await {
+                Ok(Ok(GroupReply::Epoch(epoch))) => return Ok(epoch),
+                Ok(Ok(reply)) => {
+                    return Err(Error::OutcomeUnknown(make_unexpected_reply_error("a commit", &reply).to_string()));
+                }
+                Ok(Err(error)) => error,
+                Err(TimedOut(message)) => return Err(Error::OutcomeUnknown(message)),
+            };
+
+            if let Error::Expired { fence } = error {
+                shared.clock.observe_fence(fence);
+            }
+            let next_step = history.handle_error(current_ticket.id.generation, &error);
+            match next_step {
+                NextStep::Fail(error) => return Err(error),
+                NextStep::Resend => {}
+                NextStep::ReplaceStripes | NextStep::ReplaceIds => {
+                    ticket.take_if(|_| next_step == NextStep::ReplaceIds);
+                    (plan, admission) = self.plan_again(batch, start_time, &history)?;
+                }
+            }
+            retrier.back_off(map_version, error).await.map_err(|error| history.explain_failure(error))?;
+        }
+    }
+
+    /// Returns a plan with no stripe stored. Its generations lead by the time that the write has taken so far, so that
+    /// a write which takes longer than the expiry window does not expire on every attempt.
+    fn plan_again(
+        &self,
+        batch: &Batch,
+        start_time: Duration,
+        history: &AttemptHistory,
+    ) -> Result<(Plan, Admission<'_>)> {
+        let mut plan = Plan::new(batch, &self.get_placement()).map_err(|error| history.explain_failure(error))?;
+        let lead_time = (self.shared.watchdog.get_active_time() - start_time).min(LEAD_TIME_MAX);
+        plan.stripes.iter_mut().for_each(|stripe| stripe.lead_time = lead_time);
+        Ok((plan, Admission::Queued(None)))
+    }
+
+    /// Repeats a commit whose receipts cannot be renewed, because the leader answers a known id whatever its receipts.
+    async fn query_outcome(&self, mut request: Request, unknown_outcome: Error) -> Result<Epoch> {
+        match self.call_leader(&self.get_placement(), &mut request).await {
+            Ok(Ok(GroupReply::Epoch(epoch))) => Ok(epoch),
+            Ok(Err(error)) if is_final_refusal(&error) => Err(error),
+            _ => Err(unknown_outcome),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{GroupId, MapVersion};
+
+    use super::*;
+
+    const GENERATION: Generation = Generation(100);
+    const ID_EXPIRED: Error = Error::Expired { fence: Generation(101) };
+
+    fn make_disconnected(was_sent: bool) -> Error {
+        Error::Disconnected { address: "server".into(), reason: "reset".into(), was_sent }
+    }
+
+    fn replay_errors(errors: &[Error]) -> (AttemptHistory, NextStep) {
+        let mut history = AttemptHistory::default();
+        let last_step = errors.iter().map(|error| history.handle_error(GENERATION, error)).last().unwrap();
+        (history, last_step)
+    }
+
+    #[test]
+    fn an_expired_id_is_replaced_only_if_no_attempt_can_have_been_applied() {
+        let not_ready = Error::GroupNotReady { group: GroupId(1), reason: String::new() };
+        let stale_map = Error::StaleMap { current: MapVersion(2) };
+        let definite = [make_disconnected(false), not_ready, stale_map.clone(), ID_EXPIRED];
+        assert_eq!(replay_errors(&definite).1, NextStep::ReplaceIds);
+        for ambiguous in
+            [make_disconnected(true), Error::Unavailable(String::new()), Error::OutcomeUnknown(String::new())]
+        {
+            let (_, step) = replay_errors(&[ambiguous, stale_map.clone(), ID_EXPIRED]);
+            assert!(matches!(step, NextStep::Fail(Error::OutcomeUnknown(_))), "{step:?}");
+        }
+    }
+
+    #[test]
+    fn expired_stripes_keep_the_commit_id() {
+        let (history, step) = replay_errors(&[make_disconnected(true), Error::Expired { fence: GENERATION }]);
+        assert_eq!(step, NextStep::ReplaceStripes);
+        assert!(history.may_be_applied);
+    }
+
+    #[test]
+    fn a_verdict_resolves_earlier_ambiguity() {
+        assert_eq!(replay_errors(&[make_disconnected(true), Error::Aborted, ID_EXPIRED]).1, NextStep::ReplaceIds);
+        let fenced = Error::Fenced { token: 1, fence: 2 };
+        assert_eq!(replay_errors(&[make_disconnected(true), fenced.clone()]).1, NextStep::Fail(fenced));
+    }
+
+    #[test]
+    fn other_errors_mean_an_unknown_outcome_only_after_ambiguity() {
+        let denied = Error::PermissionDenied("revoked".into());
+        assert_eq!(replay_errors(&[make_disconnected(false)]).0.explain_failure(denied.clone()), denied);
+        assert!(matches!(
+            replay_errors(&[make_disconnected(true)]).0.explain_failure(denied),
+            Error::OutcomeUnknown(_)
+        ));
+    }
+}

@@ -1,0 +1,345 @@
+//! Encodes stripes and stores their fragments until each has a valid receipt.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_placement::{GroupLayout, Placement};
+use epochstore_protocol::{
+    CopyId, Error, FragmentId, FragmentRequest, MapVersion, NewStripe, PARITY_FRAGMENT_COUNT, Redundancy, Request,
+    Response, Result, StripeScope, StripeShape,
+};
+use epochstore_stripe::{BLOCK_BYTES, EncodedFragment, choose_shape, encode_stripe};
+use epochstore_transport::Reply;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::SemaphorePermit;
+
+use super::receipts::ReceiptTable;
+use crate::Session;
+use crate::budget::QueueHead;
+use crate::call::{Call, TimedOut, describe_server, find_layout, make_unexpected_reply_error};
+use crate::options::FRAGMENT_BYTES_TARGET;
+use crate::retry::Retrier;
+use crate::watchdog::LaggingServers;
+
+/// Each fragment counts as this many extra bytes in flight, because its message costs as much processor time as that
+/// many bytes do. Small stripes therefore queue, and can be packed, before they saturate the servers.
+const FRAGMENT_IN_FLIGHT_BYTES: u32 = 16 << 10;
+/// An estimate of the memory of a fragment's header, request and table entries.
+const FRAGMENT_MEMORY_BYTES: u32 = 1 << 10;
+
+pub(super) enum StoreError {
+    /// The group has lost so many members that the payload must be cut into smaller stripes.
+    PayloadTooLarge,
+    Failed(Error),
+}
+
+impl From<Error> for StoreError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// How stripes get their share of the budgets.
+pub(super) enum Admission<'a> {
+    /// Through the write queue, whose head the caller may already have reached.
+    Queued(Option<QueueHead<'a>>),
+    /// The stripes have been through the queue before and lack only a few receipts, so they do not queue again.
+    Repair,
+}
+
+struct Permits<'a> {
+    _parity: SemaphorePermit<'a>,
+    in_flight: Option<SemaphorePermit<'a>>,
+}
+
+/// A payload for one group, and the state of its latest encoding. It keeps no fragments: encoding is deterministic, so
+/// those that have to be sent again are recomputed.
+pub(super) struct PendingStripe {
+    scope: StripeScope,
+    redundancy: Redundancy,
+    payload: Vec<Bytes>,
+    payload_bytes: u32,
+    /// The stripe's generation is later than the current one by this much.
+    pub lead_time: Duration,
+    receipts: Option<ReceiptTable>,
+}
+
+impl PendingStripe {
+    pub fn new(scope: StripeScope, redundancy: Redundancy) -> Self {
+        Self { scope, redundancy, payload: Vec::new(), payload_bytes: 0, lead_time: Duration::ZERO, receipts: None }
+    }
+
+    pub fn get_payload_bytes(&self) -> u32 {
+        self.payload_bytes
+    }
+
+    /// Returns the offset of `bytes` in the payload.
+    pub fn append_bytes(&mut self, bytes: Bytes) -> u32 {
+        let offset = self.payload_bytes;
+        self.payload_bytes += bytes.len() as u32;
+        self.payload.push(bytes);
+        offset
+    }
+
+    /// # Panics
+    /// Unless every fragment has a receipt.
+    pub fn get_stored(&self) -> NewStripe {
+        self.receipts.as_ref().expect("the stripe is stored").to_new_stripe()
+    }
+
+    /// Discards the receipts that `placement` makes invalid, and returns whether every fragment still has one.
+    pub fn apply_placement(&mut self, placement: &Placement) -> bool {
+        self.receipts
+            .take_if(|receipts| !receipts.apply_map(placement.get_map(), placement.get_layout(self.scope.group)));
+        self.receipts.as_ref().is_some_and(ReceiptTable::is_complete)
+    }
+
+    fn choose_shape(&self, session: &Session, layout: &GroupLayout) -> StripeShape {
+        let fragment_bytes_min = session.shared.options.fragment_bytes_min.min(FRAGMENT_BYTES_TARGET);
+        choose_shape(self.payload_bytes, get_data_count_max(self.redundancy, layout), fragment_bytes_min)
+    }
+}
+
+/// Returns the data fragment count of the widest stripe that `layout` can hold, but at least 1.
+pub(super) fn get_data_count_max(redundancy: Redundancy, layout: &GroupLayout) -> u8 {
+    redundancy.data_count.min(layout.members.len().saturating_sub(PARITY_FRAGMENT_COUNT) as u8).max(1)
+}
+
+impl Session {
+    /// Stores the fragments of `stripes` that lack a valid receipt.
+    pub(super) async fn store_stripes<'a>(
+        &'a self,
+        stripes: &mut [PendingStripe],
+        mut admission: Admission<'a>,
+    ) -> Result<(), StoreError> {
+        if let [stripe] = stripes {
+            let permits = self.admit_stripe(stripe, &mut admission).await?;
+            return self.store_fragments(stripe, permits).await;
+        }
+        let mut stores = FuturesUnordered::new();
+        for stripe in stripes {
+            if stripe.apply_placement(&self.get_placement()) {
+                continue;
+            }
+            let permits = {
+                let mut permits = pin!(self.admit_stripe(stripe, &mut admission));
+                loop {
+                    // The admitted stripes must keep running, because they hold the bytes that this one waits for.
+                    tokio::select! {
+                        biased;
+                        Some(result) = stores.next() => result?,
+                        permits = &mut permits => break permits?,
+                    }
+                }
+            };
+            stores.push(self.store_fragments(stripe, permits));
+        }
+        drop(admission);
+        while let Some(result) = stores.next().await {
+            result?;
+        }
+        Ok(())
+    }
+
+    async fn admit_stripe<'a>(&'a self, stripe: &PendingStripe, admission: &mut Admission<'a>) -> Result<Permits<'a>> {
+        let budgets = &self.shared.budgets;
+        let queue_head = match admission {
+            Admission::Repair => None,
+            Admission::Queued(queue_head @ Some(_)) => queue_head.take(),
+            Admission::Queued(None) => Some(QueueHead::wait_in_queue(self, &budgets.write_queue).await),
+        };
+        let shape = stripe.choose_shape(self, find_layout(&self.get_placement(), stripe.scope.group)?);
+        let fragment_count = shape.get_width() as u32;
+        let parity_bytes = shape.get_fragment_bytes() * PARITY_FRAGMENT_COUNT as u32;
+        // The encoder copies each block that straddles two parts of the payload.
+        let copied_bytes = (stripe.payload.len() * BLOCK_BYTES).min(shape.payload_bytes as usize) as u32;
+        let memory_bytes = parity_bytes + copied_bytes + fragment_count * FRAGMENT_MEMORY_BYTES;
+        let in_flight_bytes = shape.payload_bytes + parity_bytes + fragment_count * FRAGMENT_IN_FLIGHT_BYTES;
+        Ok(match queue_head {
+            Some(queue_head) => Permits {
+                _parity: queue_head.acquire_bytes(&budgets.parity, memory_bytes).await?,
+                in_flight: Some(queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?),
+            },
+            None => Permits { _parity: budgets.parity.acquire_bytes(memory_bytes).await, in_flight: None },
+        })
+    }
+
+    async fn store_fragments(&self, stripe: &mut PendingStripe, mut permits: Permits<'_>) -> Result<(), StoreError> {
+        let mut retrier = Retrier::new(self, "storing a stripe");
+        let mut fragments = Vec::new();
+        let mut calls = FragmentCalls { session: self, calls: Vec::new(), failure: None, has_new_receipt: false };
+        loop {
+            let placement = self.get_placement();
+            let map_version = placement.get_map().version;
+            if stripe.apply_placement(&placement) {
+                return Ok(());
+            }
+            if stripe.receipts.is_none() {
+                calls.calls.clear();
+                fragments.clear();
+                stripe.receipts = self.begin_encoding(stripe, &placement)?;
+            }
+            let failure = match &mut stripe.receipts {
+                Some(receipts) => {
+                    if fragments.is_empty() {
+                        fragments = encode_stripe(receipts.id, receipts.shape, &stripe.payload);
+                    }
+                    calls.send_missing_fragments(&placement, stripe.scope, receipts, &fragments)?;
+                    calls.wait_for_replies(map_version, receipts, &mut permits).await.map_err(Error::from)?;
+                    calls.failure.take()
+                }
+                None => {
+                    self.request_map(MapVersion(0));
+                    let group = stripe.scope.group;
+                    Some(Error::Unavailable(format!("group {group} has too few members for two parities")))
+                }
+            };
+            if std::mem::take(&mut calls.has_new_receipt) {
+                retrier.record_progress();
+            }
+            if let Some(error) = failure {
+                // After a stale map the fragments are sent again at once. Other failures can last for seconds.
+                if !matches!(error, Error::StaleMap { .. }) && calls.calls.is_empty() {
+                    permits.in_flight = None;
+                }
+                retrier.back_off(map_version, error).await?;
+            }
+        }
+    }
+
+    /// Chooses a shape, a new id and holders. Returns `None` if the group is too small for any stripe.
+    fn begin_encoding(
+        &self,
+        stripe: &PendingStripe,
+        placement: &Placement,
+    ) -> Result<Option<ReceiptTable>, StoreError> {
+        let layout = placement.get_layout(stripe.scope.group);
+        let shape = stripe.choose_shape(self, layout);
+        if shape.get_width() > layout.members.len() {
+            return Ok(None);
+        }
+        shape.validate().map_err(|_| StoreError::PayloadTooLarge)?;
+        let id = self.shared.ids.allocate_stripe_id(self.shared.clock.get_generation(stripe.lead_time));
+        Ok(Some(ReceiptTable::new(id, shape, placement.get_map(), layout)))
+    }
+}
+
+/// The outstanding store requests of one stripe.
+struct FragmentCalls<'a> {
+    session: &'a Session,
+    /// Each with its fragment index.
+    calls: Vec<(u8, Call)>,
+    failure: Option<Error>,
+    has_new_receipt: bool,
+}
+
+impl FragmentCalls<'_> {
+    fn send_missing_fragments(
+        &mut self,
+        placement: &Placement,
+        scope: StripeScope,
+        receipts: &ReceiptTable,
+        fragments: &[EncodedFragment],
+    ) -> Result<()> {
+        self.calls.retain(|(index, call)| call.instance == receipts.get_holder(*index));
+        let outstanding = self.calls.iter().fold(0u32, |mask, (index, _)| mask | 1 << index);
+        self.calls.reserve_exact(fragments.len() - self.calls.len());
+        for index in receipts.iter_missing_indexes().filter(|index| outstanding & 1 << index == 0) {
+            let fragment = FragmentId { stripe: receipts.id, index };
+            let request = FragmentRequest::Store(CopyId { fragment, generation: receipts.id.generation });
+            let request = Request::Fragment { map_version: placement.get_map().version, scope, request };
+            let (holder, payload) = (receipts.get_holder(index).server, fragments[usize::from(index)].parts.clone());
+            self.calls.push((index, Call::start(self.session, placement, holder, &request, payload)?));
+        }
+        Ok(())
+    }
+
+    /// Returns when all replies have arrived, when the map has changed, or when a fragment has failed and only lagging
+    /// servers are outstanding.
+    async fn wait_for_replies(
+        &mut self,
+        map_version: MapVersion,
+        receipts: &mut ReceiptTable,
+        permits: &mut Permits<'_>,
+    ) -> Result<(), TimedOut> {
+        let shared = &*self.session.shared;
+        loop {
+            let mut event = pin!(shared.events.notified());
+            if shared.maps.get_version() != map_version {
+                return Ok(());
+            }
+            let lagging_servers = shared.watchdog.get_lagging_servers();
+            let is_finished = poll_fn(|context| {
+                if self.poll_in_sequence(context, receipts, &lagging_servers).is_ready() {
+                    self.poll_all(context, receipts);
+                    if !self.calls.is_empty() {
+                        permits.in_flight = None;
+                    }
+                    if self.calls.is_empty() || self.failure.is_some() {
+                        return Poll::Ready(true);
+                    }
+                }
+                event.as_mut().poll(context).map(|()| {
+                    self.poll_all(context, receipts);
+                    false
+                })
+            });
+            if is_finished.await {
+                return Ok(());
+            }
+            self.calls.iter().try_for_each(|(_, call)| call.check_timeout(self.session))?;
+        }
+    }
+
+    /// Polls the calls to responsive servers, and stops at the first that is pending. Only that reply wakes the task,
+    /// so 18 replies in random order cause 3.5 wakeups on average instead of 18.
+    fn poll_in_sequence(
+        &mut self,
+        context: &mut Context<'_>,
+        receipts: &mut ReceiptTable,
+        lagging_servers: &LaggingServers,
+    ) -> Poll<()> {
+        while let Some(position) =
+            self.calls.iter().rposition(|(_, call)| !lagging_servers.contains(&call.instance.server))
+        {
+            std::task::ready!(self.poll_call(context, receipts, position));
+        }
+        Poll::Ready(())
+    }
+
+    fn poll_all(&mut self, context: &mut Context<'_>, receipts: &mut ReceiptTable) {
+        for position in (0..self.calls.len()).rev() {
+            let _ = self.poll_call(context, receipts, position);
+        }
+    }
+
+    fn poll_call(&mut self, context: &mut Context<'_>, receipts: &mut ReceiptTable, position: usize) -> Poll<()> {
+        let reply = std::task::ready!(self.calls[position].1.poll_reply(self.session, context));
+        let (index, call) = self.calls.swap_remove(position);
+        let describe_holder = || describe_server(&self.session.get_placement(), call.instance.server);
+        let error = match reply {
+            Ok(Reply { response: Response::Receipt(receipt), .. }) => {
+                if receipts.record_receipt(index, receipt) {
+                    self.has_new_receipt = true;
+                    return Poll::Ready(());
+                }
+                self.session.request_map(MapVersion(0));
+                Error::Unavailable(format!("{} answered as {receipt:?}", describe_holder()))
+            }
+            Ok(reply) => make_unexpected_reply_error("a fragment store", &reply.response),
+            // A server with a failed disk is about to be replaced, and bytes damaged in transit can be sent again.
+            Err(error @ (Error::Io(_) | Error::Corrupt(_))) => {
+                Error::Unavailable(format!("{}: {error}", describe_holder()))
+            }
+            Err(error) => error,
+        };
+        // A stale map takes precedence, because the new map may also resolve the other failures.
+        if !matches!(self.failure, Some(Error::StaleMap { .. })) {
+            self.failure = Some(error);
+        }
+        Poll::Ready(())
+    }
+}
