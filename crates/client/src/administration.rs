@@ -1,0 +1,85 @@
+//! Changes to a pool's servers and credentials. All need an administrator credential.
+
+use std::time::Duration;
+
+use epochstore_placement::choose_group_count;
+use epochstore_protocol::{
+    CredentialId, Error, NewServer, PoolRequest, Request, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId,
+};
+use epochstore_transport::{Connector, Credential, Payload};
+
+use crate::Pool;
+use crate::support::{RetryTimer, add_context, run_requests};
+
+impl Pool {
+    /// Creates a pool on running servers that belong to none yet. Without `group_count`, it follows from the server
+    /// count. Servers that are still starting are retried until `timeout`.
+    pub async fn format(
+        credential: Credential,
+        servers: Vec<NewServer>,
+        group_count: Option<u16>,
+        timeout: Duration,
+    ) -> Result<()> {
+        if !(SERVER_COUNT_MIN..=SERVER_COUNT_MAX).contains(&servers.len()) {
+            return Err(Error::InvalidArgument(format!(
+                "a pool needs {SERVER_COUNT_MIN} to {SERVER_COUNT_MAX} servers, got {}",
+                servers.len()
+            )));
+        }
+        let address = servers[0].address.clone();
+        let group_count = group_count.unwrap_or_else(|| choose_group_count(servers.len()));
+        let request = Request::Pool(PoolRequest::Format { servers, group_count });
+        let connector = Connector::new(credential);
+        let mut timer = RetryTimer::new(timeout);
+        let attempts = async {
+            loop {
+                match connector.send_request(&address, &request, Payload::new()).await {
+                    Err(Error::Disconnected { .. } | Error::Unavailable(_)) if timer.wait_for_retry().await => {}
+                    result => return result.map(drop),
+                }
+            }
+        };
+        tokio::time::timeout(timeout, attempts).await.unwrap_or_else(|_| {
+            Err(Error::Unavailable(format!("server {address} did not format the pool within timeout={timeout:?}")))
+        })
+    }
+
+    /// Adds servers. Each takes its share of the data once it has started.
+    pub async fn extend(&self, servers: Vec<NewServer>) -> Result<()> {
+        self.update_service(PoolRequest::Extend(servers)).await
+    }
+
+    /// Starts moving all data off `servers`, which keep serving it meanwhile.
+    pub async fn drain_servers(&self, servers: Vec<ServerId>) -> Result<()> {
+        self.update_service(PoolRequest::Drain(servers)).await
+    }
+
+    /// Removes `servers` from the pool at once. Their data is rebuilt from redundancy.
+    pub async fn exclude_servers(&self, servers: Vec<ServerId>) -> Result<()> {
+        self.update_service(PoolRequest::Exclude(servers)).await
+    }
+
+    /// Returns drained or excluded servers to the pool.
+    pub async fn reintegrate_servers(&self, servers: Vec<ServerId>) -> Result<()> {
+        self.update_service(PoolRequest::Reintegrate(servers)).await
+    }
+
+    /// Makes every server refuse a credential.
+    pub async fn revoke_credential(&self, credential: CredentialId) -> Result<()> {
+        self.update_service(PoolRequest::RevokeCredential(credential)).await
+    }
+
+    /// Makes every reachable server verify all that it stores, and returns when all have finished. There is no
+    /// timeout, because the duration depends on the amount of data. Findings appear in [`Pool::get_status`].
+    pub async fn scrub(&self) -> Result<()> {
+        let placement = self.get_session().refresh_map().await?;
+        // Separate connections, because the session treats a long silence as a failure of the server.
+        let connector = Connector::new(self.shared.credential.clone());
+        let reachable = placement.get_map().iter_servers().filter(|(_, entry)| entry.is_reachable());
+        let requests = reachable.map(|(server, entry)| {
+            let reply = connector.send_request(&entry.address, &Request::Scrub, Payload::new());
+            async move { reply.await.map_err(|error| add_context(error, &format!("scrub of server {server}"))) }
+        });
+        run_requests(requests.collect()).await.map(drop)
+    }
+}

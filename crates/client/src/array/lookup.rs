@@ -1,0 +1,136 @@
+//! Asks group leaders which stored extents are visible in the pieces of a read.
+
+use epochstore_protocol::{
+    ChunkBox, ChunkRegion, Error, GroupId, Query, QueryResult, Result, StripeId, StripeLocation, VisibleExtent,
+};
+use foldhash::HashMap;
+
+use super::Array;
+use super::pieces::{Layout, Piece};
+use crate::support::reject_reply;
+use crate::view::View;
+
+/// Upper bound of the regions in one query, so that one extent per region is well within the result limit.
+const QUERY_REGION_COUNT_MAX: usize = 16_384;
+/// Upper bound of the chunks in one page of a size query.
+const SIZE_PAGE_CHUNK_COUNT_MAX: u64 = 4096;
+
+/// What a read needs from one stripe.
+pub(super) struct StripeRead {
+    pub(super) group: GroupId,
+    pub(super) location: StripeLocation,
+    pub(super) parts: Vec<StoredPiece>,
+}
+
+/// A visible part of an extent.
+pub(super) struct StoredPiece {
+    /// The box, and its position in the caller's buffer.
+    pub(super) piece: Piece,
+    /// Its position in the stripe's payload.
+    pub(super) source: Layout,
+}
+
+impl Array {
+    /// Finds the stored parts of `pieces`. The remainder is unwritten.
+    pub(super) async fn look_up_pieces(&self, view: &mut View<'_>, pieces: Vec<Piece>) -> Result<Vec<StripeRead>> {
+        let mut batches = Vec::new();
+        for (group, mut pieces) in self.partition_pieces(pieces) {
+            while pieces.len() > QUERY_REGION_COUNT_MAX {
+                batches.push((group, pieces.split_off(pieces.len() - QUERY_REGION_COUNT_MAX)));
+            }
+            batches.push((group, pieces));
+        }
+        let mut reads = Vec::new();
+        while !batches.is_empty() {
+            let queries = batches.iter().map(|(group, pieces)| {
+                let regions = pieces.iter().map(|piece| piece.region.clone()).collect();
+                (*group, Query::Extents { object: self.get_object(), regions })
+            });
+            let queries = queries.collect();
+            let results = view.run_splittable_queries(queries).await?;
+            for ((group, pieces), result) in std::mem::take(&mut batches).into_iter().zip(results) {
+                match result {
+                    Some(QueryResult::Extents { extents, stripes }) => {
+                        reads.extend(self.sort_by_stripe(group, &pieces, extents, stripes)?);
+                    }
+                    Some(other) => return Err(reject_reply(other)),
+                    None => batches.extend(bisect_batch(pieces)?.map(|half| (group, half))),
+                }
+            }
+        }
+        Ok(reads)
+    }
+
+    /// Verifies a leader's answer, so that no later offset computation can leave its buffer.
+    fn sort_by_stripe(
+        &self,
+        group: GroupId,
+        pieces: &[Piece],
+        extents: Vec<VisibleExtent>,
+        stripes: Vec<StripeLocation>,
+    ) -> Result<Vec<StripeRead>> {
+        let indexes: HashMap<StripeId, usize> = stripes.iter().map(|location| location.id).zip(0..).collect();
+        let mut reads: Vec<_> =
+            stripes.into_iter().map(|location| StripeRead { group, location, parts: Vec::new() }).collect();
+        for VisibleExtent { region_index, extent, visible } in extents {
+            if extent.checksum != extent.compute_checksum(self.get_container().get_id(), self.get_object()) {
+                return Err(Error::Corrupt(format!("{extent:?} from group {group} does not match its checksum")));
+            }
+            let (Some(piece), Some(&index)) = (pieces.get(region_index as usize), indexes.get(&extent.stripe)) else {
+                return Err(reject_reply(extent));
+            };
+            let stored = &extent.region.bounds;
+            let contains_visible = |outer: &ChunkBox| outer.intersect(&visible).as_ref() == Some(&visible);
+            let is_consistent = stored.validate().is_ok()
+                && extent.region.chunk == piece.region.chunk
+                && contains_visible(stored)
+                && contains_visible(&piece.region.bounds)
+                && u64::from(extent.offset) + stored.get_byte_count()
+                    <= reads[index].location.shape.payload_bytes.into();
+            if !is_consistent {
+                return Err(reject_reply((extent, visible)));
+            }
+            let source = Layout::new_dense(extent.offset.into(), stored).narrow(stored, &visible);
+            reads[index].parts.push(StoredPiece { piece: piece.narrow(visible), source });
+        }
+        reads.retain(|read| !read.parts.is_empty());
+        Ok(reads)
+    }
+
+    /// Returns one more than the highest index in the first dimension that has written data, or 0.
+    pub(super) async fn look_up_size(&self, view: &mut View<'_>) -> Result<u64> {
+        let (definition, object) = (self.get_definition(), self.get_object());
+        // Any chunk of the highest row of chunks can reach furthest.
+        let row_chunk_count = definition.get_grid()[1..].iter().product::<u64>().max(1);
+        let limit = row_chunk_count.min(SIZE_PAGE_CHUNK_COUNT_MAX) as u32;
+        let groups = self.get_container().list_array_groups(&self.shared.record).into_iter();
+        let mut queries: Vec<_> =
+            groups.map(|group| (group, Query::ListChunks { object, before: None, limit })).collect();
+        let mut size = 0;
+        while !queries.is_empty() {
+            let results = view.run_queries(queries.clone()).await?;
+            for ((group, _), result) in std::mem::take(&mut queries).into_iter().zip(results) {
+                let QueryResult::Chunks(regions) = result else { return Err(reject_reply(result)) };
+                for ChunkRegion { chunk, bounds } in &regions {
+                    if let Some(selection) = definition.convert_to_selection(*chunk, bounds)? {
+                        size = size.max(selection.start[0].saturating_add(selection.count[0]));
+                    }
+                }
+                if let (Some(first), Some(last)) = (regions.first(), regions.get(limit as usize - 1))
+                    && first.chunk / row_chunk_count * row_chunk_count < last.chunk
+                {
+                    queries.push((group, Query::ListChunks { object, before: Some(last.chunk), limit }));
+                }
+            }
+        }
+        Ok(size)
+    }
+}
+
+fn bisect_batch(mut pieces: Vec<Piece>) -> Result<[Vec<Piece>; 2]> {
+    if let [piece] = &pieces[..] {
+        return Ok(piece.bisect().ok_or_else(|| reject_reply(Error::ResultTooLarge))?.map(|half| vec![half]));
+    }
+    let second_half = pieces.split_off(pieces.len() / 2);
+    Ok([pieces, second_half])
+}

@@ -1,0 +1,241 @@
+//! Reads of arrays.
+//!
+//! A read looks up all its pieces at one epoch, then fetches stripe by stripe. If a stripe is unreadable, rebuild or
+//! aggregation may have moved its data, so only its pieces are looked up again, at the same epoch.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochstore_protocol::{Epoch, Error, Result};
+use futures::{StreamExt, stream};
+
+use super::fetch::{Fetched, Sink};
+use super::lookup::{StoredPiece, StripeRead};
+use super::pieces::Piece;
+use super::{Array, Selection};
+use crate::support::{add_context, reject_reply};
+use crate::view::{View, retry_read};
+use crate::{ReadPosition, Versioned};
+
+/// Upper bound of the stripes that one read fetches at once. The session also bounds the bytes of all reads together.
+const STRIPE_CONCURRENCY_MAX: usize = 256;
+
+/// The outcome of [`Array::read_into`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadSummary {
+    /// The epoch of the read.
+    pub epoch: Epoch,
+    /// Count of bytes that came from writes. The others got the fill pattern.
+    pub written_bytes: u64,
+    /// The written parts of the selections, in no particular order. Those of one selection are disjoint.
+    pub written: Vec<Selection>,
+}
+
+/// Consecutive written bytes, as they arrived from a server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Segment {
+    /// Their offset in the concatenation of the selections.
+    pub offset: u64,
+    /// The bytes.
+    pub bytes: Bytes,
+}
+
+impl Array {
+    /// Reads a box as dense row-major bytes. Unwritten bytes are zero.
+    pub async fn read(&self, selection: impl Into<Selection>, position: &ReadPosition) -> Result<Versioned<Vec<u8>>> {
+        let selections = [selection.into()];
+        let (_, byte_count) = self.cut_selections(&selections, None)?;
+        let mut buffer = Vec::new();
+        if buffer.try_reserve_exact(byte_count as usize).is_err() {
+            let array = self.describe();
+            return Err(Error::InvalidArgument(format!(
+                "{array}: cannot allocate {byte_count} bytes; read less at once"
+            )));
+        }
+        buffer.resize(byte_count as usize, 0);
+        let summary = self.read_into(&selections, position, &mut buffer, &[0]).await?;
+        Ok(Versioned { epoch: summary.epoch, value: buffer })
+    }
+
+    /// Reads boxes at one epoch into `buffer`, as the concatenation of their dense row-major bytes. Unwritten elements
+    /// get repetitions of `fill`, whose length must divide the element size. After an error the buffer is undefined.
+    pub async fn read_into(
+        &self,
+        selections: &[Selection],
+        position: &ReadPosition,
+        buffer: &mut [u8],
+        fill: &[u8],
+    ) -> Result<ReadSummary> {
+        let element_bytes = self.get_definition().get_element_bytes() as usize;
+        if !element_bytes.is_multiple_of(fill.len()) {
+            return Err(Error::InvalidArgument(format!(
+                "{}: the fill pattern's length must divide element_bytes={element_bytes}, got {}",
+                self.describe(),
+                fill.len()
+            )));
+        }
+        let (pieces, _) = self.cut_selections(selections, Some(buffer.len()))?;
+        self.read_pieces(selections, &pieces, position, Some(&mut BufferSink { buffer, fill })).await
+    }
+
+    /// Reads boxes at one epoch without copying. Returns the written bytes in ascending order; gaps are unwritten.
+    pub async fn read_segments(
+        &self,
+        selections: &[Selection],
+        position: &ReadPosition,
+    ) -> Result<Versioned<Vec<Segment>>> {
+        let (pieces, _) = self.cut_selections(selections, None)?;
+        let mut segments: Vec<Segment> = Vec::new();
+        let summary = self.read_pieces(selections, &pieces, position, Some(&mut segments)).await?;
+        segments.sort_unstable_by_key(|segment| segment.offset);
+        Ok(Versioned { epoch: summary.epoch, value: segments })
+    }
+
+    /// Finds the written parts of boxes from metadata alone.
+    pub async fn find_written(&self, selections: &[Selection], position: &ReadPosition) -> Result<ReadSummary> {
+        let (pieces, _) = self.cut_selections(selections, None)?;
+        self.read_pieces(selections, &pieces, position, None::<&mut BufferSink>).await
+    }
+
+    /// Returns one more than the highest written index of the first dimension, or 0. For a byte array that is its size.
+    pub async fn get_size(&self, position: &ReadPosition) -> Result<Versioned<u64>> {
+        let mut view = self.open_view(position).await?;
+        let size = retry_read!(view, self.look_up_size(&mut view).await)?;
+        if size.value == 0 {
+            self.validate_existence(position, size.epoch).await?;
+        }
+        Ok(size)
+    }
+
+    async fn open_view(&self, position: &ReadPosition) -> Result<View<'_>> {
+        // The minimum ensures that the name resolves at the epoch that a latest read returns.
+        View::open(self.get_container(), position, self.shared.creation_epoch).await
+    }
+
+    /// A deleted array looks unwritten to its groups, but must not read as the fill pattern.
+    async fn validate_existence(&self, position: &ReadPosition, epoch: Epoch) -> Result<()> {
+        match position {
+            _ if epoch <= self.get_validated_epoch() => Ok(()),
+            ReadPosition::Latest => self.validate_latest(Epoch::ZERO).await,
+            ReadPosition::Epoch(_) | ReadPosition::Snapshot(_) => self.validate_at(epoch).await,
+        }
+    }
+
+    async fn read_pieces(
+        &self,
+        selections: &[Selection],
+        pieces: &[Piece],
+        position: &ReadPosition,
+        mut sink: Option<&mut impl Sink>,
+    ) -> Result<ReadSummary> {
+        let mut view = self.open_view(position).await?;
+        let Versioned { epoch, value: (written, written_bytes) } =
+            retry_read!(view, self.try_read_pieces(&mut view, pieces, sink.as_deref_mut()).await)
+                .map_err(|error| add_context(error, &self.describe_read(selections)))?;
+        if written_bytes == 0 && !pieces.is_empty() {
+            self.validate_existence(position, epoch).await?;
+        }
+        Ok(ReadSummary { epoch, written_bytes, written })
+    }
+
+    /// Returns the written parts and their size in bytes.
+    async fn try_read_pieces(
+        &self,
+        view: &mut View<'_>,
+        pieces: &[Piece],
+        sink: Option<&mut impl Sink>,
+    ) -> Result<(Vec<Selection>, u64)> {
+        let reads = self.look_up_pieces(view, pieces.to_vec()).await?;
+        let written_bytes = count_bytes(iter_pieces(&reads));
+        let mut written = Vec::new();
+        for Piece { region, .. } in iter_pieces(&reads) {
+            written.extend(self.get_definition().convert_to_selection(region.chunk, &region.bounds)?);
+        }
+        if let Some(sink) = sink {
+            sink.begin_attempt(written_bytes < count_bytes(pieces.iter()));
+            self.fetch_all(view, reads, sink).await?;
+        }
+        Ok((written, written_bytes))
+    }
+
+    async fn fetch_all(&self, view: &mut View<'_>, mut reads: Vec<StripeRead>, sink: &mut impl Sink) -> Result<()> {
+        loop {
+            let fetches: Vec<_> = reads.into_iter().map(|read| self.fetch_stripe(read)).collect();
+            let mut fetches = stream::iter(fetches).buffer_unordered(STRIPE_CONCURRENCY_MAX);
+            let (mut missed_pieces, mut first_error) = (Vec::new(), None);
+            while let Some((parts, result)) = fetches.next().await {
+                match result {
+                    Ok(fetched) => fetched.deliver(&parts, sink),
+                    Err(error @ Error::DataUnreadable(_)) => {
+                        first_error.get_or_insert(error);
+                        missed_pieces.extend(parts.into_iter().map(|part| part.piece));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            let Some(error) = first_error else { return Ok(()) };
+            view.wait_to_repeat_lookup(error).await?;
+            let missed_bytes = count_bytes(missed_pieces.iter());
+            reads = self.look_up_pieces(view, missed_pieces).await?;
+            if count_bytes(iter_pieces(&reads)) != missed_bytes {
+                return Err(reject_reply(("a repeated lookup lacks bytes that were visible at", view.get_epoch())));
+            }
+        }
+    }
+
+    async fn fetch_stripe(&self, read: StripeRead) -> (Vec<StoredPiece>, Result<Fetched>) {
+        let result = read.fetch(self.get_container()).await;
+        (read.parts, result)
+    }
+
+    fn describe_read(&self, selections: &[Selection]) -> String {
+        match selections {
+            [] => self.describe(),
+            [only] => format!("range {only} of {}", self.describe()),
+            [first, others @ ..] => format!("range {first} and {} more of {}", others.len(), self.describe()),
+        }
+    }
+}
+
+fn iter_pieces(reads: &[StripeRead]) -> impl Iterator<Item = &Piece> {
+    reads.iter().flat_map(|read| &read.parts).map(|part| &part.piece)
+}
+
+fn count_bytes<'a>(pieces: impl Iterator<Item = &'a Piece>) -> u64 {
+    pieces.map(|piece| piece.region.bounds.get_byte_count()).sum()
+}
+
+struct BufferSink<'a> {
+    buffer: &'a mut [u8],
+    fill: &'a [u8],
+}
+
+impl Sink for BufferSink<'_> {
+    fn begin_attempt(&mut self, has_holes: bool) {
+        if !has_holes {
+            return;
+        }
+        // Doubling the filled prefix runs at the speed of memcpy for any pattern length.
+        self.buffer[..self.fill.len()].copy_from_slice(self.fill);
+        let mut filled_bytes = self.fill.len();
+        while filled_bytes < self.buffer.len() {
+            let byte_count = filled_bytes.min(self.buffer.len() - filled_bytes);
+            self.buffer.copy_within(..byte_count, filled_bytes);
+            filled_bytes += byte_count;
+        }
+    }
+
+    fn put_bytes(&mut self, offset: u64, source: &Bytes, range: Range<usize>) {
+        self.buffer[offset as usize..][..range.len()].copy_from_slice(&source[range]);
+    }
+}
+
+impl Sink for Vec<Segment> {
+    fn begin_attempt(&mut self, _has_holes: bool) {
+        self.clear();
+    }
+
+    fn put_bytes(&mut self, offset: u64, source: &Bytes, range: Range<usize>) {
+        self.push(Segment { offset, bytes: source.slice(range) });
+    }
+}

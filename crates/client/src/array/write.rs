@@ -1,0 +1,94 @@
+//! Writes and punches of arrays.
+
+use bytes::Bytes;
+use epochstore_protocol::{Epoch, Mutation, Result};
+use epochstore_session::WriteOperation;
+
+use super::pieces::{Layout, Piece, visit_runs};
+use super::{Array, Selection};
+
+/// A checked, non-empty write.
+pub(crate) struct ArrayWrite {
+    array: Array,
+    pieces: Vec<Piece>,
+    data: Bytes,
+}
+
+impl Array {
+    /// Writes a box atomically. `data` is its dense row-major bytes, and is not copied where a chunk's share of it is
+    /// contiguous. When this returns, the write is durable with full redundancy.
+    pub async fn write(&self, selection: impl Into<Selection>, data: impl Into<Bytes>) -> Result<Epoch> {
+        self.write_many(&[selection.into()], data).await
+    }
+
+    /// Writes `data` at an offset of a byte array.
+    pub async fn write_bytes(&self, offset: u64, data: impl Into<Bytes>) -> Result<Epoch> {
+        let data = data.into();
+        self.write(Selection::new(&[offset], &[data.len() as u64]), data).await
+    }
+
+    /// Writes several boxes atomically. `data` is the concatenation of their bytes. Where they overlap, the later wins.
+    pub async fn write_many(&self, selections: &[Selection], data: impl Into<Bytes>) -> Result<Epoch> {
+        let mut batch = self.get_container().begin_batch();
+        batch.write_array(self, selections, data)?;
+        batch.commit().await
+    }
+
+    /// Makes a box unwritten. [`ArrayDefinition::select_all`](super::ArrayDefinition::select_all) selects everything.
+    pub async fn punch(&self, selection: impl Into<Selection>) -> Result<Epoch> {
+        let mut batch = self.get_container().begin_batch();
+        batch.punch_array(self, &[selection.into()])?;
+        batch.commit().await
+    }
+
+    pub(crate) fn build_punch_operations(&self, selections: &[Selection]) -> Result<Vec<WriteOperation>> {
+        let object = self.get_object();
+        if selections == [self.get_definition().select_all()] {
+            return Ok(self.get_container().build_array_mutations(&self.shared.record, &Mutation::PunchObject(object)));
+        }
+        let (pieces, _) = self.cut_selections(selections, None)?;
+        let operations = self.partition_pieces(pieces).into_iter().map(|(group, pieces)| {
+            let regions = pieces.into_iter().map(|piece| piece.region).collect();
+            WriteOperation::Metadata { group, mutation: Mutation::PunchExtents { object, regions } }
+        });
+        Ok(operations.collect())
+    }
+}
+
+impl ArrayWrite {
+    /// Returns `None` if nothing is selected.
+    pub(crate) fn new(array: &Array, selections: &[Selection], data: Bytes) -> Result<Option<Self>> {
+        let (pieces, _) = array.cut_selections(selections, Some(data.len()))?;
+        Ok((!pieces.is_empty()).then(|| Self { array: array.clone(), pieces, data }))
+    }
+
+    pub(crate) fn get_array(&self) -> &Array {
+        &self.array
+    }
+
+    /// Returns how many bytes [`Self::build_operation`] copies.
+    pub(crate) fn get_gather_bytes(&self) -> u64 {
+        let strided = self.pieces.iter().filter(|piece| !piece.layout.is_contiguous(&piece.region.bounds));
+        strided.map(|piece| piece.region.bounds.get_byte_count()).sum()
+    }
+
+    pub(crate) fn build_operation(&self) -> WriteOperation {
+        WriteOperation::Extents {
+            object: self.array.get_object(),
+            validated_epoch: self.array.get_validated_epoch(),
+            extents: self.pieces.iter().map(|piece| (piece.region.clone(), self.gather_piece(piece))).collect(),
+        }
+    }
+
+    fn gather_piece(&self, Piece { region, layout }: &Piece) -> Bytes {
+        let byte_count = region.bounds.get_byte_count() as usize;
+        if layout.is_contiguous(&region.bounds) {
+            return self.data.slice(layout.offset as usize..layout.offset as usize + byte_count);
+        }
+        let mut dense = Vec::with_capacity(byte_count);
+        visit_runs(&region.bounds, layout, &Layout::new_dense(0, &region.bounds), |offset, _, length| {
+            dense.extend_from_slice(&self.data[offset as usize..][..length as usize]);
+        });
+        dense.into()
+    }
+}

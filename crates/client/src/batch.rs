@@ -1,0 +1,181 @@
+//! Atomic batches of value and array updates. Every update of an object or an array is such a batch.
+
+use bytes::Bytes;
+use epochstore_protocol::{Epoch, Error, Mutation, Result, ValueKey};
+use epochstore_session::WriteOperation;
+
+use crate::array::ArrayWrite;
+use crate::values::build_put_operation;
+use crate::{Array, Container, Object, Selection};
+
+/// Updates of one container that commit at one epoch, entirely or not at all. Where they overlap, the later one wins.
+///
+/// Each method checks its arguments and sends nothing. A method that fails leaves the batch as it was.
+#[must_use = "a batch has no effect until it is committed"]
+pub struct Batch<'a> {
+    container: &'a Container,
+    conditions: Vec<(ValueKey, Option<Epoch>)>,
+    updates: Vec<Update>,
+}
+
+enum Update {
+    Ready(WriteOperation),
+    /// Becomes an operation at the commit, so that non-contiguous data is copied within the memory bound.
+    ArrayWrite(ArrayWrite),
+}
+
+impl Container {
+    /// Returns an empty batch.
+    pub fn begin_batch(&self) -> Batch<'_> {
+        Batch { container: self, conditions: Vec::new(), updates: Vec::new() }
+    }
+}
+
+impl Batch<'_> {
+    /// Makes the commit fail with [`Error::ConditionFailed`] unless, before the batch, the key's value was written at
+    /// `expected_epoch`, or, for `None`, there is none. All conditions of a batch must be on one dkey of one object.
+    pub fn require_value(
+        &mut self,
+        object: &Object,
+        dkey: &[u8],
+        akey: &[u8],
+        expected_epoch: Option<Epoch>,
+    ) -> Result<&mut Self> {
+        let key = self.build_key(object, dkey, akey)?;
+        if let Some((first, _)) = self.conditions.first()
+            && (first.object, &first.dkey) != (key.object, &key.dkey)
+        {
+            return Err(Error::InvalidArgument(format!(
+                "all conditions of a batch must be on one dkey, got dkey={:?} of object {} and dkey={:?} of object {}",
+                first.dkey, first.object, key.dkey, key.object
+            )));
+        }
+        self.conditions.push((key, expected_epoch));
+        Ok(self)
+    }
+
+    /// Sets a single value.
+    pub fn put_value(
+        &mut self,
+        object: &Object,
+        dkey: &[u8],
+        akey: &[u8],
+        value: impl Into<Bytes>,
+    ) -> Result<&mut Self> {
+        let key = self.build_key(object, dkey, akey)?;
+        Ok(self.add_operations([build_put_operation(key, value.into())]))
+    }
+
+    /// Removes a single value.
+    pub fn punch_akey(&mut self, object: &Object, dkey: &[u8], akey: &[u8]) -> Result<&mut Self> {
+        let mutation = Mutation::PunchValue(self.build_key(object, dkey, akey)?);
+        let group = self.container.locate_dkey(object.id, dkey);
+        Ok(self.add_operations([WriteOperation::Metadata { group, mutation }]))
+    }
+
+    /// Removes every value of a dkey.
+    pub fn punch_dkey(&mut self, object: &Object, dkey: &[u8]) -> Result<&mut Self> {
+        let mutation = Mutation::PunchDkey { object: object.id, dkey: self.build_key(object, dkey, &[])?.dkey };
+        let group = self.container.locate_dkey(object.id, dkey);
+        Ok(self.add_operations([WriteOperation::Metadata { group, mutation }]))
+    }
+
+    /// Removes every value of an object.
+    pub fn punch_object(&mut self, object: &Object) -> Result<&mut Self> {
+        self.check_container(&object.container)?;
+        Ok(self.add_operations(self.container.broadcast_mutation(Mutation::PunchObject(object.id))))
+    }
+
+    /// Writes boxes of an array. `data` is the concatenation of their dense row-major bytes.
+    pub fn write_array(
+        &mut self,
+        array: &Array,
+        selections: &[Selection],
+        data: impl Into<Bytes>,
+    ) -> Result<&mut Self> {
+        self.check_container(array.get_container())?;
+        let write = ArrayWrite::new(array, selections, data.into())?;
+        self.updates.extend(write.map(Update::ArrayWrite));
+        Ok(self)
+    }
+
+    /// Makes boxes of an array unwritten.
+    pub fn punch_array(&mut self, array: &Array, selections: &[Selection]) -> Result<&mut Self> {
+        self.check_container(array.get_container())?;
+        Ok(self.add_operations(array.build_punch_operations(selections)?))
+    }
+
+    /// Commits the batch and returns its epoch. An empty batch returns the highest epoch that this client has seen.
+    pub async fn commit(self) -> Result<Epoch> {
+        let pool = self.container.get_pool();
+        let gather_bytes = self.iter_array_writes().map(ArrayWrite::get_gather_bytes).sum();
+        let _permit = pool.reserve_gather_bytes(gather_bytes).await;
+        let mut timer = pool.start_retry_timer();
+        loop {
+            match self.container.commit_operations(self.build_operations()).await {
+                Err(Error::StaleHandle { minimum_epoch }) => self.validate_arrays(minimum_epoch).await?,
+                Err(error @ Error::NotFound(_)) => {
+                    // A group knows only object ids, so this finds the name of the deleted array.
+                    return self.validate_arrays(Epoch::ZERO).await.and(Err(error));
+                }
+                result => return result,
+            }
+            if !timer.wait_for_retry().await {
+                return Err(Error::Unavailable(format!(
+                    "arrays of container {:?} are deleted faster than this write can validate its handles",
+                    self.container.get_name()
+                )));
+            }
+        }
+    }
+
+    fn build_operations(&self) -> Vec<WriteOperation> {
+        // Conditions come first, because only the coordinating group can evaluate them.
+        let conditions = self.conditions.iter().map(|(key, expected_epoch)| WriteOperation::Metadata {
+            group: self.container.locate_dkey(key.object, &key.dkey),
+            mutation: Mutation::Require { key: key.clone(), expected_epoch: *expected_epoch },
+        });
+        let updates = self.updates.iter().map(|update| match update {
+            Update::Ready(operation) => operation.clone(),
+            Update::ArrayWrite(write) => write.build_operation(),
+        });
+        conditions.chain(updates).collect()
+    }
+
+    async fn validate_arrays(&self, minimum_epoch: Epoch) -> Result<()> {
+        let arrays: Vec<_> = self.iter_array_writes().map(ArrayWrite::get_array).collect();
+        for array in arrays {
+            array.validate_latest(minimum_epoch).await?;
+        }
+        Ok(())
+    }
+
+    fn iter_array_writes(&self) -> impl Iterator<Item = &ArrayWrite> {
+        self.updates.iter().filter_map(|update| match update {
+            Update::ArrayWrite(write) => Some(write),
+            Update::Ready(_) => None,
+        })
+    }
+
+    fn add_operations(&mut self, operations: impl IntoIterator<Item = WriteOperation>) -> &mut Self {
+        self.updates.extend(operations.into_iter().map(Update::Ready));
+        self
+    }
+
+    fn build_key(&self, object: &Object, dkey: &[u8], akey: &[u8]) -> Result<ValueKey> {
+        self.check_container(&object.container)?;
+        object.build_key(dkey, akey)
+    }
+
+    fn check_container(&self, other: &Container) -> Result<()> {
+        let identify = |container: &Container| (container.get_pool().get_id(), container.get_id());
+        if identify(self.container) == identify(other) {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!(
+            "a batch of container {:?} cannot update another container, {:?}",
+            self.container.get_name(),
+            other.get_name()
+        )))
+    }
+}

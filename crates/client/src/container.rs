@@ -1,0 +1,121 @@
+//! The handle of a container. Its snapshots, arrays and objects are in modules of their own.
+
+use std::sync::Arc;
+
+use epochstore_placement::{locate_chunk, locate_dkey};
+use epochstore_protocol::{
+    ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, Mutation, ObjectId, PoolId, Result,
+    StripeScope,
+};
+use epochstore_session::{Session, Write, WriteOperation};
+use serde::{Deserialize, Serialize};
+
+use crate::Pool;
+
+/// An open container: a namespace of arrays and objects with common snapshots.
+#[derive(Clone, Debug)]
+pub struct Container {
+    pool: Pool,
+    handle: Arc<ContainerHandle>,
+}
+
+/// What another process needs to use a container through [`Pool::attach_container`]. It contains no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContainerHandle {
+    pool: PoolId,
+    id: ContainerId,
+    name: String,
+    options: ContainerOptions,
+    fence_token: Option<u64>,
+}
+
+impl Container {
+    pub(crate) fn from_record(pool: &Pool, record: &ContainerRecord) -> Self {
+        let ContainerRecord { id, ref name, options, .. } = *record;
+        let handle = ContainerHandle { pool: pool.get_id(), id, name: name.clone(), options, fence_token: None };
+        Self { pool: pool.clone(), handle: Arc::new(handle) }
+    }
+
+    pub(crate) fn from_handle(pool: &Pool, handle: ContainerHandle) -> Result<Self> {
+        if handle.pool != pool.get_id() {
+            return Err(Error::InvalidArgument(format!(
+                "the handle of container {:?} belongs to pool {}, not to pool {}",
+                handle.name,
+                handle.pool,
+                pool.get_id()
+            )));
+        }
+        Ok(Self { pool: pool.clone(), handle: Arc::new(handle) })
+    }
+
+    /// Returns the pool.
+    pub fn get_pool(&self) -> &Pool {
+        &self.pool
+    }
+
+    /// Returns the id, which a later container of the same name does not share.
+    pub fn get_id(&self) -> ContainerId {
+        self.handle.id
+    }
+
+    /// Returns the name.
+    pub fn get_name(&self) -> &str {
+        &self.handle.name
+    }
+
+    /// Returns the settings.
+    pub fn get_options(&self) -> ContainerOptions {
+        self.handle.options
+    }
+
+    /// Returns the token that this handle's writes carry.
+    pub fn get_fence_token(&self) -> Option<u64> {
+        self.handle.fence_token
+    }
+
+    /// Returns a serializable handle, with this handle's fence token.
+    pub fn export_handle(&self) -> ContainerHandle {
+        ContainerHandle::clone(&self.handle)
+    }
+
+    /// Returns a handle whose writes, and those of arrays and objects opened through it, fail with [`Error::Fenced`]
+    /// once the container's write fence is above `token`.
+    pub fn with_fence_token(&self, token: u64) -> Self {
+        let handle = ContainerHandle { fence_token: Some(token), ..self.export_handle() };
+        Self { pool: self.pool.clone(), handle: Arc::new(handle) }
+    }
+
+    /// Raises the write fence to at least `token`. No write with a lower fence token commits after this returns.
+    /// Writes without a fence token are not affected.
+    pub async fn raise_write_fence(&self, token: u64) -> Result<Epoch> {
+        self.commit_operations(self.broadcast_mutation(Mutation::RaiseWriteFence(token)).collect()).await
+    }
+
+    /// Commits `operations` atomically. An empty list changes nothing and returns the highest epoch seen so far.
+    pub(crate) async fn commit_operations(&self, operations: Vec<WriteOperation>) -> Result<Epoch> {
+        let ContainerHandle { id, options, fence_token, .. } = *self.handle;
+        self.get_session().write(Write { container: id, redundancy: options.redundancy, fence_token, operations }).await
+    }
+
+    /// Returns the operations that apply `mutation` in every group.
+    pub(crate) fn broadcast_mutation(&self, mutation: Mutation) -> impl Iterator<Item = WriteOperation> + use<> {
+        let groups = self.pool.list_groups().into_iter();
+        groups.map(move |group| WriteOperation::Metadata { group, mutation: mutation.clone() })
+    }
+
+    pub(crate) fn get_session(&self) -> &Session {
+        self.pool.get_session()
+    }
+
+    pub(crate) fn get_scope(&self, group: GroupId) -> StripeScope {
+        StripeScope { container: self.get_id(), group }
+    }
+
+    pub(crate) fn locate_chunk(&self, object: ObjectId, chunk: u64) -> GroupId {
+        locate_chunk(self.pool.shared.group_count, self.get_id(), object, chunk)
+    }
+
+    pub(crate) fn locate_dkey(&self, object: ObjectId, dkey: &[u8]) -> GroupId {
+        locate_dkey(self.pool.shared.group_count, self.get_id(), object, dkey)
+    }
+}

@@ -1,0 +1,120 @@
+//! Rollback and diff. Both work on metadata alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochstore_protocol::{Change, Epoch, Error, Mutation, ObjectId, Query, QueryResult, Result, ValueKey};
+
+use crate::directory::{DIRECTORY_OBJECT, list_arrays};
+use crate::support::{reject_reply, validate_name};
+use crate::view::{View, retry_read};
+use crate::{Array, Container, ReadPosition, Selection, Versioned};
+
+/// A difference between two states of a container. Data that was written again counts, even with equal bytes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Difference {
+    /// The array exists only in the older state. A name that was deleted and created again is reported as both.
+    ArrayDeleted(String),
+    /// The array exists only in the newer state.
+    ArrayCreated(String),
+    /// A box of an array was written or punched.
+    Region {
+        /// The array's name.
+        array: String,
+        /// The box.
+        selection: Selection,
+    },
+    /// A single value was put or punched.
+    Value(ValueKey),
+}
+
+impl Container {
+    /// Makes a snapshot's state the latest state again, in one atomic write. All snapshots stay as they are.
+    pub async fn roll_back(&self, snapshot: &str) -> Result<Epoch> {
+        let epoch = self.get_snapshot(snapshot).await?.epoch;
+        self.commit_operations(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).collect()).await
+    }
+
+    /// Restores the named arrays as a snapshot has them, in one atomic write. An array that has since been deleted or
+    /// replaced gets its name back. Fails with [`Error::NotFound`] if the snapshot lacks one of them.
+    pub async fn roll_back_arrays(&self, snapshot: &str, names: &[impl AsRef<str>]) -> Result<Epoch> {
+        let names = Vec::from_iter(names.iter().map(AsRef::as_ref).collect::<BTreeSet<_>>());
+        names.iter().try_for_each(|name| validate_name("array", name))?;
+        let epoch = self.get_snapshot(snapshot).await?.epoch;
+        let old_entries = self.find_entries(&names, &ReadPosition::Epoch(epoch)).await?.value;
+        let current_entries = self.find_entries(&names, &ReadPosition::Latest).await?.value;
+
+        let mut operations = Vec::new();
+        for ((name, old), current) in names.iter().zip(old_entries).zip(current_entries) {
+            let old = old.ok_or_else(|| self.report_missing_array(name, Some(epoch)))?.value;
+            // Put even if unchanged, so that a concurrent deletion cannot leave the restored data without a name.
+            operations.push(old.build_put_operation(name));
+            operations
+                .extend(self.build_array_mutations(&old, &Mutation::Rollback { object: Some(old.object), epoch }));
+            if let Some(replacement) = current.map(|entry| entry.value).filter(|record| record.object != old.object) {
+                operations
+                    .extend(self.build_array_mutations(&replacement, &Mutation::DestroyObject(replacement.object)));
+            }
+        }
+        self.commit_operations(operations).await
+    }
+
+    /// Lists, in ascending order, what differs between the state at the epoch `base` and the later one at `target`.
+    pub async fn diff(&self, base: Epoch, target: &ReadPosition) -> Result<Versioned<Vec<Difference>>> {
+        let base_arrays = self.list_arrays("", &ReadPosition::Epoch(base)).await?.value;
+        let mut view = View::open(self, target, base).await?;
+        retry_read!(view, compute_differences(&mut view, base, &base_arrays).await)
+    }
+}
+
+async fn compute_differences(view: &mut View<'_>, base: Epoch, base_arrays: &[Array]) -> Result<Vec<Difference>> {
+    view.fix_epoch(view.container.get_pool().list_groups()).await?;
+    if base > view.get_epoch() {
+        let target = view.get_epoch();
+        return Err(Error::InvalidArgument(format!("diff needs base={base} at or below target={target}; swap them")));
+    }
+    let target_arrays = list_arrays(view, "").await?;
+    let (old_arrays, new_arrays) = (index_by_object(base_arrays), index_by_object(&target_arrays));
+
+    let deleted = old_arrays.iter().filter(|(object, _)| !new_arrays.contains_key(object));
+    let created = new_arrays.iter().filter(|(object, _)| !old_arrays.contains_key(object));
+    let mut differences: Vec<_> = (deleted.map(|(_, array)| Difference::ArrayDeleted(array.get_name().into())))
+        .chain(created.map(|(_, array)| Difference::ArrayCreated(array.get_name().into())))
+        .collect();
+    for change in list_changes(view, base).await? {
+        match change {
+            Change::Value(key) if key.object == DIRECTORY_OBJECT => {}
+            Change::Value(key) => differences.push(Difference::Value(key)),
+            Change::Region(object, region) => {
+                let Some(array) = new_arrays.get(&object) else { continue };
+                let selection = array.get_definition().convert_to_selection(region.chunk, &region.bounds)?;
+                differences.extend(
+                    selection.map(|selection| Difference::Region { array: array.get_name().into(), selection }),
+                );
+            }
+        }
+    }
+    differences.sort_unstable();
+    differences.dedup();
+    Ok(differences)
+}
+
+fn index_by_object(arrays: &[Array]) -> BTreeMap<ObjectId, &Array> {
+    arrays.iter().map(|array| (array.get_object(), array)).collect()
+}
+
+async fn list_changes(view: &mut View<'_>, base: Epoch) -> Result<Vec<Change>> {
+    let groups = view.container.get_pool().list_groups();
+    let mut queries: Vec<_> = groups.into_iter().map(|group| (group, Query::Changes { base, cursor: None })).collect();
+    let mut all_changes = Vec::new();
+    while !queries.is_empty() {
+        let results = view.run_queries(queries.clone()).await?;
+        for ((group, _), result) in std::mem::take(&mut queries).into_iter().zip(results) {
+            let QueryResult::Changes { changes, cursor } = result else { return Err(reject_reply(result)) };
+            all_changes.extend(changes);
+            if cursor.is_some() {
+                queries.push((group, Query::Changes { base, cursor }));
+            }
+        }
+    }
+    Ok(all_changes)
+}

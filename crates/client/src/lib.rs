@@ -1,0 +1,57 @@
+//! The Rust API of epochstore.
+//!
+//! A [`Pool`] holds [`Container`]s. A container holds named [`Array`]s, [`Object`]s of single values, and snapshots.
+//! Every write is atomic and returns its [`Epoch`]. Every read is evaluated at one epoch, which a [`ReadPosition`]
+//! selects, and returns it. All handles are cheap to clone and can be shared between tasks and threads.
+//!
+//! ```no_run
+//! use epochstore_client::{ArrayDefinition, Pool, ReadPosition, Selection};
+//!
+//! # async fn run() -> epochstore_client::Result<()> {
+//! let pool = Pool::connect("pool.toml").await?;
+//! let container = pool.open_or_create_container("storm", Default::default()).await?;
+//! let array = container.create_array("temperature", ArrayDefinition::new(&[64, 128, 128], 4)?).await?;
+//!
+//! let block = Selection::new(&[0, 0, 0], &[8, 128, 128]);
+//! array.write(block.clone(), vec![0u8; 8 * 128 * 128 * 4]).await?;
+//! let snapshot = container.create_snapshot("step-100").await?;
+//! let bytes = array.read(block, &ReadPosition::Epoch(snapshot.epoch)).await?.value;
+//! # Ok(())
+//! # }
+//! ```
+
+mod administration;
+mod array;
+mod batch;
+mod blocking;
+mod coalescer;
+mod container;
+mod directory;
+mod history;
+mod object;
+mod pool;
+mod snapshot;
+mod status;
+mod support;
+mod values;
+mod view;
+mod wait;
+
+pub use array::{
+    Array, ArrayDefinition, ArrayHandle, Coordinates, DEFAULT_CHUNK_BYTES, ReadSummary, Segment, Selection,
+};
+pub use batch::Batch;
+pub use blocking::Blocking;
+pub use bytes::Bytes;
+pub use container::{Container, ContainerHandle};
+pub use epochstore_protocol::{
+    ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, Error, NewServer, ObjectId, Redundancy,
+    Result, ServerId, ServerState, Snapshot, ValueKey,
+};
+pub use epochstore_session::SessionOptions;
+pub use epochstore_transport::PoolFile;
+pub use history::Difference;
+pub use object::{KeyPage, KeyRange, Object};
+pub use pool::Pool;
+pub use status::{ContainerSpace, PoolStatus, ServerSummary};
+pub use view::{ReadPosition, Versioned};

@@ -1,0 +1,184 @@
+//! The connection to a pool, and its containers.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use epochstore_protocol::{
+    ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, GroupReply, GroupRequest, PoolId, PoolReply,
+    PoolRequest, Result,
+};
+use epochstore_session::{Session, SessionOptions};
+use epochstore_transport::{Credential, PoolFile};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::coalescer::Coalescer;
+use crate::directory::DirectoryLookups;
+use crate::support::{RetryTimer, draw_token, reject_reply, run_requests, validate_name};
+use crate::{Container, ContainerHandle};
+
+/// Upper bound of the bytes that a process holds in copies of non-contiguous write data.
+const GATHER_BYTES_MAX: u32 = 256 << 20;
+
+/// A connection to a pool. Clones share it. One per process is enough for any number of ranks.
+#[derive(Clone)]
+pub struct Pool {
+    pub(crate) shared: Arc<SharedPool>,
+}
+
+pub(crate) struct SharedPool {
+    pub(crate) session: Session,
+    pub(crate) credential: Credential,
+    pub(crate) group_count: u16,
+    pub(crate) directory_lookups: DirectoryLookups,
+    container_lookups: Coalescer<ContainerKey, Arc<ContainerRecord>>,
+    gather_budget: Semaphore,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum ContainerKey {
+    Name(String),
+    Id(ContainerId),
+}
+
+impl Pool {
+    /// Connects to the pool that the pool file at `path` describes, with the default options.
+    pub async fn connect(path: impl AsRef<Path>) -> Result<Self> {
+        Self::connect_with(PoolFile::load(path.as_ref())?, SessionOptions::default()).await
+    }
+
+    /// Connects to a pool. Background tasks run on the current tokio runtime.
+    pub async fn connect_with(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
+        let credential = pool_file.credential.clone();
+        let session = Session::connect(pool_file, options).await?;
+        let group_count = session.get_placement().get_map().parameters.group_count;
+        let shared = SharedPool {
+            session,
+            credential,
+            group_count,
+            directory_lookups: DirectoryLookups::default(),
+            container_lookups: Coalescer::default(),
+            gather_budget: Semaphore::new(GATHER_BYTES_MAX as usize),
+        };
+        Ok(Self { shared: Arc::new(shared) })
+    }
+
+    /// Returns the pool's id.
+    pub fn get_id(&self) -> PoolId {
+        self.shared.credential.claims.pool
+    }
+
+    /// Returns the underlying session, for tools that need the pool map or raw requests.
+    pub fn get_session(&self) -> &Session {
+        &self.shared.session
+    }
+
+    /// Creates a container. Fails with [`Error::AlreadyExists`] if the name is taken.
+    pub async fn create_container(&self, name: &str, options: ContainerOptions) -> Result<Container> {
+        validate_name("container", name)?;
+        let request = PoolRequest::CreateContainer { token: draw_token()?, name: name.into(), options };
+        let record = request_container(self.get_session(), request).await?;
+        Ok(Container::from_record(self, &record))
+    }
+
+    /// Opens a container. Fails with [`Error::NotFound`] if there is none of that name.
+    pub async fn open_container(&self, name: &str) -> Result<Container> {
+        validate_name("container", name)?;
+        let record = self.fetch_container_record(ContainerKey::Name(name.into())).await?;
+        Ok(Container::from_record(self, &record))
+    }
+
+    /// Opens a container, after creating it with `options` if it does not exist. Any number of ranks may race.
+    pub async fn open_or_create_container(&self, name: &str, options: ContainerOptions) -> Result<Container> {
+        let mut timer = self.start_retry_timer();
+        loop {
+            match self.open_container(name).await {
+                Err(Error::NotFound(_)) => {}
+                result => return result,
+            }
+            match self.create_container(name, options).await {
+                Err(Error::AlreadyExists(_)) if timer.wait_for_retry().await => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Opens a container from a handle that another process obtained, without any request.
+    pub fn attach_container(&self, handle: ContainerHandle) -> Result<Container> {
+        Container::from_handle(self, handle)
+    }
+
+    /// Lists the containers with their settings and snapshots.
+    pub async fn list_containers(&self) -> Result<Vec<Arc<ContainerRecord>>> {
+        match self.get_session().call_pool(PoolRequest::ListContainers).await? {
+            PoolReply::Containers(records) => Ok(records),
+            other => Err(reject_reply(other)),
+        }
+    }
+
+    /// Deletes a container with all its data and snapshots.
+    pub async fn delete_container(&self, name: &str) -> Result<()> {
+        let container = self.open_container(name).await?;
+        self.update_service(PoolRequest::DeleteContainer(container.get_id())).await
+    }
+
+    pub(crate) async fn fetch_container_record(&self, key: ContainerKey) -> Result<Arc<ContainerRecord>> {
+        let request = match &key {
+            ContainerKey::Name(name) => PoolRequest::OpenContainer(name.clone()),
+            ContainerKey::Id(id) => PoolRequest::GetContainer(*id),
+        };
+        let session = self.get_session().clone();
+        let look_up = move || {
+            let (session, request) = (session.clone(), request.clone());
+            async move { request_container(&session, request).await }
+        };
+        self.shared.container_lookups.run_lookup(key, look_up).await
+    }
+
+    /// Sends a request that the pool service answers with `Done`.
+    pub(crate) async fn update_service(&self, request: PoolRequest) -> Result<()> {
+        match self.get_session().call_pool(request).await? {
+            PoolReply::Done => Ok(()),
+            other => Err(reject_reply(other)),
+        }
+    }
+
+    pub(crate) fn list_groups(&self) -> Vec<GroupId> {
+        (0..self.shared.group_count).map(GroupId).collect()
+    }
+
+    /// Sends `request` to each of `groups` and returns the highest epoch among the replies.
+    pub(crate) async fn find_highest_epoch(&self, groups: &[GroupId], request: GroupRequest) -> Result<Epoch> {
+        let session = self.get_session();
+        let requests = groups.iter().map(|&group| session.call_group(group, request.clone())).collect();
+        run_requests(requests).await?.into_iter().try_fold(Epoch::ZERO, |highest, reply| match reply {
+            GroupReply::Epoch(epoch) => Ok(highest.max(epoch)),
+            other => Err(reject_reply(other)),
+        })
+    }
+
+    pub(crate) fn start_retry_timer(&self) -> RetryTimer {
+        RetryTimer::new(self.get_session().get_options().timeout)
+    }
+
+    /// Waits until `byte_count` bytes may be copied. A larger write than the budget takes all of it.
+    pub(crate) async fn reserve_gather_bytes(&self, byte_count: u64) -> Option<SemaphorePermit<'_>> {
+        match byte_count.min(GATHER_BYTES_MAX.into()) as u32 {
+            0 => None,
+            permit_count => self.shared.gather_budget.acquire_many(permit_count).await.ok(),
+        }
+    }
+}
+
+impl fmt::Debug for Pool {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Pool({})", self.get_id())
+    }
+}
+
+async fn request_container(session: &Session, request: PoolRequest) -> Result<Arc<ContainerRecord>> {
+    match session.call_pool(request).await? {
+        PoolReply::Container(record) => Ok(record),
+        other => Err(reject_reply(other)),
+    }
+}

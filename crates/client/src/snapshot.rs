@@ -1,0 +1,101 @@
+//! Snapshots: named, pinned epochs of a container.
+
+use std::time::Duration;
+
+use epochstore_protocol::{Epoch, Error, GroupRequest, PoolReply, PoolRequest, RequestToken, Result, Snapshot};
+
+use crate::Container;
+use crate::pool::ContainerKey;
+use crate::support::{draw_token, reject_reply, validate_name};
+
+impl Container {
+    /// Creates a snapshot that contains every write acknowledged before the call. It waits for no other client.
+    pub async fn create_snapshot(&self, name: &str) -> Result<Snapshot> {
+        self.take_snapshot(name, None).await
+    }
+
+    /// Creates a snapshot that is deleted `lifetime` after its creation or last renewal. A read-only credential
+    /// suffices, so an analysis job can protect the epoch that it reads.
+    pub async fn create_expiring_snapshot(&self, name: &str, lifetime: Duration) -> Result<Snapshot> {
+        self.take_snapshot(name, Some(lifetime)).await
+    }
+
+    /// Creates a second snapshot at the epoch of an existing one, which keeps that epoch readable after the first is
+    /// deleted. With a `lifetime` the new snapshot expires.
+    pub async fn copy_snapshot(&self, source: &Snapshot, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
+        validate_name("snapshot", name)?;
+        self.record_snapshot(draw_token()?, name, source.epoch, lifetime).await
+    }
+
+    /// Sets the remaining lifetime of an expiring snapshot.
+    pub async fn renew_snapshot(&self, name: &str, lifetime: Duration) -> Result<Snapshot> {
+        self.request_snapshot(PoolRequest::RenewSnapshot { container: self.get_id(), name: name.into(), lifetime })
+            .await
+    }
+
+    /// Lists the snapshots in creation order.
+    pub async fn list_snapshots(&self) -> Result<Vec<Snapshot>> {
+        let record = self.get_pool().fetch_container_record(ContainerKey::Id(self.get_id())).await?;
+        // Reads at these epochs need no check that a server issued them.
+        record.snapshots.iter().for_each(|snapshot| self.get_session().observe_epoch(snapshot.epoch));
+        Ok(record.snapshots.clone())
+    }
+
+    /// Finds a snapshot by name. Fails with [`Error::NotFound`] if there is none.
+    pub async fn get_snapshot(&self, name: &str) -> Result<Snapshot> {
+        let snapshot = self.list_snapshots().await?.into_iter().find(|snapshot| snapshot.name == name);
+        snapshot.ok_or_else(|| Error::NotFound(format!("snapshot {name:?} in container {:?}", self.get_name())))
+    }
+
+    /// Deletes a snapshot. Aggregation then frees the versions that only it needed.
+    pub async fn delete_snapshot(&self, name: &str) -> Result<()> {
+        self.request_deletion(name, false).await
+    }
+
+    /// Deletes a snapshot only if it is an expiring one. A read-only credential suffices.
+    pub async fn delete_expiring_snapshot(&self, name: &str) -> Result<()> {
+        self.request_deletion(name, true).await
+    }
+
+    async fn take_snapshot(&self, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
+        validate_name("snapshot", name)?;
+        let (pool, session, token) = (self.get_pool(), self.get_session(), draw_token()?);
+        let horizon = match session.call_pool(PoolRequest::BeginSnapshot { token, container: self.get_id() }).await? {
+            PoolReply::Horizon(horizon) => horizon,
+            other => return Err(reject_reply(other)),
+        };
+        // The clock is normally above every group's last epoch, so that one round both learns and closes the maximum.
+        let proposal = session.get_clock().max(session.get_seen_epoch()).max(horizon);
+        let groups = pool.list_groups();
+        let epoch = pool.find_highest_epoch(&groups, GroupRequest::Close(proposal)).await?.max(proposal);
+        if epoch > proposal {
+            pool.find_highest_epoch(&groups, GroupRequest::Close(epoch)).await?;
+        }
+        self.record_snapshot(token, name, epoch, lifetime).await
+    }
+
+    async fn record_snapshot(
+        &self,
+        token: RequestToken,
+        name: &str,
+        epoch: Epoch,
+        lifetime: Option<Duration>,
+    ) -> Result<Snapshot> {
+        let container = self.get_id();
+        self.request_snapshot(PoolRequest::RecordSnapshot { token, container, name: name.into(), epoch, lifetime })
+            .await
+    }
+
+    async fn request_snapshot(&self, request: PoolRequest) -> Result<Snapshot> {
+        match self.get_session().call_pool(request).await? {
+            PoolReply::Snapshot(snapshot) => Ok(snapshot),
+            other => Err(reject_reply(other)),
+        }
+    }
+
+    async fn request_deletion(&self, name: &str, is_expiring_only: bool) -> Result<()> {
+        let (token, container) = (draw_token()?, self.get_id());
+        let request = PoolRequest::DeleteSnapshot { token, container, name: name.into(), is_expiring_only };
+        self.get_pool().update_service(request).await
+    }
+}

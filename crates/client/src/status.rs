@@ -1,0 +1,388 @@
+//! The state of a whole pool, aggregated from what each reachable server reports.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{
+    ContainerId, ContainerRecord, Epoch, Error, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest,
+    Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus,
+};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::Pool;
+use crate::support::reject_reply;
+
+/// A server or pool service that takes longer to report its status counts as unresponsive.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A server is slow if its commit latency exceeds the pool's median by this factor, and also the minimum below.
+const SLOW_LATENCY_FACTOR: u64 = 5;
+const SLOW_LATENCY_MICROSECONDS_MIN: u64 = 50_000;
+
+/// The state of a pool. Counts cover the servers that answered and the groups that they serve.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PoolStatus {
+    /// The pool's id, in hexadecimal.
+    pub pool_id: String,
+    /// Version of the pool map.
+    pub map_version: u64,
+    /// Count of servers that are `Up` in the map.
+    pub servers_up: usize,
+    /// Count of servers that are `Down` in the map.
+    pub servers_down: usize,
+    /// Count of servers that are `Draining` in the map.
+    pub servers_draining: usize,
+    /// Count of servers that are `Excluded` in the map.
+    pub servers_excluded: usize,
+    /// The servers that are `Down`.
+    pub down_servers: Vec<ServerId>,
+    /// The servers that are `Up` but did not answer.
+    pub unresponsive_servers: Vec<ServerId>,
+    /// The servers whose disks commit much more slowly than the median.
+    pub slow_servers: Vec<ServerId>,
+    /// Count of `Up` servers that answered under another map version, or that precede the pool service's.
+    pub stale_server_count: usize,
+    /// How many more servers can fail at once with all data still readable and the pool service available.
+    pub tolerated_failure_count: usize,
+    /// The leader of the pool service, if it answered.
+    pub service_leader: Option<ServerId>,
+    /// The voters of the pool service.
+    pub service_voters: Vec<ServerId>,
+    /// Count of redundancy groups.
+    pub group_count: usize,
+    /// Count of groups that no server serves.
+    pub unserved_group_count: usize,
+    /// The highest epoch of any group.
+    pub last_epoch: Epoch,
+    /// Count of stripes.
+    pub stripe_count: u64,
+    /// Count of stripes that lack a fragment.
+    pub degraded_stripe_count: u64,
+    /// Count of stripes with a fragment that rebuild still has to move.
+    pub misplaced_stripe_count: u64,
+    /// Count of (group, holder) pairs whose inventory has yet to be compared with the index.
+    pub unverified_holder_count: u64,
+    /// Count of unreferenced fragments that are yet to be deleted.
+    pub pending_delete_count: u64,
+    /// Count of stripes rebuilt since the servers started.
+    pub rebuilt_stripe_count: u64,
+    /// Recent rebuild rate.
+    pub rebuilt_stripes_per_second: u64,
+    /// Time until rebuild ends at that rate, while it is running.
+    pub rebuild_seconds_remaining: Option<f64>,
+    /// Count of index entries, once per group.
+    pub index_entry_count: u64,
+    /// Payload bytes that index entries reference.
+    pub live_bytes: u64,
+    /// Bytes of all stored fragments.
+    pub stored_bytes: u64,
+    /// Bytes of disk in use, dead records included.
+    pub used_bytes: u64,
+    /// Bytes of disk that can still be used.
+    pub available_bytes: u64,
+    /// Bytes written to the devices since the servers started.
+    pub device_write_bytes: u64,
+    /// Bytes read from the devices since the servers started.
+    pub device_read_bytes: u64,
+    /// Count of `fdatasync` calls since the servers started.
+    pub sync_count: u64,
+    /// Payload bytes that aggregation rewrote since the servers started.
+    pub rewritten_bytes: u64,
+    /// Bytes that the scrub verified since the servers started.
+    pub scrubbed_bytes: u64,
+    /// Count of fragments that failed verification since the servers started.
+    pub corrupt_fragment_count: u64,
+    /// The space of each container.
+    pub containers: Vec<ContainerSpace>,
+    /// Every server in the map.
+    pub servers: Vec<ServerSummary>,
+}
+
+/// One container's share of a pool.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ContainerSpace {
+    /// The container.
+    pub id: ContainerId,
+    /// Its name. Absent if the container is being deleted or the pool service did not answer.
+    pub name: Option<String>,
+    /// Its history window.
+    pub history_window_seconds: f64,
+    /// Count of snapshots.
+    pub snapshot_count: usize,
+    /// Count of index entries.
+    pub index_entry_count: u64,
+    /// Count of stripes.
+    pub stripe_count: u64,
+    /// Payload bytes that index entries reference.
+    pub live_bytes: u64,
+    /// Bytes of all fragments.
+    pub stored_bytes: u64,
+    /// The lowest epoch of a write for which aggregation still has work.
+    pub pending_aggregation_epoch: Option<Epoch>,
+}
+
+/// One server of a pool.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServerSummary {
+    /// The server.
+    pub id: ServerId,
+    /// Its `host:port`.
+    pub address: String,
+    /// Its fault domain.
+    pub fault_domain: String,
+    /// Its state in the map.
+    pub state: ServerState,
+    /// Count of its process starts.
+    pub incarnation: u32,
+    /// Count of the groups that it leads and serves.
+    pub led_group_count: usize,
+    /// Its space and I/O counters, if it answered.
+    pub storage: Option<StorageStatus>,
+    /// The address of its Prometheus endpoint, if it answered and has one.
+    pub metrics_address: Option<String>,
+}
+
+impl Pool {
+    /// Asks every reachable server for its state. Servers that do not answer are listed, and cause no error.
+    pub async fn get_status(&self) -> Result<PoolStatus> {
+        let session = self.get_session();
+        let placement = session.refresh_map().await?;
+        let map = placement.get_map();
+        let reachable = map.iter_servers().filter(|(_, entry)| entry.is_reachable());
+        let requests: Vec<_> =
+            reachable.map(|(server, _)| tolerate_failure(self.fetch_server_status(server))).collect();
+        let (reports, service, records) = tokio::join!(
+            join_all(requests),
+            tolerate_failure(self.fetch_service_status()),
+            tolerate_failure(self.list_containers())
+        );
+        let reports: Vec<_> = reports.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+        Ok(aggregate_status(map, &reports, service?, &records?.unwrap_or_default()))
+    }
+
+    async fn fetch_server_status(&self, server: ServerId) -> Result<ServerStatus> {
+        match self.get_session().call_server(server, Request::GetStatus).await? {
+            Response::Status(status) if status.instance.server == server => Ok(*status),
+            other => Err(reject_reply(other)),
+        }
+    }
+
+    async fn fetch_service_status(&self) -> Result<ServiceStatus> {
+        match self.get_session().call_pool(PoolRequest::GetServiceStatus).await? {
+            PoolReply::Service(status) => Ok(status),
+            other => Err(reject_reply(other)),
+        }
+    }
+}
+
+/// Turns a timeout, or any failure except a refused credential, into `None`.
+async fn tolerate_failure<T>(request: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    match timeout(STATUS_TIMEOUT, request).await {
+        Ok(Ok(value)) => Ok(Some(value)),
+        Ok(Err(error @ Error::PermissionDenied(_))) => Err(error),
+        Ok(Err(_)) | Err(_) => Ok(None),
+    }
+}
+
+fn aggregate_status(
+    map: &PoolMap,
+    reports: &[ServerStatus],
+    service: Option<ServiceStatus>,
+    records: &[Arc<ContainerRecord>],
+) -> PoolStatus {
+    let mut status = PoolStatus {
+        pool_id: map.parameters.pool.to_string(),
+        map_version: map.version.0,
+        group_count: map.parameters.group_count.into(),
+        slow_servers: find_slow_servers(reports),
+        ..PoolStatus::default()
+    };
+    let latest_version = service.as_ref().map_or(map.version, |service| service.map_version.max(map.version));
+    let reports_by_server: BTreeMap<_, _> = reports.iter().map(|report| (report.instance.server, report)).collect();
+    for (id, entry) in map.iter_servers() {
+        let report = reports_by_server.get(&id);
+        match entry.state {
+            ServerState::Up => {
+                status.servers_up += 1;
+                match report {
+                    None => status.unresponsive_servers.push(id),
+                    Some(report) if report.map_version == map.version && map.version == latest_version => {}
+                    Some(_) => status.stale_server_count += 1,
+                }
+            }
+            ServerState::Down => status.down_servers.push(id),
+            ServerState::Draining => status.servers_draining += 1,
+            ServerState::Excluded => status.servers_excluded += 1,
+        }
+        status.servers.push(ServerSummary {
+            id,
+            address: entry.address.clone(),
+            fault_domain: entry.fault_domain.clone(),
+            state: entry.state,
+            incarnation: entry.incarnation.0,
+            led_group_count: report.map_or(0, |report| report.groups.len()),
+            storage: report.map(|report| report.storage),
+            metrics_address: report.map(|report| report.metrics_address.clone()).filter(|address| !address.is_empty()),
+        });
+    }
+    status.servers_down = status.down_servers.len();
+    reports.iter().for_each(|report| status.add_server_counters(report));
+
+    // During a failover two servers can report one group. The one with the newer map is right.
+    let mut ordered_reports: Vec<_> = reports.iter().collect();
+    ordered_reports.sort_by_key(|report| report.map_version);
+    let groups: BTreeMap<_, _> =
+        ordered_reports.iter().flat_map(|report| &report.groups).map(|group| (group.group, group)).collect();
+    status.unserved_group_count = status.group_count.saturating_sub(groups.len());
+    status.add_groups(groups.values().copied(), records);
+
+    if let Some(service) = service {
+        let live_voter_count = service.voters.iter().filter(|voter| reports_by_server.contains_key(voter)).count();
+        let spare_voter_count = live_voter_count.saturating_sub(service.voters.len() / 2 + 1);
+        let missing_count_max = groups.values().map(|group| group.missing_fragment_count_max).max().unwrap_or(0);
+        // Leaders do not yet count the fragments of a server that has failed but is still `Up`.
+        let lost_count = usize::from(missing_count_max) + status.unresponsive_servers.len();
+        if status.unserved_group_count == 0 {
+            status.tolerated_failure_count = PARITY_FRAGMENT_COUNT.saturating_sub(lost_count).min(spare_voter_count);
+        }
+        status.service_leader = Some(service.leader);
+        status.service_voters = service.voters;
+    }
+    status
+}
+
+impl PoolStatus {
+    fn add_server_counters(&mut self, report: &ServerStatus) {
+        self.stored_bytes += report.storage.stored_bytes;
+        self.used_bytes += report.storage.used_bytes;
+        self.available_bytes = self.available_bytes.saturating_add(report.storage.available_bytes);
+        self.device_write_bytes += report.storage.device_write_bytes;
+        self.device_read_bytes += report.storage.device_read_bytes;
+        self.sync_count += report.storage.sync_count;
+        self.rebuilt_stripe_count += report.maintenance.rebuilt_stripe_count;
+        self.rebuilt_stripes_per_second += report.maintenance.rebuilt_stripes_per_second;
+        self.rewritten_bytes += report.maintenance.rewritten_bytes;
+        self.scrubbed_bytes += report.maintenance.scrubbed_bytes;
+        self.corrupt_fragment_count += report.maintenance.corrupt_fragment_count;
+    }
+
+    fn add_groups<'a>(&mut self, groups: impl Iterator<Item = &'a GroupStatus>, records: &[Arc<ContainerRecord>]) {
+        let mut containers = BTreeMap::new();
+        for record in records {
+            let space = ContainerSpace {
+                id: record.id,
+                name: Some(record.name.clone()),
+                history_window_seconds: record.options.history_window.as_secs_f64(),
+                snapshot_count: record.snapshots.len(),
+                ..ContainerSpace::default()
+            };
+            containers.insert(record.id, space);
+        }
+        for group in groups {
+            self.last_epoch = self.last_epoch.max(group.last_epoch);
+            self.degraded_stripe_count += group.degraded_stripe_count;
+            self.misplaced_stripe_count += group.misplaced_stripe_count;
+            self.unverified_holder_count += u64::from(group.unverified_holder_count);
+            self.pending_delete_count += group.pending_delete_count;
+            for usage in &group.containers {
+                let id = usage.container;
+                let space = containers.entry(id).or_insert_with(|| ContainerSpace { id, ..ContainerSpace::default() });
+                space.index_entry_count += usage.index_entry_count;
+                space.stripe_count += usage.stripe_count;
+                space.live_bytes += usage.live_bytes;
+                space.stored_bytes += usage.stored_bytes;
+                space.pending_aggregation_epoch =
+                    space.pending_aggregation_epoch.into_iter().chain(usage.pending_aggregation_epoch).min();
+            }
+        }
+        self.containers = containers.into_values().collect();
+        self.index_entry_count = self.containers.iter().map(|space| space.index_entry_count).sum();
+        self.stripe_count = self.containers.iter().map(|space| space.stripe_count).sum();
+        self.live_bytes = self.containers.iter().map(|space| space.live_bytes).sum();
+        let remaining_count = self.degraded_stripe_count + self.misplaced_stripe_count;
+        self.rebuild_seconds_remaining = (remaining_count > 0 && self.rebuilt_stripes_per_second > 0)
+            .then(|| remaining_count as f64 / self.rebuilt_stripes_per_second as f64);
+    }
+}
+
+fn find_slow_servers(reports: &[ServerStatus]) -> Vec<ServerId> {
+    let mut latencies: Vec<_> = reports.iter().map(|report| report.storage.commit_latency_microseconds).collect();
+    latencies.sort_unstable();
+    let median = latencies.get(latencies.len() / 2).copied().unwrap_or(0);
+    let threshold = median.saturating_mul(SLOW_LATENCY_FACTOR).max(SLOW_LATENCY_MICROSECONDS_MIN);
+    let slow_reports = reports.iter().filter(|report| report.storage.commit_latency_microseconds > threshold);
+    slow_reports.map(|report| report.instance.server).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{
+        ContainerUsage, GroupId, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolParameters, ServerEntry,
+    };
+
+    use super::*;
+
+    const MAP_VERSION: MapVersion = MapVersion(3);
+
+    /// Returns a healthy pool of six servers, of which each leads one group with ten index entries.
+    fn make_pool() -> (PoolMap, Vec<ServerStatus>) {
+        let entry = ServerEntry {
+            address: String::new(),
+            fault_domain: String::new(),
+            state: ServerState::Up,
+            incarnation: Incarnation(1),
+            changed_version: MAP_VERSION,
+        };
+        let parameters = PoolParameters { pool: PoolId(1), group_count: 6, initial_server_count: 6 };
+        let map = PoolMap { parameters, version: MAP_VERSION, servers: vec![entry; 6] };
+        let usage = ContainerUsage { container: ContainerId(1), index_entry_count: 10, ..Default::default() };
+        let reports = (0..6).map(|index| ServerStatus {
+            instance: map.get_instance(ServerId(index.into())).unwrap(),
+            map_version: MAP_VERSION,
+            storage: StorageStatus { commit_latency_microseconds: 20_000, ..Default::default() },
+            maintenance: MaintenanceStatus::default(),
+            metrics_address: Default::default(),
+            groups: vec![GroupStatus { group: GroupId(index), containers: vec![usage], ..Default::default() }],
+        });
+        (map.clone(), reports.collect())
+    }
+
+    fn aggregate_with_service(map: &PoolMap, reports: &[ServerStatus]) -> PoolStatus {
+        let voters = (0..5).map(ServerId).collect();
+        let service = ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION };
+        aggregate_status(map, reports, Some(service), &[])
+    }
+
+    #[test]
+    fn group_reported_by_two_leaders_is_counted_once() {
+        let (map, mut reports) = make_pool();
+        let superseded = GroupStatus { degraded_stripe_count: 7, ..reports[0].groups[0].clone() };
+        reports[5].groups.push(superseded);
+        reports[5].map_version = MapVersion(2);
+        let status = aggregate_with_service(&map, &reports);
+        assert_eq!((status.index_entry_count, status.degraded_stripe_count, status.stale_server_count), (60, 0, 1));
+    }
+
+    #[test]
+    fn tolerated_failure_count_follows_missing_fragments_and_unserved_groups() {
+        let (map, mut reports) = make_pool();
+        assert_eq!(aggregate_with_service(&map, &reports).tolerated_failure_count, 2);
+        reports[1].groups[0].missing_fragment_count_max = 1;
+        assert_eq!(aggregate_with_service(&map, &reports).tolerated_failure_count, 1);
+        let status = aggregate_with_service(&map, &reports[..5]);
+        assert_eq!((status.tolerated_failure_count, status.unserved_group_count), (0, 1));
+        assert_eq!(status.unresponsive_servers, [ServerId(5)]);
+    }
+
+    #[test]
+    fn slow_server_and_remaining_rebuild_time_are_reported() {
+        let (map, mut reports) = make_pool();
+        reports[2].storage.commit_latency_microseconds = 200_000;
+        reports[3].groups[0].degraded_stripe_count = 300;
+        reports[3].maintenance.rebuilt_stripes_per_second = 100;
+        let status = aggregate_with_service(&map, &reports);
+        assert_eq!((status.slow_servers, status.rebuild_seconds_remaining), (vec![ServerId(2)], Some(3.0)));
+    }
+}

@@ -1,0 +1,76 @@
+//! Small helpers shared by the modules of this crate.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, NAME_BYTES_MAX, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
+
+/// Upper bound of the metadata requests that one operation has outstanding.
+const REQUEST_CONCURRENCY_MAX: usize = 4096;
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(2);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
+
+/// Exponential delays between the attempts of an operation with a timeout.
+pub(crate) struct RetryTimer {
+    start_time: Instant,
+    timeout: Duration,
+    delay: Duration,
+}
+
+impl RetryTimer {
+    pub(crate) fn new(timeout: Duration) -> Self {
+        Self { start_time: Instant::now(), timeout, delay: RETRY_DELAY_MIN }
+    }
+
+    /// Sleeps until the next attempt and returns `true`, or returns `false` if it would start after the timeout.
+    pub(crate) async fn wait_for_retry(&mut self) -> bool {
+        if self.start_time.elapsed() + self.delay >= self.timeout {
+            return false;
+        }
+        tokio::time::sleep(self.delay).await;
+        self.delay = (self.delay * 2).min(RETRY_DELAY_MAX);
+        true
+    }
+}
+
+/// Runs `requests` with bounded concurrency. Returns their results in order, or the first error.
+pub(crate) async fn run_requests<T>(requests: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    stream::iter(requests).buffered(REQUEST_CONCURRENCY_MAX).try_collect().await
+}
+
+/// Returns random bytes from the operating system, which stay distinct across `fork`.
+pub(crate) fn draw_random_bytes<const LENGTH: usize>() -> Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).map_err(|error| Error::Io(format!("cannot draw random bytes: {error}")))?;
+    Ok(bytes)
+}
+
+/// Returns a token that identifies a pool service update across retries.
+pub(crate) fn draw_token() -> Result<u64> {
+    draw_random_bytes().map(u64::from_le_bytes)
+}
+
+/// Checks the name of a container, snapshot or array.
+pub(crate) fn validate_name(kind: &str, name: &str) -> Result<()> {
+    if (1..=NAME_BYTES_MAX).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(Error::InvalidArgument(format!("{kind} names need 1 to {NAME_BYTES_MAX} bytes, got {}", name.len())))
+}
+
+/// Returns the error for a reply that does not fit its request.
+pub(crate) fn reject_reply(reply: impl Debug) -> Error {
+    Error::Malformed(format!("unexpected reply from a server: {:.200}", format!("{reply:?}")))
+}
+
+/// Prefixes the message of an availability or integrity error with the item that was being accessed.
+pub(crate) fn add_context(error: Error, context: &str) -> Error {
+    match error {
+        Error::DataUnreadable(message) => Error::DataUnreadable(format!("{context}: {message}")),
+        Error::Unavailable(message) => Error::Unavailable(format!("{context}: {message}")),
+        Error::Corrupt(message) => Error::Corrupt(format!("{context}: {message}")),
+        other => other,
+    }
+}

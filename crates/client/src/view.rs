@@ -1,0 +1,160 @@
+//! Evaluates all queries of one read at one epoch.
+//!
+//! A read of the latest state has no epoch until its first queries run. A single query lets its leader choose. Several
+//! queries first ask their groups for their last epochs and use the maximum. Later queries keep that epoch.
+
+use epochstore_protocol::{Epoch, Error, GroupId, GroupReply, GroupRequest, Query, QueryResult, ReadEpoch, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::Container;
+use crate::support::{RetryTimer, reject_reply, run_requests};
+
+/// The state of a container that a read sees.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadPosition {
+    /// A state that contains every write acknowledged before the read started.
+    #[default]
+    Latest,
+    /// The writes at or below an epoch, which must be inside the history window or pinned by a snapshot.
+    Epoch(Epoch),
+    /// The epoch of a snapshot. Each read asks the pool service for it, so for many reads use
+    /// [`Container::get_snapshot`] once and read at its epoch.
+    Snapshot(String),
+}
+
+/// A result with the epoch that it belongs to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Versioned<T> {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The result.
+    pub value: T,
+}
+
+/// One read in progress.
+pub(crate) struct View<'a> {
+    pub(crate) container: &'a Container,
+    epoch: ReadEpoch,
+    is_latest: bool,
+    has_repeated_lookup: bool,
+    timer: RetryTimer,
+}
+
+/// Runs `$attempt`, an expression that reads through `$view`, until it succeeds or its error is final. This is a macro
+/// because the future of an async closure that borrows its arguments cannot be required to be `Send`.
+macro_rules! retry_read {
+    ($view:ident, $attempt:expr) => {
+        loop {
+            match $attempt {
+                Ok(value) => break Ok($crate::Versioned { epoch: $view.get_epoch(), value }),
+                Err(error) => match $view.prepare_restart(error).await {
+                    Ok(()) => {}
+                    Err(error) => break Err(error),
+                },
+            }
+        }
+    };
+}
+pub(crate) use retry_read;
+
+impl<'a> View<'a> {
+    /// Starts a read. If it is of the latest state, its epoch is at least `minimum`, which a server issued.
+    pub(crate) async fn open(container: &'a Container, position: &ReadPosition, minimum: Epoch) -> Result<Self> {
+        let epoch = match position {
+            ReadPosition::Latest => ReadEpoch::Latest { minimum },
+            ReadPosition::Epoch(epoch) if *epoch <= container.get_session().get_seen_epoch() => {
+                ReadEpoch::Issued(*epoch)
+            }
+            ReadPosition::Epoch(epoch) => ReadEpoch::Unverified(*epoch),
+            ReadPosition::Snapshot(name) => ReadEpoch::Issued(container.get_snapshot(name).await?.epoch),
+        };
+        let (is_latest, timer) = (*position == ReadPosition::Latest, container.get_pool().start_retry_timer());
+        Ok(Self { container, epoch, is_latest, has_repeated_lookup: false, timer })
+    }
+
+    /// Returns the read's epoch. A latest read that has needed no query is valid at any epoch seen so far.
+    pub(crate) fn get_epoch(&self) -> Epoch {
+        match self.epoch {
+            ReadEpoch::Latest { minimum } => minimum.max(self.container.get_session().get_seen_epoch()),
+            ReadEpoch::Issued(epoch) | ReadEpoch::Unverified(epoch) => epoch,
+        }
+    }
+
+    /// Chooses the epoch of a latest read that is going to query `groups`, unless it has one.
+    pub(crate) async fn fix_epoch(&mut self, mut groups: Vec<GroupId>) -> Result<()> {
+        if let ReadEpoch::Latest { minimum } = self.epoch {
+            groups.sort_unstable();
+            groups.dedup();
+            let last_epoch = self.container.get_pool().find_highest_epoch(&groups, GroupRequest::GetLastEpoch).await?;
+            self.epoch = ReadEpoch::Issued(last_epoch.max(minimum));
+        }
+        Ok(())
+    }
+
+    /// Runs `queries` concurrently. A result is `None` if it would be too large, and its query must be split.
+    pub(crate) async fn run_splittable_queries(
+        &mut self,
+        queries: Vec<(GroupId, Query)>,
+    ) -> Result<Vec<Option<QueryResult>>> {
+        if queries.len() > 1 {
+            self.fix_epoch(queries.iter().map(|(group, _)| *group).collect()).await?;
+        }
+        let (container, epoch) = (self.container, self.epoch);
+        let requests = queries.into_iter().map(|(group, query)| send_query(container, group, epoch, query)).collect();
+        let replies = run_requests(requests).await?;
+        if let Some(reply) = replies.iter().flatten().next() {
+            self.epoch = ReadEpoch::Issued(reply.epoch);
+        }
+        Ok(replies.into_iter().map(|reply| reply.map(|reply| reply.value)).collect())
+    }
+
+    /// Runs `queries`, whose results are paged or bounded, concurrently.
+    pub(crate) async fn run_queries(&mut self, queries: Vec<(GroupId, Query)>) -> Result<Vec<QueryResult>> {
+        let results = self.run_splittable_queries(queries).await?;
+        results.into_iter().map(|result| result.ok_or_else(|| reject_reply(Error::ResultTooLarge))).collect()
+    }
+
+    /// Waits before the lookup of unreadable data is repeated, since rebuild or aggregation may have moved it. Returns
+    /// `error` after the timeout. The first repetition is unconditional, because a read can spend its whole timeout
+    /// queued behind other reads, while its lookup ages.
+    pub(crate) async fn wait_to_repeat_lookup(&mut self, error: Error) -> Result<()> {
+        let is_first = !std::mem::replace(&mut self.has_repeated_lookup, true);
+        if is_first || self.timer.wait_for_retry().await { Ok(()) } else { Err(error) }
+    }
+
+    /// Prepares to start the read again after `error`, or returns the error if it is final.
+    pub(crate) async fn prepare_restart(&mut self, error: Error) -> Result<()> {
+        match (&error, self.epoch) {
+            (&Error::EpochReclaimed { horizon, .. }, _) if self.is_latest => {
+                self.epoch = ReadEpoch::Latest { minimum: horizon };
+                self.wait_to_repeat_lookup(error).await
+            }
+            // One group cannot tell an invented epoch from one that a server with a fast clock issued.
+            (Error::EpochInFuture { .. }, ReadEpoch::Unverified(epoch)) => {
+                let pool = self.container.get_pool();
+                let last_epoch = pool.find_highest_epoch(&pool.list_groups(), GroupRequest::GetLastEpoch).await?;
+                if epoch > last_epoch {
+                    return Err(Error::EpochInFuture { epoch, last_epoch });
+                }
+                self.epoch = ReadEpoch::Issued(epoch);
+                Ok(())
+            }
+            _ => Err(error),
+        }
+    }
+}
+
+async fn send_query(
+    container: &Container,
+    group: GroupId,
+    epoch: ReadEpoch,
+    query: Query,
+) -> Result<Option<Versioned<QueryResult>>> {
+    let request = GroupRequest::Read { container: container.get_id(), epoch, query };
+    match container.get_session().call_group(group, request).await {
+        Ok(GroupReply::Read { epoch, result }) => Ok(Some(Versioned { epoch, value: result })),
+        Ok(other) => Err(reject_reply(other)),
+        Err(Error::ResultTooLarge) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
