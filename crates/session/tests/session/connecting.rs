@@ -1,0 +1,74 @@
+//! Seeds, credentials, and the sources of maps.
+
+use epochstore_protocol::{Error, GroupId, GroupRequest, MapVersion, PoolReply, PoolRequest, Role, ServerId};
+use epochstore_session::{Session, SessionOptions};
+use epochstore_transport::{Credential, PoolFile};
+use tokio::sync::watch;
+
+use crate::mock_pool::*;
+
+#[tokio::test]
+async fn dead_and_paused_seeds_are_skipped() {
+    let mut pool = MockPool::start(6);
+    for server in 0..3 {
+        pool.kill_server(ServerId(server)).await;
+    }
+    pool.pause_server(ServerId(3));
+    pool.pause_server(ServerId(4));
+    let session = pool.connect(SessionOptions::default()).await;
+    assert_eq!(session.get_placement().get_map().servers.len(), 6);
+    assert!(session.get_clock().to_unix_time().as_secs() + 1 >= SERVER_TIME.as_secs());
+}
+
+#[tokio::test]
+async fn a_pool_without_a_live_seed_is_unavailable() {
+    let mut pool = MockPool::start(5);
+    for server in 0..4 {
+        pool.kill_server(ServerId(server)).await;
+    }
+    pool.pause_server(ServerId(4));
+    let error = Session::connect(pool.pool_file.clone(), make_timeout_options()).await.unwrap_err();
+    assert!(matches!(&error, Error::Unavailable(message) if message.contains("none of the 5 servers")), "{error}");
+
+    pool.kill_server(ServerId(4)).await;
+    let error = Session::connect(pool.pool_file.clone(), SessionOptions::default()).await.unwrap_err();
+    assert!(matches!(&error, Error::Unavailable(message) if message.contains("refused")), "{error}");
+}
+
+#[tokio::test]
+async fn a_credential_of_another_pool_is_denied() {
+    let pool = MockPool::start(5);
+    let credential = Credential::generate_pool().derive(Role::Administrator, None).unwrap();
+    let pool_file = PoolFile { credential, ..pool.pool_file.clone() };
+    let result = Session::connect(pool_file, SessionOptions::default()).await;
+    assert!(matches!(result, Err(Error::PermissionDenied(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn pool_requests_leave_a_paused_contact() {
+    let pool = MockPool::start(5);
+    let pool_file = PoolFile { servers: pool.pool_file.servers[..2].to_vec(), ..pool.pool_file.clone() };
+    let session = Session::connect(pool_file, SessionOptions::default()).await.unwrap();
+    pool.pause_server(ServerId(0));
+    pool.pause_server(ServerId(1));
+    assert_eq!(session.call_pool(PoolRequest::ListContainers).await, Ok(PoolReply::Done));
+}
+
+#[tokio::test]
+async fn a_server_session_waits_for_its_first_map_and_follows_later_ones() {
+    let pool = MockPool::start(5);
+    let (maps, receiver) = watch::channel(None);
+    let session = Session::for_server(pool.root_credential.clone(), SessionOptions::default(), receiver);
+    let publish_map = async {
+        tokio::task::yield_now().await;
+        maps.send_replace(Some(pool.lock_state().placement.get_map().clone()));
+    };
+    let (reply, ()) = tokio::join!(session.call_group(GroupId(3), GroupRequest::GetLastEpoch), publish_map);
+    reply.unwrap();
+
+    pool.lock_state().mark_down(ServerId(1));
+    maps.send_replace(Some(pool.lock_state().placement.get_map().clone()));
+    pool.wait_until(|_| session.get_placement().get_map().version == MapVersion(2)).await;
+    let result = session.call_group(GroupId(GROUP_COUNT), GroupRequest::GetLastEpoch).await;
+    assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
+}

@@ -1,0 +1,8 @@
+//! Tests a session against mock servers that speak the real transport and enforce the protocol's commit rules.
+
+mod commits;
+mod connecting;
+mod failures;
+mod mock_pool;
+mod reads;
+mod writes;

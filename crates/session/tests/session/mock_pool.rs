@@ -1,0 +1,365 @@
+//! An in-process pool with scripted faults. All servers share one map, one commit log and one table of fragments.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_placement::Placement;
+use epochstore_protocol::*;
+use epochstore_session::{Session, SessionOptions, Write, WriteOperation};
+use epochstore_stripe::verify_fragment;
+use epochstore_transport::{Credential, PoolFile, Responder, Service, serve};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::net::TcpSocket;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+pub const CONTAINER: ContainerId = ContainerId(1);
+pub const OBJECT: ObjectId = ObjectId(7);
+/// Commits that write to this object are refused.
+pub const DESTROYED_OBJECT: ObjectId = ObjectId(8);
+pub const GROUP_COUNT: u16 = 16;
+pub const SERVER_TIME: Duration = Duration::from_secs(1_000_000);
+
+/// What a leader does with the next commit request.
+pub enum CommitFault {
+    /// Answers with the error, and applies nothing.
+    Refuse(Error),
+    /// Applies the commit, and answers that the outcome is unknown.
+    LoseReply,
+    /// Applies the commit, and never answers.
+    HoldReply,
+    /// Changes the state first, then handles the commit normally.
+    Before(fn(&mut PoolState)),
+}
+
+pub struct PoolState {
+    pub placement: Arc<Placement>,
+    pub fragments: BTreeMap<(ServerId, FragmentId), Bytes>,
+    pub store_count: usize,
+    pub store_error: Option<Error>,
+    /// Each connection takes this long per fragment.
+    pub store_delay: Duration,
+    pub fetch_count: usize,
+    pub commit_faults: VecDeque<CommitFault>,
+    pub commit_attempts: Vec<Commit>,
+    /// The applied commits with their first epochs.
+    pub commits: Vec<(Epoch, Commit)>,
+    pub fence: Generation,
+    /// Whether a report marks its server down.
+    pub is_detection_enabled: bool,
+    pub unreachable_reports: Vec<(ServerId, bool)>,
+    pub bad_fragment_reports: Vec<FragmentId>,
+    /// The servers that were killed or are paused.
+    failed_servers: BTreeSet<ServerId>,
+    last_epoch: Epoch,
+    held_responders: Vec<Responder>,
+}
+
+impl PoolState {
+    pub fn change_server(&mut self, server: ServerId, change: impl FnOnce(&mut ServerEntry)) {
+        let mut map = PoolMap::clone(self.placement.get_map());
+        map.version.0 += 1;
+        change(&mut map.servers[server.0 as usize]);
+        map.servers[server.0 as usize].changed_version = map.version;
+        self.placement = Arc::new(Placement::new(Arc::new(map)));
+    }
+
+    pub fn mark_down(&mut self, server: ServerId) {
+        self.change_server(server, |entry| entry.state = ServerState::Down);
+    }
+
+    fn handle_request(&mut self, server: ServerId, request: Request, payload: &[u8], responder: Responder) {
+        let map = self.placement.get_map().clone();
+        let result = match request {
+            Request::Fragment { map_version, .. } | Request::Group { map_version, .. } if map_version < map.version => {
+                Err(Error::StaleMap { current: map.version })
+            }
+            Request::GetMap { known_version, .. } => {
+                Ok(Response::Map { delta: map.compute_delta(known_version), clock: Epoch::from_unix_time(SERVER_TIME) })
+            }
+            Request::Fragment { request: FragmentRequest::Store(copy), .. } => {
+                verify_fragment(copy.fragment, payload).unwrap();
+                self.store_count += 1;
+                self.fragments.insert((server, copy.fragment), Bytes::copy_from_slice(payload));
+                self.store_error.clone().map_or(Ok(Response::Receipt(map.get_instance(server).unwrap())), Err)
+            }
+            Request::Fragment { request: FragmentRequest::Fetch { fragment, ranges }, .. } => {
+                self.fetch_count += 1;
+                let Some(stored) = self.fragments.get(&(server, fragment)) else {
+                    return responder.send(Err(Error::FragmentNotFound));
+                };
+                let pieces: Vec<_> =
+                    ranges.iter().map(|span| &stored[span.start as usize..span.get_end() as usize]).collect();
+                return responder.send_payload(Response::Done, pieces.concat().into());
+            }
+            Request::Group { group, request: GroupRequest::Commit(commit), .. } => {
+                assert_eq!(self.placement.get_layout(group).get_leader(), Some(server));
+                return self.handle_commit(commit, responder);
+            }
+            Request::Group { .. } => Ok(Response::Group(GroupReply::Epoch(self.last_epoch))),
+            Request::ReportBadFragment { fragment, .. } => {
+                self.bad_fragment_reports.push(fragment);
+                Ok(Response::Done)
+            }
+            Request::Pool(request) => {
+                if let PoolRequest::ReportUnreachable { instance, is_refused } = request {
+                    self.handle_report(instance.server, is_refused);
+                }
+                Ok(Response::Pool(PoolReply::Done))
+            }
+            request => panic!("unexpected {request:?}"),
+        };
+        responder.send(result);
+    }
+
+    fn handle_report(&mut self, server: ServerId, is_refused: bool) {
+        self.unreachable_reports.push((server, is_refused));
+        let is_up = self.placement.get_map().get_server(server).unwrap().is_reachable();
+        if self.is_detection_enabled && is_up && self.failed_servers.contains(&server) {
+            self.mark_down(server);
+        }
+    }
+
+    fn handle_commit(&mut self, commit: Commit, responder: Responder) {
+        self.commit_attempts.push(commit.clone());
+        let result = match self.commit_faults.pop_front() {
+            None => self.apply_commit(commit),
+            Some(CommitFault::Refuse(error)) => Err(error),
+            Some(CommitFault::LoseReply) => self.apply_commit(commit).and(Err(Error::OutcomeUnknown("lost".into()))),
+            Some(CommitFault::HoldReply) => {
+                self.apply_commit(commit).unwrap();
+                return self.held_responders.push(responder);
+            }
+            Some(CommitFault::Before(change)) => {
+                change(self);
+                self.apply_commit(commit)
+            }
+        };
+        responder.send(result.map(|epoch| Response::Group(GroupReply::Epoch(epoch))));
+    }
+
+    fn apply_commit(&mut self, commit: Commit) -> Result<Epoch> {
+        if commit.id.generation < self.fence {
+            return Err(Error::Expired { fence: self.fence });
+        }
+        if let Some((epoch, _)) = self.commits.iter().find(|(_, applied)| applied.id == commit.id) {
+            return Ok(*epoch);
+        }
+        commit.parts.iter().try_for_each(|part| self.check_part(part))?;
+        let epoch = self.last_epoch.max(commit.minimum_epoch).compute_successor(commit.parts[0].group, SERVER_TIME);
+        self.last_epoch = epoch.add_ticks(commit.parts[0].writes.len() as u32 - 1);
+        self.commits.push((epoch, commit));
+        Ok(epoch)
+    }
+
+    fn check_part(&self, part: &CommitPart) -> Result<()> {
+        let (map, members) = (self.placement.get_map(), &self.placement.get_layout(part.group).members);
+        for stripe in &part.stripes {
+            if stripe.id.generation < self.fence {
+                return Err(Error::Expired { fence: self.fence });
+            }
+            let holders: BTreeSet<_> = stripe.receipts.iter().map(|receipt| receipt.server).collect();
+            assert_eq!(holders.len(), stripe.shape.get_width());
+            for (index, receipt) in (0..).zip(&stripe.receipts) {
+                assert!(self.fragments.contains_key(&(receipt.server, FragmentId { stripe: stripe.id, index })));
+                if !members.contains(&receipt.server) || map.get_instance(receipt.server) != Some(*receipt) {
+                    return Err(Error::StaleMap { current: map.version });
+                }
+            }
+        }
+        match part
+            .writes
+            .iter()
+            .flatten()
+            .any(|write| matches!(write, Mutation::WriteExtents { object: DESTROYED_OBJECT, .. }))
+        {
+            true => Err(Error::NotFound("the array was deleted".into())),
+            false => Ok(()),
+        }
+    }
+}
+
+struct MockServer {
+    server: ServerId,
+    state: Arc<Mutex<PoolState>>,
+    is_paused: watch::Receiver<bool>,
+}
+
+impl Service for MockServer {
+    async fn handle_request(&self, _: &Claims, request: Request, payload: &[u8], responder: Responder) {
+        let _ = self.is_paused.clone().wait_for(|is_paused| !is_paused).await;
+        let store_delay = self.state.lock().store_delay;
+        if !payload.is_empty() && !store_delay.is_zero() {
+            tokio::time::sleep(store_delay).await;
+        }
+        self.state.lock().handle_request(self.server, request, payload, responder);
+    }
+
+    fn is_revoked(&self, _: CredentialId) -> bool {
+        false
+    }
+}
+
+struct ServerHandle {
+    task: JoinHandle<()>,
+    is_paused: watch::Sender<bool>,
+    /// Bound but not listening, so that no other process gets a killed server's port.
+    _reservation: TcpSocket,
+}
+
+pub struct MockPool {
+    pub pool_file: PoolFile,
+    pub root_credential: Credential,
+    state: Arc<Mutex<PoolState>>,
+    servers: Vec<ServerHandle>,
+}
+
+impl MockPool {
+    pub fn start(server_count: u32) -> Self {
+        let root_credential = Credential::generate_pool();
+        let bind_socket = |address| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseport(true).unwrap();
+            socket.bind(address).unwrap();
+            socket
+        };
+        let reservations: Vec<_> = (0..server_count).map(|_| bind_socket("127.0.0.1:0".parse().unwrap())).collect();
+        let addresses: Vec<_> = reservations.iter().map(|socket| socket.local_addr().unwrap().to_string()).collect();
+        let make_entry = |address: &String| ServerEntry {
+            address: address.clone(),
+            fault_domain: String::new(),
+            state: ServerState::Up,
+            incarnation: Incarnation(1),
+            changed_version: MapVersion(1),
+        };
+        let pool = root_credential.claims.pool;
+        let parameters = PoolParameters { pool, group_count: GROUP_COUNT, initial_server_count: server_count };
+        let map = PoolMap { parameters, version: MapVersion(1), servers: addresses.iter().map(make_entry).collect() };
+        let state = Arc::new(Mutex::new(PoolState {
+            placement: Arc::new(Placement::new(Arc::new(map))),
+            fragments: BTreeMap::new(),
+            store_count: 0,
+            store_error: None,
+            store_delay: Duration::ZERO,
+            fetch_count: 0,
+            commit_faults: VecDeque::new(),
+            commit_attempts: Vec::new(),
+            commits: Vec::new(),
+            fence: Generation(0),
+            is_detection_enabled: true,
+            unreachable_reports: Vec::new(),
+            bad_fragment_reports: Vec::new(),
+            failed_servers: BTreeSet::new(),
+            last_epoch: Epoch::ZERO,
+            held_responders: Vec::new(),
+        }));
+        let start_server = |(server, reservation): (u32, TcpSocket)| {
+            let listener = bind_socket(reservation.local_addr().unwrap()).listen(128).unwrap();
+            let is_paused = watch::Sender::new(false);
+            let service =
+                MockServer { server: ServerId(server), state: state.clone(), is_paused: is_paused.subscribe() };
+            let task = tokio::spawn(serve(listener, root_credential.clone(), Arc::new(service)));
+            ServerHandle { task, is_paused, _reservation: reservation }
+        };
+        let servers = (0..).zip(reservations).map(start_server).collect();
+        let credential = root_credential.derive(Role::Administrator, None).unwrap();
+        Self { pool_file: PoolFile { servers: addresses, credential }, root_credential, state, servers }
+    }
+
+    pub async fn connect(&self, options: SessionOptions) -> Session {
+        Session::connect(self.pool_file.clone(), options).await.unwrap()
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        self.state.lock()
+    }
+
+    pub async fn kill_server(&mut self, server: ServerId) {
+        self.lock_state().failed_servers.insert(server);
+        let task = &mut self.servers[server.0 as usize].task;
+        task.abort();
+        assert!(task.await.unwrap_err().is_cancelled());
+    }
+
+    pub fn pause_server(&self, server: ServerId) {
+        self.lock_state().failed_servers.insert(server);
+        self.servers[server.0 as usize].is_paused.send_replace(true);
+    }
+
+    /// Returns the layout of the group that holds a chunk of [`OBJECT`].
+    pub fn get_chunk_layout(&self, chunk: u64) -> epochstore_placement::GroupLayout {
+        let group = epochstore_placement::locate_chunk(GROUP_COUNT, CONTAINER, OBJECT, chunk);
+        self.lock_state().placement.get_layout(group).clone()
+    }
+
+    pub async fn wait_until(&self, condition: impl Fn(&PoolState) -> bool) {
+        let poll_state = async {
+            while !condition(&self.lock_state()) {
+                tokio::time::sleep(Duration::from_millis(2)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(20), poll_state).await.expect("the condition must become true");
+    }
+
+    /// Returns the bytes of the one-dimensional extents that were committed at `epoch`, by chunk and offset.
+    pub async fn read_write(&self, session: &Session, epoch: Epoch) -> Vec<u8> {
+        let mut pieces = BTreeMap::new();
+        let commits = self.lock_state().commits.clone();
+        for (first_epoch, part) in
+            commits.iter().flat_map(|(epoch, commit)| commit.parts.iter().map(move |part| (epoch, part)))
+        {
+            let writes = (0..).zip(&part.writes).filter(|(index, _)| first_epoch.add_ticks(*index) == epoch);
+            for mutation in writes.flat_map(|(_, mutations)| mutations) {
+                let Mutation::WriteExtents { object, extents, .. } = mutation else { continue };
+                for extent in extents {
+                    assert_eq!(extent.checksum, extent.compute_checksum(CONTAINER, *object));
+                    let range = Span { start: extent.offset, length: extent.region.bounds.get_byte_count() as u32 };
+                    let bytes = read_slice(session, part, StripeSlice { stripe: extent.stripe, range }).await;
+                    pieces.insert(extent.region.clone(), bytes);
+                }
+            }
+        }
+        pieces.into_values().flatten().collect()
+    }
+}
+
+pub async fn read_slice(session: &Session, part: &CommitPart, slice: StripeSlice) -> Vec<u8> {
+    let location = locate_stripe(part.stripes.iter().find(|stripe| stripe.id == slice.stripe).unwrap());
+    let scope = StripeScope { container: CONTAINER, group: part.group };
+    session.read_stripe(scope, &location, &[slice.range]).await.unwrap()[0].concat()
+}
+
+pub fn locate_stripe(stripe: &NewStripe) -> StripeLocation {
+    let holders = stripe.receipts.iter().map(|receipt| receipt.server).collect();
+    StripeLocation { id: stripe.id, shape: stripe.shape, holders }
+}
+
+pub fn make_data(seed: u64, length: usize) -> Bytes {
+    (0..length as u64).map(|offset| ((offset + (seed << 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
+}
+
+pub fn make_extents(object: ObjectId, extents: impl IntoIterator<Item = (u64, u32, Bytes)>) -> WriteOperation {
+    let make_extent = |(chunk, offset, data): (u64, u32, Bytes)| {
+        (ChunkRegion { chunk, bounds: ChunkBox::from_byte_range(offset, data.len() as u32) }, data)
+    };
+    WriteOperation::Extents {
+        object,
+        validated_epoch: Epoch::ZERO,
+        extents: extents.into_iter().map(make_extent).collect(),
+    }
+}
+
+pub fn make_write(operations: Vec<WriteOperation>) -> Write {
+    Write { container: CONTAINER, redundancy: Redundancy::default(), fence_token: None, operations }
+}
+
+/// Writes `data` to the start of a chunk of [`OBJECT`].
+pub async fn write_chunk(session: &Session, chunk: u64, data: &Bytes) -> Result<Epoch> {
+    session.write(make_write(vec![make_extents(OBJECT, [(chunk, 0, data.clone())])])).await
+}
+
+pub fn make_timeout_options() -> SessionOptions {
+    SessionOptions { timeout: Duration::from_secs(1), ..SessionOptions::default() }
+}

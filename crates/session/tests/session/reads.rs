@@ -1,0 +1,110 @@
+//! Degraded and hedged stripe reads.
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    Error, FragmentId, GroupId, Redundancy, Result, ServerId, Span, StripeLocation, StripeScope,
+};
+use epochstore_session::{Session, SessionOptions};
+
+use crate::mock_pool::*;
+
+const SCOPE: StripeScope = StripeScope { container: CONTAINER, group: GroupId(2) };
+const PAYLOAD_BYTES: u32 = 1 << 20;
+
+struct StoredStripe {
+    pool: MockPool,
+    session: Session,
+    location: StripeLocation,
+    data: Bytes,
+}
+
+impl StoredStripe {
+    async fn store(options: SessionOptions) -> Self {
+        let pool = MockPool::start(18);
+        pool.lock_state().is_detection_enabled = false;
+        let session = pool.connect(options).await;
+        let data = make_data(1, PAYLOAD_BYTES as usize);
+        let stripe = session.store_stripe(SCOPE, Redundancy::default(), vec![data.clone()]).await.unwrap();
+        Self { pool, session, location: locate_stripe(&stripe), data }
+    }
+
+    async fn verify_range(&self, start: u32, length: u32) -> Result<()> {
+        let ranges = self.session.read_stripe(SCOPE, &self.location, &[Span { start, length }]).await?;
+        assert!(ranges[0].concat() == self.data[start as usize..][..length as usize], "wrong bytes");
+        Ok(())
+    }
+
+    fn get_fragment_key(&self, index: u8) -> (ServerId, FragmentId) {
+        (self.location.holders[usize::from(index)], FragmentId { stripe: self.location.id, index })
+    }
+}
+
+#[tokio::test]
+async fn a_small_read_fetches_one_fragment() {
+    let stripe = StoredStripe::store(SessionOptions { hedge_delay: None, ..Default::default() }).await;
+    stripe.verify_range(100_000, 10).await.unwrap();
+    stripe.verify_range(5, 0).await.unwrap();
+    assert_eq!(stripe.pool.lock_state().fetch_count, 1);
+    assert!(matches!(stripe.verify_range(PAYLOAD_BYTES, 1).await, Err(Error::InvalidArgument(_))));
+}
+
+#[tokio::test]
+async fn corrupt_and_missing_fragments_are_decoded_around_and_reported() {
+    let stripe = StoredStripe::store(SessionOptions::default()).await;
+    let (corrupt_key, missing_key) = (stripe.get_fragment_key(3), stripe.get_fragment_key(9));
+    let mut corrupt_bytes = stripe.pool.lock_state().fragments[&corrupt_key].to_vec();
+    corrupt_bytes[1000] ^= 1;
+    stripe.pool.lock_state().fragments.insert(corrupt_key, corrupt_bytes.into());
+    stripe.pool.lock_state().fragments.remove(&missing_key);
+
+    stripe.verify_range(0, PAYLOAD_BYTES).await.unwrap();
+    let fragments = [corrupt_key.1, missing_key.1];
+    stripe
+        .pool
+        .wait_until(|state| fragments.iter().all(|fragment| state.bad_fragment_reports.contains(fragment)))
+        .await;
+}
+
+#[tokio::test]
+async fn silent_holders_are_hedged() {
+    let options = SessionOptions { timeout: std::time::Duration::MAX, ..Default::default() };
+    let stripe = StoredStripe::store(options).await;
+    stripe.pool.pause_server(stripe.location.holders[0]);
+    stripe.pool.pause_server(stripe.location.holders[16]);
+    stripe.verify_range(0, 10).await.unwrap();
+    stripe.verify_range(0, PAYLOAD_BYTES).await.unwrap();
+}
+
+#[tokio::test]
+async fn without_hedging_a_silent_holder_is_decoded_around_after_the_timeout() {
+    let stripe = StoredStripe::store(SessionOptions { hedge_delay: None, ..make_timeout_options() }).await;
+    stripe.pool.pause_server(stripe.location.holders[0]);
+    stripe.verify_range(0, 10).await.unwrap();
+}
+
+#[tokio::test]
+async fn down_holders_are_tried_only_if_too_few_others_remain() {
+    let mut stripe = StoredStripe::store(SessionOptions { hedge_delay: None, ..Default::default() }).await;
+    let holders = stripe.location.holders.clone();
+    stripe.pool.lock_state().mark_down(holders[0]);
+    stripe.session.refresh_map().await.unwrap();
+    stripe.verify_range(0, 10).await.unwrap();
+    assert_eq!(stripe.pool.lock_state().fetch_count, 16);
+
+    stripe.pool.kill_server(holders[1]).await;
+    stripe.pool.pause_server(holders[2]);
+    stripe.pool.lock_state().mark_down(holders[2]);
+    stripe.verify_range(0, PAYLOAD_BYTES).await.unwrap();
+}
+
+#[tokio::test]
+async fn three_lost_fragments_give_an_error_that_names_their_servers() {
+    let mut stripe = StoredStripe::store(SessionOptions::default()).await;
+    let victims = [0, 5, 17].map(|index| stripe.location.holders[index]);
+    for victim in victims {
+        stripe.pool.kill_server(victim).await;
+    }
+    let Err(Error::DataUnreadable(message)) = stripe.verify_range(0, 10).await else { panic!("expected an error") };
+    assert!(victims.iter().all(|victim| message.contains(&format!("server {victim} ("))), "{message}");
+    stripe.verify_range(100_000, 10).await.unwrap();
+}
