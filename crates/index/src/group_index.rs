@@ -1,10 +1,14 @@
 //! The public interface: all containers of one group, and the intents that are pending on them.
 
+use std::collections::BTreeMap;
+
 use epochstore_protocol::{
-    CommitId, ContainerId, ContainerUsage, Epoch, FragmentId, Query, QueryResult, Result, Retention, ServerId,
-    StripeId, StripeLocation,
+    CommitId, ContainerId, ContainerUsage, Epoch, Error, FragmentId, Mutation, Query, QueryResult, Result, Retention,
+    ServerId, StripeId, StripeLocation,
 };
 
+use crate::container::Container;
+use crate::intent::{Intent, QueryScope};
 use crate::{IndexUpdate, Relocation, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
 
 /// The version index of one group: a deterministic function of the calls that take `&mut self`.
@@ -12,7 +16,10 @@ use crate::{IndexUpdate, Relocation, RetentionStep, RewritePlan, StripeCursor, S
 /// Those calls cannot fail. Each returns the stripes that it made unreferenced for good, whose fragments the caller
 /// deletes.
 #[derive(Clone, Debug, Default)]
-pub struct GroupIndex {}
+pub struct GroupIndex {
+    pub(crate) containers: BTreeMap<ContainerId, Container>,
+    pub(crate) intents: BTreeMap<CommitId, Intent>,
+}
 
 /// Commits and intents.
 impl GroupIndex {
@@ -21,23 +28,41 @@ impl GroupIndex {
     /// Fails with `Fenced`, `ConditionFailed`, `NotFound` (a destroyed object), `StaleHandle`, `EpochReclaimed` (a
     /// rollback) or `InvalidArgument`. It can be repeated for a held intent with [`Self::check_intent`].
     pub fn check_update(&self, update: &IndexUpdate, fence_token: Option<u64>) -> Result<()> {
-        unimplemented!()
+        self.read_container(update.container, |container| {
+            container.check_new_stripes(update)?;
+            container.check_mutations(update, fence_token)
+        })
     }
 
     /// Repeats the checks for the held intent `id`, so that a coordinator can evaluate conditions at its decision.
     pub fn check_intent(&self, id: CommitId, fence_token: Option<u64>) -> Result<()> {
-        unimplemented!()
+        let update = self.get_intent(id).ok_or(Error::Aborted)?;
+        self.read_container(update.container, |container| container.check_mutations(update, fence_token))
     }
 
     /// Returns the intents whose outcome `update` depends on: those that may change a key that it requires, and those
     /// that may commit at or below an epoch that it restores. If `update` is held, the result can include its own id.
     pub fn find_blocking_intents(&self, update: &IndexUpdate) -> Vec<CommitId> {
-        unimplemented!()
+        let mut ids = Vec::new();
+        for mutation in update.iterate_mutations() {
+            let (scope, epoch) = match mutation {
+                Mutation::Require { key, .. } => (QueryScope::Keys([key].into()), Epoch::MAX),
+                Mutation::Rollback { epoch, .. } => (QueryScope::Container, *epoch),
+                _ => continue,
+            };
+            ids.extend(self.find_intents(update.container, &scope, epoch));
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        ids
     }
 
     /// Applies write `i` of `update` at `epoch` plus `i` ticks. `epoch` must be above every applied horizon.
     pub fn apply_update(&mut self, update: &IndexUpdate, epoch: Epoch) -> Vec<StripeLocation> {
-        unimplemented!()
+        let container = self.containers.entry(update.container).or_default();
+        let slots = container.hold_stripes(update);
+        container.apply_writes(update, &slots, epoch);
+        container.release_stripes(&slots)
     }
 
     /// Stores `update` as a pending intent that will commit at or above `proposal`, or abort. A repeat has no effect.
@@ -45,27 +70,31 @@ impl GroupIndex {
     /// Until then its stripes are referenced and can be relocated, the container's horizon stays below `proposal`, and
     /// the epochs that it restores stay readable.
     pub fn hold_intent(&mut self, id: CommitId, proposal: Epoch, update: IndexUpdate) {
-        unimplemented!()
+        self.intents.entry(id).or_insert_with(|| {
+            let slots = self.containers.entry(update.container).or_default().hold_stripes(&update);
+            Intent { proposal, update, slots }
+        });
     }
 
     /// Applies the intent `id` at `epoch`, which may be below epochs that are already applied. Ignores an unknown id.
     pub fn commit_intent(&mut self, id: CommitId, epoch: Epoch) -> Vec<StripeLocation> {
-        unimplemented!()
+        self.resolve_intent(id, Some(epoch))
     }
 
     /// Discards the intent `id`. Ignores an unknown id.
     pub fn abort_intent(&mut self, id: CommitId) -> Vec<StripeLocation> {
-        unimplemented!()
+        self.resolve_intent(id, None)
     }
 
     /// Returns the update of the pending intent `id`.
     pub fn get_intent(&self, id: CommitId) -> Option<&IndexUpdate> {
-        unimplemented!()
+        self.intents.get(&id).map(|intent| &intent.update)
     }
 
     /// Removes a container with its intents, and returns all its stripes.
     pub fn delete_container(&mut self, container: ContainerId) -> Vec<StripeLocation> {
-        unimplemented!()
+        self.intents.retain(|_, intent| intent.update.container != container);
+        self.containers.remove(&container).map_or_else(Vec::new, |container| container.stripes.list_locations())
     }
 }
 
@@ -74,23 +103,26 @@ impl GroupIndex {
     /// Returns the intents with a proposal at or below `epoch` that may change the result of `query`. The test is
     /// conservative: it compares the bounding box of the query's regions in each chunk.
     pub fn find_overlapping_intents(&self, container: ContainerId, query: &Query, epoch: Epoch) -> Vec<CommitId> {
-        unimplemented!()
+        if self.intents.is_empty() {
+            return Vec::new();
+        }
+        self.find_intents(container, &QueryScope::new(query), epoch).collect()
     }
 
     /// Answers `query`, which may come from an untrusted peer, at `epoch`. An unknown container is empty.
     pub fn run_query(&self, container: ContainerId, query: &Query, epoch: Epoch) -> Result<QueryResult> {
-        unimplemented!()
+        self.read_container(container, |container| container.run_query(query, epoch))
     }
 
     /// Returns the containers that have state here, in ascending order.
     pub fn list_containers(&self) -> Vec<ContainerId> {
-        unimplemented!()
+        self.containers.keys().copied().collect()
     }
 
     /// Returns a container's counters. `retention` is the catalog's record, if known: a pin that it no longer has is
     /// pending work even before a step has applied it.
     pub fn get_usage(&self, container: ContainerId, retention: Option<&Retention>) -> ContainerUsage {
-        unimplemented!()
+        self.read_container(container, |state| state.get_usage(container, retention))
     }
 }
 
@@ -104,24 +136,28 @@ impl GroupIndex {
         retention: &Retention,
         data_count_max: u8,
     ) -> Option<RetentionStep> {
-        unimplemented!()
+        let state = self.containers.get(&container)?;
+        let has_work = state.has_retention_work(&self.restrict_retention(container, retention), data_count_max);
+        has_work.then(|| RetentionStep { container, retention: retention.clone(), data_count_max })
     }
 
     /// Applies a step, in a few milliseconds. A step with an older retention only continues the outstanding work.
     pub fn apply_retention(&mut self, step: &RetentionStep) -> Vec<StripeLocation> {
-        unimplemented!()
+        let retention = self.restrict_retention(step.container, &step.retention);
+        let state = self.containers.get_mut(&step.container);
+        state.map_or_else(Vec::new, |state| state.apply_retention(retention, step.data_count_max))
     }
 
     /// Returns whether [`Self::plan_rewrite`] would return a plan. It is cheap.
     pub fn has_rewrite_work(&self, container: ContainerId) -> bool {
-        unimplemented!()
+        self.containers.get(&container).is_some_and(Container::has_rewrite_work)
     }
 
     /// Plans the next rewrite of wasteful stripes or small adjacent extents. Apply its swap before planning again.
     ///
     /// Fails with `Corrupt` if a descriptor does not match its checksum.
     pub fn plan_rewrite(&self, container: ContainerId) -> Result<Option<RewritePlan>> {
-        unimplemented!()
+        self.read_container(container, |state| state.plan_rewrite(container))
     }
 
     /// Plans to move as much of `stripe` as fits in a stripe with `data_count_max` data fragments. Repeat it after each
@@ -132,13 +168,16 @@ impl GroupIndex {
         stripe: StripeId,
         data_count_max: u8,
     ) -> Result<Option<RewritePlan>> {
-        unimplemented!()
+        self.read_container(container, |state| state.plan_stripe_rewrite(container, stripe, data_count_max))
     }
 
     /// Applies a swap, however old its plan is. A repeat has no effect. If nothing references the new stripe, it is
     /// among the freed ones.
     pub fn apply_swap(&mut self, swap: &Swap) -> Vec<StripeLocation> {
-        unimplemented!()
+        match self.containers.get_mut(&swap.container) {
+            Some(container) => container.apply_swap(swap),
+            None => swap.stripe.iter().cloned().collect(),
+        }
     }
 }
 
@@ -146,17 +185,20 @@ impl GroupIndex {
 impl GroupIndex {
     /// Returns where a stripe's fragments are.
     pub fn get_stripe(&self, container: ContainerId, stripe: StripeId) -> Option<StripeLocation> {
-        unimplemented!()
+        let stripes = &self.containers.get(&container)?.stripes;
+        stripes.find_slot(stripe).map(|slot| stripes.get_location(slot))
     }
 
     /// Returns whether the index records `holder` as the holder of `fragment`.
     pub fn is_copy_referenced(&self, container: ContainerId, fragment: FragmentId, holder: ServerId) -> bool {
-        unimplemented!()
+        self.containers.get(&container).is_some_and(|container| container.stripes.get_holder(fragment) == Some(holder))
     }
 
     /// Returns each distinct holder list with its container and stripe count. There are few, however many stripes.
     pub fn iterate_holder_lists(&self) -> impl Iterator<Item = (ContainerId, &[ServerId], u64)> {
-        std::iter::empty()
+        self.containers.iter().flat_map(|(&id, container)| {
+            container.stripes.iterate_holder_lists().map(move |(holders, count)| (id, holders, count))
+        })
     }
 
     /// Returns up to `limit` stripes whose holder list satisfies `is_selected`, which is called once per distinct list.
@@ -167,13 +209,13 @@ impl GroupIndex {
         limit: usize,
         is_selected: impl FnMut(&[ServerId]) -> bool,
     ) -> StripePage {
-        unimplemented!()
+        self.read_container(container, |container| container.stripes.list_page(cursor, limit, is_selected))
     }
 
     /// Replaces a fragment's holder, unless the stripe is gone, the holder is not `old_holder`, or `new_holder` holds
     /// another fragment of the stripe. Returns whether `new_holder` holds the fragment now, so a repeat returns `true`.
     pub fn apply_relocation(&mut self, relocation: &Relocation) -> bool {
-        unimplemented!()
+        self.containers.get_mut(&relocation.container).is_some_and(|container| container.stripes.relocate(relocation))
     }
 }
 
@@ -181,11 +223,48 @@ impl GroupIndex {
 impl GroupIndex {
     /// Serializes the index. Indexes that applied the same calls have the same encoding.
     pub fn encode(&self) -> Vec<u8> {
-        unimplemented!()
+        crate::checkpoint::encode_index(self)
     }
 
     /// Restores an index that behaves exactly like the encoded one. Fails with `Malformed` on inconsistent bytes.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        unimplemented!()
+        crate::checkpoint::decode_index(bytes)
+    }
+}
+
+impl GroupIndex {
+    fn read_container<T>(&self, container: ContainerId, read: impl FnOnce(&Container) -> T) -> T {
+        match self.containers.get(&container) {
+            Some(container) => read(container),
+            None => read(&Container::default()),
+        }
+    }
+
+    fn find_intents(&self, container: ContainerId, scope: &QueryScope, epoch: Epoch) -> impl Iterator<Item = CommitId> {
+        self.intents.iter().filter_map(move |(id, intent)| {
+            let is_relevant = intent.update.container == container && intent.proposal <= epoch;
+            (is_relevant && intent.update.iterate_mutations().any(|mutation| scope.overlaps(mutation))).then_some(*id)
+        })
+    }
+
+    fn resolve_intent(&mut self, id: CommitId, epoch: Option<Epoch>) -> Vec<StripeLocation> {
+        let Some(intent) = self.intents.remove(&id) else { return Vec::new() };
+        let container = self.containers.entry(intent.update.container).or_default();
+        if let Some(epoch) = epoch {
+            container.apply_writes(&intent.update, &intent.slots, epoch);
+        }
+        container.release_stripes(&intent.slots)
+    }
+
+    /// Returns `retention` with the horizon and the extra pins that the container's pending intents need.
+    fn restrict_retention(&self, container: ContainerId, retention: &Retention) -> Retention {
+        let mut restricted = retention.clone();
+        for intent in self.intents.values().filter(|intent| intent.update.container == container) {
+            restricted.horizon = restricted.horizon.min(Epoch(intent.proposal.0.saturating_sub(1)));
+            restricted.pins.extend(intent.update.iterate_rollback_epochs());
+        }
+        restricted.pins.sort_unstable();
+        restricted.pins.dedup();
+        restricted
     }
 }

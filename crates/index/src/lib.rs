@@ -1,9 +1,37 @@
-//! The in-memory version index of one group.
-#![allow(unused_variables, dead_code)]
+//! The in-memory version index of one group: a deterministic function of the group's log.
+//!
+//! The index resolves overlaps when a write is applied, not when it is read. A chunk is a set of *pieces*: parts of
+//! extents, each visible during one interval of epochs. The pieces that are visible at any one epoch are disjoint, so a
+//! lookup is a range search in space and time that never examines a hidden version.
+//!
+//! Pieces reference extents, and extents belong to stripes. Retention drops the pieces that no readable epoch sees,
+//! which frees stripes. A rewrite copies the live bytes of other stripes, and its swap redirects their pieces.
+//!
+//! No result, plan or step size depends on the shape of a tree or a hash table, so a replica that was restored from a
+//! checkpoint behaves exactly like one that replayed the log.
 
+mod arrays;
+mod bounds;
+mod changes;
+mod checkpoint;
+mod chunk;
+mod container;
 mod group_index;
+mod holder_lists;
+mod intent;
+mod merge;
+mod piece;
+mod query;
 mod records;
+mod retention;
+mod rewrite;
+mod slab;
+mod stripes;
+mod swap;
+mod tree;
 mod update;
+mod values;
+mod waste;
 
 pub use group_index::GroupIndex;
 pub use records::{Relocation, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};

@@ -1,11 +1,12 @@
 //! The records of background work: what a leader plans, and what its log then stores.
 
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, ContainerId, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId,
-    StripeId, StripeLocation, StripeSlice,
+    ChunkRegion, ContainerId, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId, StripeId,
+    StripeLocation, StripeSlice,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::Bounds;
 use crate::update::{reduce_receipts, validate_location};
 
 /// Adopts a container's retention, then does a bounded amount of the resulting work.
@@ -66,7 +67,7 @@ impl RewritePlan {
             let mut offset = 0;
             for target in &mut self.targets {
                 if let Some((object, chunk)) = target.chunk {
-                    let region = ChunkRegion { chunk, bounds: target.bounds.clone() };
+                    let region = ChunkRegion { chunk, bounds: target.bounds.to_box() };
                     target.checksum = Extent::new(self.container, object, region, stripe.id, offset).checksum;
                 }
                 offset += target.bounds.get_byte_count() as u32;
@@ -102,7 +103,7 @@ impl Swap {
 pub(crate) struct SwapTarget {
     /// The object and chunk index, or `None` for a slice of a single value.
     pub chunk: Option<(ObjectId, u64)>,
-    pub bounds: ChunkBox,
+    pub bounds: Bounds,
     pub checksum: u32,
     /// The parts of old extents that tile `bounds`.
     pub parts: Vec<SwapPart>,
@@ -113,7 +114,7 @@ pub(crate) struct SwapTarget {
 pub(crate) struct SwapPart {
     pub stripe: StripeId,
     pub extent_index: u32,
-    pub bounds: ChunkBox,
+    pub bounds: Bounds,
 }
 
 /// Advances a chunk's merge pass from row `start` to row `end`, or ends it.

@@ -1,0 +1,133 @@
+//! Lists what differs between two epochs, from metadata alone.
+//!
+//! A box differs if it was written or punched in between, unless both epochs see the same stored bytes, as they do
+//! after a rollback. A cursor names a row rather than a piece, so it stays valid when a swap cuts or merges pieces.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    Change, ChunkBox, ChunkRegion, Epoch, Error, ObjectId, QueryResult, RESULT_ENTRY_COUNT_MAX, Result, Span, ValueKey,
+    decode, encode,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::{get_rows_from, subtract_holes};
+use crate::chunk::{Chunk, ChunkKey};
+use crate::container::Container;
+use crate::piece::{Filter, LAST_EPOCH, Piece};
+use crate::query::RESULT_BYTES_MAX;
+use crate::values::{make_first_key, select_visible};
+
+/// The first position that a page has not covered. In each object the chunks precede the values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Cursor {
+    Row(ChunkKey, u32),
+    Value(ValueKey),
+}
+
+#[derive(Default)]
+struct Page {
+    changes: Vec<Change>,
+    key_bytes: usize,
+}
+
+impl Page {
+    fn is_full(&self) -> bool {
+        self.changes.len() >= RESULT_ENTRY_COUNT_MAX || self.key_bytes >= RESULT_BYTES_MAX
+    }
+
+    /// Adds the changed `boxes` of a chunk, clipped to the rows that fit.
+    fn add_boxes(&mut self, key: ChunkKey, mut boxes: Vec<ChunkBox>) -> ControlFlow<Cursor> {
+        boxes.sort_unstable();
+        let mut end_row = boxes.get(RESULT_ENTRY_COUNT_MAX - self.changes.len()).map(|excluded| excluded.0[0].start);
+        if self.changes.is_empty() && end_row == boxes.first().map(|first| first.0[0].start) {
+            // One row has more boxes than a page, and the cursor must still advance.
+            end_row = end_row.map(|row| row + 1);
+        }
+        let rows = Span::from_bounds(0, end_row.unwrap_or(u32::MAX));
+        let regions = boxes
+            .into_iter()
+            .filter_map(|bounds| Some(ChunkRegion { chunk: key.chunk, bounds: clip_rows(bounds, rows)? }));
+        self.changes.extend(regions.map(|region| Change::Region(key.object, region)));
+        end_row.map_or(ControlFlow::Continue(()), |row| ControlFlow::Break(Cursor::Row(key, row)))
+    }
+}
+
+impl Container {
+    pub fn list_changes(&self, base: Epoch, cursor: Option<&[u8]>, epoch: Epoch) -> Result<QueryResult> {
+        if base.min(LAST_EPOCH) > epoch {
+            return Err(Error::InvalidArgument(format!("base epoch {base} is above the query's epoch {epoch}")));
+        }
+        self.check_readable(base)?;
+        let start = match cursor {
+            Some(bytes) => decode(bytes)?,
+            None => Cursor::Row(ChunkKey { object: ObjectId(0), chunk: 0, dimension_count: 0 }, 0),
+        };
+        let mut page = Page::default();
+        let cursor = self.fill_page(&mut page, &start, base, epoch).break_value().map(|cursor| encode(&cursor).into());
+        Ok(QueryResult::Changes { changes: page.changes, cursor })
+    }
+
+    fn fill_page(&self, page: &mut Page, start: &Cursor, base: Epoch, epoch: Epoch) -> ControlFlow<Cursor> {
+        let (first_chunk, first_key) = match start {
+            Cursor::Row(key, _) => (*key, make_first_key(key.object, Bytes::new())),
+            Cursor::Value(key) => {
+                (ChunkKey { object: key.object, chunk: u64::MAX, dimension_count: u8::MAX }, key.clone())
+            }
+        };
+        let mut chunks = self.chunks.slots.range(first_chunk..).peekable();
+        let mut values = self.values.versions.range(first_key..).peekable();
+        loop {
+            let next_value_object = values.peek().map(|(key, _)| key.object);
+            if let Some((&key, &slot)) =
+                chunks.next_if(|(key, _)| next_value_object.is_none_or(|object| key.object <= object))
+            {
+                let first_row = match *start {
+                    Cursor::Row(first_chunk, row) if first_chunk == key => row,
+                    _ => 0,
+                };
+                if page.is_full() {
+                    return ControlFlow::Break(Cursor::Row(key, first_row));
+                }
+                page.add_boxes(key, find_changed_boxes(&self.chunks.slab[slot], first_row, base, epoch))?;
+            } else if let Some((key, versions)) = values.next() {
+                if page.is_full() {
+                    return ControlFlow::Break(Cursor::Value(key.clone()));
+                }
+                let [old, new] = [base, epoch].map(|epoch| select_visible(versions, epoch).map(|(_, value)| value));
+                if old != new {
+                    page.key_bytes += key.dkey.len() + key.akey.len();
+                    page.changes.push(Change::Value(key.clone()));
+                }
+            } else {
+                return ControlFlow::Continue(());
+            }
+        }
+    }
+}
+
+/// Returns disjoint boxes that cover what differs from `first_row` on.
+fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) -> Vec<ChunkBox> {
+    if chunk.last_epoch <= base {
+        return Vec::new();
+    }
+    let rows = [get_rows_from(first_row)];
+    let subtract_visible = |piece: &Piece, other_epoch: Epoch, is_hole: &dyn Fn(&Piece) -> bool| {
+        let others = chunk.find_pieces(&Filter::select_visible(&piece.footprint.bounds, other_epoch));
+        let holes = others.into_iter().filter(|other| is_hole(other)).map(|other| &other.footprint.bounds);
+        subtract_holes(piece.footprint.bounds.to_box(), holes.collect())
+    };
+    let written = (chunk.find_pieces(&Filter::select_visible(&rows, epoch)).into_iter())
+        .filter(|piece| piece.footprint.write_epoch > base)
+        .flat_map(|piece| subtract_visible(piece, base, &|other| other.extent == piece.extent));
+    let punched = (chunk.find_pieces(&Filter::select_visible(&rows, base)).into_iter())
+        .filter(|piece| piece.footprint.end <= epoch)
+        .flat_map(|piece| subtract_visible(piece, epoch, &|_| true));
+    written.chain(punched).filter_map(|bounds| clip_rows(bounds, rows[0])).collect()
+}
+
+fn clip_rows(mut bounds: ChunkBox, rows: Span) -> Option<ChunkBox> {
+    bounds.0[0] = bounds.0[0].intersect(rows)?;
+    Some(bounds)
+}

@@ -1,0 +1,114 @@
+//! The chunks of a container's arrays.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, RangeInclusive};
+
+use epochstore_protocol::{ChunkRegion, Epoch, ObjectId, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::merge::MergeState;
+use crate::piece::{Filter, Footprint, Piece};
+use crate::slab::Slab;
+use crate::tree::PieceTree;
+use crate::update::check_dimension_count;
+
+/// Two intents can pass their checks and still disagree on a chunk's dimension count. Applying them cannot fail, so
+/// the count is part of the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkKey {
+    pub object: ObjectId,
+    pub chunk: u64,
+    pub dimension_count: u8,
+}
+
+impl ChunkKey {
+    pub fn new(object: ObjectId, region: &ChunkRegion) -> Self {
+        Self { object, chunk: region.chunk, dimension_count: region.bounds.0.len() as u8 }
+    }
+
+    /// Returns the keys from `first` to `last`, which are (object, chunk index) pairs.
+    pub fn make_range(first: (ObjectId, u64), last: (ObjectId, u64)) -> RangeInclusive<Self> {
+        Self { object: first.0, chunk: first.1, dimension_count: 0 }..=Self {
+            object: last.0,
+            chunk: last.1,
+            dimension_count: u8::MAX,
+        }
+    }
+}
+
+/// The pieces of one chunk. Hidden pieces have their own tree, so that they cost a read of the latest state nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub key: ChunkKey,
+    pub latest: PieceTree,
+    pub history: PieceTree,
+    /// The highest epoch at which the chunk changed.
+    pub last_epoch: Epoch,
+    pub merge: MergeState,
+}
+
+impl Chunk {
+    pub fn get_tree_mut(&mut self, footprint: &Footprint) -> &mut PieceTree {
+        if footprint.is_latest() { &mut self.latest } else { &mut self.history }
+    }
+
+    pub fn get_piece_count(&self) -> usize {
+        self.latest.get_piece_count() + self.history.get_piece_count()
+    }
+
+    pub fn visit_pieces<'a>(
+        &'a self,
+        filter: &Filter,
+        mut visit: impl FnMut(&'a Piece) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        self.latest.visit(filter, &mut visit)?;
+        self.history.visit(filter, &mut visit)
+    }
+
+    /// Returns the pieces that match `filter`, in no particular order.
+    pub fn find_pieces(&self, filter: &Filter) -> Vec<&Piece> {
+        let mut pieces = Vec::new();
+        self.latest.collect_into(filter, &mut pieces);
+        self.history.collect_into(filter, &mut pieces);
+        pieces
+    }
+
+    /// Returns copies of the pieces that match `filter` and `predicate`, in no particular order.
+    pub fn copy_pieces(&self, filter: &Filter, predicate: impl Fn(&Piece) -> bool) -> Vec<Piece> {
+        self.find_pieces(filter).into_iter().filter(|piece| predicate(piece)).cloned().collect()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChunkTable {
+    pub slab: Slab<Chunk>,
+    #[serde(skip)]
+    pub slots: BTreeMap<ChunkKey, u32>,
+}
+
+impl ChunkTable {
+    pub fn find_or_create_slot(&mut self, key: ChunkKey) -> u32 {
+        *self.slots.entry(key).or_insert_with(|| {
+            let (latest, history, last_epoch, merge) = Default::default();
+            self.slab.insert(Chunk { key, latest, history, last_epoch, merge })
+        })
+    }
+
+    /// Returns the chunk of `region`, or an error if that chunk has another dimension count.
+    pub fn find_chunk(&self, object: ObjectId, region: &ChunkRegion) -> Result<Option<&Chunk>> {
+        if let Some(&slot) = self.slots.get(&ChunkKey::new(object, region)) {
+            return Ok(Some(&self.slab[slot]));
+        }
+        let position = (object, region.chunk);
+        for (key, _) in self.slots.range(ChunkKey::make_range(position, position)) {
+            check_dimension_count(object, region, key.dimension_count.into())?;
+        }
+        Ok(None)
+    }
+
+    /// Returns the slots of the chunks of one object, or of all objects, in key order.
+    pub fn list_slots(&self, object: Option<ObjectId>) -> Vec<u32> {
+        let (first, last) = (object.unwrap_or(ObjectId(0)), object.unwrap_or(ObjectId(u128::MAX)));
+        self.slots.range(ChunkKey::make_range((first, 0), (last, u64::MAX))).map(|(_, &slot)| slot).collect()
+    }
+}

@@ -1,0 +1,94 @@
+//! Pending parts of cross-group commits, and the test whether one can affect a read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochstore_protocol::{ChunkRegion, Epoch, Mutation, ObjectId, Query, ValueKey};
+use serde::{Deserialize, Serialize};
+
+use crate::IndexUpdate;
+use crate::bounds::Bounds;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    pub proposal: Epoch,
+    pub update: IndexUpdate,
+    /// The slot of each stripe of `update`, or `None` if its id already existed.
+    pub slots: Vec<Option<u32>>,
+}
+
+/// A superset of what a query reads.
+pub enum QueryScope<'a> {
+    Container,
+    /// The bounding box in each chunk of an object.
+    Regions(ObjectId, BTreeMap<u64, Bounds>),
+    Chunks(ObjectId),
+    Keys(BTreeSet<&'a ValueKey>),
+    DkeyPrefix(ObjectId, &'a [u8]),
+}
+
+impl<'a> QueryScope<'a> {
+    pub fn new(query: &'a Query) -> Self {
+        match query {
+            Query::Extents { object, regions } => {
+                let mut chunks = BTreeMap::<u64, Bounds>::new();
+                for ChunkRegion { chunk, bounds } in regions {
+                    chunks.entry(*chunk).or_insert_with(|| bounds.into()).include(&bounds.0);
+                }
+                Self::Regions(*object, chunks)
+            }
+            Query::Values(keys) => Self::Keys(keys.iter().collect()),
+            Query::ListKeys { object, dkey_prefix, .. } => Self::DkeyPrefix(*object, dkey_prefix),
+            Query::ListChunks { object, .. } => Self::Chunks(*object),
+            Query::Changes { .. } => Self::Container,
+        }
+    }
+
+    pub fn overlaps(&self, mutation: &Mutation) -> bool {
+        match mutation {
+            Mutation::WriteExtents { object, extents, .. } => {
+                self.overlaps_regions(*object, extents.iter().map(|extent| &extent.region))
+            }
+            Mutation::PunchExtents { object, regions } => self.overlaps_regions(*object, regions.iter()),
+            Mutation::PutValue { key, .. } | Mutation::PunchValue(key) => match self {
+                Self::Keys(keys) => keys.contains(key),
+                _ => self.overlaps_dkey(key.object, &key.dkey),
+            },
+            Mutation::PunchDkey { object, dkey } => self.overlaps_dkey(*object, dkey),
+            Mutation::PunchObject(object)
+            | Mutation::DestroyObject(object)
+            | Mutation::Rollback { object: Some(object), .. } => self.overlaps_object(*object),
+            Mutation::Rollback { object: None, .. } => true,
+            Mutation::Require { .. } | Mutation::RaiseWriteFence(_) => false,
+        }
+    }
+
+    fn overlaps_regions<'r>(&self, object: ObjectId, mut regions: impl Iterator<Item = &'r ChunkRegion>) -> bool {
+        match self {
+            Self::Regions(own_object, chunks) => {
+                *own_object == object
+                    && regions.any(|region| chunks.get(&region.chunk).is_some_and(|own| own.overlaps(&region.bounds.0)))
+            }
+            Self::Container | Self::Chunks(_) => self.overlaps_object(object),
+            Self::Keys(_) | Self::DkeyPrefix(..) => false,
+        }
+    }
+
+    fn overlaps_dkey(&self, object: ObjectId, dkey: &[u8]) -> bool {
+        match self {
+            Self::Container => true,
+            Self::Keys(keys) => keys.iter().any(|key| key.object == object && key.dkey == dkey),
+            Self::DkeyPrefix(own_object, prefix) => *own_object == object && dkey.starts_with(prefix),
+            Self::Regions(..) | Self::Chunks(_) => false,
+        }
+    }
+
+    fn overlaps_object(&self, object: ObjectId) -> bool {
+        match self {
+            Self::Container => true,
+            Self::Keys(keys) => keys.iter().any(|key| key.object == object),
+            Self::Regions(own_object, _) | Self::Chunks(own_object) | Self::DkeyPrefix(own_object, _) => {
+                *own_object == object
+            }
+        }
+    }
+}

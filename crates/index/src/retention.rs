@@ -1,0 +1,204 @@
+//! Drops what no readable epoch sees, in bounded steps.
+//!
+//! Everything that has ended is in one set, ordered by the epoch at which it ended. When the horizon advances from H0 to
+//! H1, only what ended in (H0, H1] can become invisible. When pin P is removed, only what ended between P and the next
+//! readable epoch can. Each such range is a sweep, so the cost does not depend on how much other pins retain.
+
+use std::ops::Bound;
+
+use epochstore_protocol::{ContainerId, ContainerUsage, Epoch, ObjectId, Retention, StripeLocation, ValueKey};
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::Bounds;
+use crate::container::{Container, PunchScope};
+use crate::piece::{Footprint, LAST_EPOCH};
+use crate::waste::clamp_data_count;
+
+/// The count of entries that one step examines.
+const STEP_ENTRY_COUNT: usize = 2048;
+/// More sweeps than this are replaced by one that covers them all.
+const SWEEP_COUNT_MAX: usize = 256;
+
+/// Something that ends at an epoch. The rare variants are boxed to keep the common one small.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    Piece {
+        chunk_slot: u32,
+        start: Epoch,
+        bounds: Bounds,
+    },
+    /// The version of this key before the one at the epoch.
+    Version(Box<ValueKey>),
+    Punch(Box<PunchScope>),
+    /// The tombstone of a destroyed object.
+    Tombstone(Box<ObjectId>),
+    /// Sorts after everything else at its epoch. It is only a range bound.
+    Last,
+}
+
+pub type Expiry = (Epoch, Subject);
+
+pub fn make_piece_expiry(chunk_slot: u32, footprint: &Footprint) -> Expiry {
+    (footprint.end, Subject::Piece { chunk_slot, start: footprint.start, bounds: footprint.bounds.clone() })
+}
+
+/// The expiries above `after`, up to and including those at `last_epoch`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sweep {
+    after: Expiry,
+    last_epoch: Epoch,
+}
+
+impl Container {
+    /// Returns the lowest readable epoch at or above `epoch`. No read can tell apart two epochs with the same result.
+    pub fn round_up_to_readable(&self, epoch: Epoch) -> Epoch {
+        let Retention { horizon, pins, .. } = &self.retention;
+        pins.get(pins.partition_point(|&pin| pin < epoch)).copied().unwrap_or(epoch.max(*horizon))
+    }
+
+    /// Returns whether some epoch from `start` up to, but excluding, `end` is readable.
+    pub fn is_interval_readable(&self, start: Epoch, end: Epoch) -> bool {
+        self.round_up_to_readable(start) < end
+    }
+
+    pub fn has_retention_work(&self, retention: &Retention, data_count_max: u8) -> bool {
+        let first_epoch = Epoch(self.retention.horizon.0.saturating_add(1));
+        let has_new_work = || {
+            self.iterate_removed_pins(retention).next().is_some()
+                || self.find_horizon_work(first_epoch).is_some_and(|epoch| epoch <= retention.horizon)
+        };
+        self.has_unfinished_step()
+            || clamp_data_count(data_count_max) != self.stripes.waste.get_data_count_max()
+            || (retention.version >= self.retention.version && has_new_work())
+    }
+
+    pub fn apply_retention(&mut self, retention: Retention, data_count_max: u8) -> Vec<StripeLocation> {
+        if retention.version >= self.retention.version {
+            self.adopt_retention(retention);
+        }
+        if clamp_data_count(data_count_max) != self.stripes.waste.get_data_count_max() {
+            self.stripes.set_data_count_max(data_count_max);
+        }
+        let mut examined_count = 0;
+        while examined_count < STEP_ENTRY_COUNT {
+            // Measuring last examines an extent once, however many of its pieces the sweeps drop.
+            if let Some(expiry) = self.advance_sweep() {
+                self.expire_subject(expiry);
+            } else if let Some(extent) = self.unmeasured_extents.pop_first() {
+                examined_count += self.measure_extent(extent);
+            } else {
+                break;
+            }
+            examined_count += 1;
+        }
+        self.stripes.take_freed()
+    }
+
+    pub fn get_usage(&self, container: ContainerId, retention: Option<&Retention>) -> ContainerUsage {
+        let removed_pin = retention
+            .filter(|retention| retention.version >= self.retention.version)
+            .and_then(|retention| self.iterate_removed_pins(retention).next());
+        let pending_epochs = [
+            removed_pin,
+            self.sweeps.iter().map(|sweep| sweep.after.0).min(),
+            self.has_unfinished_step().then_some(self.retention.horizon),
+            self.find_horizon_work(Epoch::ZERO),
+        ];
+        let tombstone_count = self.punches.len() + self.destroyed_objects.len();
+        ContainerUsage {
+            container,
+            index_entry_count: self.piece_count + self.values.version_count + tombstone_count as u64,
+            stripe_count: self.stripes.get_stripe_count() as u64,
+            live_bytes: self.stripes.waste.live_bytes,
+            stored_bytes: self.stripes.waste.stored_bytes,
+            pending_aggregation_epoch: pending_epochs.into_iter().flatten().min(),
+        }
+    }
+
+    fn has_unfinished_step(&self) -> bool {
+        !self.sweeps.is_empty() || !self.unmeasured_extents.is_empty()
+    }
+
+    /// Returns the lowest epoch, from `first_epoch` on, that gives work once the horizon has reached it.
+    fn find_horizon_work(&self, first_epoch: Epoch) -> Option<Epoch> {
+        let epochs = [
+            self.find_expiry_after(&(self.retention.horizon, Subject::Last)).map(|expiry| expiry.0),
+            self.merge_queue.range((first_epoch, 0)..).next().map(|&(epoch, _)| epoch),
+            self.stripes.waste.find_candidate_epoch(first_epoch).filter(|_| self.can_reduce_waste(Epoch::MAX)),
+        ];
+        epochs.into_iter().flatten().min()
+    }
+
+    fn find_expiry_after(&self, after: &Expiry) -> Option<&Expiry> {
+        self.expiries.range((Bound::Excluded(after), Bound::Unbounded)).next()
+    }
+
+    fn iterate_removed_pins(&self, retention: &Retention) -> impl Iterator<Item = Epoch> {
+        self.retention.pins.iter().copied().filter(|pin| retention.pins.binary_search(pin).is_err())
+    }
+
+    fn adopt_retention(&mut self, mut retention: Retention) {
+        let old_horizon = self.retention.horizon;
+        let removed_pins: Vec<_> = self.iterate_removed_pins(&retention).collect();
+        retention.horizon = retention.horizon.min(LAST_EPOCH).max(old_horizon);
+        // An epoch that was unreadable once may have lost versions, so a pin cannot bring it back.
+        retention.pins.retain(|&pin| pin < retention.horizon && self.retention.is_readable(pin));
+        self.retention = retention;
+        for &pin in &removed_pins {
+            self.add_sweep(pin, self.round_up_to_readable(pin).min(old_horizon));
+        }
+        self.add_sweep(old_horizon, self.retention.horizon);
+        if let Some(&first_pin) = removed_pins.first() {
+            self.repeat_merge_passes(first_pin);
+        }
+    }
+
+    fn add_sweep(&mut self, after_epoch: Epoch, last_epoch: Epoch) {
+        match self.sweeps.back_mut() {
+            _ if after_epoch >= last_epoch => {}
+            Some(sweep) if sweep.last_epoch == after_epoch => sweep.last_epoch = last_epoch,
+            _ => self.sweeps.push_back(Sweep { after: (after_epoch, Subject::Last), last_epoch }),
+        }
+        if self.sweeps.len() > SWEEP_COUNT_MAX {
+            self.sweeps = [Sweep { after: (Epoch::ZERO, Subject::Last), last_epoch: self.retention.horizon }].into();
+        }
+    }
+
+    /// Returns the next expiry to examine.
+    fn advance_sweep(&mut self) -> Option<Expiry> {
+        loop {
+            let sweep = self.sweeps.front()?;
+            if let Some(expiry) =
+                self.find_expiry_after(&sweep.after).filter(|expiry| expiry.0 <= sweep.last_epoch).cloned()
+            {
+                self.sweeps[0].after = expiry.clone();
+                return Some(expiry);
+            }
+            self.sweeps.pop_front();
+        }
+    }
+
+    fn expire_subject(&mut self, expiry: Expiry) {
+        let epoch = expiry.0;
+        match &expiry.1 {
+            &Subject::Piece { chunk_slot, start, ref bounds } if !self.is_interval_readable(start, epoch) => {
+                let footprint = Footprint { bounds: bounds.clone(), start, end: epoch, write_epoch: start };
+                if let Some(piece) = self.detach_piece(chunk_slot, &footprint).filter(|piece| !piece.is_tombstone()) {
+                    self.release_extent(piece.extent, true);
+                }
+                self.remove_chunk_if_empty(chunk_slot);
+            }
+            Subject::Version(key) => self.expire_version(key, epoch),
+            Subject::Punch(scope) => {
+                self.punches.remove(&(PunchScope::clone(scope), epoch));
+                self.expiries.remove(&expiry);
+            }
+            Subject::Tombstone(object) => {
+                self.destroyed_objects.remove(object);
+                self.dropped_tombstone_epoch = self.dropped_tombstone_epoch.max(epoch);
+                self.expiries.remove(&expiry);
+            }
+            Subject::Piece { .. } | Subject::Last => {}
+        }
+    }
+}

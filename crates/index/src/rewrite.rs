@@ -1,0 +1,172 @@
+//! Plans the payload of a new stripe from the live bytes of old ones.
+//!
+//! Planning reaches a fixed point whatever shape the new stripes get. A plan either fills half of a stripe, whose result
+//! is then exempt until it loses bytes, or it takes all candidates, and a single result of that is not rewritten alone.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use epochstore_protocol::{ContainerId, Epoch, FRAGMENT_BYTES_MAX, Result, Span, StripeId, StripeSlice};
+
+use crate::RewritePlan;
+use crate::bounds::Bounds;
+use crate::container::Container;
+use crate::piece::Piece;
+use crate::records::{MergeProgress, SwapPart, SwapTarget};
+use crate::stripes::{ExtentRef, Origin};
+use crate::update::verify_extent;
+use crate::waste::clamp_data_count;
+
+/// Upper bound of the parts in one plan, which bounds the size of its log entry and the time to apply it.
+pub const PART_COUNT_MAX: usize = 4096;
+
+pub fn get_payload_bytes_max(data_count: u8) -> u64 {
+    u64::from(clamp_data_count(data_count)) * u64::from(FRAGMENT_BYTES_MAX)
+}
+
+/// The parts of extents that a plan copies.
+struct Selection {
+    parts: Vec<Piece>,
+    payload_bytes: u64,
+    payload_bytes_max: u64,
+}
+
+impl Selection {
+    fn new(data_count_max: u8) -> Self {
+        Self { parts: Vec::new(), payload_bytes: 0, payload_bytes_max: get_payload_bytes_max(data_count_max) }
+    }
+
+    /// Breaks when the selection is full. Cuts `part` only if the selection would otherwise be less than half full.
+    fn add_part(&mut self, part: Piece) -> ControlFlow<()> {
+        let byte_count = part.footprint.bounds.get_byte_count();
+        if self.parts.len() < PART_COUNT_MAX && self.payload_bytes + byte_count <= self.payload_bytes_max {
+            self.payload_bytes += byte_count;
+            self.parts.push(part);
+            return ControlFlow::Continue(());
+        }
+        if self.parts.len() == PART_COUNT_MAX || self.payload_bytes >= self.payload_bytes_max / 2 {
+            return ControlFlow::Break(());
+        }
+        part.footprint.bounds.split_in_half().into_iter().try_for_each(|half| self.add_part(part.with_bounds(half)))
+    }
+}
+
+impl Container {
+    pub fn has_rewrite_work(&self) -> bool {
+        // Until the sweeps end, a plan could copy bytes that are about to be dropped.
+        self.sweeps.is_empty()
+            && (self.find_due_merge_pass().is_some() || self.can_reduce_waste(self.retention.horizon))
+    }
+
+    /// Returns whether rewriting the candidates up to `horizon` would gain anything.
+    pub fn can_reduce_waste(&self, horizon: Epoch) -> bool {
+        let mut candidates = self.stripes.waste.iterate_candidates(horizon).map(|slot| self.stripes.get_stripe(slot));
+        candidates.next().is_some_and(|first| {
+            first.origin == Origin::Commit || first.live_bytes < first.payload_bytes || candidates.next().is_some()
+        })
+    }
+
+    pub fn plan_rewrite(&self, container: ContainerId) -> Result<Option<RewritePlan>> {
+        if !self.has_rewrite_work() {
+            return Ok(None);
+        }
+        let horizon = self.retention.horizon;
+        let mut selection = Selection::new(self.stripes.waste.get_data_count_max());
+        if let Some((chunk_slot, first_row)) = self.find_due_merge_pass()
+            && !(self.was_last_swap_merge && self.can_reduce_waste(horizon))
+        {
+            let (pieces, progress) = self.select_merge_pieces(chunk_slot, first_row, selection.payload_bytes_max);
+            return self.build_plan(container, pieces, Some(progress)).map(Some);
+        }
+        let _ = self
+            .stripes
+            .waste
+            .iterate_candidates(horizon)
+            .try_for_each(|slot| self.select_stripe(slot, &mut selection));
+        self.build_plan(container, selection.parts, None).map(Some)
+    }
+
+    pub fn plan_stripe_rewrite(
+        &self,
+        container: ContainerId,
+        stripe: StripeId,
+        data_count_max: u8,
+    ) -> Result<Option<RewritePlan>> {
+        let slot = self.stripes.find_slot(stripe).filter(|&slot| !self.stripes.get_stripe(slot).is_held);
+        let Some(slot) = slot else { return Ok(None) };
+        let mut selection = Selection::new(data_count_max);
+        let _ = self.select_stripe(slot, &mut selection);
+        self.build_plan(container, selection.parts, None).map(Some)
+    }
+
+    fn select_stripe(&self, slot: u32, selection: &mut Selection) -> ControlFlow<()> {
+        let extents = (0..).zip(self.stripes.get_stripe(slot).extents.iter());
+        for (index, stored) in extents.filter(|(_, stored)| stored.reference_count > 0) {
+            let extent = ExtentRef { slot, index };
+            let mut parts = if stored.is_value {
+                let ranges = self.find_live_ranges(extent).into_iter();
+                ranges.map(|range| Piece::new(Bounds::Linear(range), Epoch::ZERO, extent)).collect()
+            } else {
+                self.find_live_parts(extent).0
+            };
+            if parts.iter().map(|part| part.footprint.bounds.get_byte_count()).sum::<u64>()
+                == stored.bounds.get_byte_count()
+            {
+                parts = vec![parts[0].with_bounds(stored.bounds.clone())];
+            }
+            parts.into_iter().try_for_each(|part| selection.add_part(part))?;
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Lays out `parts` in array order, so that adjacent ones become one extent.
+    fn build_plan(
+        &self,
+        container: ContainerId,
+        parts: Vec<Piece>,
+        progress: Option<MergeProgress>,
+    ) -> Result<RewritePlan> {
+        let sources = self.stripes.get_locations(parts.iter().map(|part| part.extent.slot).collect());
+        let mut plan = RewritePlan { container, slices: Vec::new(), sources, targets: Vec::new(), progress };
+        let mut parts_by_chunk = BTreeMap::<_, Vec<Piece>>::new();
+        for part in parts {
+            let stored = self.stripes.get_extent(part.extent);
+            let key = (!stored.is_value).then(|| self.chunks.slab[stored.chunk_slot].key);
+            if let Some(key) = key {
+                // The new descriptor gets a new checksum, which must not vouch for a damaged old one.
+                verify_extent(container, key.object, &self.stripes.get_descriptor(part.extent, key.chunk))?;
+            }
+            parts_by_chunk.entry(key).or_default().push(part);
+        }
+        for (key, mut parts) in parts_by_chunk {
+            self.sort_for_merge(&mut parts);
+            for run in parts.chunk_by(|first, second| key.is_some() && self.can_merge(first, second)) {
+                let mut bounds = run[0].footprint.bounds.clone();
+                run.iter().for_each(|part| bounds.include(&part.footprint.bounds));
+                let parts = run.iter().map(|part| self.append_slices(part, &mut plan.slices)).collect();
+                plan.targets.push(SwapTarget {
+                    chunk: key.map(|key| (key.object, key.chunk)),
+                    bounds,
+                    checksum: 0,
+                    parts,
+                });
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Appends the payload ranges of `part` to `slices`, and returns its description for the swap.
+    fn append_slices(&self, part: &Piece, slices: &mut Vec<StripeSlice>) -> SwapPart {
+        let (stripe, stored) = (self.stripes.get_stripe(part.extent.slot).id, self.stripes.get_extent(part.extent));
+        part.footprint.bounds.to_box().visit_runs(&stored.bounds.to_box(), |run| {
+            let range = Span { start: stored.offset + run.start, ..run };
+            match slices.last_mut() {
+                Some(last) if last.stripe == stripe && last.range.get_end() == range.start => {
+                    last.range.length += range.length
+                }
+                _ => slices.push(StripeSlice { stripe, range }),
+            }
+        });
+        SwapPart { stripe, extent_index: part.extent.index, bounds: part.footprint.bounds.clone() }
+    }
+}

@@ -1,0 +1,432 @@
+//! A container's stripes and the extents in them, with reference counts and live bytes.
+
+use std::hash::BuildHasher;
+use std::ops::{Deref, DerefMut};
+
+use epochstore_protocol::{
+    ChunkRegion, Epoch, Extent, FragmentId, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeId, StripeLocation,
+    StripeShape,
+};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::bounds::Bounds;
+use crate::checkpoint::ensure_consistent;
+use crate::holder_lists::HolderLists;
+use crate::slab::Slab;
+use crate::update::validate_location;
+use crate::waste::WasteTracker;
+use crate::{Relocation, StripeCursor, StripePage};
+
+/// Upper bound of the stripes that one page of a scan examines.
+const SCAN_STRIPE_COUNT_MAX: usize = 65_536;
+
+/// Names an extent by its stripe's slot and its index in that stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExtentRef {
+    pub slot: u32,
+    pub index: u32,
+}
+
+impl ExtentRef {
+    /// The extent of a tombstone. `Option` would make every piece 8 bytes larger.
+    pub const NONE: Self = Self { slot: u32::MAX, index: 0 };
+}
+
+/// A box of an array as its writer described it, or a slice of a single value as a box that starts at 0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredExtent {
+    pub bounds: Bounds,
+    pub offset: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+    /// Meaningful while pieces reference the extent.
+    pub chunk_slot: u32,
+    /// The count of pieces or value slices that reference it.
+    #[serde(skip)]
+    pub reference_count: u32,
+    /// The bytes that some reference covers. Too high while the extent is in the container's `unmeasured_extents`.
+    pub live_bytes: u32,
+    pub is_value: bool,
+}
+
+impl StoredExtent {
+    /// Returns a fully live extent of the chunk in `chunk_slot`, or of a single value if that is `None`.
+    pub fn new(bounds: Bounds, offset: u32, checksum: u32, chunk_slot: Option<u32>) -> Self {
+        let (live_bytes, is_value) = (bounds.get_byte_count() as u32, chunk_slot.is_none());
+        Self { bounds, offset, checksum, chunk_slot: chunk_slot.unwrap_or(0), reference_count: 0, live_bytes, is_value }
+    }
+}
+
+/// A vector that stores a single extent inline. `SmallVec` would take 8 more bytes.
+#[derive(Clone, Debug)]
+pub enum ExtentList {
+    One(StoredExtent),
+    Many(Vec<StoredExtent>),
+}
+
+impl ExtentList {
+    fn push(&mut self, extent: StoredExtent) {
+        match self {
+            Self::One(first) => *self = Self::Many(vec![first.clone(), extent]),
+            Self::Many(extents) if extents.is_empty() => *self = Self::One(extent),
+            Self::Many(extents) => extents.push(extent),
+        }
+    }
+}
+
+impl Deref for ExtentList {
+    type Target = [StoredExtent];
+
+    fn deref(&self) -> &[StoredExtent] {
+        match self {
+            Self::One(extent) => std::slice::from_ref(extent),
+            Self::Many(extents) => extents,
+        }
+    }
+}
+
+impl DerefMut for ExtentList {
+    fn deref_mut(&mut self) -> &mut [StoredExtent] {
+        match self {
+            Self::One(extent) => std::slice::from_mut(extent),
+            Self::Many(extents) => extents,
+        }
+    }
+}
+
+impl Serialize for ExtentList {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self[..].serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ExtentList {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let extents = smallvec::SmallVec::<[StoredExtent; 1]>::deserialize(deserializer)?;
+        Ok(extents.into_inner().map_or_else(|extents| Self::Many(extents.into_vec()), |[extent]| Self::One(extent)))
+    }
+}
+
+/// What produced a stripe, which decides whether another rewrite can improve it while all its bytes are live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A commit.
+    Commit,
+    /// A rewrite that had little to copy. Only combining it with another stripe helps.
+    PartialRewrite,
+    /// A rewrite that reached half of a plan's limits. Nothing helps.
+    FullRewrite,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stripe {
+    pub id: StripeId,
+    /// At least the write epoch of everything that references it.
+    pub epoch: Epoch,
+    pub extents: ExtentList,
+    pub payload_bytes: u32,
+    pub data_count: u8,
+    holder_list: u32,
+    /// The sum over `extents`.
+    #[serde(skip)]
+    pub live_bytes: u32,
+    /// Whether an intent, or the call that is adding its extents, keeps it although nothing may reference it.
+    #[serde(skip)]
+    pub is_held: bool,
+    pub origin: Origin,
+}
+
+const _: () = assert!(size_of::<Option<Stripe>>() == 80);
+
+impl Stripe {
+    pub fn get_shape(&self) -> StripeShape {
+        StripeShape { payload_bytes: self.payload_bytes, data_count: self.data_count }
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        u64::from(self.get_shape().get_fragment_bytes()) * (u64::from(self.data_count) + PARITY_FRAGMENT_COUNT as u64)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StripeTable {
+    slab: Slab<Stripe>,
+    holder_lists: HolderLists,
+    pub waste: WasteTracker,
+    /// Slots by stripe id. It is never iterated, so its random seed affects no result.
+    #[serde(skip)]
+    slots: HashTable<u32>,
+    #[serde(skip)]
+    hasher: RandomState,
+    /// The stripes that the current call has freed.
+    #[serde(skip)]
+    freed: Vec<StripeLocation>,
+}
+
+/// Lookups.
+impl StripeTable {
+    pub fn get_stripe_count(&self) -> usize {
+        self.slab.get_item_count()
+    }
+
+    pub fn find_slot(&self, id: StripeId) -> Option<u32> {
+        self.slots.find(self.hasher.hash_one(id), |&slot| self.slab[slot].id == id).copied()
+    }
+
+    pub fn get_stripe(&self, slot: u32) -> &Stripe {
+        &self.slab[slot]
+    }
+
+    pub fn find_extent(&self, extent: ExtentRef) -> Option<&StoredExtent> {
+        self.slab.get(extent.slot)?.extents.get(extent.index as usize)
+    }
+
+    pub fn get_extent(&self, extent: ExtentRef) -> &StoredExtent {
+        &self.slab[extent.slot].extents[extent.index as usize]
+    }
+
+    /// Returns the descriptor that the writer of `extent` sent, given the index of its chunk.
+    pub fn get_descriptor(&self, extent: ExtentRef, chunk: u64) -> Extent {
+        let StoredExtent { bounds, offset, checksum, .. } = self.get_extent(extent);
+        let region = ChunkRegion { chunk, bounds: bounds.to_box() };
+        Extent { region, stripe: self.slab[extent.slot].id, offset: *offset, checksum: *checksum }
+    }
+
+    pub fn get_location(&self, slot: u32) -> StripeLocation {
+        let stripe = &self.slab[slot];
+        let holders = self.holder_lists.get_holders(stripe.holder_list).to_vec();
+        StripeLocation { id: stripe.id, shape: stripe.get_shape(), holders }
+    }
+
+    /// Returns the location of each stripe in `slots`, once, in ascending id order.
+    pub fn get_locations(&self, mut slots: Vec<u32>) -> Vec<StripeLocation> {
+        slots.sort_unstable();
+        slots.dedup();
+        let mut locations: Vec<_> = slots.into_iter().map(|slot| self.get_location(slot)).collect();
+        locations.sort_unstable_by_key(|location| location.id);
+        locations
+    }
+
+    pub fn list_locations(&self) -> Vec<StripeLocation> {
+        self.get_locations(self.slab.list_slots())
+    }
+
+    pub fn get_holder(&self, fragment: FragmentId) -> Option<ServerId> {
+        let holders = self.holder_lists.get_holders(self.slab[self.find_slot(fragment.stripe)?].holder_list);
+        holders.get(usize::from(fragment.index)).copied()
+    }
+
+    pub fn iterate_holder_lists(&self) -> impl Iterator<Item = (&[ServerId], u64)> {
+        self.holder_lists.iterate_lists().map(|(_, holders, stripe_count)| (holders, stripe_count))
+    }
+
+    pub fn list_page(
+        &self,
+        cursor: StripeCursor,
+        limit: usize,
+        mut is_selected: impl FnMut(&[ServerId]) -> bool,
+    ) -> StripePage {
+        let lists = self.holder_lists.iterate_lists().filter(|(_, holders, _)| is_selected(holders));
+        let selected_lists: Vec<u32> = lists.map(|(slot, ..)| slot).collect();
+        let mut page = StripePage::default();
+        if selected_lists.is_empty() {
+            return page;
+        }
+        for (examined_count, (slot, stripe)) in self.slab.iterate_from(cursor.0).enumerate() {
+            if page.stripes.len() >= limit.max(1) || examined_count == SCAN_STRIPE_COUNT_MAX {
+                page.cursor = Some(StripeCursor(slot));
+                break;
+            }
+            if selected_lists.binary_search(&stripe.holder_list).is_ok() {
+                page.stripes.push(self.get_location(slot));
+            }
+        }
+        page
+    }
+}
+
+/// Changes.
+impl StripeTable {
+    /// Adds a held stripe without extents. Returns `None` if the id exists.
+    pub fn hold_stripe(&mut self, location: &StripeLocation, origin: Origin) -> Option<u32> {
+        if self.find_slot(location.id).is_some() {
+            return None;
+        }
+        let slot = self.slab.insert(Stripe {
+            id: location.id,
+            epoch: Epoch::ZERO,
+            extents: ExtentList::Many(Vec::new()),
+            payload_bytes: location.shape.payload_bytes,
+            data_count: location.shape.data_count,
+            holder_list: self.holder_lists.acquire_list(&location.holders),
+            live_bytes: 0,
+            is_held: true,
+            origin,
+        });
+        self.register_stripe(slot);
+        Some(slot)
+    }
+
+    /// Ends the hold, which frees the stripe if it has no live bytes.
+    pub fn release_stripe(&mut self, slot: u32) {
+        self.modify_stripe(slot, |stripe| {
+            stripe.is_held = false;
+            if let ExtentList::Many(extents) = &mut stripe.extents {
+                extents.shrink_to_fit();
+            }
+        });
+    }
+
+    /// Adds an extent to a held stripe. The caller adds a reference to it.
+    pub fn add_extent(&mut self, slot: u32, extent: StoredExtent) -> ExtentRef {
+        let index = self.slab[slot].extents.len() as u32;
+        self.modify_stripe(slot, |stripe| {
+            stripe.live_bytes += extent.live_bytes;
+            stripe.extents.push(extent);
+        });
+        ExtentRef { slot, index }
+    }
+
+    pub fn add_reference(&mut self, extent: ExtentRef, write_epoch: Epoch) {
+        let stripe = &mut self.slab[extent.slot];
+        stripe.extents[extent.index as usize].reference_count += 1;
+        if write_epoch > stripe.epoch {
+            self.modify_stripe(extent.slot, |stripe| stripe.epoch = write_epoch);
+        }
+    }
+
+    /// Returns whether references remain. The last reference of its last live extent frees a stripe.
+    pub fn remove_reference(&mut self, extent: ExtentRef) -> bool {
+        let reference_count = &mut self.slab[extent.slot].extents[extent.index as usize].reference_count;
+        *reference_count -= 1;
+        let is_referenced = *reference_count > 0;
+        if !is_referenced {
+            self.set_live_bytes(extent, 0);
+        }
+        is_referenced
+    }
+
+    pub fn set_live_bytes(&mut self, extent: ExtentRef, live_bytes: u32) {
+        self.modify_stripe(extent.slot, |stripe| {
+            let old_bytes = std::mem::replace(&mut stripe.extents[extent.index as usize].live_bytes, live_bytes);
+            stripe.live_bytes = stripe.live_bytes - old_bytes + live_bytes;
+        });
+    }
+
+    /// Returns the stripes that were freed since the last call, in ascending id order.
+    pub fn take_freed(&mut self) -> Vec<StripeLocation> {
+        if self.slots.len() < self.slots.capacity() / 8 {
+            self.slots.shrink_to_fit(|&slot| self.hasher.hash_one(self.slab[slot].id));
+        }
+        self.freed.sort_unstable_by_key(|location| location.id);
+        std::mem::take(&mut self.freed)
+    }
+
+    /// Classifies every stripe again, against another full width.
+    pub fn set_data_count_max(&mut self, data_count_max: u8) {
+        self.waste = WasteTracker::new(data_count_max);
+        self.slab.iterate_from(0).for_each(|(slot, stripe)| self.waste.add_stripe(slot, stripe));
+    }
+
+    pub fn relocate(&mut self, relocation: &Relocation) -> bool {
+        let Some(slot) = self.find_slot(relocation.fragment.stripe) else { return false };
+        let (index, old_list) = (usize::from(relocation.fragment.index), self.slab[slot].holder_list);
+        let mut holders = self.holder_lists.get_holders(old_list).to_vec();
+        if holders.get(index) == Some(&relocation.old_holder) && !holders.contains(&relocation.new_holder) {
+            holders[index] = relocation.new_holder;
+            self.slab[slot].holder_list = self.holder_lists.acquire_list(&holders);
+            self.holder_lists.release_list(old_list);
+        }
+        holders.get(index) == Some(&relocation.new_holder)
+    }
+
+    fn register_stripe(&mut self, slot: u32) {
+        let hash_slot = |&slot: &u32| self.hasher.hash_one(self.slab[slot].id);
+        self.slots.insert_unique(hash_slot(&slot), slot, hash_slot);
+        self.waste.add_stripe(slot, &self.slab[slot]);
+    }
+
+    /// Keeps the waste tracker in step with a change, and frees the stripe if nothing needs it afterwards.
+    fn modify_stripe(&mut self, slot: u32, modify: impl FnOnce(&mut Stripe)) {
+        let stripe = &mut self.slab[slot];
+        self.waste.remove_stripe(slot, stripe);
+        modify(stripe);
+        if stripe.is_held || stripe.live_bytes > 0 {
+            return self.waste.add_stripe(slot, stripe);
+        }
+        let (hash, holder_list) = (self.hasher.hash_one(stripe.id), stripe.holder_list);
+        self.freed.push(self.get_location(slot));
+        if let Ok(entry) = self.slots.find_entry(hash, |&other| other == slot) {
+            entry.remove();
+        }
+        self.holder_lists.release_list(holder_list);
+        self.slab.remove(slot);
+    }
+}
+
+/// Rebuilding what a checkpoint omits: first the holds and references, then everything else.
+impl StripeTable {
+    pub fn restore_hold(&mut self, slot: u32, location: &StripeLocation) -> Result<()> {
+        let is_valid = self.slab.get(slot).is_some_and(|stripe| {
+            (stripe.id, stripe.get_shape()) == (location.id, location.shape)
+                && !stripe.is_held
+                && stripe.extents.is_empty()
+        });
+        ensure_consistent(is_valid, "an intent's stripe is missing or shared")?;
+        self.slab[slot].is_held = true;
+        Ok(())
+    }
+
+    /// `chunk_slot` is `None` for a reference from a single value.
+    pub fn restore_reference(
+        &mut self,
+        extent: ExtentRef,
+        chunk_slot: Option<u32>,
+        bounds: &Bounds,
+        epoch: Epoch,
+    ) -> Result<()> {
+        let is_valid = self.find_extent(extent).is_some_and(|stored| {
+            let owner = (!stored.is_value).then_some(stored.chunk_slot);
+            owner == chunk_slot && stored.bounds.contains(bounds) && epoch <= self.slab[extent.slot].epoch
+        });
+        ensure_consistent(is_valid, "a reference does not match its extent")?;
+        self.slab[extent.slot].extents[extent.index as usize].reference_count += 1;
+        Ok(())
+    }
+
+    pub fn finish_restore(&mut self) -> Result<()> {
+        self.waste = WasteTracker::new(self.waste.get_data_count_max());
+        self.holder_lists.restore(self.slab.iterate_from(0).map(|(_, stripe)| stripe.holder_list))?;
+        self.slots = HashTable::with_capacity(self.get_stripe_count());
+        let mut checked_lists = std::collections::BTreeSet::new();
+        for slot in self.slab.list_slots() {
+            let stripe = &self.slab[slot];
+            stripe.get_shape().validate()?;
+            if checked_lists.insert((stripe.holder_list, stripe.data_count)) {
+                validate_location(&self.get_location(slot))?;
+            }
+            ensure_consistent(self.find_slot(stripe.id).is_none(), "a stripe id is repeated")?;
+            self.slab[slot].live_bytes = sum_live_bytes(stripe)?;
+            self.register_stripe(slot);
+        }
+        Ok(())
+    }
+}
+
+/// Checks the extents of a decoded stripe.
+fn sum_live_bytes(stripe: &Stripe) -> Result<u32> {
+    let (mut extent_bytes, mut live_bytes) = (0, 0);
+    for extent in stripe.extents.iter() {
+        let byte_count = extent.bounds.get_byte_count();
+        extent_bytes += byte_count;
+        let is_inside = extent_bytes.max(u64::from(extent.offset) + byte_count) <= stripe.payload_bytes.into();
+        let is_counted =
+            u64::from(extent.live_bytes) <= byte_count && (extent.live_bytes > 0) == (extent.reference_count > 0);
+        ensure_consistent(is_inside && is_counted, "an extent's offset or live_bytes is out of range")?;
+        live_bytes += extent.live_bytes;
+    }
+    ensure_consistent(stripe.is_held || live_bytes > 0, "a stripe is unreferenced")?;
+    Ok(live_bytes)
+}

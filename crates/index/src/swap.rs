@@ -1,0 +1,169 @@
+//! Applies a rewrite.
+//!
+//! A swap states only that a box of an immutable old extent has the same bytes as that box of a new extent. That stays
+//! true whatever happens after the plan, so the swap redirects whichever pieces reference the box when it is applied,
+//! with their epochs unchanged. Pieces merge afterwards, if the retention of that moment allows it.
+
+use epochstore_protocol::{Span, StripeLocation};
+
+use crate::Swap;
+use crate::bounds::Bounds;
+use crate::chunk::ChunkKey;
+use crate::container::Container;
+use crate::piece::{Filter, Piece};
+use crate::records::{SwapPart, SwapTarget};
+use crate::rewrite::{PART_COUNT_MAX, get_payload_bytes_max};
+use crate::stripes::{ExtentRef, Origin, StoredExtent};
+use crate::update::validate_location;
+use crate::values::{StoredData, StoredValue, ValueSlice};
+
+impl Container {
+    pub fn apply_swap(&mut self, swap: &Swap) -> Vec<StripeLocation> {
+        if let Some(stripe) = swap.stripe.as_ref().filter(|stripe| is_well_formed(stripe, &swap.targets)) {
+            let half_bytes = get_payload_bytes_max(self.stripes.waste.get_data_count_max()) / 2;
+            let is_full =
+                u64::from(stripe.shape.payload_bytes) >= half_bytes || swap.targets.len() >= PART_COUNT_MAX / 2;
+            let origin = if is_full { Origin::FullRewrite } else { Origin::PartialRewrite };
+            let Some(slot) = self.stripes.hold_stripe(stripe, origin) else { return Vec::new() };
+            self.swap_targets(slot, &swap.targets);
+            self.stripes.release_stripe(slot);
+        }
+        self.was_last_swap_merge = swap.progress.is_some();
+        if let Some(progress) = swap.progress {
+            self.advance_merge_pass(progress);
+        }
+        self.stripes.take_freed()
+    }
+
+    fn swap_targets(&mut self, slot: u32, targets: &[SwapTarget]) {
+        let (mut offset, mut changed_extents) = (0, Vec::new());
+        for target in targets {
+            let make_extent =
+                |chunk_slot| StoredExtent::new(target.bounds.clone(), offset, target.checksum, chunk_slot);
+            match target.chunk {
+                None => self.swap_value_slices(&target.parts[0], slot, make_extent(None)),
+                Some((object, chunk)) => {
+                    let key = ChunkKey { object, chunk, dimension_count: target.bounds.len() as u8 };
+                    if let Some(&chunk_slot) = self.chunks.slots.get(&key) {
+                        self.swap_pieces(&target.parts, slot, make_extent(Some(chunk_slot)), &mut changed_extents);
+                    }
+                }
+            }
+            offset += target.bounds.get_byte_count() as u32;
+        }
+        // The next plan depends on the live bytes, so they cannot wait for a retention step.
+        for extent in changed_extents {
+            if self.unmeasured_extents.remove(&extent) {
+                self.measure_extent(extent);
+            }
+        }
+    }
+
+    /// Returns the extent that `part` names, if it is still referenced and belongs to the same owner as `target`.
+    fn find_source(&self, part: &SwapPart, target: &StoredExtent) -> Option<ExtentRef> {
+        let extent = ExtentRef { slot: self.stripes.find_slot(part.stripe)?, index: part.extent_index };
+        let source = self.stripes.find_extent(extent)?;
+        let is_same_owner = (source.is_value, source.chunk_slot) == (target.is_value, target.chunk_slot);
+        (is_same_owner && source.reference_count > 0 && !self.stripes.get_stripe(extent.slot).is_held).then_some(extent)
+    }
+
+    /// Appends to `changed_extents` those whose live bytes need measuring.
+    fn swap_pieces(
+        &mut self,
+        parts: &[SwapPart],
+        slot: u32,
+        target: StoredExtent,
+        changed_extents: &mut Vec<ExtentRef>,
+    ) {
+        let (chunk_slot, mut moved) = (target.chunk_slot, Vec::new());
+        for part in parts {
+            let Some(source) = self.find_source(part, &target) else { continue };
+            changed_extents.push(source);
+            let filter =
+                Filter { write_epoch_max: self.stripes.get_stripe(source.slot).epoch, ..Filter::new(&part.bounds) };
+            let part_box = part.bounds.to_box();
+            for found in self.chunks.slab[chunk_slot].copy_pieces(&filter, |piece| piece.extent == source) {
+                let Some(piece) = self.detach_piece(chunk_slot, &found.footprint) else { continue };
+                // An unreadable piece is dropped here, because a sweep may already have passed the keys of its parts.
+                if self.is_interval_readable(piece.footprint.start, piece.footprint.end) {
+                    self.insert_remainders(chunk_slot, &piece, &part_box);
+                    let common = piece.footprint.bounds.to_box().intersect(&part_box);
+                    moved.extend(common.map(|common| piece.with_bounds((&common).into())));
+                }
+                self.release_extent(source, true);
+            }
+        }
+        if moved.is_empty() {
+            return self.remove_chunk_if_empty(chunk_slot);
+        }
+        let target_bounds = target.bounds.clone();
+        let extent = self.stripes.add_extent(slot, target);
+        let mut is_fully_live = false;
+        self.sort_for_merge(&mut moved);
+        let runs: Vec<_> = moved.chunk_by(|first, second| self.can_merge(first, second)).collect();
+        for run in runs {
+            let piece = merge_run(run, extent);
+            is_fully_live |= piece.footprint.bounds == target_bounds;
+            self.insert_piece(chunk_slot, piece);
+        }
+        if !is_fully_live && self.stripes.get_extent(extent).reference_count > 0 {
+            self.unmeasured_extents.insert(extent);
+            changed_extents.push(extent);
+        }
+    }
+
+    fn swap_value_slices(&mut self, part: &SwapPart, slot: u32, target: StoredExtent) {
+        let Some(source) = self.find_source(part, &target) else { return };
+        let range = part.bounds[0];
+        let Some((key, versions)) = self.find_versions_of_extent(source) else { return };
+        // Another swap may have moved some of the range. The rest is then left for a later plan.
+        let contains_range = |slice: &ValueSlice| slice.extent == source && slice.range.intersect(range) == Some(range);
+        let affected = versions.into_iter().filter(|version| version.get_slices().iter().any(contains_range));
+        let (key, versions): (_, Vec<_>) = (key.clone(), affected.cloned().collect());
+        if versions.is_empty() {
+            return;
+        }
+        let extent = self.stripes.add_extent(slot, target);
+        for mut version in versions {
+            if let Some(StoredValue { data: StoredData::Striped(slices), .. }) = &mut version.value
+                && let Some(index) = slices.iter().position(contains_range)
+            {
+                let old_range = slices[index].range;
+                let replacements = [
+                    ValueSlice { extent: source, range: Span::from_bounds(old_range.start, range.start) },
+                    ValueSlice { extent, range },
+                    ValueSlice { extent: source, range: Span::from_bounds(range.get_end(), old_range.get_end()) },
+                ];
+                slices.splice(index..=index, replacements.into_iter().filter(|slice| slice.range.length > 0));
+            }
+            self.set_version(&key, version.epoch, version.value);
+        }
+        if let Some(stored) = self.stripes.find_extent(source).filter(|stored| stored.reference_count > 0) {
+            self.stripes.set_live_bytes(source, stored.live_bytes.saturating_sub(range.length).max(1));
+        }
+    }
+}
+
+/// Returns one piece of `extent` for a run of mergeable pieces, visible while all of them were.
+fn merge_run(run: &[Piece], extent: ExtentRef) -> Piece {
+    let mut merged = run[0].footprint.clone();
+    for Piece { footprint, .. } in &run[1..] {
+        merged.bounds.include(&footprint.bounds);
+        merged.start = merged.start.max(footprint.start);
+        merged.end = merged.end.min(footprint.end);
+        merged.write_epoch = merged.write_epoch.max(footprint.write_epoch);
+    }
+    Piece { footprint: merged, extent }
+}
+
+/// Checks what a decoded swap must satisfy for applying it to be safe. A plan's swap always does.
+fn is_well_formed(stripe: &StripeLocation, targets: &[SwapTarget]) -> bool {
+    let is_target_valid = |target: &SwapTarget| {
+        let is_value_valid = matches!(target.bounds, Bounds::Linear(_)) && target.parts.len() == 1;
+        (target.chunk.is_some() || is_value_valid)
+            && target.parts.iter().all(|part| target.bounds.contains(&part.bounds))
+    };
+    validate_location(stripe).is_ok()
+        && targets.iter().all(is_target_valid)
+        && targets.iter().map(|target| target.bounds.get_byte_count()).sum::<u64>() == stripe.shape.payload_bytes.into()
+}

@@ -1,0 +1,120 @@
+//! Decides which stripes are worth rewriting.
+//!
+//! A stripe's *excess* is what it stores beyond the cost of its live bytes in a full-width stripe, whether because it
+//! is narrow or because bytes died. A container may have a budget of excess, so that the few narrow stripes of a normal
+//! checkpoint cause no copying. Beyond the budget, the worst tier is rewritten first, oldest stripes first, and a
+//! better tier only if rewriting all worse ones would not be enough.
+//!
+//! At rest a 16+2 container therefore stores at most 1.125 * (1 + 1/32 + 1/20) = 1.22 bytes per live byte.
+
+use std::collections::BTreeSet;
+
+use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, PARITY_FRAGMENT_COUNT};
+use serde::{Deserialize, Serialize};
+
+use crate::stripes::{Origin, Stripe};
+
+/// A stripe is in the first tier for which its excess is above its ideal size divided by this, or in none.
+const TIER_DIVISORS: [u64; 3] = [1, 4, 32];
+/// The budget is the container's ideal size divided by this.
+const BUDGET_DIVISOR: u64 = 20;
+const BUDGET_BYTES_MIN: u64 = 8 << 10;
+/// Approximate cost of a fragment's header and of its entry at the holder. It makes tiny stripes worth combining.
+const FRAGMENT_OVERHEAD_BYTES: u64 = 64;
+
+#[derive(Clone, Debug, Default)]
+struct Tier {
+    /// The epoch and slot of each stripe.
+    stripes: BTreeSet<(Epoch, u32)>,
+    excess_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WasteTracker {
+    data_count_max: u8,
+    #[serde(skip)]
+    tiers: [Tier; TIER_DIVISORS.len()],
+    #[serde(skip)]
+    pub live_bytes: u64,
+    #[serde(skip)]
+    pub stored_bytes: u64,
+}
+
+impl Default for WasteTracker {
+    fn default() -> Self {
+        Self::new(DATA_FRAGMENT_COUNT_MAX as u8)
+    }
+}
+
+pub fn clamp_data_count(data_count: u8) -> u8 {
+    data_count.clamp(1, DATA_FRAGMENT_COUNT_MAX as u8)
+}
+
+impl WasteTracker {
+    pub fn new(data_count_max: u8) -> Self {
+        Self {
+            data_count_max: clamp_data_count(data_count_max),
+            tiers: Default::default(),
+            live_bytes: 0,
+            stored_bytes: 0,
+        }
+    }
+
+    pub fn get_data_count_max(&self) -> u8 {
+        self.data_count_max
+    }
+
+    pub fn add_stripe(&mut self, slot: u32, stripe: &Stripe) {
+        self.live_bytes += u64::from(stripe.live_bytes);
+        self.stored_bytes += stripe.get_stored_bytes();
+        if let Some((tier, excess_bytes)) = self.classify_stripe(stripe) {
+            tier.stripes.insert((stripe.epoch, slot));
+            tier.excess_bytes += excess_bytes;
+        }
+    }
+
+    /// `stripe` must be unchanged since it was added.
+    pub fn remove_stripe(&mut self, slot: u32, stripe: &Stripe) {
+        self.live_bytes -= u64::from(stripe.live_bytes);
+        self.stored_bytes -= stripe.get_stored_bytes();
+        if let Some((tier, excess_bytes)) = self.classify_stripe(stripe) {
+            tier.stripes.remove(&(stripe.epoch, slot));
+            tier.excess_bytes -= excess_bytes;
+        }
+    }
+
+    /// Returns the slots of the stripes to rewrite whose epoch is at most `horizon`, in order of priority.
+    pub fn iterate_candidates(&self, horizon: Epoch) -> impl Iterator<Item = u32> {
+        self.iterate_active_tiers()
+            .flat_map(move |tier| tier.stripes.range(..=(horizon, u32::MAX)))
+            .map(|&(_, slot)| slot)
+    }
+
+    /// Returns the lowest epoch, from `first_epoch` on, of a stripe to rewrite.
+    pub fn find_candidate_epoch(&self, first_epoch: Epoch) -> Option<Epoch> {
+        let firsts = self.iterate_active_tiers().filter_map(|tier| tier.stripes.range((first_epoch, 0)..).next());
+        firsts.map(|&(epoch, _)| epoch).min()
+    }
+
+    fn iterate_active_tiers(&self) -> impl Iterator<Item = &Tier> {
+        let budget_bytes = (self.get_ideal_bytes(self.live_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN);
+        let sum_excess = |first: usize| self.tiers[first..].iter().map(|tier| tier.excess_bytes).sum::<u64>();
+        (0..self.tiers.len()).take_while(move |&index| sum_excess(index) > budget_bytes).map(|index| &self.tiers[index])
+    }
+
+    fn get_ideal_bytes(&self, live_bytes: u64) -> u64 {
+        live_bytes + live_bytes * PARITY_FRAGMENT_COUNT as u64 / u64::from(self.data_count_max)
+    }
+
+    /// Returns the stripe's tier and excess.
+    fn classify_stripe(&mut self, stripe: &Stripe) -> Option<(&mut Tier, u64)> {
+        if stripe.is_held || (stripe.origin == Origin::FullRewrite && stripe.live_bytes == stripe.payload_bytes) {
+            return None;
+        }
+        let ideal_bytes = self.get_ideal_bytes(stripe.live_bytes.into());
+        let overhead_bytes = FRAGMENT_OVERHEAD_BYTES * stripe.get_shape().get_width() as u64;
+        let excess_bytes = (stripe.get_stored_bytes() + overhead_bytes).saturating_sub(ideal_bytes);
+        let index = TIER_DIVISORS.iter().position(|divisor| excess_bytes * divisor > ideal_bytes)?;
+        Some((&mut self.tiers[index], excess_bytes))
+    }
+}
