@@ -1,0 +1,187 @@
+//! Empties sparse segments by appending their live records to the log again.
+//!
+//! The compactor runs inside the writer thread and never blocks it: the reader thread fetches the records, and they ride
+//! in ordinary batches. A segment must be sparse in two planning passes, a delay apart, because a checkpoint that is
+//! being deleted makes its segments sparse shortly before it makes them empty.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, Result, compute_crc32c};
+use foldhash::HashSet;
+use smallvec::smallvec;
+
+use crate::batch::Batch;
+use crate::format::Record;
+use crate::inventory::PinnedRecord;
+use crate::reader::ReadRequest;
+use crate::segments::get_footprint;
+use crate::shared::Shared;
+use crate::space::Pressure;
+
+/// Upper bound of the bytes that are being read or wait for a batch, apart from one record.
+const BUFFERED_BYTES_MAX: usize = 4 << 20;
+/// The bytes of relocations in a batch that client fragments also wait for, while space is plentiful.
+const YIELDING_BYTES_MAX: usize = 256 << 10;
+/// One pass scans the whole index, so it takes many segments: until they have this many live records.
+const PLANNED_RECORD_COUNT_MAX: u32 = 1 << 16;
+/// A pass takes at most this fraction of the segments, so that the sparsest go first and pins are short.
+const PLANNED_SEGMENT_DIVISOR: usize = 8;
+
+/// A live record that was read from a sparse segment.
+pub struct Relocation {
+    source: PinnedRecord,
+    bytes: Result<Bytes>,
+}
+
+impl Relocation {
+    fn get_footprint(&self) -> usize {
+        get_footprint(self.source.location.span.length as usize)
+    }
+}
+
+/// The state of compaction.
+pub struct Compactor {
+    shared: Arc<Shared>,
+    /// Read, and waiting for a batch.
+    pub relocations: VecDeque<Relocation>,
+    /// Not read yet, in the order of their locations.
+    planned: VecDeque<PinnedRecord>,
+    buffered_bytes: usize,
+    /// When a pass last marked the sparse segments.
+    marked_at: Option<Instant>,
+}
+
+impl Compactor {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, relocations: VecDeque::new(), planned: VecDeque::new(), buffered_bytes: 0, marked_at: None }
+    }
+
+    /// Plans if it is time, and starts reads. Returns when to call this again, unless a read or a batch comes first.
+    pub fn run_step(&mut self, now: Instant) -> Option<Instant> {
+        let deadline = if self.planned.is_empty() && self.buffered_bytes == 0 { self.plan_pass(now) } else { None };
+        self.start_reads();
+        deadline
+    }
+
+    fn plan_pass(&mut self, now: Instant) -> Option<Instant> {
+        let pressure = self.shared.get_space().get_pressure();
+        let delay = self.shared.tuning.compaction_delay / pressure.get_delay_divisor();
+        let mut inventory = self.shared.inventory.lock();
+        let segments = &mut inventory.segments;
+        if segments.settled_pressure >= Some(pressure) {
+            // A waiting store may have seen a higher pressure.
+            self.shared.space_changed.notify_waiters();
+            return None;
+        }
+        if let Some(deadline) = self.marked_at.map(|marked_at| marked_at + delay).filter(|&deadline| deadline > now) {
+            return Some(deadline);
+        }
+
+        let mut victims: Vec<_> =
+            segments.used.values().filter(|segment| segment.was_sparse && segment.is_sparse(pressure)).collect();
+        if victims.is_empty() {
+            segments.used.values_mut().for_each(|segment| segment.was_sparse = segment.is_sparse(pressure));
+            self.marked_at = Some(now);
+            if segments.used.values().any(|segment| segment.was_sparse) {
+                return Some(now + delay);
+            }
+            segments.settled_pressure = Some(pressure);
+            self.shared.space_changed.notify_waiters();
+            return None;
+        }
+
+        victims.sort_by_key(|segment| (segment.live_bytes << 16) / u64::from(segment.segment_bytes));
+        victims.truncate(segments.used.len().div_ceil(PLANNED_SEGMENT_DIVISOR));
+        let mut slots = HashSet::default();
+        let mut record_count = 0;
+        for victim in victims {
+            if record_count < PLANNED_RECORD_COUNT_MAX {
+                slots.insert(victim.pin.get_slot());
+                record_count += victim.live_record_count;
+            }
+        }
+        drop(inventory);
+        self.plan_records(&slots);
+        self.planned.is_empty().then_some(now)
+    }
+
+    /// Finds the live records of `slots` in memory, which works even if their summaries are damaged. The lock is
+    /// released after each scope and lineage.
+    fn plan_records(&mut self, slots: &HashSet<u32>) {
+        let inventory = &self.shared.inventory;
+        let is_selected = |slot| slots.contains(&slot);
+        let scopes = inventory.lock().fragments.list_scopes();
+        let lineages: Vec<u64> = inventory.lock().lineages.keys().copied().collect();
+        self.planned.extend(scopes.into_iter().flat_map(|scope| inventory.lock().pin_fragments(scope, is_selected)));
+        self.planned.extend(lineages.into_iter().flat_map(|lineage| inventory.lock().pin_parts(lineage, is_selected)));
+        self.planned.make_contiguous().sort_by_key(|record| record.location);
+    }
+
+    fn start_reads(&mut self) {
+        let mut requests = Vec::new();
+        while self.buffered_bytes < BUFFERED_BYTES_MAX
+            && let Some(source) = self.planned.pop_front()
+        {
+            self.buffered_bytes += get_footprint(source.location.span.length as usize);
+            let shared = Arc::clone(&self.shared);
+            requests.push(ReadRequest {
+                pin: source.pin.clone(),
+                spans: smallvec![source.location.span],
+                on_complete: Box::new(move |bytes| {
+                    shared.signal_writer(|queues| queues.relocations.push(Relocation { source, bytes }));
+                }),
+            });
+        }
+        if !requests.is_empty() {
+            self.shared.reader.submit_reads(requests);
+        }
+    }
+
+    /// Moves relocations into `batch`, ahead of its staged fragments, so that a new copy of a fragment is always later
+    /// in the log than a relocation of the old one.
+    pub fn fill_batch(&mut self, batch: &mut Batch, are_fragments_waiting: bool) {
+        if self.relocations.is_empty() {
+            return;
+        }
+        let is_yielding = are_fragments_waiting && self.shared.get_space().get_pressure() == Pressure::Low;
+        let mut budget_bytes = if is_yielding { YIELDING_BYTES_MAX } else { usize::MAX };
+        while budget_bytes > 0
+            && let Some(relocation) = self.relocations.pop_front_if(|next| batch.has_room(next.get_footprint()))
+        {
+            self.buffered_bytes -= relocation.get_footprint();
+            budget_bytes = budget_bytes.saturating_sub(relocation.get_footprint());
+            self.add_relocation(batch, relocation);
+        }
+    }
+
+    fn add_relocation(&mut self, batch: &mut Batch, Relocation { source, bytes }: Relocation) {
+        let verified = bytes.and_then(|bytes| match compute_crc32c(&bytes) {
+            checksum if source.checksum.is_none_or(|expected| expected == checksum) => Ok((bytes, checksum)),
+            checksum => Err(Error::Corrupt(format!("checksum {checksum:08x} at {:?} is wrong", source.location))),
+        });
+        let mut inventory = self.shared.inventory.lock();
+        match verified {
+            _ if !inventory.is_current(&source) => {}
+            Ok((bytes, checksum)) => batch.add_payload(source.record, bytes, checksum, Some(source)),
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::warn!(record = ?source.record, %error, "compaction found a damaged record");
+                match source.record {
+                    // An empty payload keeps the fragment listed but unreadable, so that the scrub reports it.
+                    Record::Fragment { .. } => {
+                        batch.add_payload(source.record, Bytes::new(), compute_crc32c(&[]), Some(source))
+                    }
+                    Record::Part { .. } => inventory.remove_record(source.record),
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "compaction is postponed");
+                self.planned.clear();
+                self.shared.space_changed.notify_waiters();
+                self.marked_at = Some(Instant::now() + self.shared.tuning.compaction_delay);
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! A target's directory and all system calls on its files, which makes this the one place with durability rules.
+//!
+//! Errors are classified here: `NoSpace` for a full file system, `Corrupt` for a file that is missing or unreadable, and
+//! `Io` for everything else. Only `Corrupt` lets a caller give up stored data.
+
+use std::fmt::Display;
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, IoSlice};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use epochstore_protocol::{Error, Result};
+use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
+use rustix::io::{Errno, retry_on_intr};
+
+/// Entries that belong to the pool service and to the file system.
+const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];
+const SUPERBLOCK_NAME: &str = "superblock";
+const SEGMENT_NAME_PREFIX: &str = "segment-";
+
+/// Names a file in a target's directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileId {
+    Superblock,
+    /// The segment file with this slot number. The number says nothing about the contents.
+    Segment(u32),
+}
+
+impl FileId {
+    pub fn get_name(self) -> String {
+        match self {
+            Self::Superblock => SUPERBLOCK_NAME.to_owned(),
+            Self::Segment(slot) => format!("{SEGMENT_NAME_PREFIX}{slot:08}"),
+        }
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let slot = name.strip_prefix(SEGMENT_NAME_PREFIX).and_then(|slot| slot.parse().ok());
+        Some(slot.map_or(Self::Superblock, Self::Segment)).filter(|id| id.get_name() == name)
+    }
+}
+
+/// A file that is open for direct I/O.
+pub struct DiskFile {
+    pub id: FileId,
+    pub file: File,
+}
+
+/// The entries of a target's directory.
+#[derive(Default)]
+pub struct Listing {
+    /// The slot and length of each segment file.
+    pub segments: Vec<(u32, u64)>,
+    /// The name of one entry that epochstore did not create.
+    pub foreign_name: Option<String>,
+}
+
+/// The space of the file system that holds a target.
+#[derive(Clone, Copy, Debug)]
+pub struct FileSystemSpace {
+    pub available_bytes: u64,
+    /// Used plus available bytes.
+    pub total_bytes: u64,
+}
+
+/// I/O totals since the target was opened.
+#[derive(Default)]
+pub struct DiskCounters {
+    pub write_bytes: AtomicU64,
+    pub read_bytes: AtomicU64,
+    pub sync_count: AtomicU64,
+}
+
+/// A locked directory.
+pub struct Disk {
+    pub path: PathBuf,
+    pub counters: DiskCounters,
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub faults: crate::faults::Faults,
+    directory: File,
+}
+
+impl Disk {
+    /// Creates the directory if necessary, and locks it.
+    pub fn open(path: &Path) -> Result<Self> {
+        let convert = |error| Error::Io(format!("cannot open data directory {}: {error}", path.display()));
+        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(convert)?;
+        let directory = File::open(path).map_err(convert)?;
+        directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                Error::InvalidArgument(format!("data directory {} is in use by another server", path.display()))
+            }
+            TryLockError::Error(error) => convert(error),
+        })?;
+        Ok(Self {
+            path: path.to_owned(),
+            counters: DiskCounters::default(),
+            #[cfg(any(test, feature = "fault-injection"))]
+            faults: crate::faults::Faults::default(),
+            directory,
+        })
+    }
+
+    /// Releases the lock at once, although other threads may still hold the `Disk`.
+    pub fn unlock(&self) {
+        // Closing the descriptor releases the lock if this fails.
+        let _ = self.directory.unlock();
+    }
+
+    /// Makes a newly formatted directory private, and its path durable.
+    pub fn claim_directory(&self) -> Result<()> {
+        if let Err(error) = self.directory.set_permissions(Permissions::from_mode(0o700)) {
+            tracing::warn!(directory = %self.path.display(), %error, "cannot set mode 0700");
+        }
+        let path = fs::canonicalize(&self.path).map_err(|error| self.convert_error("resolve", ".", error))?;
+        // An ancestor that cannot be opened or synchronized was not created by this server.
+        for ancestor in path.ancestors().skip(1).filter_map(|ancestor| File::open(ancestor).ok()) {
+            let _ = ancestor.sync_all();
+        }
+        self.sync_directory()
+    }
+
+    pub fn list_files(&self) -> Result<Listing> {
+        let convert = |error| self.convert_error("list", ".", error);
+        let mut listing = Listing::default();
+        for entry in fs::read_dir(&self.path).map_err(convert)? {
+            let entry = entry.map_err(convert)?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            match FileId::parse_name(&name) {
+                Some(FileId::Segment(slot)) => listing.segments.push((slot, entry.metadata().map_err(convert)?.len())),
+                Some(FileId::Superblock) => {}
+                None if IGNORED_NAMES.contains(&name.as_str()) => {}
+                None => listing.foreign_name = Some(name),
+            }
+        }
+        Ok(listing)
+    }
+
+    pub fn open_for_reading(&self, id: FileId) -> Result<DiskFile> {
+        self.open_file(id, OFlags::RDONLY)
+    }
+
+    /// Opens a file for writing. If it is missing or has another length, it is durably created with `bytes` allocated,
+    /// so that later writes neither extend it nor run out of space.
+    pub fn open_for_writing(&self, id: FileId, bytes: u64) -> Result<DiskFile> {
+        let convert = |error| self.convert_error("allocate", id.get_name(), error);
+        let file = self.open_file(id, OFlags::RDWR | OFlags::CREATE)?;
+        let length = file.file.metadata().map_err(convert)?.len();
+        if length != bytes {
+            #[cfg(test)]
+            self.faults.check_allocation().map_err(convert)?;
+            match retry_on_intr(|| rustix::fs::fallocate(&file.file, FallocateFlags::empty(), 0, bytes)) {
+                Ok(()) if length < bytes => {}
+                Ok(()) | Err(Errno::OPNOTSUPP) => file.file.set_len(bytes).map_err(convert)?,
+                Err(error) => return Err(convert(error.into())),
+            }
+            self.sync_directory()?;
+        }
+        Ok(file)
+    }
+
+    fn open_file(&self, id: FileId, flags: OFlags) -> Result<DiskFile> {
+        let flags = flags | OFlags::DIRECT | OFlags::CLOEXEC;
+        match retry_on_intr(|| rustix::fs::openat(&self.directory, id.get_name(), flags, Mode::RUSR | Mode::WUSR)) {
+            Ok(descriptor) => Ok(DiskFile { id, file: descriptor.into() }),
+            Err(Errno::INVAL) => Err(Error::Io(format!(
+                "the file system of data directory {} does not support O_DIRECT; use a directory on ext4 or XFS",
+                self.path.display()
+            ))),
+            Err(error) => Err(self.convert_error("open", id.get_name(), error.into())),
+        }
+    }
+
+    /// Deletes a file if it exists. The deletion is not durable.
+    pub fn remove_file(&self, id: FileId) -> Result<()> {
+        match rustix::fs::unlinkat(&self.directory, id.get_name(), AtFlags::empty()) {
+            Ok(()) | Err(Errno::NOENT) => Ok(()),
+            Err(error) => Err(self.convert_error("delete", id.get_name(), error.into())),
+        }
+    }
+
+    /// Writes the concatenation of block-aligned `slices`. It is durable only after [`Self::sync_file`].
+    pub fn write_slices(&self, file: &DiskFile, mut offset: u64, mut slices: &mut [IoSlice<'_>]) -> Result<()> {
+        let convert = |error| self.convert_error("write", file.id.get_name(), error);
+        #[cfg(any(test, feature = "fault-injection"))]
+        self.faults.wait_while_stalled();
+        #[cfg(test)]
+        self.faults.record_write(self.path.join(file.id.get_name()), offset, slices).map_err(convert)?;
+        while !slices.is_empty() {
+            let written_bytes = match retry_on_intr(|| rustix::io::pwritev(&file.file, slices, offset)) {
+                Ok(0) => return Err(convert(io::ErrorKind::WriteZero.into())),
+                result => result.map_err(|error| convert(error.into()))?,
+            };
+            self.counters.write_bytes.fetch_add(written_bytes as u64, Ordering::Relaxed);
+            offset += written_bytes as u64;
+            IoSlice::advance_slices(&mut slices, written_bytes);
+        }
+        Ok(())
+    }
+
+    /// Calls `fdatasync`. After a failure the file's contents are unknown, so the caller must not retry.
+    pub fn sync_file(&self, file: &DiskFile) -> Result<()> {
+        let convert = |error| self.convert_error("synchronize", file.id.get_name(), error);
+        #[cfg(any(test, feature = "fault-injection"))]
+        if self.faults.is_sync_skipped.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        #[cfg(test)]
+        self.faults.record_sync(&self.path.join(file.id.get_name())).map_err(convert)?;
+        self.counters.sync_count.fetch_add(1, Ordering::Relaxed);
+        file.file.sync_data().map_err(convert)
+    }
+
+    fn sync_directory(&self) -> Result<()> {
+        self.directory.sync_all().map_err(|error| self.convert_error("synchronize", ".", error))
+    }
+
+    /// Fills the block-aligned `buffer`, and returns the count of bytes read, which is lower at the end of the file.
+    pub fn read_blocks(&self, file: &DiskFile, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let read_bytes = retry_on_intr(|| rustix::io::pread(&file.file, &mut *buffer, offset))
+            .map_err(|error| self.convert_error("read", file.id.get_name(), error.into()))?;
+        self.counters.read_bytes.fetch_add(read_bytes as u64, Ordering::Relaxed);
+        Ok(read_bytes)
+    }
+
+    pub fn measure_space(&self) -> Result<FileSystemSpace> {
+        let status =
+            rustix::fs::fstatvfs(&self.directory).map_err(|error| self.convert_error("measure", ".", error.into()))?;
+        let used_blocks = status.f_blocks.saturating_sub(status.f_bfree);
+        Ok(FileSystemSpace {
+            available_bytes: status.f_bavail.saturating_mul(status.f_frsize),
+            total_bytes: used_blocks.saturating_add(status.f_bavail).saturating_mul(status.f_frsize),
+        })
+    }
+
+    fn convert_error(&self, action: &str, name: impl Display, error: io::Error) -> Error {
+        let message = format!("cannot {action} {}/{name}: {error}", self.path.display());
+        match Errno::from_io_error(&error) {
+            Some(Errno::NOSPC | Errno::DQUOT) => Error::NoSpace(message),
+            Some(Errno::NOENT | Errno::IO | Errno::BADMSG | Errno::UCLEAN) if matches!(action, "open" | "read") => {
+                Error::Corrupt(message)
+            }
+            _ => Error::Io(message),
+        }
+    }
+}
+
+/// Turns `Corrupt` into `None`. Other errors say nothing about the stored bytes, so they remain errors.
+pub fn tolerate_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Corrupt(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns a random identifier or salt.
+pub fn generate_random_id() -> Result<u64> {
+    getrandom::u64().map_err(|error| Error::Io(format!("cannot obtain random bytes: {error}")))
+}

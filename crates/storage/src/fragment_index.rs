@@ -1,0 +1,152 @@
+//! The in-memory map from fragment ids to locations.
+//!
+//! Each scope has a sorted list of pages of 32-byte entries. A hash table would need up to 75 bytes per fragment just
+//! after it doubled, and would pause to rehash; pages grow and shrink in small steps, so they stay nearly full.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use epochstore_protocol::{CopyId, FragmentId, Generation, Span, StripeId, StripeScope};
+
+use crate::format::STORED_FRAGMENT_BYTES_MAX;
+use crate::segments::Location;
+
+const PAGE_ENTRY_COUNT_MAX: usize = 128;
+/// The step by which a page's capacity changes.
+const PAGE_GROWTH_ENTRY_COUNT: usize = 16;
+
+/// What the index knows about a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredCopy {
+    pub generation: Generation,
+    pub location: Location,
+}
+
+#[derive(Clone, Copy)]
+struct PackedEntry {
+    stripe: StripeId,
+    generation: Generation,
+    slot: u32,
+    offset: u32,
+    /// The length in the high 24 bits, and the fragment index in the low 8.
+    length_and_index: u32,
+}
+
+const _: () = assert!(size_of::<PackedEntry>() == 32 && STORED_FRAGMENT_BYTES_MAX < 1 << 24);
+
+impl PackedEntry {
+    fn new(fragment: FragmentId, StoredCopy { generation, location }: StoredCopy) -> Self {
+        let length_and_index = location.span.length << 8 | u32::from(fragment.index);
+        Self { stripe: fragment.stripe, generation, slot: location.slot, offset: location.span.start, length_and_index }
+    }
+
+    fn get_fragment(&self) -> FragmentId {
+        FragmentId { stripe: self.stripe, index: self.length_and_index as u8 }
+    }
+
+    fn get_copy(&self) -> StoredCopy {
+        let span = Span { start: self.offset, length: self.length_and_index >> 8 };
+        StoredCopy { generation: self.generation, location: Location { slot: self.slot, span } }
+    }
+}
+
+/// Ascending, non-empty pages. There is at least one.
+type Pages = Vec<Vec<PackedEntry>>;
+
+/// Returns the page to which `fragment` belongs, and the result of a binary search in that page.
+fn search_pages(pages: &Pages, fragment: FragmentId) -> (usize, Result<usize, usize>) {
+    let page_index = pages.partition_point(|page| page[0].get_fragment() <= fragment).saturating_sub(1);
+    (page_index, pages[page_index].binary_search_by_key(&fragment, PackedEntry::get_fragment))
+}
+
+/// The fragments of one target.
+#[derive(Default)]
+pub struct FragmentIndex {
+    scopes: BTreeMap<StripeScope, Pages>,
+    pub fragment_count: u64,
+    pub stored_bytes: u64,
+}
+
+impl FragmentIndex {
+    pub fn get_copy(&self, scope: StripeScope, fragment: FragmentId) -> Option<StoredCopy> {
+        let pages = self.scopes.get(&scope)?;
+        let (page_index, entry_index) = search_pages(pages, fragment);
+        Some(pages[page_index][entry_index.ok()?].get_copy())
+    }
+
+    /// Sets the fragment's location, keeps the higher generation, and returns the replaced location.
+    pub fn insert_copy(&mut self, scope: StripeScope, copy: CopyId, location: Location) -> Option<Location> {
+        let mut entry = PackedEntry::new(copy.fragment, StoredCopy { generation: copy.generation, location });
+        self.stored_bytes += u64::from(location.span.length);
+        let Some(pages) = self.scopes.get_mut(&scope) else {
+            self.scopes.insert(scope, vec![vec![entry]]);
+            self.fragment_count += 1;
+            return None;
+        };
+        let (page_index, entry_index) = search_pages(pages, copy.fragment);
+        let page = &mut pages[page_index];
+        match entry_index {
+            Ok(entry_index) => {
+                entry.generation = entry.generation.max(page[entry_index].generation);
+                let replaced = mem::replace(&mut page[entry_index], entry).get_copy().location;
+                self.stored_bytes -= u64::from(replaced.span.length);
+                Some(replaced)
+            }
+            Err(entry_index) => {
+                if page.len() == page.capacity() {
+                    page.reserve_exact(PAGE_GROWTH_ENTRY_COUNT - page.len() % PAGE_GROWTH_ENTRY_COUNT);
+                }
+                page.insert(entry_index, entry);
+                if page.len() == PAGE_ENTRY_COUNT_MAX {
+                    let upper_half = page.split_off(PAGE_ENTRY_COUNT_MAX / 2);
+                    page.shrink_to_fit();
+                    pages.insert(page_index + 1, upper_half);
+                }
+                self.fragment_count += 1;
+                None
+            }
+        }
+    }
+
+    /// Removes the fragment unless its generation is above that of `copy`, and returns its location.
+    pub fn remove_copy(&mut self, scope: StripeScope, copy: CopyId) -> Option<Location> {
+        let pages = self.scopes.get_mut(&scope)?;
+        let (page_index, entry_index) = search_pages(pages, copy.fragment);
+        let page = &mut pages[page_index];
+        let entry_index = entry_index.ok().filter(|&index| page[index].generation <= copy.generation)?;
+        let location = page.remove(entry_index).get_copy().location;
+        if page.is_empty() {
+            pages.remove(page_index);
+        } else if page.capacity() - page.len() > PAGE_GROWTH_ENTRY_COUNT {
+            page.shrink_to_fit();
+        }
+        if pages.is_empty() {
+            self.scopes.remove(&scope);
+        }
+        self.fragment_count -= 1;
+        self.stored_bytes -= u64::from(location.span.length);
+        Some(location)
+    }
+
+    /// Removes all fragments of `scope`, and passes each location to `on_removed`.
+    pub fn remove_scope(&mut self, scope: StripeScope, mut on_removed: impl FnMut(Location)) {
+        for entry in self.scopes.remove(&scope).into_iter().flatten().flatten() {
+            let location = entry.get_copy().location;
+            self.fragment_count -= 1;
+            self.stored_bytes -= u64::from(location.span.length);
+            on_removed(location);
+        }
+    }
+
+    /// Returns the scopes with at least one fragment, in ascending order.
+    pub fn list_scopes(&self) -> Vec<StripeScope> {
+        self.scopes.keys().copied().collect()
+    }
+
+    /// Returns the fragments of `scope` in ascending order.
+    pub fn iterate_copies(&self, scope: StripeScope) -> impl Iterator<Item = (CopyId, Location)> {
+        self.scopes.get(&scope).into_iter().flatten().flatten().map(|entry| {
+            (CopyId { fragment: entry.get_fragment(), generation: entry.generation }, entry.get_copy().location)
+        })
+    }
+}

@@ -1,0 +1,37 @@
+//! The durable segment log that holds one target's fragments and index replicas.
+//!
+//! A [`Target`] owns a directory of segment files and two threads. Callers copy fragments into huge-page buffers
+//! (`staging`). The writer thread (`writer`) combines them with replica records into one `batch`, appends it to the head
+//! segment with direct I/O (`log`), calls `fdatasync`, and only then updates the in-memory `inventory` and runs the
+//! callbacks. The `reader` thread keeps many reads in flight, and exists only while there are reads. A segment without
+//! live records is reused in place, and `compaction` empties those with few. `docs/disk-format.md` specifies the files.
+
+mod batch;
+mod buffer;
+mod compaction;
+mod disk;
+#[cfg(any(test, feature = "fault-injection"))]
+mod faults;
+mod format;
+mod fragment_index;
+mod inventory;
+mod log;
+mod options;
+mod reader;
+mod recovery;
+mod replica_queue;
+mod scan;
+mod scrub;
+mod segments;
+mod shared;
+mod space;
+mod staging;
+mod superblock;
+mod target;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+pub use format::STORED_FRAGMENT_BYTES_MAX;
+pub use options::{Priority, TargetOptions, Tuning};
+pub use target::Target;

@@ -1,0 +1,225 @@
+//! The life cycle of segment files: start, append, summarize, erase, reuse and delete. Only the writer thread runs it.
+
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochstore_protocol::{Error, Result};
+
+use crate::buffer::IoBuffer;
+use crate::disk::{Disk, DiskFile, FileId, generate_random_id};
+use crate::format::{
+    BLOCK_BYTES, BatchDirectory, DataEntry, ENTRY_BYTES, Entry, LogPosition, SEGMENT_BYTES_MIN, SegmentHeader,
+    encode_summary,
+};
+use crate::segments::{FreeSegment, SegmentPin};
+use crate::shared::Shared;
+use crate::superblock::SuperblockFile;
+
+/// Covers the frame headers and the padding of one batch's prefix and of the summary.
+const FRAMING_BYTES_MAX: usize = 3 * BLOCK_BYTES;
+/// A segment is at least this many times as large as its header.
+const HEADER_SIZE_DIVISOR: u32 = 4;
+/// A segment that is busy or pinned is tried again after this time.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The segment that receives batches.
+pub struct Head {
+    pub slot: u32,
+    pub salt: u64,
+    /// Where the next batch starts.
+    pub position: LogPosition,
+    file: DiskFile,
+    segment_bytes: u32,
+    header_bytes: u32,
+    /// Written together with the first batch.
+    unwritten_header: Option<IoBuffer>,
+    summary: Vec<DataEntry>,
+}
+
+/// Writes a segment's summary. It needs no `fdatasync`, because recovery scans a segment that lacks one.
+pub fn write_summary(disk: &Disk, file: &DiskFile, segment_bytes: u32, salt: u64, entries: &[DataEntry]) -> Result<()> {
+    let summary = IoBuffer::copy_from(&encode_summary(salt, entries));
+    let Some(offset) = u64::from(segment_bytes).checked_sub(summary.len() as u64) else { return Ok(()) };
+    disk.write_slices(file, offset, &mut [IoSlice::new(&summary)])
+}
+
+/// Where recovery left the log.
+pub struct RecoveredLog {
+    pub superblock: SuperblockFile,
+    pub last_generation: u64,
+    /// The slot and size of the newest segment. It holds the replicas' states, so it is not sealed in the table yet.
+    pub last_segment: Option<(u32, u32)>,
+    /// Above the slot of every file.
+    pub next_slot: u32,
+}
+
+/// The writable end of the log.
+pub struct Log {
+    shared: Arc<Shared>,
+    /// `None` until the first write: a restart never appends to a segment that may have a torn tail.
+    pub head: Option<Head>,
+    superblock: SuperblockFile,
+    last_generation: u64,
+    /// The slot and filled bytes of the former head, which stays in use until the new head's header is durable.
+    former_head: Option<(u32, u32)>,
+    next_slot: u32,
+}
+
+impl Log {
+    pub fn new(shared: Arc<Shared>, recovered: RecoveredLog) -> Self {
+        let RecoveredLog { superblock, last_generation, last_segment, next_slot } = recovered;
+        Self { shared, head: None, superblock, last_generation, former_head: last_segment, next_slot }
+    }
+
+    /// Returns the budget of the largest batch that fits in the head.
+    pub fn get_remaining_bytes(&self) -> usize {
+        self.head.as_ref().map_or(0, |head| {
+            let unwritten_bytes = (head.segment_bytes - head.position.offset) as usize;
+            unwritten_bytes.saturating_sub(head.summary.len() * ENTRY_BYTES + FRAMING_BYTES_MAX)
+        })
+    }
+
+    /// Returns whether the head has no batch yet.
+    pub fn is_head_empty(&self) -> bool {
+        self.head.as_ref().is_some_and(|head| head.unwritten_header.is_some())
+    }
+
+    /// Replaces the head with a segment whose header has `entries`. Returns false, with the head unchanged, if the file
+    /// system is full.
+    pub fn start_segment(&mut self, entries: Vec<Entry>) -> Result<bool> {
+        let header_bytes = SegmentHeader::get_padded_bytes(entries.len()) as u32;
+        let bytes_min = (header_bytes * HEADER_SIZE_DIVISOR).next_power_of_two().max(SEGMENT_BYTES_MIN);
+        let Some((pin, segment_bytes, file)) = self.allocate_segment(bytes_min)? else { return Ok(false) };
+        if let Some(head) = self.head.take() {
+            write_summary(&self.shared.disk, &head.file, head.segment_bytes, head.salt, &head.summary)?;
+            // The end that was too small for the next record is not dead space: compaction would leave as much.
+            let filled_bytes = (head.position.offset - head.header_bytes).max(head.segment_bytes / 2);
+            self.former_head = Some((head.slot, filled_bytes));
+        }
+
+        self.last_generation += 1;
+        let (identity, generation) = (self.superblock.superblock.identity, self.last_generation);
+        let salt = generate_random_id()?;
+        let header = SegmentHeader { identity, generation, salt, segment_bytes, entries };
+        self.head = Some(Head {
+            slot: pin.get_slot(),
+            salt,
+            position: LogPosition { generation, offset: header_bytes },
+            file,
+            segment_bytes,
+            header_bytes,
+            unwritten_header: Some(IoBuffer::copy_from(&header.encode())),
+            summary: Vec::new(),
+        });
+        self.shared.inventory.lock().segments.add_segment(pin, segment_bytes, salt);
+        Ok(true)
+    }
+
+    /// Returns a free segment if there is one, because overwriting allocated blocks is faster, and else a new file.
+    fn allocate_segment(&mut self, bytes_min: u32) -> Result<Option<(SegmentPin, u32, DiskFile)>> {
+        let mut inventory = self.shared.inventory.lock();
+        let free =
+            inventory.segments.take_free(true, bytes_min).or_else(|| inventory.segments.take_free(false, bytes_min));
+        drop(inventory);
+        if let Some(free) = free
+            && let Some(file) = self.open_erased(&free)?
+        {
+            return Ok(Some((free.pin, free.segment_bytes, file)));
+        }
+
+        let preferred_bytes = self.shared.get_space().choose_segment_bytes(&self.shared.tuning).max(bytes_min);
+        for segment_bytes in [preferred_bytes, bytes_min] {
+            if let Some(file) = self.open_segment(self.next_slot, segment_bytes)? {
+                let pin = SegmentPin::new(self.next_slot);
+                self.next_slot = self.next_slot.checked_add(1).ok_or_else(|| {
+                    Error::Io(format!("{} has no unused segment number", self.shared.disk.path.display()))
+                })?;
+                self.shared.get_file_system_space(Duration::ZERO);
+                return Ok(Some((pin, segment_bytes, file)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None`, and leaves no file, if the file system is full.
+    fn open_segment(&self, slot: u32, segment_bytes: u32) -> Result<Option<DiskFile>> {
+        match self.shared.disk.open_for_writing(FileId::Segment(slot), segment_bytes.into()) {
+            Err(Error::NoSpace(_)) => self.shared.disk.remove_file(FileId::Segment(slot)).map(|()| None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Opens a free segment and durably invalidates its header. Otherwise a crash during its reuse could leave the old
+    /// header and summary around new bytes.
+    fn open_erased(&self, free: &FreeSegment) -> Result<Option<DiskFile>> {
+        let file = self.open_segment(free.pin.get_slot(), free.segment_bytes)?;
+        if let Some(file) = file.as_ref().filter(|_| !free.is_erased) {
+            self.shared.disk.write_slices(file, 0, &mut [IoSlice::new(&IoBuffer::new(BLOCK_BYTES))])?;
+            self.shared.disk.sync_file(file)?;
+        }
+        Ok(file)
+    }
+
+    /// Makes a batch durable, with one write and one `fdatasync`. It was laid out for the head's position.
+    pub fn append_batch(&mut self, directory: &BatchDirectory, slices: Vec<IoSlice<'_>>) -> Result<()> {
+        let head = self.head.as_mut().expect("a batch is laid out for a head");
+        let header = head.unwritten_header.take();
+        let offset = if header.is_some() { 0 } else { directory.span.start };
+        let mut slices: Vec<_> = header.as_deref().map(IoSlice::new).into_iter().chain(slices).collect();
+        self.shared.disk.write_slices(&head.file, offset.into(), &mut slices)?;
+        self.shared.disk.sync_file(&head.file)?;
+        head.position.offset = directory.span.get_end();
+        head.summary.extend(directory.entries.iter().filter_map(Entry::get_data));
+        if let Some((slot, filled_bytes)) = self.former_head.take() {
+            self.shared.inventory.lock().segments.seal_segment(slot, filled_bytes);
+        }
+        Ok(())
+    }
+
+    /// Records the end of the durable log in the superblock.
+    pub fn advance_watermark(&mut self) -> Result<()> {
+        match self.head.as_ref().filter(|head| head.unwritten_header.is_none()) {
+            Some(head) => self.superblock.advance_watermark(&self.shared.disk, head.position),
+            None => Ok(()),
+        }
+    }
+
+    /// Erases one free segment, so that a restart does not bring its fragments back. Returns when to call this again.
+    pub fn erase_free_segment(&mut self, now: Instant) -> Result<Option<Instant>> {
+        let mut inventory = self.shared.inventory.lock();
+        let Some(free) = inventory.segments.take_free(false, 0) else {
+            return Ok((!inventory.segments.get_free(false).is_empty()).then(|| now + RETRY_INTERVAL));
+        };
+        // The segment still counts as available while it is out of the table.
+        inventory.segments.free_bytes += u64::from(free.segment_bytes);
+        drop(inventory);
+        let file = self.open_erased(&free)?;
+        let segments = &mut self.shared.inventory.lock().segments;
+        segments.free_bytes -= u64::from(free.segment_bytes);
+        if file.is_some() {
+            segments.add_free(FreeSegment { is_erased: true, ..free });
+        }
+        Ok(Some(now))
+    }
+
+    /// Deletes the oldest free segment if it has expired. Returns when to call this again. The last one is kept, so that
+    /// replica records have room when another process fills the file system.
+    pub fn delete_free_segment(&mut self, now: Instant) -> Result<Option<Instant>> {
+        let is_file_system_full = self.shared.get_space().is_file_system_full();
+        let retention = if is_file_system_full { Duration::ZERO } else { self.shared.tuning.free_segment_retention };
+        let mut inventory = self.shared.inventory.lock();
+        let lists = [true, false].map(|is_erased| inventory.segments.get_free(is_erased));
+        let oldest = lists.iter().filter_map(|list| list.front()).min_by_key(|free| free.freed_at);
+        let Some(oldest) = oldest.filter(|_| lists[0].len() + lists[1].len() > 1) else { return Ok(None) };
+        let (expiry, is_erased) = (oldest.freed_at + retention, oldest.is_erased);
+        if expiry > now {
+            return Ok(Some(expiry));
+        }
+        let Some(free) = inventory.segments.take_free(is_erased, 0) else { return Ok(Some(now + RETRY_INTERVAL)) };
+        drop(inventory);
+        self.shared.disk.remove_file(FileId::Segment(free.pin.get_slot()))?;
+        self.shared.get_file_system_space(Duration::ZERO);
+        Ok(Some(now))
+    }
+}

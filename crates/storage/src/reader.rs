@@ -1,0 +1,363 @@
+//! The reader thread: merges adjacent reads and keeps many in flight with io_uring.
+//!
+//! It works in rounds. A round takes the whole queue, sorts it by location and merges neighbours, so a longer queue gives
+//! fewer and larger device requests, and no read waits for more than one round. It shares nothing with the writer thread,
+//! so reads do not queue behind `fdatasync`. After an idle period it exits, which releases its buffers and its ring.
+//! Where io_uring is denied, the same thread calls `pread`.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::rc::Rc;
+use std::sync::{Arc, atomic::Ordering};
+use std::{mem, slice, thread};
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, Result, Span};
+use io_uring::{IoUring, opcode, types};
+use parking_lot::Mutex;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use smallvec::{SmallVec, smallvec};
+use tokio::sync::oneshot;
+
+use crate::buffer::{BUFFER_RETENTION, HUGE_PAGE_BYTES, IoBuffer};
+use crate::disk::{Disk, DiskFile, FileId};
+use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
+use crate::segments::SegmentPin;
+
+/// Upper bound of the distance from a request's first byte to its last.
+pub const READ_BYTES_MAX: u32 = STORED_FRAGMENT_BYTES_MAX as u32;
+/// Reading a gap of this size costs the device less than another request.
+pub const MERGE_GAP_BYTES_MAX: u32 = 16 << 10;
+const QUEUE_DEPTH: usize = 64;
+const BUFFER_COUNT_MAX: usize = 4;
+
+/// A read of one segment.
+pub struct ReadRequest {
+    pub pin: SegmentPin,
+    /// At least one. Ascending and disjoint, within [`READ_BYTES_MAX`].
+    pub spans: SmallVec<[Span; 2]>,
+    /// Receives the concatenated spans, on the reader thread.
+    pub on_complete: Box<dyn FnOnce(Result<Bytes>) + Send>,
+}
+
+impl ReadRequest {
+    fn get_bounds(&self) -> Span {
+        Span::from_bounds(self.spans[0].start, self.spans[self.spans.len() - 1].get_end())
+    }
+
+    /// Releases the pin first, so that the callback's effects find the segment reusable.
+    fn complete(self, result: Result<Bytes>) {
+        drop(self.pin);
+        (self.on_complete)(result);
+    }
+}
+
+/// The outcome of a read that was submitted.
+pub struct PendingRead(oneshot::Receiver<Result<Bytes>>);
+
+impl PendingRead {
+    /// Returns a request and the handle that receives its outcome. `guard` is dropped when the read ends.
+    pub fn prepare(pin: SegmentPin, spans: SmallVec<[Span; 2]>, guard: impl Send + 'static) -> (ReadRequest, Self) {
+        let (sender, receiver) = oneshot::channel();
+        let on_complete = Box::new(move |result| {
+            // The caller may have been cancelled.
+            let _ = sender.send(result);
+            drop(guard);
+        });
+        (ReadRequest { pin, spans, on_complete }, Self(receiver))
+    }
+
+    pub async fn wait_for_bytes(self) -> Result<Bytes> {
+        self.0.await.unwrap_or_else(|_| Err(Error::Io("the storage reader thread failed".to_owned())))
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    requests: Vec<ReadRequest>,
+    is_thread_running: bool,
+    /// Whether the thread is about to block, and would take new requests.
+    needs_wakeup: bool,
+}
+
+struct ReaderState {
+    disk: Arc<Disk>,
+    is_io_uring_enabled: bool,
+    queue: Mutex<Queue>,
+    wakeup: OwnedFd,
+}
+
+/// Submits reads. Callers bound how many they have outstanding.
+pub struct Reader(Arc<ReaderState>);
+
+impl Reader {
+    pub fn new(disk: Arc<Disk>, is_io_uring_enabled: bool) -> Result<Self> {
+        let wakeup = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
+            .map_err(|error| Error::Io(format!("cannot create an eventfd: {error}")))?;
+        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue: Mutex::default(), wakeup })))
+    }
+
+    pub fn submit_reads(&self, requests: impl IntoIterator<Item = ReadRequest>) {
+        let mut queue = self.0.queue.lock();
+        queue.requests.extend(requests);
+        if !queue.is_thread_running && !queue.requests.is_empty() {
+            let state = Arc::clone(&self.0);
+            match thread::Builder::new().name("storage-reader".to_owned()).spawn(|| ReaderThread::new(state).run()) {
+                Ok(_) => queue.is_thread_running = true,
+                Err(error) => {
+                    let requests = mem::take(&mut queue.requests);
+                    drop(queue);
+                    let error = Error::Io(format!("cannot start the storage reader thread: {error}"));
+                    requests.into_iter().for_each(|request| request.complete(Err(error.clone())));
+                }
+            }
+        } else if mem::take(&mut queue.needs_wakeup) {
+            drop(queue);
+            // This fails only if the counter is saturated, and then the thread wakes anyway.
+            let _ = rustix::io::write(&self.0.wakeup, &1u64.to_ne_bytes());
+        }
+    }
+
+    /// Reads all `spans` concurrently. Each is at most [`READ_BYTES_MAX`] long.
+    pub async fn read_spans(&self, spans: impl IntoIterator<Item = (SegmentPin, Span)>) -> Vec<Result<Bytes>> {
+        let (requests, reads): (Vec<_>, Vec<_>) =
+            spans.into_iter().map(|(pin, span)| PendingRead::prepare(pin, smallvec![span], ())).unzip();
+        self.submit_reads(requests);
+        let mut results = Vec::with_capacity(reads.len());
+        for read in reads {
+            results.push(read.wait_for_bytes().await);
+        }
+        results
+    }
+}
+
+/// One device request.
+struct MergedRead {
+    slot: u32,
+    bounds: Span,
+    requests: SmallVec<[ReadRequest; 1]>,
+}
+
+impl MergedRead {
+    fn get_offset(&self) -> usize {
+        align_down(self.bounds.start as usize)
+    }
+
+    fn get_length(&self) -> usize {
+        align_up(self.bounds.get_end() as usize) - self.get_offset()
+    }
+}
+
+fn merge_reads(mut requests: Vec<ReadRequest>) -> VecDeque<MergedRead> {
+    requests.sort_by_key(|request| (request.pin.get_slot(), request.spans[0].start));
+    let mut reads = VecDeque::<MergedRead>::new();
+    for request in requests {
+        let (slot, bounds) = (request.pin.get_slot(), request.get_bounds());
+        match reads.back_mut() {
+            Some(last)
+                if last.slot == slot
+                    && bounds.start <= last.bounds.get_end().saturating_add(MERGE_GAP_BYTES_MAX)
+                    && bounds.get_end() - last.bounds.start <= READ_BYTES_MAX =>
+            {
+                last.bounds = Span::from_bounds(last.bounds.start, last.bounds.get_end().max(bounds.get_end()));
+                last.requests.push(request);
+            }
+            _ => reads.push_back(MergedRead { slot, bounds, requests: smallvec![request] }),
+        }
+    }
+    reads
+}
+
+/// A range of a huge page that only its holder, or the kernel on its behalf, accesses.
+struct BufferLease {
+    buffer: Rc<IoBuffer>,
+    start: usize,
+}
+
+impl BufferLease {
+    fn get_pointer(&self) -> *mut u8 {
+        self.buffer.get_pointer().wrapping_add(self.start)
+    }
+}
+
+/// Hands out consecutive ranges of a few huge pages. A page starts over once all its leases have ended.
+#[derive(Default)]
+struct BufferArena {
+    /// Each page with the count of its bytes that were handed out.
+    buffers: Vec<(Rc<IoBuffer>, usize)>,
+}
+
+impl BufferArena {
+    fn lease_range(&mut self, length: usize) -> Option<BufferLease> {
+        for index in 0..BUFFER_COUNT_MAX {
+            if index == self.buffers.len() {
+                self.buffers.push((Rc::new(IoBuffer::new(HUGE_PAGE_BYTES)), 0));
+            }
+            let (buffer, leased_bytes) = &mut self.buffers[index];
+            let start = if Rc::strong_count(buffer) == 1 { 0 } else { *leased_bytes };
+            if start + length <= HUGE_PAGE_BYTES {
+                *leased_bytes = start + length;
+                return Some(BufferLease { buffer: Rc::clone(buffer), start });
+            }
+        }
+        None
+    }
+}
+
+struct StartedRead {
+    read: MergedRead,
+    file: DiskFile,
+    /// Has `read.get_length()` bytes.
+    lease: BufferLease,
+}
+
+impl StartedRead {
+    /// Completes the requests. Unless the ring has read all that they need, it reads with `pread` first, which is also
+    /// how an error of the ring gets retried and classified.
+    fn finish(self, disk: &Disk, ring_read_bytes: usize) {
+        let (offset, length) = (self.read.get_offset(), self.read.get_length());
+        // SAFETY: the lease covers `length` bytes that no other lease covers, and the kernel has finished with them.
+        let buffer = unsafe { slice::from_raw_parts_mut(self.lease.get_pointer(), length) };
+        disk.counters.read_bytes.fetch_add(ring_read_bytes as u64, Ordering::Relaxed);
+        let outcome = if offset + ring_read_bytes >= self.read.bounds.get_end() as usize {
+            Ok(ring_read_bytes)
+        } else {
+            disk.read_blocks(&self.file, offset as u64, buffer)
+        };
+        for request in self.read.requests {
+            let end = request.get_bounds().get_end() as usize;
+            let result = outcome.clone().and_then(|read_bytes| {
+                if end > offset + read_bytes {
+                    let path = disk.path.join(self.file.id.get_name());
+                    return Err(Error::Corrupt(format!("{} ends before offset {end}", path.display())));
+                }
+                let pieces: SmallVec<[&[u8]; 2]> = request
+                    .spans
+                    .iter()
+                    .map(|span| &buffer[span.start as usize - offset..][..span.length as usize])
+                    .collect();
+                Ok(pieces.concat().into())
+            });
+            request.complete(result);
+        }
+    }
+}
+
+struct ReaderThread {
+    state: Arc<ReaderState>,
+    ring: Option<IoUring>,
+    arena: BufferArena,
+    round: VecDeque<MergedRead>,
+    /// Indexed by the ring's user data.
+    in_flight: Vec<Option<StartedRead>>,
+    unused_indexes: Vec<usize>,
+}
+
+impl ReaderThread {
+    fn new(state: Arc<ReaderState>) -> Self {
+        Self {
+            ring: state.is_io_uring_enabled.then(create_ring).flatten(),
+            state,
+            arena: BufferArena::default(),
+            round: VecDeque::new(),
+            in_flight: (0..QUEUE_DEPTH).map(|_| None).collect(),
+            unused_indexes: (0..QUEUE_DEPTH).collect(),
+        }
+    }
+
+    fn run(mut self) {
+        let mut has_timed_out = false;
+        loop {
+            if self.round.is_empty() {
+                let mut queue = self.state.queue.lock();
+                let requests = mem::take(&mut queue.requests);
+                queue.needs_wakeup = requests.is_empty();
+                if has_timed_out && requests.is_empty() && self.unused_indexes.len() == QUEUE_DEPTH {
+                    queue.is_thread_running = false;
+                    return;
+                }
+                drop(queue);
+                self.round = merge_reads(requests);
+            }
+            let has_progressed = self.start_reads() | self.finish_reads();
+            has_timed_out = !has_progressed && !self.wait_for_event();
+        }
+    }
+
+    /// Starts reads until the ring or the buffers are exhausted, and returns whether it started any.
+    fn start_reads(&mut self) -> bool {
+        let round_length = self.round.len();
+        while !self.unused_indexes.is_empty()
+            && let Some(lease) = self.round.front().and_then(|read| self.arena.lease_range(read.get_length()))
+            && let Some(read) = self.round.pop_front()
+        {
+            // Opening costs little beside a read, and needs no cache of descriptors that would keep deleted files alive.
+            match self.state.disk.open_for_reading(FileId::Segment(read.slot)) {
+                Ok(file) => self.start_read(StartedRead { read, file, lease }),
+                Err(error) => read.requests.into_iter().for_each(|request| request.complete(Err(error.clone()))),
+            }
+        }
+        self.round.len() < round_length
+    }
+
+    fn start_read(&mut self, started: StartedRead) {
+        let Some(ring) = &mut self.ring else { return started.finish(&self.state.disk, 0) };
+        let index = self.unused_indexes.pop().expect("the caller checked for an unused index");
+        let descriptor = types::Fd(started.file.file.as_raw_fd());
+        let entry = opcode::Read::new(descriptor, started.lease.get_pointer(), started.read.get_length() as u32)
+            .offset(started.read.get_offset() as u64)
+            .build()
+            .user_data(index as u64);
+        self.in_flight[index] = Some(started);
+        // SAFETY: `in_flight` keeps the file and the lease until the completion arrives.
+        unsafe { ring.submission().push(&entry) }.expect("the ring has an entry for every index");
+    }
+
+    /// Submits the started reads, completes the finished ones, and returns whether it must be called again at once.
+    fn finish_reads(&mut self) -> bool {
+        let Some(ring) = &mut self.ring else { return false };
+        if !ring.submission().is_empty() && ring.submit().is_err() {
+            // The kernel is short of memory. The entries stay queued.
+            thread::yield_now();
+        }
+        let mut has_work = !ring.submission().is_empty();
+        for completion in ring.completion() {
+            let index = completion.user_data() as usize;
+            let started = self.in_flight[index].take().expect("a completion names a read in flight");
+            started.finish(&self.state.disk, usize::try_from(completion.result()).unwrap_or(0));
+            self.unused_indexes.push(index);
+            has_work = true;
+        }
+        has_work
+    }
+
+    /// Blocks until a read completes or is submitted, and returns false after a timeout.
+    fn wait_for_event(&self) -> bool {
+        // SAFETY: the ring outlives this function.
+        let ring = self.ring.as_ref().map(|ring| unsafe { BorrowedFd::borrow_raw(ring.as_raw_fd()) });
+        let mut descriptors: SmallVec<[PollFd<'_>; 2]> = smallvec![PollFd::new(&self.state.wakeup, PollFlags::IN)];
+        descriptors.extend(ring.map(|ring| PollFd::from_borrowed_fd(ring, PollFlags::IN)));
+        let result = poll(&mut descriptors, Timespec::try_from(BUFFER_RETENTION).ok().as_ref());
+        if !descriptors[0].revents().is_empty() {
+            // This only resets the counter.
+            let _ = rustix::io::read(&self.state.wakeup, &mut [0; 8]);
+        }
+        result != Ok(0)
+    }
+}
+
+impl Drop for ReaderThread {
+    /// After a panic in a callback the kernel may still fill leased buffers, so they must stay mapped.
+    fn drop(&mut self) {
+        self.in_flight.drain(..).flatten().for_each(mem::forget);
+    }
+}
+
+fn create_ring() -> Option<IoUring> {
+    let ring = IoUring::new(QUEUE_DEPTH as u32)
+        .inspect_err(|error| tracing::debug!(%error, "io_uring is unavailable; reading with pread"))
+        .ok()?;
+    // A kernel worker only resubmits reads that found the device queue full, so one is enough. Old kernels refuse this.
+    let _ = ring.submitter().register_iowq_max_workers(&mut [1, 1]);
+    Some(ring)
+}

@@ -1,0 +1,326 @@
+//! Rebuilds the inventory from a directory.
+//!
+//! Only the newest segment is scanned. It yields the state of every replica, and so the parts that each must have. Older
+//! segments contribute their summaries, so the work grows with the record count and not with the stored bytes. Damage
+//! costs the records that it touches, and never the start. Recovery can be interrupted and repeated.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Instant;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, RecoveredReplica, ReplicaKey, Result, Span, compute_crc32c};
+use foldhash::{HashMap, HashSet};
+
+use crate::disk::{Disk, FileId, generate_random_id, tolerate_damage};
+use crate::format::{
+    DataEntry, Identity, LogPosition, Record, ReplicaState, SegmentHeader, Superblock, decode_summary,
+    get_summary_bytes, is_segment_size_valid,
+};
+use crate::inventory::Inventory;
+use crate::log::{RecoveredLog, write_summary};
+use crate::options::TargetOptions;
+use crate::reader::{READ_BYTES_MAX, Reader};
+use crate::scan::{SegmentScan, scan_segment};
+use crate::segments::{FreeSegment, SegmentPin};
+use crate::superblock::{SuperblockFile, read_superblock};
+
+/// The first read of a header or a summary. It holds 400 entries; longer ones take a second read.
+const PROBE_BYTES: u32 = 16 << 10;
+/// How many files are probed at once.
+const PROBE_FILE_COUNT: usize = 64;
+
+/// The result of recovery.
+pub struct Recovered {
+    pub inventory: Inventory,
+    pub log: RecoveredLog,
+    pub states: BTreeMap<ReplicaKey, ReplicaState>,
+    pub replicas: Vec<RecoveredReplica>,
+}
+
+/// A segment file with a valid header.
+struct Segment {
+    pin: SegmentPin,
+    file_bytes: u64,
+    header: SegmentHeader,
+}
+
+impl Segment {
+    fn is_complete(&self) -> bool {
+        self.file_bytes >= self.header.segment_bytes.into()
+    }
+
+    fn get_suffix(&self, bytes: u32) -> Span {
+        Span::from_bounds(self.header.segment_bytes.saturating_sub(bytes), self.header.segment_bytes)
+    }
+}
+
+/// Reads a span of any length. Unreadable pieces become zeros, which no checksum accepts.
+async fn read_long_span(reader: &Reader, pin: &SegmentPin, span: Span) -> Result<Vec<u8>> {
+    let starts = (span.start..span.get_end()).step_by(READ_BYTES_MAX as usize);
+    let pieces: Vec<_> =
+        starts.map(|start| Span { start, length: READ_BYTES_MAX.min(span.get_end() - start) }).collect();
+    let results = reader.read_spans(pieces.iter().map(|&piece| (pin.clone(), piece))).await;
+    let mut bytes = Vec::with_capacity(span.length as usize);
+    for (piece, result) in pieces.iter().zip(results) {
+        match tolerate_damage(result)? {
+            Some(piece) => bytes.extend_from_slice(&piece),
+            None => bytes.resize(bytes.len() + piece.length as usize, 0),
+        }
+    }
+    Ok(bytes)
+}
+
+/// Reads the header of each file, given with its length.
+pub async fn read_headers(reader: &Reader, files: &[(SegmentPin, u64)]) -> Result<Vec<Option<SegmentHeader>>> {
+    let mut headers = Vec::with_capacity(files.len());
+    for files in files.chunks(PROBE_FILE_COUNT) {
+        let probes = files
+            .iter()
+            .map(|(pin, bytes)| (pin.clone(), Span::from_bounds(0, (*bytes).min(PROBE_BYTES.into()) as u32)));
+        for ((pin, file_bytes), probe) in files.iter().zip(reader.read_spans(probes).await) {
+            let probe = tolerate_damage(probe)?.unwrap_or_default();
+            headers.push(match SegmentHeader::get_frame_bytes(&probe).and_then(|bytes| u32::try_from(bytes).ok()) {
+                Some(bytes) if bytes > PROBE_BYTES && u64::from(bytes) <= *file_bytes => {
+                    SegmentHeader::decode(&read_long_span(reader, pin, Span::from_bounds(0, bytes)).await?)
+                }
+                _ => SegmentHeader::decode(&probe),
+            });
+        }
+    }
+    Ok(headers)
+}
+
+fn check_identity(identity: Identity, options: &TargetOptions) -> Result<()> {
+    let problem = if identity.pool != options.pool {
+        format!("belongs to pool {}, not to pool {}", identity.pool, options.pool)
+    } else if (identity.target_index, identity.target_count) != (options.target_index, options.target_count) {
+        format!(
+            "has target_index={} and target_count={}, but was opened with target_index={} and target_count={}",
+            identity.target_index, identity.target_count, options.target_index, options.target_count
+        )
+    } else {
+        return Ok(());
+    };
+    Err(Error::InvalidArgument(format!("data directory {} {problem}", options.directory.display())))
+}
+
+/// Returns the superblock of a directory that is new or has lost its own. It takes the identity that most segments have.
+/// Without the watermark nothing proves that the newest segment is the head, so the new one is beyond all segments.
+fn create_superblock(
+    options: &TargetOptions,
+    headers: &[Option<SegmentHeader>],
+    foreign_name: Option<String>,
+) -> Result<Superblock> {
+    let mut counts = BTreeMap::<Identity, usize>::new();
+    headers.iter().flatten().for_each(|header| *counts.entry(header.identity).or_default() += 1);
+    let most_common = counts.into_iter().max_by_key(|&(identity, count)| (identity.pool == options.pool, count));
+    let identity = match (most_common, foreign_name) {
+        (Some((identity, _)), _) => identity,
+        (None, Some(name)) => {
+            return Err(Error::InvalidArgument(format!(
+                "data directory {} is not empty and is not an epochstore directory: it contains {name:?}",
+                options.directory.display()
+            )));
+        }
+        (None, None) => Identity {
+            pool: options.pool,
+            target_index: options.target_index,
+            target_count: options.target_count,
+            directory_id: generate_random_id()?,
+        },
+    };
+    let generation = headers.iter().flatten().map(|header| header.generation + 1).max().unwrap_or(0);
+    Ok(Superblock { identity, watermark: LogPosition { generation, offset: 0 } })
+}
+
+/// Formats or recovers the directory. A refused directory is left unchanged.
+pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOptions) -> Result<Recovered> {
+    let listing = disk.list_files()?;
+    let stored_superblock = read_superblock(disk)?;
+    let files: Vec<_> = listing.segments.iter().map(|&(slot, bytes)| (SegmentPin::new(slot), bytes)).collect();
+    let headers = read_headers(reader, &files).await?;
+    let superblock =
+        stored_superblock.map_or_else(|| create_superblock(options, &headers, listing.foreign_name), Ok)?;
+    check_identity(superblock.identity, options)?;
+    let superblock_file = SuperblockFile::create(disk, superblock)?;
+    if stored_superblock.is_none() {
+        disk.claim_directory()?;
+    }
+
+    let mut recovery = Recovery { disk, reader, inventory: Inventory::default(), parts: HashMap::default() };
+    let mut segments = Vec::new();
+    for ((pin, file_bytes), header) in files.into_iter().zip(headers) {
+        match header {
+            Some(header) if header.identity == superblock.identity => {
+                segments.push(Segment { pin, file_bytes, header })
+            }
+            header => recovery.add_unused_file(pin, file_bytes, header.is_some())?,
+        }
+    }
+    segments.sort_by_key(|segment| segment.header.generation);
+    let last_generation = segments.last().map_or(0, |head| head.header.generation);
+    let last_segment = segments.last().map(|head| (head.pin.get_slot(), head.header.segment_bytes));
+    let mut states = recovery.load_segments(&segments, superblock.watermark).await?;
+    let replicas = recovery.load_replicas(&mut states).await?;
+
+    let mut inventory = recovery.inventory;
+    for segment in segments.iter().rev().skip(1) {
+        inventory.segments.seal_segment(segment.pin.get_slot(), segment.header.segment_bytes);
+    }
+    let log = RecoveredLog {
+        superblock: superblock_file,
+        last_generation: last_generation.max(superblock.watermark.generation),
+        last_segment,
+        next_slot: listing.segments.iter().map(|&(slot, _)| slot.saturating_add(1)).max().unwrap_or(0),
+    };
+    Ok(Recovered { inventory, log, states, replicas })
+}
+
+struct Recovery<'a> {
+    disk: &'a Disk,
+    reader: &'a Reader,
+    inventory: Inventory,
+    /// The slot and entry of the newest copy of each part of the live lineages, by lineage and index.
+    parts: HashMap<(u64, u32), (u32, DataEntry)>,
+}
+
+impl Recovery<'_> {
+    /// Keeps a file without a header of this target for reuse, or deletes it if it has the wrong size.
+    fn add_unused_file(&mut self, pin: SegmentPin, file_bytes: u64, is_foreign: bool) -> Result<()> {
+        if is_foreign {
+            let path = self.disk.path.join(FileId::Segment(pin.get_slot()).get_name());
+            tracing::warn!(path = %path.display(), "ignoring the contents of a segment of another target");
+        }
+        if !is_segment_size_valid(file_bytes) {
+            return self.disk.remove_file(FileId::Segment(pin.get_slot()));
+        }
+        // An invalid header may be a torn one or an erasure that is not durable, so it is erased again.
+        let free = FreeSegment { pin, segment_bytes: file_bytes as u32, is_erased: false, freed_at: Instant::now() };
+        self.inventory.segments.add_free(free);
+        Ok(())
+    }
+
+    /// Loads the records of `segments`, oldest first so that the newest copy wins, and returns the replicas' states.
+    async fn load_segments(
+        &mut self,
+        segments: &[Segment],
+        watermark: LogPosition,
+    ) -> Result<BTreeMap<ReplicaKey, ReplicaState>> {
+        let Some((head, older_segments)) = segments.split_last() else { return Ok(BTreeMap::new()) };
+        let is_watermark_in_head = watermark.generation == head.header.generation;
+        let mut head_scan = self.scan_file(head, if is_watermark_in_head { watermark.offset } else { 0 }).await?;
+        if watermark.generation > head.header.generation || (is_watermark_in_head && !head.is_complete()) {
+            head_scan.record_loss();
+        }
+        if head_scan.is_corrupt {
+            let directory = self.disk.path.display();
+            tracing::warn!(%directory, "the end of the log is damaged; dropping the replicas that it may have changed");
+        }
+        let lineages: HashSet<u64> = head_scan.states.values().map(|state| state.lineage).collect();
+
+        for segments in older_segments.chunks(PROBE_FILE_COUNT) {
+            let probes = segments.iter().map(|segment| (segment.pin.clone(), segment.get_suffix(PROBE_BYTES)));
+            for (segment, probe) in segments.iter().zip(self.reader.read_spans(probes).await) {
+                let entries = match self.read_summary(segment, &tolerate_damage(probe)?.unwrap_or_default()).await? {
+                    Some(entries) => entries,
+                    None => self.scan_file(segment, 0).await?.entries,
+                };
+                self.add_segment(segment, &entries, &lineages);
+            }
+        }
+        self.add_segment(head, &head_scan.entries, &lineages);
+        Ok(head_scan.states)
+    }
+
+    async fn read_summary(&self, segment: &Segment, probe: &[u8]) -> Result<Option<Vec<DataEntry>>> {
+        Ok(match get_summary_bytes(probe) {
+            Some(bytes) if (probe.len() + 1..segment.header.segment_bytes as usize).contains(&bytes) => {
+                let suffix = read_long_span(self.reader, &segment.pin, segment.get_suffix(bytes as u32)).await?;
+                decode_summary(&suffix, &segment.header)
+            }
+            _ => decode_summary(probe, &segment.header),
+        })
+    }
+
+    /// Scans a segment, and makes what it found durable: a killed process may have written a batch but not synchronized
+    /// it. The new summary spares the next recovery the scan.
+    async fn scan_file(&self, segment: &Segment, durable_offset: u32) -> Result<SegmentScan> {
+        let SegmentHeader { segment_bytes, salt, .. } = segment.header;
+        let span = Span::from_bounds(0, segment.file_bytes.min(segment_bytes.into()) as u32);
+        let scan =
+            scan_segment(&read_long_span(self.reader, &segment.pin, span).await?, &segment.header, durable_offset);
+        let file = self.disk.open_for_writing(FileId::Segment(segment.pin.get_slot()), segment.file_bytes)?;
+        if segment.is_complete() {
+            write_summary(self.disk, &file, segment_bytes, salt, &scan.entries)?;
+        }
+        self.disk.sync_file(&file)?;
+        Ok(scan)
+    }
+
+    fn add_segment(&mut self, segment: &Segment, entries: &[DataEntry], lineages: &HashSet<u64>) {
+        let slot = segment.pin.get_slot();
+        self.inventory.segments.add_segment(segment.pin.clone(), segment.header.segment_bytes, segment.header.salt);
+        for entry in entries {
+            match entry.record {
+                Record::Fragment { .. } => self.inventory.add_record(slot, entry),
+                Record::Part { lineage, index, .. } if lineages.contains(&lineage) => {
+                    self.parts.insert((lineage, index), (slot, *entry));
+                }
+                Record::Part { .. } => {}
+            }
+        }
+    }
+
+    /// Returns the replicas whose parts are all intact, and removes the others from `states`.
+    async fn load_replicas(
+        &mut self,
+        states: &mut BTreeMap<ReplicaKey, ReplicaState>,
+    ) -> Result<Vec<RecoveredReplica>> {
+        // All parts are read at once, because those of different replicas share batches and their reads merge.
+        let parts: Vec<Vec<_>> = states
+            .values()
+            .map(|state| (0..state.part_count).map_while(|index| self.parts.remove(&(state.lineage, index))).collect())
+            .collect();
+        let spans =
+            parts.iter().flatten().map(|(slot, entry)| (self.inventory.segments.pin_segment(*slot), entry.span));
+        let mut results = self.reader.read_spans(spans).await.into_iter();
+
+        let mut replicas = Vec::new();
+        for ((key, state), parts) in mem::take(states).into_iter().zip(parts) {
+            let payloads = results.by_ref().take(parts.len()).map(tolerate_damage).collect::<Result<Vec<_>>>()?;
+            let Some(replica) = assemble_replica(key, state, &parts, payloads) else {
+                tracing::warn!(directory = %self.disk.path.display(), ?key, "dropping a damaged replica");
+                continue;
+            };
+            self.inventory.add_lineage(state.lineage, key);
+            parts.iter().for_each(|(slot, entry)| self.inventory.add_record(*slot, entry));
+            states.insert(key, state);
+            replicas.push(replica);
+        }
+        Ok(replicas)
+    }
+}
+
+/// Joins the parts into records, if they are exactly those that `expected` describes.
+fn assemble_replica(
+    key: ReplicaKey,
+    expected: ReplicaState,
+    parts: &[(u32, DataEntry)],
+    payloads: Vec<Option<Bytes>>,
+) -> Option<RecoveredReplica> {
+    let mut state = ReplicaState::new(expected.lineage);
+    let mut records = Vec::new();
+    let mut pieces = Vec::new();
+    for ((_, entry), payload) in parts.iter().zip(payloads) {
+        let payload = payload?;
+        let ends_record = matches!(entry.record, Record::Part { ends_record: true, .. });
+        state.add_part(compute_crc32c(&payload), ends_record);
+        pieces.push(payload);
+        if ends_record {
+            records.push(if pieces.len() == 1 { pieces.pop()? } else { mem::take(&mut pieces).concat().into() });
+        }
+    }
+    let mut records = records.into_iter();
+    (state == expected).then_some(RecoveredReplica { key, checkpoint: records.next()?, records: records.collect() })
+}

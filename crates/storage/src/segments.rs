@@ -1,0 +1,159 @@
+//! Which segments are in use, how much of each is live, and which are free.
+//!
+//! A segment becomes free when its last record dies and it is no longer the head. A reader pins the segment while it
+//! looks up a location, and a pinned segment is neither reused nor deleted, so no read returns another record's bytes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use epochstore_protocol::Span;
+use foldhash::HashMap;
+
+use crate::format::ENTRY_BYTES;
+use crate::space::Pressure;
+
+/// Where a payload is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Location {
+    pub slot: u32,
+    pub span: Span,
+}
+
+/// Returns the bytes of a segment that a payload occupies, with its directory entry and its summary entry.
+pub fn get_footprint(payload_bytes: usize) -> usize {
+    payload_bytes + 2 * ENTRY_BYTES
+}
+
+/// Names a segment file, and keeps its contents from being overwritten while a clone exists outside the table.
+#[derive(Clone, Debug)]
+pub struct SegmentPin(Arc<u32>);
+
+impl SegmentPin {
+    pub fn new(slot: u32) -> Self {
+        Self(Arc::new(slot))
+    }
+
+    pub fn get_slot(&self) -> u32 {
+        *self.0
+    }
+}
+
+/// A segment with live records, or the head.
+pub struct UsedSegment {
+    pub pin: SegmentPin,
+    pub segment_bytes: u32,
+    /// The salt in its header.
+    pub salt: u64,
+    /// The bytes that records could occupy, which compaction compares with `live_bytes`. `None` for the head.
+    pub filled_bytes: Option<u32>,
+    pub live_bytes: u64,
+    pub live_record_count: u32,
+    /// Whether the last planning pass of compaction found it sparse.
+    pub was_sparse: bool,
+}
+
+impl UsedSegment {
+    /// Returns whether compacting the segment is worth the copying under `pressure`.
+    pub fn is_sparse(&self, pressure: Pressure) -> bool {
+        self.filled_bytes
+            .is_some_and(|filled| self.live_bytes * 100 < u64::from(filled) * pressure.get_live_percent_max())
+    }
+}
+
+/// A segment file without live records.
+pub struct FreeSegment {
+    pub pin: SegmentPin,
+    pub segment_bytes: u32,
+    /// Whether its header is durably invalid, so that recovery ignores its contents.
+    pub is_erased: bool,
+    pub freed_at: Instant,
+}
+
+/// All segment files of a target.
+#[derive(Default)]
+pub struct SegmentTable {
+    pub used: HashMap<u32, UsedSegment>,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    /// The highest pressure under which compaction found no work, unless a segment has become sparser since.
+    pub settled_pressure: Option<Pressure>,
+    /// The segments that are not erased, then the erased ones. Each list is in the order of insertion.
+    free: [VecDeque<FreeSegment>; 2],
+}
+
+impl SegmentTable {
+    /// Adds an empty segment, which stays in use at least until [`Self::seal_segment`].
+    pub fn add_segment(&mut self, pin: SegmentPin, segment_bytes: u32, salt: u64) {
+        self.used_bytes += u64::from(segment_bytes);
+        let segment = UsedSegment {
+            pin,
+            segment_bytes,
+            salt,
+            filled_bytes: None,
+            live_bytes: 0,
+            live_record_count: 0,
+            was_sparse: false,
+        };
+        self.used.insert(segment.pin.get_slot(), segment);
+    }
+
+    /// Notes that a segment gets no more records.
+    pub fn seal_segment(&mut self, slot: u32, filled_bytes: u32) {
+        self.get_used(slot).filled_bytes = Some(filled_bytes);
+        self.check_liveness(slot);
+    }
+
+    pub fn pin_segment(&self, slot: u32) -> SegmentPin {
+        self.used[&slot].pin.clone()
+    }
+
+    pub fn add_record(&mut self, location: Location) {
+        let segment = self.get_used(location.slot);
+        segment.live_bytes += get_footprint(location.span.length as usize) as u64;
+        segment.live_record_count += 1;
+    }
+
+    pub fn remove_record(&mut self, location: Location) {
+        let segment = self.get_used(location.slot);
+        segment.live_bytes -= get_footprint(location.span.length as usize) as u64;
+        segment.live_record_count -= 1;
+        self.check_liveness(location.slot);
+    }
+
+    fn get_used(&mut self, slot: u32) -> &mut UsedSegment {
+        self.used.get_mut(&slot).expect("a segment with a live record is in use")
+    }
+
+    fn check_liveness(&mut self, slot: u32) {
+        let segment = &self.used[&slot];
+        if segment.live_record_count == 0 && segment.filled_bytes.is_some() {
+            let UsedSegment { pin, segment_bytes, .. } = self.used.remove(&slot).expect("the segment was just found");
+            self.used_bytes -= u64::from(segment_bytes);
+            self.add_free(FreeSegment { pin, segment_bytes, is_erased: false, freed_at: Instant::now() });
+        } else if segment.is_sparse(Pressure::Critical) {
+            self.settled_pressure = None;
+        }
+    }
+
+    pub fn add_free(&mut self, segment: FreeSegment) {
+        self.free_bytes += u64::from(segment.segment_bytes);
+        self.free[usize::from(segment.is_erased)].push_back(segment);
+    }
+
+    /// Returns the free segments that are erased, or those that are not, oldest first.
+    pub fn get_free(&self, is_erased: bool) -> &VecDeque<FreeSegment> {
+        &self.free[usize::from(is_erased)]
+    }
+
+    /// Removes the oldest unpinned segment of at least `bytes_min` from [`Self::get_free`]. A free segment gains no
+    /// pins, so the caller may overwrite or delete it.
+    pub fn take_free(&mut self, is_erased: bool, bytes_min: u32) -> Option<FreeSegment> {
+        let list = &mut self.free[usize::from(is_erased)];
+        let index =
+            list.iter().position(|free| free.segment_bytes >= bytes_min && Arc::strong_count(&free.pin.0) == 1)?;
+        let segment = list.remove(index)?;
+        self.free_bytes -= u64::from(segment.segment_bytes);
+        Some(segment)
+    }
+}

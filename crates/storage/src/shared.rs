@@ -1,0 +1,123 @@
+//! The state that callers, the writer thread and read callbacks share. No code holds two of its locks at once.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use epochstore_protocol::{Error, Result};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{Notify, Semaphore, watch};
+
+use crate::compaction::Relocation;
+use crate::disk::{Disk, FileSystemSpace};
+use crate::format::STORED_FRAGMENT_BYTES_MAX;
+use crate::inventory::Inventory;
+use crate::options::Tuning;
+use crate::reader::Reader;
+use crate::replica_queue::ReplicaRequest;
+use crate::space::Space;
+use crate::staging::{Staging, get_staging_cost};
+
+/// How long a measurement of the file system's free space is used. Other processes change it.
+const FILE_SYSTEM_SPACE_LIFETIME: Duration = Duration::from_millis(50);
+
+/// Work for the writer thread.
+#[derive(Default)]
+pub struct Queues {
+    pub staging: Staging,
+    /// Bounded by the callers, whose protocol limits the entries that are not yet durable.
+    pub replica_requests: VecDeque<ReplicaRequest>,
+    pub relocations: Vec<Relocation>,
+    /// Whether anything changed since the writer last looked.
+    pub is_signaled: bool,
+    /// Whether the writer must exit once the queues are empty.
+    pub is_closing: bool,
+    /// Set by the writer when it exits. Nothing is queued afterwards.
+    pub stop_reason: Option<Error>,
+}
+
+/// Everything about an open target but the writer thread's private state.
+pub struct Shared {
+    pub tuning: Tuning,
+    pub disk: Arc<Disk>,
+    pub reader: Reader,
+    pub inventory: Mutex<Inventory>,
+    pub queues: Mutex<Queues>,
+    pub work_queued: Condvar,
+    /// One permit per byte of staging cost. Waiters are served in order.
+    pub staging_budget: Semaphore,
+    /// The length of the fragments that are staged or being written.
+    pub staged_bytes: AtomicU64,
+    /// Wakes the stores that wait for compaction.
+    pub space_changed: Notify,
+    /// Asks the writer to leave the head segment, because the scrub found damage.
+    pub is_new_segment_requested: AtomicBool,
+    /// Since when the writer has had work without completing any.
+    pub busy_since: Mutex<Option<Instant>>,
+    pub commit_latency_microseconds: AtomicU64,
+    pub failure: watch::Sender<Option<Error>>,
+    capacity_bytes: Option<u64>,
+    file_system: Mutex<(Instant, FileSystemSpace)>,
+}
+
+impl Shared {
+    pub fn new(
+        disk: Arc<Disk>,
+        reader: Reader,
+        inventory: Inventory,
+        capacity_bytes: Option<u64>,
+        tuning: Tuning,
+    ) -> Result<Self> {
+        let staging_bytes = (2 * tuning.batch_bytes_max as usize).max(get_staging_cost(STORED_FRAGMENT_BYTES_MAX));
+        Ok(Self {
+            file_system: Mutex::new((Instant::now(), disk.measure_space()?)),
+            tuning,
+            disk,
+            reader,
+            inventory: Mutex::new(inventory),
+            queues: Mutex::default(),
+            work_queued: Condvar::new(),
+            staging_budget: Semaphore::new(staging_bytes),
+            staged_bytes: AtomicU64::new(0),
+            space_changed: Notify::new(),
+            is_new_segment_requested: AtomicBool::new(false),
+            busy_since: Mutex::new(None),
+            commit_latency_microseconds: AtomicU64::new(0),
+            failure: watch::Sender::new(None),
+            capacity_bytes,
+        })
+    }
+
+    /// Changes the queues and wakes the writer.
+    pub fn signal_writer<T>(&self, update: impl FnOnce(&mut Queues) -> T) -> T {
+        let mut queues = self.queues.lock();
+        let result = update(&mut queues);
+        queues.is_signaled = true;
+        drop(queues);
+        self.work_queued.notify_one();
+        result
+    }
+
+    pub fn get_space(&self) -> Space {
+        let staged_bytes = self.staged_bytes.load(Ordering::Relaxed);
+        let file_system = self.get_file_system_space(FILE_SYSTEM_SPACE_LIFETIME);
+        let inventory = self.inventory.lock();
+        Space {
+            capacity_bytes: self.capacity_bytes,
+            file_system,
+            used_bytes: inventory.segments.used_bytes + staged_bytes,
+            free_bytes: inventory.segments.free_bytes,
+            replica_bytes: inventory.replica_bytes,
+        }
+    }
+
+    /// Returns a measurement that is at most `age_max` old, or the last successful one.
+    pub fn get_file_system_space(&self, age_max: Duration) -> FileSystemSpace {
+        let mut cached = self.file_system.lock();
+        if cached.0.elapsed() >= age_max {
+            *cached = (Instant::now(), self.disk.measure_space().unwrap_or(cached.1));
+        }
+        cached.1
+    }
+}

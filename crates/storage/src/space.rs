@@ -1,0 +1,127 @@
+//! Space policy: which fragments are admitted, how large a new segment is, and how eagerly space is reclaimed.
+//!
+//! Two limits apply, the configured capacity and the file system's free space, which other servers may share. Each has
+//! a reserve. Client fragments leave all of it and maintenance fragments half of it. Replica records and compaction are
+//! never refused, because deleting data needs both.
+
+use crate::disk::FileSystemSpace;
+use crate::format::SEGMENT_BYTES_MIN;
+use crate::options::{Priority, Tuning};
+
+/// The lowest capacity that leaves room for data beside the reserve.
+pub const CAPACITY_BYTES_MIN: u64 = 2 * RESERVE_BYTES_MIN;
+const RESERVE_BYTES_MIN: u64 = 4 * SEGMENT_BYTES_MIN as u64;
+const RESERVE_DIVISOR: u64 = 32;
+const FILE_SYSTEM_RESERVE_BYTES_MIN: u64 = 32 << 20;
+const FILE_SYSTEM_RESERVE_BYTES_MAX: u64 = 2 << 30;
+/// A file system with room for this many times a target's data is not short because of a pool, however full it is.
+const FILE_SYSTEM_SHARE_DIVISOR: u64 = 256;
+/// A pool that keeps two checkpoints and is 70% full while it writes a third must have freed the oldest by then.
+const SHORT_AVAILABLE_PERCENT: u64 = 40;
+const HIGH_PRESSURE_AVAILABLE_PERCENT: u64 = 15;
+/// A new segment is at most this fraction of the used bytes, so that a nearly empty target stays small.
+const SEGMENT_GROWTH_DIVISOR: u64 = 4;
+/// A new segment is at most this fraction of a limit, so that space is freed in small steps.
+const SEGMENT_LIMIT_DIVISOR: u64 = 64;
+
+/// How urgently dead bytes must be reclaimed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    Low,
+    High,
+    /// Client fragments are about to be refused.
+    Critical,
+}
+
+impl Pressure {
+    /// Returns the live share below which a segment is compacted.
+    pub fn get_live_percent_max(self) -> u64 {
+        match self {
+            Self::Low => 40,
+            Self::High => 70,
+            Self::Critical => 90,
+        }
+    }
+
+    /// Returns by how much the compaction delay is shortened.
+    pub fn get_delay_divisor(self) -> u32 {
+        match self {
+            Self::Low => 1,
+            Self::High => 10,
+            Self::Critical => 200,
+        }
+    }
+}
+
+/// A target's space at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    pub capacity_bytes: Option<u64>,
+    pub file_system: FileSystemSpace,
+    /// Segments in use, and admitted fragments that are not written yet.
+    pub used_bytes: u64,
+    /// Free segments.
+    pub free_bytes: u64,
+    /// Live replica records. A new checkpoint needs as much again before they die.
+    pub replica_bytes: u64,
+}
+
+impl Space {
+    /// Returns how many more bytes of fragments with `priority` are admitted.
+    pub fn get_available_bytes(&self, priority: Priority) -> u64 {
+        let divisor = if priority == Priority::Client { 1 } else { 2 };
+        let file_system_bytes =
+            self.file_system.available_bytes.saturating_sub(self.get_file_system_reserve() / divisor) + self.free_bytes;
+        self.capacity_bytes.map_or(file_system_bytes, |capacity| {
+            let reserve = (capacity / RESERVE_DIVISOR).max(RESERVE_BYTES_MIN) + self.replica_bytes;
+            capacity.saturating_sub(self.used_bytes + reserve / divisor).min(file_system_bytes)
+        })
+    }
+
+    fn get_file_system_reserve(&self) -> u64 {
+        (self.file_system.total_bytes / RESERVE_DIVISOR)
+            .clamp(FILE_SYSTEM_RESERVE_BYTES_MIN, FILE_SYSTEM_RESERVE_BYTES_MAX)
+    }
+
+    /// Returns whether other servers on the file system may need this target's free segments.
+    pub fn is_file_system_full(&self) -> bool {
+        self.file_system.available_bytes < 2 * self.get_file_system_reserve()
+    }
+
+    /// Returns whether old versions should be dropped early.
+    pub fn is_short(&self) -> bool {
+        self.is_available_below(SHORT_AVAILABLE_PERCENT) || self.get_pressure() == Pressure::Critical
+    }
+
+    pub fn get_pressure(&self) -> Pressure {
+        if self.get_available_bytes(Priority::Client)
+            < (self.used_bytes / RESERVE_DIVISOR).max(SEGMENT_BYTES_MIN.into())
+        {
+            Pressure::Critical
+        } else if self.is_available_below(HIGH_PRESSURE_AVAILABLE_PERCENT) {
+            Pressure::High
+        } else {
+            Pressure::Low
+        }
+    }
+
+    fn is_available_below(&self, percent: u64) -> bool {
+        let file_system_threshold = (self.file_system.total_bytes / 100 * percent)
+            .min(self.used_bytes.saturating_mul(FILE_SYSTEM_SHARE_DIVISOR));
+        self.file_system.available_bytes + self.free_bytes < file_system_threshold
+            || self
+                .capacity_bytes
+                .is_some_and(|capacity| self.get_available_bytes(Priority::Client) < capacity / 100 * percent)
+    }
+
+    /// Returns the size of a new segment file, a power of two.
+    pub fn choose_segment_bytes(&self, tuning: &Tuning) -> u32 {
+        let limit = self.capacity_bytes.unwrap_or(u64::MAX).min(self.file_system.available_bytes);
+        let bytes = (self.used_bytes / SEGMENT_GROWTH_DIVISOR)
+            .max(tuning.segment_bytes_min.into())
+            .min(tuning.segment_bytes_max.into())
+            .min(limit / SEGMENT_LIMIT_DIVISOR)
+            .max(SEGMENT_BYTES_MIN.into());
+        1 << bytes.ilog2()
+    }
+}

@@ -1,0 +1,67 @@
+//! The superblock file: two copies that are overwritten alternately, so that a torn update leaves the other one.
+
+use std::io::IoSlice;
+
+use epochstore_protocol::{DISK_FORMAT_VERSION, Error, Result};
+
+use crate::buffer::IoBuffer;
+use crate::disk::{Disk, DiskFile, FileId, tolerate_damage};
+use crate::format::{BLOCK_BYTES, LogPosition, Superblock};
+
+const COPY_COUNT: usize = 2;
+
+/// Returns the newest valid copy. An intact copy of another format version is an error.
+pub fn read_superblock(disk: &Disk) -> Result<Option<Superblock>> {
+    let Some(file) = tolerate_damage(disk.open_for_reading(FileId::Superblock))? else { return Ok(None) };
+    let mut copies = Vec::new();
+    for copy_index in 0..COPY_COUNT {
+        let mut block = IoBuffer::new(BLOCK_BYTES);
+        tolerate_damage(disk.read_blocks(&file, (copy_index * BLOCK_BYTES) as u64, &mut block))?;
+        if let Some(version) = Superblock::decode_version(&block).filter(|&version| version != DISK_FORMAT_VERSION) {
+            return Err(Error::InvalidArgument(format!(
+                "data directory {} has disk format version {version}, but this release reads version \
+                 {DISK_FORMAT_VERSION}",
+                disk.path.display()
+            )));
+        }
+        copies.extend(Superblock::decode(&block));
+    }
+    Ok(copies.into_iter().max_by_key(|copy| copy.watermark))
+}
+
+/// The open superblock file.
+pub struct SuperblockFile {
+    pub superblock: Superblock,
+    file: DiskFile,
+    next_copy_index: usize,
+}
+
+impl SuperblockFile {
+    /// Durably writes both copies, one after the other, which also repairs a damaged one.
+    pub fn create(disk: &Disk, superblock: Superblock) -> Result<Self> {
+        let file = disk.open_for_writing(FileId::Superblock, (COPY_COUNT * BLOCK_BYTES) as u64)?;
+        let mut created = Self { superblock, file, next_copy_index: 0 };
+        for _ in 0..COPY_COUNT {
+            created.write_copy(disk)?;
+            disk.sync_file(&created.file)?;
+        }
+        Ok(created)
+    }
+
+    /// Records that the log is durable up to `watermark`. No `fdatasync` is needed: a lost update leaves a lower bound,
+    /// and a copy fits in one sector.
+    pub fn advance_watermark(&mut self, disk: &Disk, watermark: LogPosition) -> Result<()> {
+        if watermark <= self.superblock.watermark {
+            return Ok(());
+        }
+        self.superblock.watermark = watermark;
+        self.write_copy(disk)
+    }
+
+    fn write_copy(&mut self, disk: &Disk) -> Result<()> {
+        let block = IoBuffer::copy_from(&self.superblock.encode());
+        let offset = (self.next_copy_index * BLOCK_BYTES) as u64;
+        self.next_copy_index = (self.next_copy_index + 1) % COPY_COUNT;
+        disk.write_slices(&self.file, offset, &mut [IoSlice::new(&block)])
+    }
+}

@@ -1,0 +1,331 @@
+//! The public interface of a target.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    ContainerId, CopyId, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, Span, StorageStatus,
+    StripeScope, compute_crc32c,
+};
+use smallvec::SmallVec;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::disk::Disk;
+use crate::format::{BLOCK_BYTES, Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
+use crate::log::Log;
+use crate::options::{Priority, TargetOptions, Tuning};
+use crate::reader::{MERGE_GAP_BYTES_MAX, PendingRead, Reader};
+use crate::recovery::recover_target;
+use crate::replica_queue::{ReplicaQueue, ReplicaRequest};
+use crate::scrub;
+use crate::shared::Shared;
+use crate::space::CAPACITY_BYTES_MIN;
+use crate::staging::{FragmentWrite, get_staging_cost};
+use crate::writer::Writer;
+
+/// Upper bound of the bytes of queued fragment reads. They take no buffer until they start.
+const QUEUED_READ_BYTES_MAX: usize = 64 << 20;
+/// How long a fragment that does not fit waits for compaction before it gets `NoSpace`.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One directory of fragments and index replicas.
+///
+/// Callbacks run on the target's threads, so they must be short. No async runtime is needed. Dropping the last clone
+/// completes the queued writes and unlocks the directory.
+#[derive(Clone)]
+pub struct Target {
+    pub(crate) shared: Arc<Shared>,
+    read_budget: Arc<Semaphore>,
+    _writer: Arc<WriterHandle>,
+}
+
+/// Stops the writer thread when the last [`Target`] is dropped.
+struct WriterHandle {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for WriterHandle {
+    fn drop(&mut self) {
+        self.shared.signal_writer(|queues| queues.is_closing = true);
+        // A callback may own the last clone. The lock is then released when the thread drops the directory.
+        if let Some(writer) = self.thread.take().filter(|writer| writer.thread().id() != thread::current().id()) {
+            // The writer has reported its own panic.
+            let _ = writer.join();
+            self.shared.disk.unlock();
+        }
+    }
+}
+
+impl Target {
+    /// Creates or recovers a target, and returns its intact replicas in ascending order. This blocks on the disk.
+    ///
+    /// It refuses a directory that is in use, belongs to another pool, target or format version, or holds only foreign
+    /// files. Damage is never an error. Deleted fragments may reappear.
+    pub fn open(options: TargetOptions) -> Result<(Self, Vec<RecoveredReplica>)> {
+        Self::open_with_tuning(options, Tuning::default())
+    }
+
+    /// Like [`Self::open`], for tests and benchmarks.
+    pub fn open_with_tuning(options: TargetOptions, tuning: Tuning) -> Result<(Self, Vec<RecoveredReplica>)> {
+        validate_options(&options, &tuning)?;
+        let disk = Arc::new(Disk::open(&options.directory)?);
+        Self::start(Arc::clone(&disk), &options, tuning).inspect_err(|_| disk.unlock())
+    }
+
+    fn start(disk: Arc<Disk>, options: &TargetOptions, tuning: Tuning) -> Result<(Self, Vec<RecoveredReplica>)> {
+        let reader = Reader::new(Arc::clone(&disk), tuning.is_io_uring_enabled)?;
+        // `open` may be called inside a tokio task, whose cooperative budget must not suspend recovery.
+        let recovered = pollster::block_on(tokio::task::unconstrained(recover_target(&disk, &reader, options)))?;
+        let shared = Arc::new(Shared::new(disk, reader, recovered.inventory, options.capacity_bytes, tuning)?);
+        let log = Log::new(Arc::clone(&shared), recovered.log);
+        let writer = Writer::new(Arc::clone(&shared), log, ReplicaQueue::new(recovered.states));
+        let thread = thread::Builder::new()
+            .name("storage-writer".to_owned())
+            .spawn(|| writer.run())
+            .map_err(|error| Error::Io(format!("cannot start the storage writer thread: {error}")))?;
+        let target = Self {
+            _writer: Arc::new(WriterHandle { shared: Arc::clone(&shared), thread: Some(thread) }),
+            read_budget: Arc::new(Semaphore::new(QUEUED_READ_BYTES_MAX)),
+            shared,
+        };
+        Ok((target, recovered.replicas))
+    }
+
+    /// Waits for buffer space, copies `bytes` and returns. `on_durable` then gets the outcome exactly once: `Ok` when
+    /// the fragment is durable and readable, `NoSpace`, `InvalidArgument`, or the target's failure.
+    ///
+    /// A fragment that is already stored is replaced, and keeps the higher generation.
+    pub async fn store_fragment(
+        &self,
+        scope: StripeScope,
+        copy: CopyId,
+        bytes: &[u8],
+        priority: Priority,
+        on_durable: impl FnOnce(Result<()>) + Send + 'static,
+    ) {
+        match self.admit_fragment(bytes.len(), priority).await {
+            // The writer returns the permits.
+            Ok(permit) => permit.forget(),
+            Err(error) => return on_durable(Err(error)),
+        }
+        let write = FragmentWrite { scope, copy, checksum: compute_crc32c(bytes), on_durable: Box::new(on_durable) };
+        let refusal = self.shared.signal_writer(|queues| match &queues.stop_reason {
+            Some(reason) => Some((write, reason.clone())),
+            None => {
+                self.shared.staged_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                queues.staging.add_fragment(write, bytes);
+                None
+            }
+        });
+        if let Some((write, reason)) = refusal {
+            (write.on_durable)(Err(reason));
+        }
+    }
+
+    async fn admit_fragment(&self, length: usize, priority: Priority) -> Result<SemaphorePermit<'_>> {
+        if !(1..=STORED_FRAGMENT_BYTES_MAX).contains(&length) {
+            return Err(Error::InvalidArgument(format!(
+                "a fragment must have 1 to {STORED_FRAGMENT_BYTES_MAX} bytes, got {length}"
+            )));
+        }
+        let permit = self.shared.staging_budget.acquire_many(get_staging_cost(length) as u32).await;
+        let mut first_attempt_at = None;
+        loop {
+            let space_changed = pin!(self.shared.space_changed.notified());
+            let space = self.shared.get_space();
+            let available_bytes = space.get_available_bytes(priority);
+            if let Some(failure) = self.get_failure() {
+                return Err(failure);
+            }
+            if available_bytes > length as u64 {
+                return permit.map_err(|_| Error::Unavailable("the target is closed".to_owned()));
+            }
+            let is_settled = self.shared.inventory.lock().segments.settled_pressure >= Some(space.get_pressure());
+            let is_final = is_settled && self.shared.staged_bytes.load(Ordering::Relaxed) == 0;
+            if is_final || first_attempt_at.get_or_insert_with(Instant::now).elapsed() > COMPACTION_TIMEOUT {
+                return Err(Error::NoSpace(format!(
+                    "target {} has {available_bytes} bytes available for a fragment of {length} bytes",
+                    self.shared.disk.path.display()
+                )));
+            }
+            self.shared.signal_writer(|_| ());
+            space_changed.await;
+        }
+    }
+
+    /// Returns the concatenation of the ascending, disjoint `ranges` of a fragment, or all of it if there are none. The
+    /// bytes are not verified: fragments carry their own checksums.
+    pub async fn read_fragment(&self, scope: StripeScope, fragment: FragmentId, ranges: &[Span]) -> Result<Bytes> {
+        let (pin, stored) = {
+            let inventory = self.shared.inventory.lock();
+            let location = inventory.fragments.get_copy(scope, fragment).ok_or(Error::FragmentNotFound)?.location;
+            (inventory.segments.pin_segment(location.slot), location.span)
+        };
+        if stored.length == 0 {
+            return Err(Error::Corrupt(format!("{fragment:?} was unreadable when its segment was compacted")));
+        }
+        let spans = locate_ranges(stored, ranges)?;
+        let runs = || spans.chunk_by(|left, right| right.start - left.get_end() <= MERGE_GAP_BYTES_MAX);
+        let mut reads = SmallVec::<[PendingRead; 2]>::new();
+        for run in runs() {
+            let cost = run[run.len() - 1].get_end() - run[0].start + BLOCK_BYTES as u32;
+            let permit = Arc::clone(&self.read_budget).acquire_many_owned(cost).await;
+            let (request, read) = PendingRead::prepare(pin.clone(), run.into(), permit);
+            self.shared.reader.submit_reads([request]);
+            reads.push(read);
+        }
+        drop(pin);
+        let mut pieces = SmallVec::<[Bytes; 2]>::new();
+        for read in reads {
+            pieces.push(read.wait_for_bytes().await?);
+        }
+        Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    /// Deletes each fragment unless it is stored under a higher generation. A restart may undo this.
+    pub fn delete_copies(&self, scope: StripeScope, copies: &[CopyId]) {
+        let mut inventory = self.shared.inventory.lock();
+        copies.iter().for_each(|&copy| inventory.remove_record(Record::Fragment { scope, copy }));
+        drop(inventory);
+        self.start_reclamation();
+    }
+
+    /// Deletes all fragments of a container. A restart may undo this.
+    pub fn delete_container(&self, container: ContainerId) {
+        for scope in self.list_scopes().into_iter().filter(|scope| scope.container == container) {
+            self.shared.inventory.lock().remove_scope(scope);
+        }
+        self.start_reclamation();
+    }
+
+    fn start_reclamation(&self) {
+        self.shared.signal_writer(|_| ());
+        self.shared.space_changed.notify_waiters();
+    }
+
+    /// Returns whether a durable copy of the fragment exists.
+    pub fn contains_fragment(&self, scope: StripeScope, fragment: FragmentId) -> bool {
+        self.shared.inventory.lock().fragments.get_copy(scope, fragment).is_some()
+    }
+
+    /// Returns the scopes with at least one fragment, in ascending order.
+    pub fn list_scopes(&self) -> Vec<StripeScope> {
+        self.shared.inventory.lock().fragments.list_scopes()
+    }
+
+    /// Returns the durable copies of a scope, in ascending order.
+    pub fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
+        self.shared.inventory.lock().fragments.iterate_copies(scope).map(|(copy, _)| copy).collect()
+    }
+
+    /// Queues replica writes, and calls `on_durable` once they and all earlier ones are durable. It is never called if
+    /// the target fails first.
+    ///
+    /// This never blocks and is never refused for space, so the caller bounds its outstanding writes. An `Append` to a
+    /// replica that does not exist is ignored.
+    pub fn write_replicas(&self, writes: Vec<(ReplicaKey, ReplicaWrite)>, on_durable: impl FnOnce() + Send + 'static) {
+        let writes = writes.into_iter().map(|(key, write)| ReplicaRequest::Write(key, write));
+        let mut requests = writes.chain([ReplicaRequest::Notify(Box::new(on_durable))]);
+        self.shared.signal_writer(|queues| {
+            if queues.stop_reason.is_none() {
+                queues.replica_requests.extend(&mut requests);
+            }
+        });
+    }
+
+    /// Reads all replicas, and returns those whose stored bytes are damaged. A new checkpoint repairs one.
+    pub async fn verify_replicas(&self) -> Vec<ReplicaKey> {
+        scrub::verify_replicas(&self.shared).await
+    }
+
+    /// Returns the space and I/O counters. `available_bytes` is what client fragments may still use.
+    pub fn get_status(&self) -> StorageStatus {
+        let available_bytes = self.shared.get_space().get_available_bytes(Priority::Client);
+        let counters = &self.shared.disk.counters;
+        let inventory = self.shared.inventory.lock();
+        StorageStatus {
+            fragment_count: inventory.fragments.fragment_count,
+            stored_bytes: inventory.fragments.stored_bytes,
+            used_bytes: inventory.segments.used_bytes,
+            available_bytes,
+            device_write_bytes: counters.write_bytes.load(Ordering::Relaxed),
+            device_read_bytes: counters.read_bytes.load(Ordering::Relaxed),
+            sync_count: counters.sync_count.load(Ordering::Relaxed),
+            commit_latency_microseconds: self.shared.commit_latency_microseconds.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Returns whether less than 40% of the space is available, so that old versions should be dropped early.
+    pub fn is_space_short(&self) -> bool {
+        self.shared.get_space().is_short()
+    }
+
+    /// Returns how long the current write has made no progress, or zero if there is none.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.shared.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Returns the failed write or `fdatasync` that stopped the target. Reads still work afterwards.
+    pub fn get_failure(&self) -> Option<Error> {
+        self.shared.failure.borrow().clone()
+    }
+
+    /// Waits until the target stops, and returns the cause.
+    pub async fn wait_for_failure(&self) -> Error {
+        let mut receiver = self.shared.failure.subscribe();
+        let failure = receiver.wait_for(Option::is_some).await.ok().and_then(|failure| failure.clone());
+        failure.expect("`self` keeps the sender alive")
+    }
+}
+
+#[cfg(any(test, feature = "fault-injection"))]
+impl Target {
+    /// Acknowledges writes without `fdatasync`, so that a checker can show that it detects the loss after a power cut.
+    pub fn set_sync_skipped(&self, is_skipped: bool) {
+        self.shared.disk.faults.is_sync_skipped.store(is_skipped, Ordering::Relaxed);
+    }
+
+    /// Blocks every write, like a hung disk, until it is called with `false`. Dropping a stalled target blocks too.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.shared.disk.faults.set_stalled(is_stalled);
+    }
+}
+
+fn validate_options(options: &TargetOptions, tuning: &Tuning) -> Result<()> {
+    let TargetOptions { target_index, target_count, .. } = options;
+    let problem = if target_index >= target_count {
+        format!("target_index={target_index} must be below target_count={target_count}")
+    } else if let Some(capacity_bytes) = options.capacity_bytes.filter(|&bytes| bytes < CAPACITY_BYTES_MIN) {
+        format!("capacity_bytes={capacity_bytes} is below the minimum of {CAPACITY_BYTES_MIN} per target")
+    } else if !is_segment_size_valid(tuning.segment_bytes_max.into()) || tuning.batch_bytes_max < SEGMENT_BYTES_MIN {
+        format!("segment_bytes_max must be a power of two, and it and batch_bytes_max at least 2 MiB: {tuning:?}")
+    } else {
+        return Ok(());
+    };
+    Err(Error::InvalidArgument(problem))
+}
+
+/// Converts ranges of a fragment to non-empty spans of its segment.
+fn locate_ranges(stored: Span, ranges: &[Span]) -> Result<SmallVec<[Span; 2]>> {
+    let whole = [Span::from_bounds(0, stored.length)];
+    let mut spans = SmallVec::new();
+    let mut previous_end = 0;
+    for range in if ranges.is_empty() { &whole } else { ranges } {
+        if range.start < previous_end || range.get_end() > stored.length {
+            return Err(Error::InvalidArgument(format!(
+                "{range:?} must start at or after {previous_end} and end inside the fragment's {} bytes",
+                stored.length
+            )));
+        }
+        previous_end = range.get_end();
+        if range.length > 0 {
+            spans.push(Span { start: stored.start + range.start, length: range.length });
+        }
+    }
+    Ok(spans)
+}

@@ -1,0 +1,156 @@
+//! Power loss after any write or `fdatasync`, under random traffic with reclamation, checked against a model.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::mpsc::{self, Receiver};
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, Generation, RecoveredReplica, ReplicaKey, ReplicaWrite, Result};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::fixture::*;
+use crate::{Priority, Target};
+
+const FRAGMENT_COUNT: u32 = 48;
+
+type Replicas = BTreeMap<ReplicaKey, RecoveredReplica>;
+
+/// What recovery may find of a fragment.
+#[derive(Default)]
+struct FragmentModel {
+    /// The highest acknowledged generation. `None` if the fragment may be absent.
+    generation_min: Option<Generation>,
+    /// The contents that are allowed.
+    versions: Vec<Bytes>,
+}
+
+#[derive(Default)]
+struct Model {
+    fragments: BTreeMap<u32, FragmentModel>,
+    /// The acknowledged state, then the state after each further write.
+    replica_history: Vec<Replicas>,
+}
+
+/// The writes of one step, whose outcomes are not known yet.
+#[derive(Default)]
+struct Outstanding {
+    stores: Vec<(u32, Generation, Bytes, Receiver<Result<()>>)>,
+    replica_writes: Vec<Receiver<()>>,
+}
+
+impl Model {
+    fn start_store(&mut self, target: &Target, random: &mut StdRng, outstanding: &mut Outstanding) {
+        let (number, generation) = (random.random_range(0..FRAGMENT_COUNT), random.random_range(1..9));
+        let length_max = if random.random() { 512 << 10 } else { 5000 };
+        let bytes = generate_bytes(random.random(), random.random_range(1..length_max));
+        self.fragments.entry(number).or_default().versions.push(bytes.clone());
+        let outcome = start_store(target, number, generation, &bytes, Priority::Client);
+        outstanding.stores.push((number, Generation(generation), bytes, outcome));
+    }
+
+    fn start_replica_write(&mut self, target: &Target, random: &mut StdRng, outstanding: &mut Outstanding) {
+        let key = get_replica_key(random.random_range(0..4));
+        let mut replicas = self.replica_history.last().unwrap().clone();
+        let write = match (random.random_range(0..12), replicas.get_mut(&key)) {
+            (0, _) => {
+                replicas.remove(&key);
+                ReplicaWrite::Remove
+            }
+            (3.., Some(replica)) => {
+                replica.records.push(generate_payload(random, 300 << 10));
+                ReplicaWrite::Append(replica.records.last().unwrap().clone())
+            }
+            (choice, _) => {
+                let checkpoint =
+                    if choice == 1 { generate_bytes(random.random(), 3 * MIB) } else { generate_payload(random, MIB) };
+                replicas.insert(key, RecoveredReplica { key, checkpoint: checkpoint.clone(), records: Vec::new() });
+                ReplicaWrite::Checkpoint(checkpoint)
+            }
+        };
+        self.replica_history.push(replicas);
+        let (sender, receiver) = mpsc::channel();
+        target.write_replicas(vec![(key, write)], move || sender.send(()).unwrap());
+        outstanding.replica_writes.push(receiver);
+    }
+
+    fn run_step(&mut self, target: &Target, random: &mut StdRng) {
+        let mut outstanding = Outstanding::default();
+        let deleted_number = random.random_range(0..FRAGMENT_COUNT);
+        delete_fragment(target, deleted_number);
+        self.fragments.entry(deleted_number).or_default().generation_min = None;
+        for _ in 0..random.random_range(1..12) {
+            match random.random_range(0..3) {
+                0 => self.start_replica_write(target, random, &mut outstanding),
+                _ => self.start_store(target, random, &mut outstanding),
+            }
+        }
+        for (number, generation, bytes, outcome) in outstanding.stores {
+            if outcome.recv_timeout(TIMEOUT).unwrap().is_ok() {
+                let fragment = self.fragments.get_mut(&number).unwrap();
+                fragment.generation_min = fragment.generation_min.max(Some(generation));
+                let index = fragment.versions.iter().position(|version| version.as_ptr() == bytes.as_ptr()).unwrap();
+                fragment.versions.drain(..index);
+            }
+        }
+        let acknowledged_count =
+            outstanding.replica_writes.iter().filter(|done| done.recv_timeout(TIMEOUT).is_ok()).count();
+        self.replica_history.drain(..acknowledged_count);
+    }
+
+    /// Checks what was recovered. A deleted fragment may reappear, so it is not checked.
+    fn check_recovery(&mut self, target: &Target, recovered: Vec<RecoveredReplica>) -> std::result::Result<(), String> {
+        let replicas: Replicas = recovered.into_iter().map(|replica| (replica.key, replica)).collect();
+        if !self.replica_history.contains(&replicas) {
+            return Err("the replicas are not a prefix of the writes that includes the acknowledged ones".to_owned());
+        }
+        self.replica_history = vec![replicas];
+        for (&number, fragment) in &self.fragments {
+            let Some(generation_min) = fragment.generation_min else { continue };
+            let copies = target.list_copies(get_scope(number));
+            let copy = copies.iter().find(|copy| copy.fragment.stripe.sequence == number);
+            if copy.is_none_or(|copy| copy.generation < generation_min) {
+                return Err(format!("fragment {number} is {copy:?}, expected generation {generation_min} or higher"));
+            }
+            if !fragment.versions.contains(&read_fragment(target, number).unwrap()) {
+                return Err(format!("fragment {number} has wrong bytes"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn run_power_losses(seed: u64, is_sync_skipped: bool) -> std::result::Result<(), String> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let fixture = Fixture::new();
+    let mut model = Model { replica_history: vec![Replicas::new()], ..Model::default() };
+    let (mut target, _) = fixture.open_target();
+    for _ in 0..10 {
+        target.set_sync_skipped(is_sync_skipped);
+        let disk = target.shared.disk.clone();
+        disk.faults.simulation.lock().remaining_operation_count = Some(random.random_range(0..40));
+        while target.get_failure().is_none() {
+            model.run_step(&target, &mut random);
+        }
+        assert!(matches!(pollster::block_on(target.wait_for_failure()), Error::Io(_)));
+        drop(target);
+        mem::take(&mut *disk.faults.simulation.lock()).cut_power(&mut random);
+        let recovered;
+        (target, recovered) = fixture.open_target();
+        model.check_recovery(&target, recovered)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn power_loss_keeps_acknowledged_writes() {
+    let seed_count = std::env::var("EPOCHSTORE_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        assert_eq!(run_power_losses(seed, false), Ok(()), "seed={seed}");
+    }
+}
+
+#[test]
+fn model_detects_skipped_sync() {
+    assert!(run_power_losses(0, true).is_err());
+}

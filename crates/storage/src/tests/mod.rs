@@ -1,0 +1,7 @@
+//! Seeded tests of a whole target on real files. They are unit tests because they reach into the simulated disk.
+
+mod crash;
+mod fixture;
+mod simulation;
+
+pub use simulation::DiskSimulation;
