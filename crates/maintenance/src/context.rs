@@ -1,0 +1,168 @@
+//! The state that all background tasks of a server share, and their access to local groups and remote holders.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_group::{LeaderView, MaintenanceCommand};
+use epochstore_index::StripeCursor;
+use epochstore_placement::Placement;
+use epochstore_protocol::{
+    Catalog, ContainerId, Epoch, Error, FragmentId, FragmentRequest, GroupId, Response, Result, ServerId,
+    ServerInstance, StripeId, StripeLocation, StripeScope,
+};
+use epochstore_session::Session;
+use epochstore_storage::Target;
+use epochstore_stripe::verify_fragment;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::delete::DeleteQueue;
+use crate::led_group::LedGroup;
+use crate::pressure::PressureMonitor;
+use crate::scrub::ScrubState;
+use crate::status::Counters;
+use crate::sweep::SweepSchedule;
+use crate::throttle::Throttle;
+use crate::{GroupHosts, MaintenanceOptions, rebuild, rewrite};
+
+/// Upper bound of the stripes that are read from the index under one acquisition of a host's lock.
+pub(crate) const PAGE_STRIPE_COUNT_MAX: usize = 1024;
+
+pub(crate) struct Context {
+    pub instance: ServerInstance,
+    pub hosts: Arc<dyn GroupHosts>,
+    pub session: Session,
+    pub targets: Vec<Target>,
+    pub placements: watch::Receiver<Arc<Placement>>,
+    pub catalogs: watch::Receiver<Arc<Catalog>>,
+    pub throttle: Throttle,
+    pub counters: Counters,
+    pub deletes: DeleteQueue,
+    pub sweeps: SweepSchedule,
+    pub pressure: PressureMonitor,
+    pub scrub: ScrubState,
+    /// The groups that this process has ever led.
+    groups: Mutex<BTreeMap<GroupId, Arc<LedGroup>>>,
+    runtime: Handle,
+}
+
+impl Context {
+    pub fn new(options: MaintenanceOptions) -> Self {
+        Self {
+            instance: options.instance,
+            hosts: options.hosts,
+            session: options.session,
+            throttle: Throttle::new(options.targets.len()),
+            targets: options.targets,
+            placements: options.placements,
+            catalogs: options.catalogs,
+            counters: Counters::default(),
+            deletes: DeleteQueue::default(),
+            sweeps: SweepSchedule::default(),
+            pressure: PressureMonitor::default(),
+            scrub: ScrubState::new(options.scrub_interval),
+            groups: Mutex::default(),
+            runtime: Handle::current(),
+        }
+    }
+
+    pub fn get_placement(&self) -> Arc<Placement> {
+        self.placements.borrow().clone()
+    }
+
+    pub fn get_catalog(&self) -> Arc<Catalog> {
+        self.catalogs.borrow().clone()
+    }
+
+    pub fn get_group(&self, group: GroupId) -> Option<Arc<LedGroup>> {
+        self.groups.lock().get(&group).cloned()
+    }
+
+    /// Returns the state of `group`, and starts its tasks on the first call.
+    pub fn get_or_start_group(self: &Arc<Self>, group: GroupId) -> Arc<LedGroup> {
+        let start_group = || {
+            let led_group = Arc::new(LedGroup::new(group));
+            self.runtime.spawn(rebuild::run_rebuild(self.clone(), led_group.clone()));
+            self.runtime.spawn(rewrite::run_aggregation(self.clone(), led_group.clone()));
+            led_group
+        };
+        self.groups.lock().entry(group).or_insert_with(start_group).clone()
+    }
+
+    /// Returns the result of `read` on the applied state of `group`, or an error if this server does not serve it.
+    pub fn read_group<R>(&self, group: GroupId, read: impl FnOnce(LeaderView<'_>) -> R) -> Result<R> {
+        let (mut read, mut result) = (Some(read), None);
+        self.hosts.inspect_group(group, &mut |view| result = read.take().map(|read| read(view)));
+        result.ok_or_else(|| Error::GroupNotReady { group, reason: "this server is not its serving leader".into() })
+    }
+
+    /// Returns, in pages, the stripes of `group` whose holder list satisfies `is_selected`. A scan that cannot finish
+    /// ends with an error.
+    pub fn scan_stripes<'a>(
+        &'a self,
+        group: GroupId,
+        is_selected: impl Fn(&[ServerId]) -> bool + Copy + Send + 'a,
+    ) -> impl Stream<Item = Result<(StripeScope, Vec<StripeLocation>)>> + Send + 'a {
+        let containers = self.read_group(group, |view| view.index.list_containers());
+        let read_page = move |(mut containers, cursor): (Vec<ContainerId>, StripeCursor)| async move {
+            let Some(&container) = containers.last() else { return Ok(None) };
+            tokio::task::yield_now().await;
+            let page = self.read_group(group, |view| {
+                view.index.list_stripes(container, cursor, PAGE_STRIPE_COUNT_MAX, is_selected)
+            })?;
+            if page.cursor.is_none() {
+                containers.pop();
+            }
+            let stripes = (StripeScope { container, group }, page.stripes);
+            Ok(Some((stripes, (containers, page.cursor.unwrap_or_default()))))
+        };
+        match containers {
+            Ok(containers) => stream::try_unfold((containers, StripeCursor::default()), read_page).left_stream(),
+            Err(error) => stream::iter([Err(error)]).right_stream(),
+        }
+    }
+
+    /// Advances the session's clock to the expiry fence of `group`, which a server with a faster clock may have set. A
+    /// new copy below the fence would be refused, and an earlier delete could still remove it.
+    pub fn synchronize_clock(&self, group: GroupId) -> Result<()> {
+        let expiry_fence = self.read_group(group, |view| view.expiry_fence)?;
+        self.session.observe_epoch(Epoch::from_unix_time(Duration::from_secs(expiry_fence.0.into())));
+        Ok(())
+    }
+
+    pub fn is_stripe_freed(&self, scope: StripeScope, stripe: StripeId) -> bool {
+        self.read_group(scope.group, |view| view.index.get_stripe(scope.container, stripe).is_none()).unwrap_or(false)
+    }
+
+    /// Logs `command`, and returns the first error among its items.
+    pub async fn log_command(&self, group: GroupId, command: MaintenanceCommand) -> Result<()> {
+        self.hosts.propose_command(group, command).await?.into_iter().collect()
+    }
+
+    /// Returns the whole stored fragment `index` after verifying it, or `None` if its holder has no intact copy.
+    pub async fn fetch_fragment(
+        &self,
+        scope: StripeScope,
+        stripe: &StripeLocation,
+        index: u8,
+    ) -> Result<Option<Bytes>> {
+        let fragment = FragmentId { stripe: stripe.id, index };
+        let holder = stripe.holders[usize::from(index)];
+        let request = FragmentRequest::Fetch { fragment, ranges: SmallVec::new() };
+        let reply = self.session.call_holder(holder, scope, request, SmallVec::new()).await;
+        match reply.and_then(|reply| verify_fragment(fragment, &reply.payload).map(|shape| (shape, reply.payload))) {
+            Ok((shape, stored)) => Ok((shape == stripe.shape).then_some(stored)),
+            Err(Error::FragmentNotFound | Error::Corrupt(_) | Error::Io(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+pub(crate) fn create_response_error(server: ServerId, response: &Response) -> Error {
+    Error::Malformed(format!("server {server} sent the unexpected response {response:?}"))
+}

@@ -1,0 +1,94 @@
+//! What a leader knows about its holders' inventories, beyond the index.
+//!
+//! The index says where fragments should be. A holder can lack one only if it restarted, possibly with an old or empty
+//! disk, or if its disk corrupted it. So each holder instance is compared with the index once, and afterwards only
+//! reports from readers and the scrub add findings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use epochstore_protocol::{ContainerId, FragmentId, Incarnation, ServerId, ServerInstance, StripeId};
+use smallvec::SmallVec;
+
+use crate::context::PAGE_STRIPE_COUNT_MAX;
+
+/// Upper bound of a group's unchecked reports. Further ones are dropped; the next read or scrub repeats them.
+const REPORT_COUNT_MAX: usize = 1 << 18;
+
+pub(crate) type StripeKey = (ContainerId, StripeId);
+/// The holders of one stripe that have no intact copy of their fragment.
+pub(crate) type LackingHolders = SmallVec<[ServerId; 2]>;
+
+#[derive(Default)]
+pub(crate) struct Findings {
+    verified: BTreeMap<ServerId, Incarnation>,
+    /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
+    lacking: BTreeMap<StripeKey, LackingHolders>,
+    reports: BTreeSet<(ContainerId, FragmentId)>,
+}
+
+impl Findings {
+    pub fn is_verified(&self, holder: ServerInstance) -> bool {
+        self.verified.get(&holder.server) == Some(&holder.incarnation)
+    }
+
+    /// Forgets what was known about `server`, whose new instance may have another disk.
+    pub fn begin_verification(&mut self, server: ServerId) {
+        self.verified.remove(&server);
+        self.lacking.retain(|_, holders| {
+            holders.retain(|holder| *holder != server);
+            !holders.is_empty()
+        });
+    }
+
+    pub fn finish_verification(&mut self, holder: ServerInstance) {
+        self.verified.insert(holder.server, holder.incarnation);
+    }
+
+    /// Records that `holder` lacks its fragment of `stripe`. Returns whether that is new.
+    pub fn insert_lacking(&mut self, stripe: StripeKey, holder: ServerId) -> bool {
+        let holders = self.lacking.entry(stripe).or_default();
+        let is_new = !holders.contains(&holder);
+        if is_new {
+            holders.push(holder);
+        }
+        is_new
+    }
+
+    /// Keeps only those findings about `stripe` whose holder satisfies `is_kept`.
+    pub fn retain_lacking(&mut self, stripe: StripeKey, is_kept: impl Fn(ServerId) -> bool) {
+        let Some(holders) = self.lacking.get_mut(&stripe) else { return };
+        holders.retain(|holder| is_kept(*holder));
+        if holders.is_empty() {
+            self.lacking.remove(&stripe);
+        }
+    }
+
+    pub fn get_lacking(&self, stripe: StripeKey) -> LackingHolders {
+        self.lacking.get(&stripe).cloned().unwrap_or_default()
+    }
+
+    /// Returns one page of the stripes with findings, in ascending order.
+    pub fn list_lacking(&self, after: Option<StripeKey>) -> Vec<(StripeKey, LackingHolders)> {
+        let entries = self.lacking.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        entries.take(PAGE_STRIPE_COUNT_MAX).map(|(stripe, holders)| (*stripe, holders.clone())).collect()
+    }
+
+    pub fn insert_report(&mut self, container: ContainerId, fragment: FragmentId) {
+        if self.reports.len() < REPORT_COUNT_MAX {
+            self.reports.insert((container, fragment));
+        }
+    }
+
+    pub fn remove_report(&mut self, container: ContainerId, fragment: FragmentId) {
+        self.reports.remove(&(container, fragment));
+    }
+
+    pub fn list_reports(&self) -> Vec<(ContainerId, FragmentId)> {
+        self.reports.iter().copied().collect()
+    }
+
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+}

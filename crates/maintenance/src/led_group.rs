@@ -1,0 +1,112 @@
+//! The maintenance state of one group that this server leads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use epochstore_group::LeaderView;
+use epochstore_placement::Placement;
+use epochstore_protocol::{ContainerId, FragmentId, GroupId, ServerId, ServerInstance};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::findings::{Findings, StripeKey};
+use crate::plan::is_reachable;
+
+pub(crate) struct LedGroup {
+    pub id: GroupId,
+    /// Never locked while a host's lock is being acquired.
+    pub findings: Mutex<Findings>,
+    /// Wakes rebuild for a new report or finding.
+    pub new_findings: Notify,
+    changes: watch::Sender<()>,
+}
+
+impl LedGroup {
+    pub fn new(id: GroupId) -> Self {
+        Self { id, findings: Mutex::default(), new_findings: Notify::new(), changes: watch::Sender::new(()) }
+    }
+
+    pub fn notify_change(&self) {
+        self.changes.send_replace(());
+    }
+
+    pub fn watch_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Queues an unchecked claim that a fragment is missing or corrupt.
+    pub fn insert_report(&self, container: ContainerId, fragment: FragmentId) {
+        self.findings.lock().insert_report(container, fragment);
+        self.new_findings.notify_one();
+    }
+
+    /// Records that `holder` has no intact copy of its fragment of `stripe`.
+    pub fn insert_lacking(&self, stripe: StripeKey, holder: ServerId) {
+        if self.findings.lock().insert_lacking(stripe, holder) {
+            self.new_findings.notify_one();
+        }
+    }
+}
+
+/// The servers that matter to a group, once its log and the pool map agree on the members.
+///
+/// From then on every commit has receipts from these members' current instances. So one scan of the index finds all
+/// stripes that need work, however many writes run concurrently.
+pub(crate) struct GroupServers {
+    pub placement: Arc<Placement>,
+    group: GroupId,
+    /// The members, and the other holders of fragments.
+    servers: BTreeSet<ServerId>,
+}
+
+impl GroupServers {
+    /// Returns `None` while the logged members are not those of `placement`.
+    pub fn new(placement: Arc<Placement>, group: GroupId, view: LeaderView<'_>) -> Option<Self> {
+        let members = &placement.get_layout(group).members;
+        let is_current = |logged: &ServerInstance| {
+            members.contains(&logged.server) && placement.get_map().get_instance(logged.server) == Some(*logged)
+        };
+        if !view.are_members_current || view.members.len() != members.len() || !view.members.iter().all(is_current) {
+            return None;
+        }
+        let mut servers: BTreeSet<_> = members.iter().copied().collect();
+        servers.extend(view.index.iterate_holder_lists().flat_map(|(_, holders, _)| holders));
+        Some(Self { placement, group, servers })
+    }
+
+    pub fn get_members(&self) -> &[ServerId] {
+        &self.placement.get_layout(self.group).members
+    }
+
+    /// Returns whether some fragments were on servers that are not members when this was created.
+    pub fn has_former_members(&self) -> bool {
+        self.servers.len() > self.get_members().len()
+    }
+
+    /// Returns the reachable servers whose current instance has not been compared with the index.
+    pub fn list_unverified(&self, findings: &Findings) -> Vec<ServerInstance> {
+        let map = self.placement.get_map();
+        let instances = self
+            .servers
+            .iter()
+            .filter(|&&server| is_reachable(map, server))
+            .filter_map(|&server| map.get_instance(server));
+        instances.filter(|&instance| !findings.is_verified(instance)).collect()
+    }
+
+    /// Returns whether `placement` has the same layout for the group, and the same entries for its servers.
+    pub fn is_valid_under(&self, placement: &Placement) -> bool {
+        let is_unchanged =
+            |&server| placement.get_map().get_server(server) == self.placement.get_map().get_server(server);
+        placement.get_layout(self.group) == self.placement.get_layout(self.group)
+            && self.servers.iter().all(is_unchanged)
+    }
+
+    /// Returns whether the index names a holder that was unknown here: a member under a map that this server skipped.
+    pub fn has_new_holder(&self, view: LeaderView<'_>) -> bool {
+        view.index
+            .iterate_holder_lists()
+            .flat_map(|(_, holders, _)| holders)
+            .any(|holder| !self.servers.contains(holder))
+    }
+}

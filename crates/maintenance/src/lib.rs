@@ -1,0 +1,171 @@
+//! A server's background work: rebuild, aggregation rewrites, garbage collection and scrub.
+//!
+//! Nothing here is persistent. Each task derives its work from the version index, the pool map and the targets'
+//! inventories, so it resumes after any restart or failover, and it sleeps without a timer when there is no work.
+//!
+//! | module | runs on | job |
+//! |---|---|---|
+//! | `plan` | | the pure decision of what to rebuild, and where to |
+//! | `findings`, `verify` | leader | which holders lack fragments that the index assigns to them |
+//! | `rebuild`, `repair` | leader | the loop over a group's stripes, and the work on one stripe |
+//! | `rewrite` | leader | executes the index's rewrite plans |
+//! | `delete` | leader | pushes deletes of freed stripes to their holders |
+//! | `sweep` | holder | finds the garbage that no delete reached |
+//! | `scrub` | both | verifies stored fragments, index replicas and parity |
+//! | `pressure` | both | reports a shortage of space or index memory |
+//! | `throttle` | both | bounds memory, and yields to clients |
+
+mod backoff;
+mod context;
+mod delete;
+mod findings;
+mod led_group;
+mod plan;
+mod pressure;
+mod rebuild;
+mod repair;
+mod rewrite;
+mod scrub;
+mod status;
+mod sweep;
+mod throttle;
+mod verify;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_group::{LeaderView, MaintenanceCommand};
+use epochstore_placement::Placement;
+use epochstore_protocol::{
+    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, ServerInstance,
+    StripeLocation, StripeScope,
+};
+use epochstore_session::Session;
+use epochstore_storage::Target;
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+
+use crate::context::Context;
+pub use crate::plan::{FragmentMove, RepairPlan, count_unreadable_fragments, plan_repair};
+
+/// The default time between the starts of two background scrubs.
+pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The group hosts of a server's targets.
+pub trait GroupHosts: Send + Sync + 'static {
+    /// Calls `visit` if this server serves `group`. Commits wait meanwhile, so `visit` is short.
+    fn inspect_group(&self, group: GroupId, visit: &mut dyn FnMut(LeaderView<'_>));
+
+    /// Returns the groups that this server serves as their leader.
+    fn list_served_groups(&self) -> Vec<GroupId>;
+
+    /// Logs `command`, and returns one result per item. After an outer error the command may still take effect.
+    fn propose_command(
+        &self,
+        group: GroupId,
+        command: MaintenanceCommand,
+    ) -> BoxFuture<'static, Result<Vec<Result<()>>>>;
+
+    /// Writes a replica whose stored bytes are damaged again, from memory.
+    fn rewrite_replica(&self, replica: ReplicaKey);
+
+    /// Sets whether horizons advance without regard to history windows.
+    fn set_pressure(&self, is_under_pressure: bool);
+}
+
+/// The parts of a server that its background work uses.
+pub struct MaintenanceOptions {
+    /// This process.
+    pub instance: ServerInstance,
+    /// Its group hosts.
+    pub hosts: Arc<dyn GroupHosts>,
+    /// A session with the server credential.
+    pub session: Session,
+    /// Its targets.
+    pub targets: Vec<Target>,
+    /// The placement under its newest map.
+    pub placements: watch::Receiver<Arc<Placement>>,
+    /// Its newest catalog.
+    pub catalogs: watch::Receiver<Arc<Catalog>>,
+    /// The time between the starts of two background scrubs. Each spreads its reads over this time.
+    pub scrub_interval: Duration,
+}
+
+/// The handle of a server's background tasks. The `handle_*` methods do not block and do not call [`GroupHosts`], so
+/// they can be called from any thread, also under a host's lock.
+#[derive(Clone)]
+pub struct Maintenance {
+    context: Arc<Context>,
+}
+
+impl Maintenance {
+    /// Spawns the tasks on the current tokio runtime. They end with it.
+    pub fn start(options: MaintenanceOptions) -> Self {
+        let context = Arc::new(Context::new(options));
+        tokio::spawn(delete::push_deletes(context.clone()));
+        tokio::spawn(sweep::follow_placements(context.clone()));
+        tokio::spawn(sweep::follow_catalogs(context.clone()));
+        tokio::spawn(sweep::run_sweeps(context.clone()));
+        tokio::spawn(pressure::monitor_pressure(context.clone()));
+        tokio::spawn(scrub::run_background_scrubs(context.clone()));
+        let maintenance = Self { context };
+        let spawned = maintenance.clone();
+        tokio::spawn(async move {
+            spawned
+                .context
+                .hosts
+                .list_served_groups()
+                .into_iter()
+                .for_each(|group| spawned.handle_group_changed(group));
+        });
+        maintenance
+    }
+
+    /// Handles `Action::GroupChanged`.
+    pub fn handle_group_changed(&self, group: GroupId) {
+        self.context.get_or_start_group(group).notify_change();
+        self.context.pressure.request_check();
+    }
+
+    /// Handles `Action::StripesFreed`.
+    pub fn handle_stripes_freed(&self, scope: StripeScope, stripes: Vec<StripeLocation>) {
+        self.context.deletes.insert_stripes(scope, stripes);
+    }
+
+    /// Handles `Request::ReportBadFragment`. The report is checked before anything is rebuilt.
+    pub fn handle_bad_fragment(&self, scope: StripeScope, fragment: FragmentId) {
+        if let Some(group) = self.context.get_group(scope.group) {
+            group.insert_report(scope.container, fragment);
+        }
+    }
+
+    /// Notes a request to store `copy`, whatever its outcome. Background work yields if `is_client`.
+    pub fn handle_store(&self, scope: StripeScope, copy: CopyId, is_client: bool) {
+        if is_client {
+            self.context.throttle.record_client_request();
+        }
+        self.context.sweeps.insert_new_copy(scope, copy.generation);
+        self.context.pressure.request_check();
+    }
+
+    /// Notes a client's fetch, so that background work yields.
+    pub fn handle_client_read(&self) {
+        self.context.throttle.record_client_request();
+    }
+
+    /// Returns the counters since the process started.
+    pub fn get_status(&self) -> MaintenanceStatus {
+        self.context.counters.get_status()
+    }
+
+    /// Returns the state of each group that this server leads and serves.
+    pub fn list_group_statuses(&self) -> Vec<GroupStatus> {
+        let groups = self.context.hosts.list_served_groups().into_iter();
+        groups.filter_map(|group| status::compute_group_status(&self.context, group)).collect()
+    }
+
+    /// Verifies everything that this server holds or leads, at full speed. Rebuild repairs the findings afterwards.
+    pub async fn run_scrub(&self) -> Result<()> {
+        scrub::run_requested_scrub(&self.context).await
+    }
+}

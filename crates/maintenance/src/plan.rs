@@ -1,0 +1,157 @@
+//! Decides what one stripe needs. Failure, return, drain, extension and scrub findings all take this path.
+
+use epochstore_placement::Placement;
+use epochstore_protocol::{GroupId, PARITY_FRAGMENT_COUNT, PoolMap, ServerEntry, ServerId, StripeLocation};
+
+/// A fragment to store on a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FragmentMove {
+    /// The fragment index.
+    pub index: u8,
+    /// A member that holds no other fragment of the stripe. If it is the recorded holder, the repair is in place and
+    /// needs no log entry.
+    pub destination: ServerId,
+    /// Whether the recorded holder can supply a copy. Otherwise the fragment is decoded.
+    pub is_readable: bool,
+}
+
+/// The work that gives a stripe full redundancy on the group's members.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RepairPlan {
+    /// Every fragment is intact on a member.
+    Healthy,
+    /// Store these fragments, then log the relocations.
+    Move(Vec<FragmentMove>),
+    /// The stripe is wider than the group. Rewrite its live bytes into narrower stripes.
+    Rewrite {
+        /// The data fragment count that the members allow.
+        data_count_max: u8,
+    },
+    /// Too few fragments are readable, or too few members are up. Nothing can be done until servers return.
+    Blocked,
+}
+
+pub(crate) fn is_reachable(map: &PoolMap, server: ServerId) -> bool {
+    map.get_server(server).is_some_and(ServerEntry::is_reachable)
+}
+
+/// Returns whether `holder` is expected to supply its fragment.
+pub(crate) fn is_readable(map: &PoolMap, holder: ServerId, lacking_holders: &[ServerId]) -> bool {
+    is_reachable(map, holder) && !lacking_holders.contains(&holder)
+}
+
+/// Returns how many of a stripe's `holders` are unreachable or among `lacking_holders`.
+pub fn count_unreadable_fragments(map: &PoolMap, holders: &[ServerId], lacking_holders: &[ServerId]) -> usize {
+    holders.iter().filter(|&&holder| !is_readable(map, holder, lacking_holders)).count()
+}
+
+/// Plans the repair of a stripe of `group`. `lacking_holders` are known to have no intact copy of their fragment.
+pub fn plan_repair(
+    placement: &Placement,
+    group: GroupId,
+    stripe: &StripeLocation,
+    lacking_holders: &[ServerId],
+) -> RepairPlan {
+    let (map, layout) = (placement.get_map(), placement.get_layout(group));
+    let unreadable_count = count_unreadable_fragments(map, &stripe.holders, lacking_holders);
+    if unreadable_count > PARITY_FRAGMENT_COUNT || layout.members.len() <= PARITY_FRAGMENT_COUNT {
+        return RepairPlan::Blocked;
+    }
+    let mut holders = stripe.holders.clone();
+    let mut moves = Vec::new();
+    for (index, &holder) in (0..).zip(&stripe.holders) {
+        let is_readable = is_readable(map, holder, lacking_holders);
+        let destination = match layout.members.contains(&holder) {
+            true if is_readable => continue,
+            true => Some(holder),
+            false => layout.choose_replacement(stripe.id, &holders),
+        };
+        let Some(destination) = destination else {
+            return RepairPlan::Rewrite { data_count_max: (layout.members.len() - PARITY_FRAGMENT_COUNT) as u8 };
+        };
+        holders[usize::from(index)] = destination;
+        moves.push(FragmentMove { index, destination, is_readable });
+    }
+    if moves.is_empty() { RepairPlan::Healthy } else { RepairPlan::Move(moves) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use epochstore_protocol::{
+        Generation, Incarnation, MapVersion, PoolId, PoolParameters, ServerState, StripeId, StripeShape,
+    };
+
+    use super::*;
+
+    const GROUP: GroupId = GroupId(0);
+
+    fn create_placement(server_count: u32, states: &[(ServerId, ServerState)]) -> Placement {
+        let create_entry = |server| ServerEntry {
+            address: String::new(),
+            fault_domain: String::new(),
+            state: states.iter().find(|(other, _)| other.0 == server).map_or(ServerState::Up, |(_, state)| *state),
+            incarnation: Incarnation(1),
+            changed_version: MapVersion(1),
+        };
+        let parameters = PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: server_count };
+        let servers = (0..server_count).map(create_entry).collect();
+        Placement::new(Arc::new(PoolMap { parameters, version: MapVersion(1), servers }))
+    }
+
+    fn create_stripe(server_count: u32, data_count: u8) -> StripeLocation {
+        let id = StripeId { generation: Generation(1), client: 2, sequence: 3 };
+        let shape = StripeShape { payload_bytes: 100_000, data_count };
+        let placement = create_placement(server_count, &[]);
+        StripeLocation {
+            id,
+            shape,
+            holders: placement.get_layout(GROUP).choose_holders(id, shape.get_width()).collect(),
+        }
+    }
+
+    #[test]
+    fn a_lacking_member_is_repaired_in_place() {
+        let (placement, stripe) = (create_placement(18, &[]), create_stripe(18, 16));
+        assert_eq!(plan_repair(&placement, GROUP, &stripe, &[]), RepairPlan::Healthy);
+        let expected = FragmentMove { index: 4, destination: stripe.holders[4], is_readable: false };
+        assert_eq!(plan_repair(&placement, GROUP, &stripe, &stripe.holders[4..5]), RepairPlan::Move(vec![expected]));
+    }
+
+    #[test]
+    fn down_and_draining_holders_move_to_distinct_new_members() {
+        for data_count in [1, 16] {
+            let stripe = create_stripe(36, data_count);
+            let states = [(stripe.holders[0], ServerState::Down), (stripe.holders[2], ServerState::Draining)];
+            let placement = create_placement(36, &states);
+            let RepairPlan::Move(moves) = plan_repair(&placement, GROUP, &stripe, &[]) else {
+                panic!("expected moves")
+            };
+            assert_eq!(
+                moves.iter().map(|item| (item.index, item.is_readable)).collect::<Vec<_>>(),
+                [(0, false), (2, true)]
+            );
+            assert_ne!(moves[0].destination, moves[1].destination);
+            for FragmentMove { destination, .. } in moves {
+                assert!(placement.get_layout(GROUP).members.contains(&destination));
+                assert!(!stripe.holders.contains(&destination));
+            }
+        }
+    }
+
+    #[test]
+    fn a_stripe_without_a_spare_member_is_rewritten_narrower() {
+        let placement = create_placement(18, &[(ServerId(1), ServerState::Down), (ServerId(2), ServerState::Excluded)]);
+        let plan = plan_repair(&placement, GROUP, &create_stripe(18, 16), &[]);
+        assert_eq!(plan, RepairPlan::Rewrite { data_count_max: 14 });
+    }
+
+    #[test]
+    fn three_unreadable_fragments_block_the_repair_and_none_counts_twice() {
+        let stripe = create_stripe(36, 16);
+        let placement = create_placement(36, &[0, 1].map(|index| (stripe.holders[index], ServerState::Down)));
+        assert!(matches!(plan_repair(&placement, GROUP, &stripe, &stripe.holders[..2]), RepairPlan::Move(_)));
+        assert_eq!(plan_repair(&placement, GROUP, &stripe, &stripe.holders[2..3]), RepairPlan::Blocked);
+    }
+}

@@ -1,0 +1,64 @@
+//! Tells the group hosts when space or index memory is short, so that overwritten versions are dropped at once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use epochstore_storage::Target;
+use tokio::sync::Notify;
+
+use crate::context::Context;
+
+/// Above this many index entries per target in the groups that a server leads, memory counts as short. The server also
+/// holds about three times as many as a backup.
+const TARGET_ENTRY_COUNT_MAX: u64 = 2_000_000;
+/// The minimum time between two checks.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct PressureMonitor {
+    is_check_requested: AtomicBool,
+    check_request: Notify,
+    is_under_pressure: AtomicBool,
+}
+
+impl PressureMonitor {
+    /// Notes that usage may have grown. Costs one load, except once per check.
+    pub fn request_check(&self) {
+        if !self.is_check_requested.load(Ordering::Relaxed) && !self.is_check_requested.swap(true, Ordering::Relaxed) {
+            self.check_request.notify_one();
+        }
+    }
+
+    pub fn is_under_pressure(&self) -> bool {
+        self.is_under_pressure.load(Ordering::Relaxed)
+    }
+}
+
+/// Checks while usage changes and while the pressure lasts.
+pub(crate) async fn monitor_pressure(context: Arc<Context>) {
+    let monitor = &context.pressure;
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        monitor.is_check_requested.store(false, Ordering::Relaxed);
+        let is_under_pressure = context.targets.iter().any(Target::is_space_short)
+            || count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.targets.len() as u64;
+        if monitor.is_under_pressure.swap(is_under_pressure, Ordering::Relaxed) != is_under_pressure {
+            tracing::info!(is_under_pressure, "space or index memory pressure changed");
+            context.hosts.set_pressure(is_under_pressure);
+        }
+        if !is_under_pressure {
+            monitor.check_request.notified().await;
+        }
+    }
+}
+
+fn count_index_entries(context: &Context) -> u64 {
+    let count_group_entries = |group| {
+        context.read_group(group, |view| {
+            let containers = view.index.list_containers().into_iter();
+            containers.map(|container| view.index.get_usage(container, None).index_entry_count).sum::<u64>()
+        })
+    };
+    context.hosts.list_served_groups().into_iter().flat_map(count_group_entries).sum()
+}

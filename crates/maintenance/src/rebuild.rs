@@ -1,0 +1,252 @@
+//! The rebuild loop of one group.
+//!
+//! A round verifies restarted holders, then repairs the stripes that have no redundancy left, then all others. Progress
+//! is the group's log, so a change of the group's servers simply cancels the round and starts another, which no longer
+//! finds the stripes that were relocated.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_group::{MaintenanceCommand, Relocation};
+use epochstore_protocol::{ContainerId, Error, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeLocation, StripeScope};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::backoff::Backoff;
+use crate::context::Context;
+use crate::findings::{Findings, StripeKey};
+use crate::led_group::{GroupServers, LedGroup};
+use crate::plan::{RepairPlan, count_unreadable_fragments, plan_repair};
+use crate::repair::move_fragments;
+use crate::rewrite::rewrite_stripe;
+use crate::throttle::WorkClass;
+use crate::verify::{check_reports, verify_holders};
+
+/// How long fragments stay on a former member while their stripes have redundancy left. A server that restarts within
+/// this time costs no copying.
+const GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// Upper bound of one group's stripes in flight. The throttle bounds their bytes.
+const CONCURRENT_STRIPE_COUNT_MAX: usize = 64;
+/// Upper bound of one group's relocation entries in flight. Relocations that finish meanwhile share the next entry.
+const CONCURRENT_PROPOSAL_COUNT_MAX: usize = 4;
+/// A pass ends after this many failed stripes, because their cause is then probably common to all.
+const PASS_FAILURE_COUNT_MAX: usize = 1024;
+
+/// Runs for the life of the process, and is idle while this server does not lead `group`.
+pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
+    let (mut changes, mut placements) = (group.watch_changes(), context.placements.clone());
+    // A further change does not extend a running grace period, so an unstable server cannot postpone rebuild forever.
+    let mut grace_deadline = None;
+    loop {
+        changes.mark_unchanged();
+        let placement = placements.borrow_and_update().clone();
+        if placement.get_layout(group.id).get_leader() != Some(context.instance.server) {
+            *group.findings.lock() = Findings::default();
+            grace_deadline = None;
+        }
+        let is_open = match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
+            Ok(Some(servers)) => {
+                let rebuild = Rebuild { context: &context, group: &group, servers: &servers };
+                tokio::select! {
+                    () = rebuild.run_rounds(&mut grace_deadline) => true,
+                    result = placements.wait_for(|placement| !servers.is_valid_under(placement)) => result.is_ok(),
+                    () = rebuild.wait_for_new_holder(&mut changes) => true,
+                }
+            }
+            _ => tokio::select! {
+                result = changes.changed() => result.is_ok(),
+                result = placements.changed() => result.is_ok(),
+            },
+        };
+        if !is_open {
+            return;
+        }
+    }
+}
+
+/// The stripes that a pass repairs.
+#[derive(Clone, Copy)]
+struct Selection {
+    class: WorkClass,
+    /// Whether it includes stripes without findings that have a fragment on a former member.
+    has_former_members: bool,
+}
+
+/// The rebuild of one group while its servers do not change.
+#[derive(Clone, Copy)]
+struct Rebuild<'a> {
+    context: &'a Context,
+    group: &'a LedGroup,
+    servers: &'a GroupServers,
+}
+
+/// A stripe whose new copies are stored, and the relocations that remain to be logged for it.
+struct StoredRepair {
+    stripe: StripeKey,
+    relocations: Vec<Relocation>,
+}
+
+impl<'a> Rebuild<'a> {
+    /// Returns only when this server has stopped serving the group.
+    async fn run_rounds(self, grace_deadline: &mut Option<Instant>) {
+        let mut has_former_members = self.servers.has_former_members();
+        *grace_deadline = has_former_members.then(|| grace_deadline.unwrap_or_else(|| Instant::now() + GRACE_PERIOD));
+        let mut backoff = Backoff::default();
+        loop {
+            let is_grace_over = grace_deadline.is_some_and(|deadline| deadline <= Instant::now());
+            let outcome = self.run_round(has_former_members, is_grace_over).await;
+            epochstore_stripe::release_buffers();
+            if self.context.read_group(self.group.id, |_| ()).is_err() {
+                return;
+            }
+            if let Err(error) = outcome {
+                backoff.log_failure(format_args!("rebuild of group {}", self.group.id), &error);
+                backoff.wait_after_failure().await;
+                continue;
+            }
+            backoff = Backoff::default();
+            if is_grace_over {
+                // Whatever remains on former members is blocked until the group's servers change.
+                (has_former_members, *grace_deadline) = (false, None);
+            }
+            tokio::select! {
+                () = self.group.new_findings.notified() => {}
+                () = sleep_until(grace_deadline.unwrap_or_else(Instant::now)), if grace_deadline.is_some() => {}
+            }
+        }
+    }
+
+    async fn wait_for_new_holder(self, changes: &mut watch::Receiver<()>) {
+        while changes.changed().await.is_ok()
+            && self.context.read_group(self.group.id, |view| self.servers.has_new_holder(view)) == Ok(false)
+        {}
+    }
+
+    /// Runs every step even if an earlier one fails, and returns the first error.
+    async fn run_round(self, has_former_members: bool, is_grace_over: bool) -> Result<()> {
+        let results = [
+            verify_holders(self.context, self.group, self.servers).await,
+            check_reports(self.context, self.group, self.servers).await,
+            self.run_pass(Selection { class: WorkClass::Critical, has_former_members }).await,
+            self.run_pass(Selection { class: WorkClass::Rebuild, has_former_members: is_grace_over }).await,
+        ];
+        results.into_iter().collect()
+    }
+
+    async fn run_pass(self, selection: Selection) -> Result<()> {
+        let mut outcome = self.repair_stripes(selection, self.scan_findings()).await;
+        if selection.has_former_members {
+            let is_selected = move |holders: &[ServerId]| {
+                let unreadable_count = count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
+                holders.iter().any(|holder| !self.servers.get_members().contains(holder))
+                    && (selection.class != WorkClass::Critical || unreadable_count == PARITY_FRAGMENT_COUNT)
+            };
+            let pages = self.context.scan_stripes(self.group.id, is_selected);
+            let pages = pages.map_ok(|(scope, stripes)| stripes.into_iter().map(|stripe| (scope, stripe)).collect());
+            outcome = outcome.and(self.repair_stripes(selection, pages).await);
+        }
+        outcome
+    }
+
+    /// Returns, in pages, the stripes with findings. Drops the findings that the index has made obsolete.
+    fn scan_findings(self) -> impl Stream<Item = Result<Vec<(StripeScope, StripeLocation)>>> + Send + 'a {
+        let group = self.group.id;
+        stream::try_unfold(None, move |after| async move {
+            let keys: Vec<_> = self.group.findings.lock().list_lacking(after).into_iter().map(|(key, _)| key).collect();
+            let Some(&last_key) = keys.last() else { return Ok(None) };
+            tokio::task::yield_now().await;
+            let stripes: Vec<_> = self.context.read_group(group, |view| {
+                keys.iter().map(|&(container, stripe)| view.index.get_stripe(container, stripe)).collect()
+            })?;
+            let mut findings = self.group.findings.lock();
+            let page = keys.into_iter().zip(stripes).filter_map(|(key, stripe)| {
+                findings.retain_lacking(key, |holder| stripe.as_ref().is_some_and(|it| it.holders.contains(&holder)));
+                Some((StripeScope { container: key.0, group }, stripe?))
+            });
+            Ok(Some((page.collect(), Some(last_key))))
+        })
+    }
+
+    /// Repairs the stripes in a pipeline: read and store, then log the relocations in batches.
+    async fn repair_stripes(
+        self,
+        selection: Selection,
+        pages: impl Stream<Item = Result<Vec<(StripeScope, StripeLocation)>>> + Send,
+    ) -> Result<()> {
+        let stripes = pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
+        let repairs = stripes
+            .map(|item: Result<_>| async move {
+                let (scope, stripe) = item?;
+                self.store_repair(selection.class, scope, stripe).await
+            })
+            .buffer_unordered(CONCURRENT_STRIPE_COUNT_MAX)
+            .filter_map(|result| future::ready(result.transpose()));
+        let mut errors = pin!(
+            repairs
+                .ready_chunks(CONCURRENT_STRIPE_COUNT_MAX)
+                .map(|batch| self.log_repairs(batch))
+                .buffer_unordered(CONCURRENT_PROPOSAL_COUNT_MAX)
+                .flat_map(stream::iter)
+                .take(PASS_FAILURE_COUNT_MAX)
+        );
+        let mut outcome = Ok(());
+        while let Some(error) = errors.next().await {
+            outcome = outcome.and(Err(error));
+        }
+        outcome
+    }
+
+    /// Does the reads and writes for one stripe. Returns `None` if this pass has nothing to do for it.
+    async fn store_repair(
+        self,
+        class: WorkClass,
+        scope: StripeScope,
+        stripe: StripeLocation,
+    ) -> Result<Option<StoredRepair>> {
+        let key = (scope.container, stripe.id);
+        let placement = &self.servers.placement;
+        let lacking_holders = self.group.findings.lock().get_lacking(key);
+        let unreadable_count = count_unreadable_fragments(placement.get_map(), &stripe.holders, &lacking_holders);
+        if class == WorkClass::Critical && unreadable_count != PARITY_FRAGMENT_COUNT {
+            return Ok(None);
+        }
+        let result = match plan_repair(placement, scope.group, &stripe, &lacking_holders) {
+            RepairPlan::Healthy | RepairPlan::Blocked => return Ok(None),
+            RepairPlan::Move(moves) => move_fragments(self.context, self.group, class, scope, &stripe, &moves).await,
+            RepairPlan::Rewrite { data_count_max } => {
+                rewrite_stripe(self.context, class, scope, stripe.id, data_count_max).await.map(|()| Vec::new())
+            }
+        };
+        match result {
+            Ok(relocations) => Ok(Some(StoredRepair { stripe: key, relocations })),
+            Err(_) if self.context.is_stripe_freed(scope, stripe.id) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Logs the relocations of a batch, and returns its errors. The next pass finds the stripes that failed.
+    async fn log_repairs(self, batch: Vec<Result<StoredRepair>>) -> Vec<Error> {
+        let (mut repairs, mut errors) = (Vec::new(), Vec::new());
+        for result in batch {
+            result.map_or_else(|error| errors.push(error), |repair| repairs.push(repair));
+        }
+        repairs.sort_unstable_by_key(|repair| repair.stripe);
+        for repairs in repairs.chunk_by(|a, b| a.stripe.0 == b.stripe.0) {
+            let relocations = repairs.iter().flat_map(|repair| &repair.relocations).copied().collect();
+            match self.log_relocations(repairs[0].stripe.0, relocations).await {
+                Ok(()) => self.context.counters.add_rebuilt_stripes(repairs.len() as u64),
+                Err(error) => errors.push(error),
+            }
+        }
+        errors
+    }
+
+    async fn log_relocations(self, container: ContainerId, relocations: Vec<Relocation>) -> Result<()> {
+        if relocations.is_empty() {
+            return Ok(());
+        }
+        self.context.log_command(self.group.id, MaintenanceCommand::Relocate { container, relocations }).await
+    }
+}

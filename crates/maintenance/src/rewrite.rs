@@ -1,0 +1,139 @@
+//! Executes the index's rewrite plans: for aggregation, and for stripes that are wider than their group.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochstore_group::{MaintenanceCommand, StripeSwap};
+use epochstore_index::RewritePlan;
+use epochstore_protocol::{Error, GroupId, Redundancy, Result, Span, StripeId, StripeScope};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+
+use crate::backoff::Backoff;
+use crate::context::Context;
+use crate::led_group::LedGroup;
+use crate::throttle::WorkClass;
+
+/// Upper bound of the source stripes that one rewrite reads concurrently.
+const CONCURRENT_SOURCE_COUNT_MAX: usize = 32;
+
+/// Runs for the life of the process, and is idle while `group` has no rewrite work on this server.
+pub(crate) async fn run_aggregation(context: Arc<Context>, group: Arc<LedGroup>) {
+    let mut changes = group.watch_changes();
+    let mut backoff = Backoff::default();
+    loop {
+        changes.mark_unchanged();
+        match aggregate_containers(&context, group.id).await {
+            Ok(true) => backoff = Backoff::default(),
+            Ok(false) => {
+                if changes.changed().await.is_err() {
+                    return;
+                }
+            }
+            Err(error) => {
+                backoff.log_failure(format_args!("aggregation of group {}", group.id), &error);
+                backoff.wait_after_failure().await;
+            }
+        }
+    }
+}
+
+/// Executes one plan per container, so that none starves another. Returns whether any made progress, and fails only if
+/// none did.
+async fn aggregate_containers(context: &Context, group: GroupId) -> Result<bool> {
+    let containers = context.read_group(group, |view| {
+        let mut containers = view.index.list_containers();
+        containers.retain(|&container| view.index.has_rewrite_work(container));
+        containers
+    });
+    let (mut has_progressed, mut outcome) = (false, Ok(false));
+    for container in containers.unwrap_or_default() {
+        match aggregate_container(context, StripeScope { container, group }).await {
+            Ok(has_executed) => has_progressed |= has_executed,
+            Err(error) => outcome = Err(error),
+        }
+    }
+    if has_progressed { Ok(true) } else { outcome }
+}
+
+async fn aggregate_container(context: &Context, scope: StripeScope) -> Result<bool> {
+    let Some(plan) = context.read_group(scope.group, |view| view.index.plan_rewrite(scope.container))?? else {
+        return Ok(false);
+    };
+    let Some(record) = context.get_catalog().containers.get(&scope.container).cloned() else {
+        return Err(Error::NotFound(format!("container {} is not in this server's catalog", scope.container)));
+    };
+    let class = if context.pressure.is_under_pressure() { WorkClass::Reclamation } else { WorkClass::Aggregation };
+    let payload_bytes = plan.get_payload_bytes();
+    execute_plan(context, class, scope, plan, record.options.redundancy).await?;
+    context.counters.add_rewritten_bytes(u64::from(payload_bytes));
+    Ok(true)
+}
+
+/// Moves the live bytes of `stripe` into stripes with at most `data_count_max` data fragments, which frees it.
+pub(crate) async fn rewrite_stripe(
+    context: &Context,
+    class: WorkClass,
+    scope: StripeScope,
+    stripe: StripeId,
+    data_count_max: u8,
+) -> Result<()> {
+    while let Some(plan) = context
+        .read_group(scope.group, |view| view.index.plan_stripe_rewrite(scope.container, stripe, data_count_max))??
+    {
+        execute_plan(context, class, scope, plan, Redundancy { data_count: data_count_max }).await?;
+    }
+    if context.is_stripe_freed(scope, stripe) {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!("stripe {stripe} belongs to an undecided cross-group commit")))
+}
+
+async fn execute_plan(
+    context: &Context,
+    class: WorkClass,
+    scope: StripeScope,
+    plan: RewritePlan,
+    redundancy: Redundancy,
+) -> Result<()> {
+    let mut stripe = None;
+    if !plan.slices.is_empty() {
+        let _permit = context.throttle.admit_work(class, plan.get_payload_bytes() as usize).await;
+        let payload = read_payload(context, scope, &plan).await?;
+        context.synchronize_clock(scope.group)?;
+        stripe = Some(context.session.store_stripe(scope, redundancy, payload).await?);
+    }
+    let swap = plan.into_swap(stripe.as_ref())?;
+    let swaps = vec![StripeSwap { swap, receipts: stripe.map_or_else(Vec::new, |stripe| stripe.receipts) }];
+    context.log_command(scope.group, MaintenanceCommand::Swap { container: scope.container, swaps }).await
+}
+
+/// Returns the concatenation of the plan's slices, with one read per source stripe.
+async fn read_payload(context: &Context, scope: StripeScope, plan: &RewritePlan) -> Result<Vec<Bytes>> {
+    // Per source, the payload offset and the range of each of its slices.
+    let mut slices = vec![(Vec::new(), Vec::<Span>::new()); plan.sources.len()];
+    let mut payload_bytes = 0;
+    for slice in &plan.slices {
+        let source = plan.sources.binary_search_by_key(&slice.stripe, |source| source.id);
+        let (offsets, ranges) = &mut slices[source.expect("a plan lists the source of each slice")];
+        offsets.push(payload_bytes);
+        ranges.push(slice.range);
+        payload_bytes += slice.range.length as usize;
+    }
+    let mut reads = stream::iter(0..slices.len())
+        .map(|source| {
+            let (offsets, ranges) = &slices[source];
+            context.session.read_stripe(scope, &plan.sources[source], ranges).map_ok(move |pieces| (offsets, pieces))
+        })
+        .buffer_unordered(CONCURRENT_SOURCE_COUNT_MAX);
+    // The pieces are copied at once: a piece of one byte would otherwise keep a whole fetched block in memory.
+    let mut payload = vec![0; payload_bytes];
+    while let Some((offsets, ranges)) = reads.try_next().await? {
+        for (mut offset, pieces) in offsets.iter().copied().zip(ranges) {
+            for piece in pieces {
+                payload[offset..][..piece.len()].copy_from_slice(&piece);
+                offset += piece.len();
+            }
+        }
+    }
+    Ok(vec![payload.into()])
+}

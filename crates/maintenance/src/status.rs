@@ -1,0 +1,127 @@
+//! The counters of a server's background work, and the state of the groups that it leads.
+//!
+//! A group's status is computed from its index, the pool map and the findings, never from the progress of a task. It is
+//! therefore never clean while work remains, however late the tasks are.
+
+use std::time::Duration;
+
+use epochstore_group::LeaderView;
+use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PoolMap};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::context::Context;
+use crate::led_group::{GroupServers, LedGroup};
+use crate::plan::{count_unreadable_fragments, is_reachable};
+
+/// The time over which the rebuild rate is averaged.
+const RATE_WINDOW: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct CounterState {
+    status: MaintenanceStatus,
+    /// The start of the current rate window, and `rebuilt_stripe_count` at that time.
+    window: Option<(Instant, u64)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters(Mutex<CounterState>);
+
+impl Counters {
+    pub fn add_rebuilt_stripes(&self, stripe_count: u64) {
+        let CounterState { status, window } = &mut *self.0.lock();
+        let (start, start_count) = *window.get_or_insert((Instant::now(), status.rebuilt_stripe_count));
+        status.rebuilt_stripe_count += stripe_count;
+        if start.elapsed() >= RATE_WINDOW {
+            let rate = (status.rebuilt_stripe_count - start_count) as f64 / start.elapsed().as_secs_f64();
+            status.rebuilt_stripes_per_second = rate.round() as u64;
+            *window = Some((Instant::now(), status.rebuilt_stripe_count));
+        }
+    }
+
+    pub fn add_rewritten_bytes(&self, byte_count: u64) {
+        self.0.lock().status.rewritten_bytes += byte_count;
+    }
+
+    pub fn add_scrubbed_bytes(&self, byte_count: u64) {
+        self.0.lock().status.scrubbed_bytes += byte_count;
+    }
+
+    pub fn add_corrupt_fragment(&self) {
+        self.0.lock().status.corrupt_fragment_count += 1;
+    }
+
+    pub fn get_status(&self) -> MaintenanceStatus {
+        let state = self.0.lock();
+        let is_rate_current = state.window.is_some_and(|(start, _)| start.elapsed() < RATE_WINDOW * 3);
+        let rebuilt_stripes_per_second = if is_rate_current { state.status.rebuilt_stripes_per_second } else { 0 };
+        MaintenanceStatus { rebuilt_stripes_per_second, ..state.status }
+    }
+}
+
+/// Returns `None` unless this server leads and serves `group`.
+///
+/// Work moves from reports and unverified holders to findings, from findings to the index, and from the index to the
+/// delete queue. They are read in that order, so work that moves meanwhile is still counted.
+pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<GroupStatus> {
+    let (placement, catalog) = (context.get_placement(), context.get_catalog());
+    let (map, layout) = (placement.get_map(), placement.get_layout(group));
+    let led_group = context.get_group(group).filter(|_| layout.get_leader() == Some(context.instance.server))?;
+    let mut status = GroupStatus { group, ..GroupStatus::default() };
+
+    let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;
+    let findings = led_group.findings.lock();
+    let unverified_count = servers.map_or(layout.members.len(), |servers| servers.list_unverified(&findings).len());
+    status.unverified_holder_count = unverified_count as u32 + u32::from(findings.has_reports());
+    drop(findings);
+
+    count_findings(context, &led_group, map, &mut status)?;
+    context
+        .read_group(group, |view| {
+            status.last_epoch = view.last_epoch;
+            for (_, holders, stripe_count) in view.index.iterate_holder_lists() {
+                record_unreadable(&mut status, count_unreadable_fragments(map, holders, &[]), stripe_count);
+                if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {
+                    status.misplaced_stripe_count += stripe_count;
+                }
+            }
+            for container in view.index.list_containers() {
+                let retention = catalog.containers.get(&container).map(|record| &record.retention);
+                let usage = view.index.get_usage(container, retention);
+                if catalog.is_deleted(container) {
+                    status.pending_delete_count += usage.stripe_count.max(1);
+                } else {
+                    status.containers.push(usage);
+                }
+            }
+        })
+        .ok()?;
+    status.pending_delete_count += context.deletes.get_pending_count(group);
+    Some(status)
+}
+
+/// Counts the stripes that are degraded only by findings. The holder lists account for the others.
+fn count_findings(context: &Context, group: &LedGroup, map: &PoolMap, status: &mut GroupStatus) -> Option<()> {
+    let mut after = None;
+    loop {
+        let page = group.findings.lock().list_lacking(after);
+        let Some((last_key, _)) = page.last() else { return Some(()) };
+        after = Some(*last_key);
+        let count_page = |view: LeaderView<'_>| {
+            for ((container, stripe), lacking_holders) in &page {
+                let Some(stripe) = view.index.get_stripe(*container, *stripe) else { continue };
+                let is_uncounted = count_unreadable_fragments(map, &stripe.holders, &[]) == 0;
+                let unreadable_count = count_unreadable_fragments(map, &stripe.holders, lacking_holders);
+                record_unreadable(status, unreadable_count, u64::from(is_uncounted));
+            }
+        };
+        context.read_group(group.id, count_page).ok()?;
+    }
+}
+
+fn record_unreadable(status: &mut GroupStatus, unreadable_count: usize, stripe_count: u64) {
+    if unreadable_count > 0 {
+        status.degraded_stripe_count += stripe_count;
+        status.missing_fragment_count_max = status.missing_fragment_count_max.max(unreadable_count as u8);
+    }
+}

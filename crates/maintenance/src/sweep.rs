@@ -1,0 +1,205 @@
+//! A holder's search for garbage that no pushed delete reached.
+//!
+//! The holder lists its copies of a scope, and the group's leader classifies them. Only copies that the leader calls
+//! garbage for good are deleted. A sweep is limited to the copies from some generation on, so its messages are
+//! proportional to what changed:
+//!
+//! | cause | garbage | copies swept |
+//! |---|---|---|
+//! | a copy was stored | its client or its rebuild died before the commit | the new ones |
+//! | this server started or was readmitted | it missed deletes | all |
+//! | a group's leader or replicas changed | queued deletes were lost | all of the group |
+//! | this server is not a member of a group | relocations replaced its copies | all of the group, until none is left |
+//! | [`FULL_SWEEP_INTERVAL`] passed | anything else | all |
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_placement::Placement;
+use epochstore_protocol::{CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope};
+use epochstore_storage::Target;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use crate::context::Context;
+
+/// The delay before new, undecided or misplaced copies are swept. By then nearly every write has committed.
+const REPEAT_DELAY: Duration = Duration::from_secs(20);
+/// The delay before a sweep that a map change caused, which lets the failover finish.
+const MAP_CHANGE_DELAY: Duration = Duration::from_secs(2);
+const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
+/// Upper bound of the copies in one request, which the leader classifies while commits wait.
+const BATCH_COUNT_MAX: usize = 2048;
+const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
+/// Upper bound of the scheduled scopes. The full sweep covers those that do not fit.
+const SCOPE_COUNT_MAX: usize = 1 << 20;
+const ALL_GENERATIONS: Generation = Generation(0);
+
+/// A planned sweep of one scope.
+#[derive(Clone, Copy)]
+struct Sweep {
+    first_generation: Generation,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct SweepSchedule {
+    sweeps: Mutex<BTreeMap<StripeScope, Sweep>>,
+    new_deadline: Notify,
+}
+
+impl SweepSchedule {
+    /// Costs one map lookup if `scope` is already scheduled.
+    pub fn insert_new_copy(&self, scope: StripeScope, generation: Generation) {
+        if let Some(sweep) = self.sweeps.lock().get_mut(&scope) {
+            sweep.first_generation = sweep.first_generation.min(generation);
+            return;
+        }
+        self.schedule_sweep(scope, generation, REPEAT_DELAY);
+    }
+
+    fn schedule_sweep(&self, scope: StripeScope, first_generation: Generation, delay: Duration) {
+        let deadline = Instant::now() + delay;
+        let mut sweeps = self.sweeps.lock();
+        if sweeps.len() < SCOPE_COUNT_MAX {
+            let sweep = sweeps.entry(scope).or_insert(Sweep { first_generation, deadline });
+            sweep.first_generation = sweep.first_generation.min(first_generation);
+            sweep.deadline = sweep.deadline.min(deadline);
+            self.new_deadline.notify_one();
+        }
+    }
+}
+
+/// Schedules a sweep of all copies in the groups that satisfy `is_selected`.
+fn schedule_groups(context: &Context, is_selected: impl Fn(GroupId) -> bool) {
+    for scope in context.targets.iter().flat_map(Target::list_scopes).filter(|scope| is_selected(scope.group)) {
+        context.sweeps.schedule_sweep(scope, ALL_GENERATIONS, MAP_CHANGE_DELAY);
+    }
+}
+
+/// Schedules the sweeps that the start, map changes and the passage of time call for.
+pub(crate) async fn follow_placements(context: Arc<Context>) {
+    let mut placements = context.placements.clone();
+    let mut previous = placements.borrow_and_update().clone();
+    let mut full_sweeps = tokio::time::interval(FULL_SWEEP_INTERVAL);
+    loop {
+        tokio::select! {
+            _ = full_sweeps.tick() => schedule_groups(&context, |_| true),
+            result = placements.changed() => {
+                let Ok(()) = result else { return };
+                let current = placements.borrow_and_update().clone();
+                schedule_groups(&context, |group| is_group_affected(&context, &previous, &current, group));
+                previous = current;
+            }
+        }
+    }
+}
+
+fn is_group_affected(context: &Context, previous: &Placement, current: &Placement, group: GroupId) -> bool {
+    if group.0 >= current.get_map().parameters.group_count {
+        return false;
+    }
+    let server = context.instance.server;
+    let (old, new) = (previous.get_layout(group), current.get_layout(group));
+    let has_changed = |&server| current.get_map().get_server(server) != previous.get_map().get_server(server);
+    old.members.contains(&server) != new.members.contains(&server)
+        || old.replicas != new.replicas
+        || new.replicas.iter().chain([&server]).any(has_changed)
+}
+
+/// Deletes the fragments of deleted containers.
+pub(crate) async fn follow_catalogs(context: Arc<Context>) {
+    let mut catalogs = context.catalogs.clone();
+    let mut deleted_count = 0;
+    loop {
+        let catalog = catalogs.borrow_and_update().clone();
+        // Most catalog versions only move a horizon.
+        let new_deleted_count = (catalog.last_container.0 as usize).saturating_sub(catalog.containers.len());
+        if std::mem::replace(&mut deleted_count, new_deleted_count) != new_deleted_count {
+            for target in &context.targets {
+                let mut containers: Vec<_> = target.list_scopes().into_iter().map(|scope| scope.container).collect();
+                containers.sort_unstable();
+                containers.dedup();
+                containers.into_iter().filter(|&id| catalog.is_deleted(id)).for_each(|id| target.delete_container(id));
+            }
+        }
+        if catalogs.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Executes the scheduled sweeps.
+pub(crate) async fn run_sweeps(context: Arc<Context>) {
+    let schedule = &context.sweeps;
+    loop {
+        let now = Instant::now();
+        let due: Vec<_> = schedule.sweeps.lock().extract_if(.., |_, sweep| sweep.deadline <= now).collect();
+        let sweep_due_scope = async |(scope, sweep): (StripeScope, Sweep)| {
+            let repeated_generation =
+                sweep_scope(&context, scope, sweep.first_generation).await.unwrap_or_else(|error| {
+                    tracing::debug!(group = %scope.group, %error, "a sweep failed and will be retried");
+                    Some(sweep.first_generation)
+                });
+            if let Some(generation) = repeated_generation {
+                schedule.schedule_sweep(scope, generation, REPEAT_DELAY);
+            }
+        };
+        stream::iter(due).for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, sweep_due_scope).await;
+        let deadline = schedule.sweeps.lock().values().map(|sweep| sweep.deadline).min();
+        tokio::select! {
+            () = schedule.new_deadline.notified() => {}
+            () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
+        }
+    }
+}
+
+/// Deletes the garbage among the copies from `first_generation` on. Returns the generation from which the sweep must
+/// be repeated, if any.
+async fn sweep_scope(
+    context: &Context,
+    scope: StripeScope,
+    first_generation: Generation,
+) -> Result<Option<Generation>> {
+    if context.get_catalog().is_deleted(scope.container) {
+        context.targets.iter().for_each(|target| target.delete_container(scope.container));
+        return Ok(None);
+    }
+    let placement = context.get_placement();
+    let is_known_group = scope.group.0 < placement.get_map().parameters.group_count;
+    if !is_known_group {
+        return Ok(None);
+    }
+    let is_member = placement.get_layout(scope.group).members.contains(&context.instance.server);
+    let mut repeated_generations = Vec::new();
+    for target in &context.targets {
+        let mut copies = target.list_copies(scope);
+        copies.retain(|copy| copy.generation >= first_generation);
+        for batch in copies.chunks(BATCH_COUNT_MAX) {
+            let (garbage, undecided) = classify_copies(context, scope, batch).await?;
+            target.delete_copies(scope, &garbage);
+            repeated_generations.extend(undecided.iter().map(|copy| copy.generation).min());
+            if !is_member && garbage.len() < batch.len() {
+                repeated_generations.push(ALL_GENERATIONS);
+            }
+        }
+    }
+    Ok(repeated_generations.into_iter().min())
+}
+
+/// Returns the garbage and the undecided ones among `copies`.
+async fn classify_copies(
+    context: &Context,
+    scope: StripeScope,
+    copies: &[CopyId],
+) -> Result<(Vec<CopyId>, Vec<CopyId>)> {
+    let request =
+        GroupRequest::FindGarbage { container: scope.container, holder: context.instance, copies: copies.to_vec() };
+    match context.session.call_group(scope.group, request).await? {
+        GroupReply::Garbage { garbage, undecided } => Ok((garbage, undecided)),
+        reply => Err(Error::Malformed(format!("group {} answered FindGarbage with {reply:?}", scope.group))),
+    }
+}

@@ -1,0 +1,95 @@
+//! Produces findings: compares restarted holders with the index, and checks reports of bad fragments.
+
+use std::pin::pin;
+
+use epochstore_protocol::{
+    ContainerId, FragmentId, FragmentRequest, Response, Result, ServerId, StripeLocation, StripeScope,
+};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use smallvec::SmallVec;
+
+use crate::context::{Context, create_response_error};
+use crate::led_group::{GroupServers, LedGroup};
+use crate::plan::is_readable;
+
+/// Upper bound of the reports of one group that are checked concurrently.
+const CONCURRENT_CHECK_COUNT_MAX: usize = 8;
+
+/// Compares every unverified holder with the index, in one scan. A holder that fails does not stop the others.
+pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers: &GroupServers) -> Result<()> {
+    let unverified = servers.list_unverified(&group.findings.lock());
+    if unverified.is_empty() {
+        return Ok(());
+    }
+    unverified.iter().for_each(|holder| group.findings.lock().begin_verification(holder.server));
+    let is_selected = |holders: &[ServerId]| unverified.iter().any(|holder| holders.contains(&holder.server));
+    let mut pages = pin!(context.scan_stripes(group.id, is_selected));
+    let (mut remaining, mut outcome) = (unverified.clone(), Ok(()));
+    while let Some((scope, stripes)) = pages.try_next().await? {
+        let calls = remaining.iter().map(|holder| find_missing(context, group, scope, &stripes, holder.server));
+        let mut results = join_all(calls).await.into_iter();
+        remaining.retain(|_| results.next().is_some_and(|result| result.map_err(|error| outcome = Err(error)).is_ok()));
+    }
+    remaining.into_iter().for_each(|holder| group.findings.lock().finish_verification(holder));
+    outcome
+}
+
+async fn find_missing(
+    context: &Context,
+    group: &LedGroup,
+    scope: StripeScope,
+    stripes: &[StripeLocation],
+    holder: ServerId,
+) -> Result<()> {
+    let get_fragment = |stripe: &StripeLocation| {
+        let index = stripe.holders.iter().position(|&other| other == holder)?;
+        Some(FragmentId { stripe: stripe.id, index: index as u8 })
+    };
+    let fragments: Vec<_> = stripes.iter().filter_map(get_fragment).collect();
+    if fragments.is_empty() {
+        return Ok(());
+    }
+    let request = FragmentRequest::FindMissing(fragments);
+    match context.session.call_holder(holder, scope, request, SmallVec::new()).await?.response {
+        Response::Fragments(missing) => {
+            missing.into_iter().for_each(|fragment| group.insert_lacking((scope.container, fragment.stripe), holder));
+            Ok(())
+        }
+        response => Err(create_response_error(holder, &response)),
+    }
+}
+
+/// Turns each report into a finding or drops it. A reader with an outdated location reports intact fragments too.
+pub(crate) async fn check_reports(context: &Context, group: &LedGroup, servers: &GroupServers) -> Result<()> {
+    let reports = group.findings.lock().list_reports();
+    let checks = stream::iter(reports).map(|(container, fragment)| async move {
+        check_report(context, group, servers, container, fragment).await?;
+        group.findings.lock().remove_report(container, fragment);
+        Ok(())
+    });
+    checks.buffer_unordered(CONCURRENT_CHECK_COUNT_MAX).fold(Ok(()), async |outcome, result| outcome.and(result)).await
+}
+
+async fn check_report(
+    context: &Context,
+    group: &LedGroup,
+    servers: &GroupServers,
+    container: ContainerId,
+    fragment: FragmentId,
+) -> Result<()> {
+    let key = (container, fragment.stripe);
+    let stripe = context.read_group(group.id, |view| view.index.get_stripe(container, fragment.stripe))?;
+    let Some(stripe) = stripe else { return Ok(()) };
+    let Some(&holder) = stripe.holders.get(usize::from(fragment.index)) else { return Ok(()) };
+    let lacking_holders = group.findings.lock().get_lacking(key);
+    let scope = StripeScope { container, group: group.id };
+    if is_readable(servers.placement.get_map(), holder, &lacking_holders)
+        && context.fetch_fragment(scope, &stripe, fragment.index).await?.is_none()
+    {
+        tracing::warn!(stripe = %stripe.id, index = fragment.index, %holder, "a fragment is missing or corrupt");
+        context.counters.add_corrupt_fragment();
+        group.insert_lacking(key, holder);
+    }
+    Ok(())
+}
