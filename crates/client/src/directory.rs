@@ -175,6 +175,10 @@ impl Container {
         groups.map(|group| WriteOperation::Metadata { group, mutation: mutation.clone() }).collect()
     }
 
+    pub(crate) fn build_destruction(&self, record: &ArrayRecord) -> Vec<WriteOperation> {
+        self.build_array_mutations(record, &Mutation::DestroyObject(record.object))
+    }
+
     pub(crate) fn list_array_groups(&self, record: &ArrayRecord) -> Vec<GroupId> {
         let (pool, chunk_count) = (self.get_pool(), record.definition.get_chunk_count());
         if chunk_count >= pool.shared.group_count.into() {
@@ -236,7 +240,7 @@ impl Container {
             let condition = Mutation::Require { key: build_name_key(name), expected_epoch: Some(epoch) };
             operations.push(self.build_name_mutation(name, condition));
             destructions.push(self.build_name_mutation(name, Mutation::PunchValue(build_name_key(name))));
-            destructions.extend(self.build_array_mutations(&record, &Mutation::DestroyObject(record.object)));
+            destructions.extend(self.build_destruction(&record));
             existing_names.push(name);
         }
         operations.append(&mut destructions);

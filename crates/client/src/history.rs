@@ -9,6 +9,9 @@ use crate::support::{reject_reply, validate_name};
 use crate::view::{View, retry_read};
 use crate::{Array, Container, ReadPosition, Selection, Versioned};
 
+/// Upper bound of the (array, group) tombstones in a rollback, which keeps its commit within one message.
+const ROLLBACK_TOMBSTONE_COUNT_MAX: usize = 1 << 19;
+
 /// A difference between two states of a container. Data that was written again counts, even with equal bytes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Difference {
@@ -31,7 +34,15 @@ impl Container {
     /// Makes a snapshot's state the latest state again, in one atomic write. All snapshots stay as they are.
     pub async fn roll_back(&self, snapshot: &str) -> Result<Epoch> {
         let epoch = self.get_snapshot(snapshot).await?.epoch;
-        self.commit_operations(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).collect()).await
+        let old_arrays = self.list_arrays("", &ReadPosition::Epoch(epoch)).await?.value;
+        let current_arrays = self.list_arrays("", &ReadPosition::Latest).await?.value;
+        let old_objects = index_by_object(&old_arrays);
+        // The rollback removes the names and data of newer arrays. Tombstones also make their open handles fail.
+        let newer_arrays = current_arrays.iter().filter(|array| !old_objects.contains_key(&array.get_object()));
+        let destructions = newer_arrays.flat_map(|array| self.build_destruction(array.get_record()));
+        let rollbacks = self.broadcast_mutation(Mutation::Rollback { object: None, epoch });
+        let operations = rollbacks.chain(destructions.take(ROLLBACK_TOMBSTONE_COUNT_MAX)).collect();
+        self.commit_operations(operations).await
     }
 
     /// Restores the named arrays as a snapshot has them, in one atomic write. An array that has since been deleted or
@@ -51,8 +62,7 @@ impl Container {
             operations
                 .extend(self.build_array_mutations(&old, &Mutation::Rollback { object: Some(old.object), epoch }));
             if let Some(replacement) = current.map(|entry| entry.value).filter(|record| record.object != old.object) {
-                operations
-                    .extend(self.build_array_mutations(&replacement, &Mutation::DestroyObject(replacement.object)));
+                operations.extend(self.build_destruction(&replacement));
             }
         }
         self.commit_operations(operations).await

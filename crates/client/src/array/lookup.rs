@@ -103,7 +103,7 @@ impl Array {
         // Any chunk of the highest row of chunks can reach furthest.
         let row_chunk_count = definition.get_grid()[1..].iter().product::<u64>().max(1);
         let limit = row_chunk_count.min(SIZE_PAGE_CHUNK_COUNT_MAX) as u32;
-        let groups = self.get_container().list_array_groups(&self.shared.record).into_iter();
+        let groups = self.get_container().list_array_groups(self.get_record()).into_iter();
         let mut queries: Vec<_> =
             groups.map(|group| (group, Query::ListChunks { object, before: None, limit })).collect();
         let mut size = 0;

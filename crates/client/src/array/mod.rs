@@ -117,6 +117,10 @@ impl Array {
         }
     }
 
+    pub(crate) fn get_record(&self) -> &ArrayRecord {
+        &self.shared.record
+    }
+
     /// Checks that the array exists in the latest state, and that this is known for an epoch of at least `minimum`.
     pub(crate) async fn validate_latest(&self, minimum: Epoch) -> Result<()> {
         self.validate_name_at(None).await?;

@@ -44,7 +44,7 @@ impl Array {
     pub(crate) fn build_punch_operations(&self, selections: &[Selection]) -> Result<Vec<WriteOperation>> {
         let object = self.get_object();
         if selections == [self.get_definition().select_all()] {
-            return Ok(self.get_container().build_array_mutations(&self.shared.record, &Mutation::PunchObject(object)));
+            return Ok(self.get_container().build_array_mutations(self.get_record(), &Mutation::PunchObject(object)));
         }
         let (pieces, _) = self.cut_selections(selections, None)?;
         let operations = self.partition_pieces(pieces).into_iter().map(|(group, pieces)| {
