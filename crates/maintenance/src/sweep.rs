@@ -22,14 +22,16 @@ use epochstore_storage::Target;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::context::Context;
 
 /// The delay before new, undecided or misplaced copies are swept. By then nearly every write has committed.
 const REPEAT_DELAY: Duration = Duration::from_secs(20);
 /// The delay before a sweep that a map change caused, which lets the failover finish.
-const MAP_CHANGE_DELAY: Duration = Duration::from_secs(2);
+const MAP_CHANGE_DELAY: Duration = Duration::from_secs(1);
+/// A copy is scheduled when it arrives, but listed only once it is durable. A due sweep waits this long for that.
+const DURABILITY_DELAY: Duration = Duration::from_secs(1);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// Upper bound of the copies in one request, which the leader classifies while commits wait.
 const BATCH_COUNT_MAX: usize = 2048;
@@ -138,6 +140,9 @@ pub(crate) async fn run_sweeps(context: Arc<Context>) {
     loop {
         let now = Instant::now();
         let due: Vec<_> = schedule.sweeps.lock().extract_if(.., |_, sweep| sweep.deadline <= now).collect();
+        if !due.is_empty() {
+            sleep(DURABILITY_DELAY).await;
+        }
         let sweep_due_scope = async |(scope, sweep): (StripeScope, Sweep)| {
             let repeated_generation =
                 sweep_scope(&context, scope, sweep.first_generation).await.unwrap_or_else(|error| {
