@@ -27,7 +27,7 @@ pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_re
 pub use connector::{Connector, Reply, ReplyFuture};
 pub use credential::Credential;
 pub use frame::Payload;
-pub use pool_file::PoolFile;
+pub use pool_file::{PoolFile, write_private_file};
 pub use responder::Responder;
 pub use server::{Service, serve};
 pub use socket::{bind_listener, raise_open_file_limit};

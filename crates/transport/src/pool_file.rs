@@ -129,7 +129,8 @@ fn parse_hexadecimal<const LENGTH: usize>(key: &str, text: &str) -> Result<[u8; 
     Ok(bytes)
 }
 
-fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+/// Replaces the file at `path` atomically and durably, with mode 0600.
+pub fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         return Err(io::Error::other("the path exists and is not a regular file"));
     }
