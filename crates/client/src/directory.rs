@@ -28,6 +28,8 @@ const DIRECTORY_DKEY_COUNT: u8 = 16;
 const RECORD_FORMAT_VERSION: u8 = 1;
 /// Upper bound of the arrays that one commit deletes.
 const DELETION_BATCH_COUNT_MAX: usize = 128;
+/// Upper bound of the (array, group) tombstones in one commit, which keeps it within a leader's size limit.
+pub(crate) const TOMBSTONE_COUNT_MAX: usize = 1 << 17;
 
 /// The value of a name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -219,7 +221,8 @@ impl Container {
     async fn delete_names_of_dkey<'a>(&self, names: BTreeSet<&'a str>) -> Result<Vec<(&'a str, Epoch)>> {
         let names = Vec::from_iter(names);
         let mut deleted = Vec::new();
-        for batch in names.chunks(DELETION_BATCH_COUNT_MAX) {
+        let group_count = usize::from(self.get_pool().shared.group_count);
+        for batch in names.chunks(DELETION_BATCH_COUNT_MAX.min(TOMBSTONE_COUNT_MAX / group_count)) {
             let mut timer = self.get_pool().start_retry_timer();
             deleted.extend(loop {
                 match self.try_delete_batch(batch).await {

@@ -4,13 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_protocol::{Change, Epoch, Error, Mutation, ObjectId, Query, QueryResult, Result, ValueKey};
 
-use crate::directory::{DIRECTORY_OBJECT, list_arrays};
+use crate::directory::{DIRECTORY_OBJECT, TOMBSTONE_COUNT_MAX, list_arrays};
 use crate::support::{reject_reply, validate_name};
 use crate::view::{View, retry_read};
 use crate::{Array, Container, ReadPosition, Selection, Versioned};
-
-/// Upper bound of the (array, group) tombstones in a rollback, which keeps its commit within one message.
-const ROLLBACK_TOMBSTONE_COUNT_MAX: usize = 1 << 19;
 
 /// A difference between two states of a container. Data that was written again counts, even with equal bytes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,7 +38,7 @@ impl Container {
         let newer_arrays = current_arrays.iter().filter(|array| !old_objects.contains_key(&array.get_object()));
         let destructions = newer_arrays.flat_map(|array| self.build_destruction(array.get_record()));
         let rollbacks = self.broadcast_mutation(Mutation::Rollback { object: None, epoch });
-        let operations = rollbacks.chain(destructions.take(ROLLBACK_TOMBSTONE_COUNT_MAX)).collect();
+        let operations = rollbacks.chain(destructions.take(TOMBSTONE_COUNT_MAX)).collect();
         self.commit_operations(operations).await
     }
 

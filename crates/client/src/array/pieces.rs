@@ -5,7 +5,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::{ArrayDefinition, Coordinates, Selection};
 
-/// Upper bound of the pieces of one operation, which keeps its metadata within one message.
+/// Upper bound of the pieces of one operation, which bounds the memory for its metadata.
 const PIECE_COUNT_MAX: u64 = 1 << 20;
 
 /// Where the bytes of a box are in a row-major buffer that may hold more than the box.
