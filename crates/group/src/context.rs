@@ -18,6 +18,17 @@ use crate::{Action, HostOptions, Now};
 
 /// A peer that answers nothing for this long after a retransmission is reported to the pool service.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
+/// At most this much of the time between two retransmissions counts as silence, so that a host whose own process was
+/// stalled does not report its peers.
+const SILENCE_STEP_MAX: Duration = Duration::from_millis(400);
+/// Lower bound of the interval between requests for the same map version.
+const MAP_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a peer has left retransmissions unanswered.
+struct Silence {
+    duration: Duration,
+    last_retransmission_time: Duration,
+}
 
 /// A write that waits for [`Event::Persisted`](crate::Event::Persisted).
 pub(crate) struct PendingWrite {
@@ -34,13 +45,14 @@ pub(crate) struct Context {
     pub pool: PoolClient,
     pub actions: VecDeque<Action>,
     placement: Option<Arc<Placement>>,
-    required_map_version: MapVersion,
+    /// The version and the time of the last `Action::RequireMap`.
+    last_map_request: (MapVersion, Duration),
     /// The writes of the next `Action::Persist`.
     writes: Vec<(ReplicaKey, ReplicaWrite)>,
     last_write_sequence: u64,
     pending_writes: VecDeque<PendingWrite>,
-    /// When each peer first left a retransmission unanswered. Bounded by the pool map.
-    silent_peers: BTreeMap<ServerInstance, Duration>,
+    /// Bounded by the pool map.
+    silent_peers: BTreeMap<ServerInstance, Silence>,
 }
 
 impl Context {
@@ -53,7 +65,7 @@ impl Context {
             pool: PoolClient::default(),
             actions: VecDeque::new(),
             placement: None,
-            required_map_version: MapVersion(0),
+            last_map_request: (MapVersion(0), Duration::ZERO),
             writes: Vec::new(),
             last_write_sequence: 0,
             pending_writes: VecDeque::new(),
@@ -108,8 +120,10 @@ impl Context {
     }
 
     pub fn require_map(&mut self, version: MapVersion) {
-        if version > self.get_map_version().max(self.required_map_version) {
-            self.required_map_version = version;
+        let (requested_version, request_time) = self.last_map_request;
+        let is_due = version > requested_version || self.now.monotonic >= request_time + MAP_REQUEST_INTERVAL;
+        if version > self.get_map_version() && is_due {
+            self.last_map_request = (version, self.now.monotonic);
             self.actions.push_back(Action::RequireMap(version));
         }
     }
@@ -144,9 +158,14 @@ impl Context {
     /// Notes a retransmission to `peer`, and reports the peer if it has been silent for too long.
     pub fn record_retransmission(&mut self, peer: ServerInstance) {
         let now = self.now.monotonic;
-        let silent_since = self.silent_peers.entry(peer).or_insert(now);
-        if now >= *silent_since + SILENCE_TIMEOUT {
-            *silent_since = now;
+        let silence = self
+            .silent_peers
+            .entry(peer)
+            .or_insert(Silence { duration: Duration::ZERO, last_retransmission_time: now });
+        silence.duration += now.saturating_sub(silence.last_retransmission_time).min(SILENCE_STEP_MAX);
+        silence.last_retransmission_time = now;
+        if silence.duration >= SILENCE_TIMEOUT {
+            silence.duration = Duration::ZERO;
             self.pool.report_unreachable(peer);
         }
     }

@@ -167,6 +167,7 @@ impl Group {
         self.expire_held_inputs(context);
         if self.cleanup.as_mut().is_some_and(|cleanup| cleanup.advance_if_due(context.now.monotonic)) {
             context.pool.request_lookup(self.id);
+            context.require_map(self.known_map_version);
             // An idle leader that skipped a map version has no other way to learn that it was sealed under it.
             if let Some(leader) = context.get_leader(self.id).filter(|_| matches!(self.role, Role::Passive)) {
                 self.send_sealed(leader, context);

@@ -1,0 +1,147 @@
+//! Two-phase commit.
+
+use std::time::Duration;
+
+use epochstore_protocol::{Commit, Epoch, Error, GroupId, Mutation, ReadEpoch};
+
+use crate::cluster::{Cluster, GROUP_COUNT};
+use crate::requests::{FIRST, KEY, LATEST, SECOND, get_epoch, invalidate_receipt};
+
+const THIRD: GroupId = GroupId(2);
+
+/// Leaves an intent in `SECOND`, as a client does that stops after a retriable refusal.
+fn abandon_commit(cluster: &mut Cluster, content: u32) -> Commit {
+    let mut commit = cluster.build_commit(&[FIRST, SECOND, THIRD], content);
+    invalidate_receipt(&mut commit, 2);
+    assert!(matches!(cluster.commit(&commit), Err(Error::StaleMap { .. })));
+    cluster.run_for(Duration::from_millis(20));
+    assert!(cluster.get_view(SECOND).unwrap().index.get_intent(commit.id).is_some());
+    cluster.repair_receipts(&mut commit);
+    commit
+}
+
+/// Repeats `commit` until its result is final.
+fn retry_commit(cluster: &mut Cluster, commit: &mut Commit) -> Result<Epoch, Error> {
+    for _ in 0..100 {
+        cluster.repair_receipts(commit);
+        match cluster.commit(commit) {
+            Err(Error::StaleMap { .. } | Error::GroupNotReady { .. } | Error::OutcomeUnknown(_)) => {
+                cluster.run_for(Duration::from_millis(10));
+            }
+            result => return result,
+        }
+    }
+    panic!("commit {} has no final result", commit.id);
+}
+
+#[test]
+fn a_commit_to_all_groups_has_one_epoch_above_every_clock() {
+    let mut cluster = Cluster::start(1);
+    cluster.get_server(cluster.get_leader(SECOND)).clock_skew = Duration::from_secs(3600);
+    let earlier = cluster.write(&[SECOND], 1);
+    let groups: Vec<_> = (0..GROUP_COUNT).map(GroupId).collect();
+    let version = cluster.write(&groups, 2);
+    assert!(version.0 > earlier.0);
+    for group in groups {
+        assert_eq!(cluster.read(group, LATEST), Ok(Some(version)));
+    }
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_stopped_client_whose_retry_commits_above_the_read() {
+    let mut cluster = Cluster::start(1);
+    let commit = abandon_commit(&mut cluster, 1);
+    let read_epoch = Epoch::from_unix_time(cluster.get_unix_time() + Duration::from_secs(3600));
+    let start = cluster.now;
+    assert_eq!(cluster.read(SECOND, ReadEpoch::Issued(read_epoch)), Ok(None));
+    assert!(cluster.now - start < Duration::from_millis(20));
+    let epoch = cluster.commit(&commit).unwrap();
+    assert!(epoch > read_epoch);
+    assert_eq!(cluster.read(SECOND, LATEST), Ok(Some((epoch, 1))));
+}
+
+#[test]
+fn an_abandoned_intent_is_aborted_and_its_stripe_is_freed() {
+    let mut cluster = Cluster::start(1);
+    let commit = abandon_commit(&mut cluster, 1);
+    assert_eq!(cluster.classify_copy(SECOND, &commit.parts[1].stripes[0]), (0, 0));
+    cluster.run_for(Duration::from_secs(9));
+    assert_eq!(cluster.freed_stripes, [commit.parts[1].stripes[0].id]);
+    assert_eq!(cluster.commit(&commit), Err(Error::Aborted));
+    assert_eq!(cluster.read(SECOND, LATEST), Ok(None));
+    cluster.run_until_idle();
+}
+
+#[test]
+fn a_final_refusal_by_a_participant_aborts_every_part() {
+    let mut cluster = Cluster::start(1);
+    let fence = cluster.build_metadata_commit(&[THIRD], &Mutation::RaiseWriteFence(5));
+    cluster.commit(&fence).unwrap();
+    let mut commit = cluster.build_commit(&[FIRST, SECOND, THIRD], 1);
+    commit.fence_token = Some(4);
+    for _ in 0..2 {
+        assert_eq!(cluster.commit(&commit), Err(Error::Fenced { token: 4, fence: 5 }));
+    }
+    cluster.run_for(Duration::from_millis(20));
+    assert_eq!(cluster.freed_stripes, [commit.parts[1].stripes[0].id]);
+    assert_eq!([FIRST, SECOND, THIRD].map(|group| cluster.read(group, LATEST)), [Ok(None), Ok(None), Ok(None)]);
+}
+
+#[test]
+fn a_commit_is_atomic_whenever_its_coordinator_or_participant_crashes() {
+    for (victim, crash_millisecond) in [FIRST, SECOND].into_iter().flat_map(|group| (0..16).map(move |ms| (group, ms)))
+    {
+        let mut cluster = Cluster::start(crash_millisecond);
+        let mut commit = cluster.build_commit(&[FIRST, SECOND], 1);
+        let token = cluster.submit_commit(&commit);
+        cluster.run_for(Duration::from_millis(crash_millisecond));
+        cluster.kill_server(cluster.get_leader(victim));
+        let start = cluster.now;
+        let first_result = cluster.wait_for_reply(token).map(get_epoch);
+        let epoch = retry_commit(&mut cluster, &mut commit).unwrap();
+        assert!(cluster.now - start < Duration::from_millis(100), "a timer was needed at {crash_millisecond} ms");
+        assert!(first_result.is_err() || first_result == Ok(epoch));
+        assert_eq!([FIRST, SECOND].map(|group| cluster.read(group, LATEST).unwrap()), [Some((epoch, 1)); 2]);
+        cluster.run_until_idle();
+    }
+}
+
+#[test]
+fn a_condition_is_evaluated_only_after_an_intent_on_its_key_has_ended() {
+    let mut cluster = Cluster::start(1);
+    let abandoned = abandon_commit(&mut cluster, 1);
+    let mut commit = cluster.build_commit(&[SECOND], 2);
+    commit.parts[0].writes[0].insert(0, Mutation::Require { key: KEY, expected_epoch: None });
+    assert!(matches!(cluster.commit(&commit), Err(Error::GroupNotReady { .. })));
+    retry_commit(&mut cluster, &mut commit).unwrap();
+    assert_eq!(cluster.commit(&abandoned), Err(Error::Aborted));
+}
+
+#[test]
+fn a_rollback_ends_the_intents_below_its_epoch_first() {
+    let mut cluster = Cluster::start(1);
+    let restored = cluster.write(&[FIRST, SECOND], 1);
+    let abandoned = abandon_commit(&mut cluster, 2);
+    let epoch = Epoch::from_unix_time(cluster.get_unix_time());
+    cluster.run_for(Duration::from_millis(1));
+    cluster.write(&[FIRST, SECOND], 3);
+    let mut rollback = cluster.build_metadata_commit(&[FIRST, SECOND], &Mutation::Rollback { object: None, epoch });
+    retry_commit(&mut cluster, &mut rollback).unwrap();
+    assert_eq!(cluster.commit(&abandoned), Err(Error::Aborted));
+    for group in [FIRST, SECOND] {
+        assert_eq!(cluster.read(group, LATEST).unwrap().unwrap().1, restored.1);
+    }
+}
+
+#[test]
+fn a_fenced_writer_gets_no_epoch_while_the_fence_is_prepared() {
+    let mut cluster = Cluster::start(1);
+    cluster.get_server(cluster.get_leader(FIRST)).disk_delay = Duration::from_millis(100);
+    let fence = cluster.build_metadata_commit(&[FIRST, SECOND], &Mutation::RaiseWriteFence(5));
+    let token = cluster.submit_commit(&fence);
+    cluster.run_until(|cluster| cluster.get_view(SECOND).unwrap().index.get_intent(fence.id).is_some());
+    let mut commit = cluster.build_commit(&[SECOND], 1);
+    commit.fence_token = Some(4);
+    assert_eq!(retry_commit(&mut cluster, &mut commit), Err(Error::Fenced { token: 4, fence: 5 }));
+    cluster.wait_for_reply(token).unwrap();
+}

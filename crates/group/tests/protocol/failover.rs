@@ -1,0 +1,209 @@
+//! Reconfiguration, and the adoption rules for restarted servers.
+
+use std::time::Duration;
+
+use epochstore_group::Event;
+use epochstore_protocol::{Error, GroupRequest, ServerId};
+
+use crate::cluster::{Cluster, Disk, list_servers};
+use crate::requests::{FIRST, LATEST, Version, build_read};
+
+/// Writes twice, and then cuts the power of all servers. Returns each server's disk as it was between the writes.
+fn lose_power_after_two_writes(cluster: &mut Cluster) -> (Vec<Disk>, Version) {
+    cluster.write(&[FIRST], 1);
+    let old_disks = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+    let version = cluster.write(&[FIRST], 2);
+    list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    (old_disks, version)
+}
+
+fn list_servers_except(excluded: &[ServerId]) -> Vec<ServerId> {
+    list_servers().into_iter().filter(|server| !excluded.contains(server)).collect()
+}
+
+fn iter_replica_pairs() -> impl Iterator<Item = (usize, usize)> {
+    (0..4).flat_map(|first| (0..4).map(move |second| (first, second))).filter(|(first, second)| first != second)
+}
+
+#[track_caller]
+fn assert_waiting_for(cluster: &mut Cluster, servers: &[ServerId]) {
+    let Err(Error::GroupNotReady { reason, .. }) = cluster.read(FIRST, LATEST) else { panic!("the group is served") };
+    let servers: Vec<_> = servers.iter().map(ServerId::to_string).collect();
+    assert!(reason.contains(&format!("waiting for servers [{}]", servers.join(", "))), "{reason}");
+}
+
+#[test]
+fn a_commit_completes_ten_message_delays_after_any_replica_is_marked_down() {
+    for replica_index in 0..4 {
+        let mut cluster = Cluster::start(1);
+        cluster.write(&[FIRST], 1);
+        cluster.kill_server(cluster.get_replicas(FIRST)[replica_index]);
+        let start = cluster.now;
+        cluster.write(&[FIRST], 2);
+        // Every message and disk write takes 1 ms: three to install, up to four to record, three to commit.
+        assert!(cluster.now - start <= Duration::from_millis(10), "{:?}", cluster.now - start);
+    }
+}
+
+#[test]
+fn a_change_of_another_member_is_only_a_log_entry() {
+    let mut cluster = Cluster::start(1);
+    let (leader, member) = (cluster.get_leader(FIRST), list_servers_except(&cluster.get_replicas(FIRST))[0]);
+    let key = *cluster.get_server(leader).disk.keys().next().unwrap();
+    cluster.kill_server(member);
+    cluster.run_until_idle();
+    assert!(key.group == FIRST && cluster.get_server(leader).disk.contains_key(&key));
+    let view = cluster.get_view(FIRST).unwrap();
+    assert!(view.are_members_current && view.members.iter().all(|instance| instance.server != member));
+}
+
+#[test]
+fn a_deposed_leader_neither_commits_nor_answers_latest_reads() {
+    let mut cluster = Cluster::start(1);
+    cluster.write(&[FIRST], 1);
+    let deposed = cluster.get_leader(FIRST);
+    let commit = cluster.build_commit(&[FIRST], 3);
+    cluster.isolate_server(deposed);
+    cluster.mark_down(&[deposed]);
+    let version = cluster.write(&[FIRST], 2);
+    cluster.cut_links.clear();
+    let requests = [build_read(LATEST), GroupRequest::GetLastEpoch, GroupRequest::Commit(commit)];
+    for token in requests.map(|request| cluster.submit_to(deposed, FIRST, request)) {
+        assert!(cluster.wait_for_reply(token).is_err());
+    }
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn an_idle_leader_that_never_saw_its_exclusion_takes_the_group_back() {
+    let mut cluster = Cluster::start(1);
+    let leader = cluster.get_leader(FIRST);
+    cluster.isolate_server(leader);
+    cluster.mark_down(&[leader]);
+    let version = cluster.write(&[FIRST], 1);
+    cluster.readmit_server(leader);
+    cluster.heal_network();
+    cluster.run_until_idle();
+    assert!(cluster.get_view(FIRST).unwrap().last_epoch >= version.0);
+    cluster.assert_no_obsolete_replicas();
+}
+
+#[test]
+fn a_returning_leader_copies_the_index_in_chunks_and_obsolete_replicas_are_removed() {
+    let mut cluster = Cluster::start_with(1, |options| options.transfer_chunk_bytes = 100);
+    let leader = cluster.get_leader(FIRST);
+    cluster.kill_server(leader);
+    let version = (0..50).map(|content| cluster.write(&[FIRST], content)).last();
+    let substitute = cluster.get_replicas(FIRST)[3];
+    cluster.kill_server(substitute);
+    cluster.start_servers(&[leader]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(version));
+    cluster.start_servers(&[substitute]);
+    cluster.run_until_idle();
+    cluster.assert_no_obsolete_replicas();
+}
+
+#[test]
+fn power_loss_is_survived_if_any_two_replicas_never_return() {
+    for (first, second) in iter_replica_pairs() {
+        let mut cluster = Cluster::start(1);
+        let replicas = cluster.get_replicas(FIRST);
+        let (_, version) = lose_power_after_two_writes(&mut cluster);
+        let lost = [replicas[first], replicas[second]];
+        cluster.start_servers(&list_servers_except(&lost));
+        cluster.mark_down(&lost);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+        cluster.write(&[FIRST], 3);
+    }
+}
+
+#[test]
+fn power_loss_is_survived_with_one_old_disk_and_one_corrupt_or_empty_disk() {
+    for (old_index, damaged_index) in iter_replica_pairs() {
+        let mut cluster = Cluster::start(1);
+        let replicas = cluster.get_replicas(FIRST);
+        let (old_disks, version) = lose_power_after_two_writes(&mut cluster);
+        cluster.get_server(replicas[old_index]).disk = old_disks[replicas[old_index].0 as usize].clone();
+        let disk = &mut cluster.get_server(replicas[damaged_index]).disk;
+        if old_index < damaged_index {
+            disk.clear();
+        }
+        disk.values_mut().for_each(|replica| replica.checkpoint.truncate(replica.checkpoint.len() / 2));
+        cluster.start_servers(&list_servers());
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+        cluster.run_until_idle();
+        cluster.assert_no_obsolete_replicas();
+    }
+}
+
+#[test]
+fn two_old_disks_that_start_first_wait_for_the_replicas_that_are_still_up() {
+    let mut cluster = Cluster::start(1);
+    let replicas = cluster.get_replicas(FIRST);
+    let (old_disks, version) = lose_power_after_two_writes(&mut cluster);
+    for server in &replicas[..2] {
+        cluster.get_server(*server).disk = old_disks[server.0 as usize].clone();
+    }
+    cluster.start_servers(&list_servers_except(&replicas[2..]));
+    assert_waiting_for(&mut cluster, &replicas[2..]);
+    cluster.run_for(Duration::from_secs(60));
+    cluster.start_servers(&replicas[2..]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn one_restarted_replica_is_not_trusted_alone() {
+    let mut cluster = Cluster::start(1);
+    let replicas = cluster.get_replicas(FIRST);
+    let (old_disks, version) = lose_power_after_two_writes(&mut cluster);
+    cluster.get_server(replicas[0]).disk = old_disks[replicas[0].0 as usize].clone();
+    cluster.start_servers(&list_servers_except(&replicas[1..]));
+    cluster.mark_down(&replicas[1..]);
+    assert_waiting_for(&mut cluster, &replicas[1..]);
+    cluster.get_server(replicas[1]).disk.clear();
+    cluster.start_servers(&replicas[1..2]);
+    assert_waiting_for(&mut cluster, &replicas[2..]);
+    cluster.start_servers(&replicas[3..]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn one_replica_that_has_not_restarted_is_enough() {
+    for survivor_index in 0..4 {
+        let mut cluster = Cluster::start(1);
+        let version = cluster.write(&[FIRST], 1);
+        let mut victims = cluster.get_replicas(FIRST);
+        victims.remove(survivor_index);
+        victims.iter().for_each(|server| cluster.crash_server(*server));
+        cluster.mark_down(&victims);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    }
+}
+
+#[test]
+fn a_replica_that_scrub_found_damaged_is_rewritten_from_memory() {
+    let mut cluster = Cluster::start(1);
+    let replicas = cluster.get_replicas(FIRST);
+    let version = cluster.write(&[FIRST], 1);
+    for &server in &replicas[..2] {
+        let replica = cluster.get_server(server).disk.values_mut().next().unwrap();
+        replica.checkpoint.clear();
+        let key = replica.key;
+        cluster.deliver(server, Event::RewriteReplica(key));
+    }
+    cluster.run_for(Duration::from_millis(10));
+    list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.start_servers(&list_servers_except(&replicas[2..]));
+    cluster.mark_down(&replicas[2..]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn a_stalled_group_answers_with_the_server_that_it_waits_for() {
+    let mut cluster = Cluster::start(1);
+    let backup = cluster.get_replicas(FIRST)[1];
+    cluster.crash_server(backup);
+    let commit = cluster.build_commit(&[FIRST], 1);
+    assert!(matches!(cluster.commit(&commit), Err(Error::OutcomeUnknown(_))));
+    assert_waiting_for(&mut cluster, &[backup]);
+}
