@@ -1,0 +1,28 @@
+//! Replays checkpoint traces through the public client API and verifies every byte read.
+//!
+//! A coordinator loads the trace, puts it in shared memory, and starts worker processes, each of which runs some ranks
+//! as concurrent tasks. Per phase, it releases a barrier and takes the snapshots. Workers record the epoch and times of
+//! every row, and a 64-bit digest of the bytes of every read. After the phase, outside the measured time, the
+//! coordinator applies the writes to a model in epoch order and compares each digest with the model's.
+
+mod arguments;
+mod coordinator;
+mod extent_map;
+mod fault;
+mod history;
+mod model;
+mod payload;
+mod report;
+mod shared_memory;
+mod standard_trace;
+mod trace;
+mod trace_parser;
+mod usage;
+mod worker;
+mod worker_pool;
+
+pub use arguments::{BenchArguments, ReplayOptions, run_bench};
+pub use coordinator::replay_trace;
+pub use report::{LatencySummary, PhaseReport, Report};
+pub use trace::Trace;
+pub use usage::ServerUsage;
