@@ -1,6 +1,24 @@
 //! The pool service, server registration, dissemination of the map and catalog, and failure detection.
+//!
+//! Every server runs one [`PoolNode`] on a control thread. It registers the process, keeps a copy of the map and the
+//! catalog current, probes other servers, and forwards requests to the pool service's leader. Five of the nodes are
+//! also Raft voters, which replicate a [`PoolState`]; the others hold no Raft state at all.
 
-#[allow(dead_code, unused_imports)]
+mod coalescer;
+mod datagram;
+mod detector;
+mod dissemination;
+mod files;
+mod format;
+mod forwarding;
+mod handle;
+mod leader;
+mod message;
+mod node;
+mod raft;
+mod registration;
 mod state;
+mod view;
 
+pub use handle::{PoolNode, PoolNodeOptions};
 pub use state::{MembershipChange, PoolState};

@@ -1,0 +1,204 @@
+//! Authenticated UDP messages between control threads. They never queue behind bulk data.
+//!
+//! Every datagram carries its sender's versions and leader hint, so the probes repair whatever the announcements miss.
+
+use std::collections::HashMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{Result, ServerInstance, WIRE_FORMAT_VERSION, decode, encode};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::detector;
+use crate::node::Node;
+use crate::view::{LeaderHint, Update, Versions};
+
+/// A larger update is left out, so that a datagram fits into one Ethernet frame. The receiver fetches it over TCP.
+const DATAGRAM_BYTES_MAX: usize = 1400;
+const RECEIVE_BUFFER_BYTES: usize = 2048;
+/// How long a resolved host name is used before it is resolved again.
+const RESOLUTION_LIFETIME: Duration = Duration::from_secs(60);
+/// The delay between attempts to resolve a name that has never been resolved.
+const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Datagram {
+    format_version: u16,
+    sender: String,
+    versions: Versions,
+    leader: Option<LeaderHint>,
+    body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// `origin` is set if the sender relays the probe of another server.
+    Ping { nonce: u64, origin: Option<SocketAddr> },
+    /// Echoes a `Ping`.
+    Acknowledgment { nonce: u64, origin: Option<SocketAddr> },
+    /// Asks the receiver to ping `target` and to pass the acknowledgment on.
+    Relay { nonce: u64, target: String },
+    /// The sender has a new map, catalog or leader.
+    Announcement(Update),
+    /// Tells a voter that the leader appears to have failed.
+    Suspicion(ServerInstance),
+}
+
+struct Resolution {
+    address: Option<SocketAddr>,
+    next_attempt_time: Instant,
+}
+
+pub(crate) struct DatagramSocket {
+    socket: UdpSocket,
+    /// By host name and port. Bounded by the count of seeds and map entries.
+    resolutions: Mutex<HashMap<String, Resolution>>,
+    /// The count of acknowledgments, by the nonce of each live `Probe`.
+    probes: Mutex<HashMap<u64, watch::Sender<u32>>>,
+}
+
+impl DatagramSocket {
+    pub fn new(socket: UdpSocket) -> Self {
+        Self { socket, resolutions: Mutex::default(), probes: Mutex::default() }
+    }
+
+    /// A datagram that cannot be sent counts as lost.
+    fn send_bytes(&self, bytes: &[u8], address: SocketAddr) {
+        if let Err(error) = self.socket.send_to(bytes, address) {
+            tracing::debug!(%address, %error, "cannot send a datagram");
+        }
+    }
+}
+
+/// Counts the acknowledgments of the pings that share one nonce.
+pub(crate) struct Probe<'a> {
+    node: &'a Arc<Node>,
+    nonce: u64,
+    acknowledgment_count: watch::Receiver<u32>,
+}
+
+impl<'a> Probe<'a> {
+    pub fn new(node: &'a Arc<Node>) -> Self {
+        let (sender, acknowledgment_count) = watch::channel(0);
+        let nonce = rand::random();
+        node.socket.probes.lock().insert(nonce, sender);
+        Self { node, nonce, acknowledgment_count }
+    }
+
+    pub fn send_ping(&self, target: &str) {
+        send_datagram(self.node, target, Body::Ping { nonce: self.nonce, origin: None });
+    }
+
+    pub fn send_indirect_ping(&self, relay: &str, target: &str) {
+        send_datagram(self.node, relay, Body::Relay { nonce: self.nonce, target: target.into() });
+    }
+
+    pub fn get_acknowledgment_count(&self) -> u32 {
+        *self.acknowledgment_count.borrow()
+    }
+
+    pub async fn wait_for_acknowledgment(&self) {
+        let mut receiver = self.acknowledgment_count.clone();
+        receiver.wait_for(|&count| count > 0).await.expect("the sender is registered until self is dropped");
+    }
+}
+
+impl Drop for Probe<'_> {
+    fn drop(&mut self) {
+        self.node.socket.probes.lock().remove(&self.nonce);
+    }
+}
+
+fn seal_body(node: &Node, body: Body) -> Vec<u8> {
+    let mut datagram = Datagram {
+        format_version: WIRE_FORMAT_VERSION,
+        sender: node.get_address().into(),
+        versions: node.view.get_versions(),
+        leader: node.view.get_leader(),
+        body,
+    };
+    let mut bytes = encode(&datagram);
+    if let Body::Announcement(update) = &mut datagram.body
+        && bytes.len() > DATAGRAM_BYTES_MAX
+    {
+        *update = Update::default();
+        bytes = encode(&datagram);
+    }
+    node.options.credential.seal_datagram(&bytes)
+}
+
+pub(crate) fn send_datagram(node: &Arc<Node>, address: &str, body: Body) {
+    send_to_all(node, [address], body);
+}
+
+/// Never waits: a host name is resolved in the background.
+pub(crate) fn send_to_all<'a>(node: &Arc<Node>, addresses: impl IntoIterator<Item = &'a str>, body: Body) {
+    let bytes = seal_body(node, body);
+    for address in addresses {
+        if let Some(resolved) = address.parse().ok().or_else(|| resolve_host(node, address, &bytes)) {
+            node.socket.send_bytes(&bytes, resolved);
+        }
+    }
+}
+
+/// Returns the cached address, and refreshes it if it is old. Without one, the background task sends `bytes`.
+fn resolve_host(node: &Arc<Node>, host: &str, bytes: &[u8]) -> Option<SocketAddr> {
+    let now = Instant::now();
+    let mut resolutions = node.socket.resolutions.lock();
+    let resolution = resolutions.entry(host.into()).or_insert(Resolution { address: None, next_attempt_time: now });
+    if resolution.next_attempt_time <= now {
+        resolution.next_attempt_time = now + resolution.address.map_or(RESOLUTION_RETRY_DELAY, |_| RESOLUTION_LIFETIME);
+        let (node, host, unsent) =
+            (node.clone(), host.to_owned(), resolution.address.is_none().then(|| bytes.to_vec()));
+        tokio::spawn(async move {
+            let is_ipv4 = node.options.bind_address.is_ipv4();
+            let mut addresses = tokio::net::lookup_host(host.clone()).await.ok()?;
+            let address = addresses.find(|address| address.is_ipv4() == is_ipv4)?;
+            let resolution = Resolution { address: Some(address), next_attempt_time: now + RESOLUTION_LIFETIME };
+            node.socket.resolutions.lock().insert(host, resolution);
+            unsent.map(|bytes| node.socket.send_bytes(&bytes, address))
+        });
+    }
+    resolution.address
+}
+
+pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSocket) -> Result<()> {
+    let mut buffer = [0; RECEIVE_BUFFER_BYTES];
+    loop {
+        // An error concerns one earlier datagram, not the socket.
+        let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
+        if let Some(Ok(datagram)) = node.options.credential.open_datagram(&buffer[..length]).map(decode::<Datagram>)
+            && datagram.format_version == WIRE_FORMAT_VERSION
+        {
+            handle_datagram(&node, source, datagram);
+        }
+    }
+}
+
+fn handle_datagram(node: &Arc<Node>, source: SocketAddr, Datagram { sender, versions, leader, body, .. }: Datagram) {
+    if let Some(leader) = leader {
+        node.view.offer_leader(leader);
+    }
+    let send_acknowledgment = |address, nonce, origin| {
+        node.socket.send_bytes(&seal_body(node, Body::Acknowledgment { nonce, origin }), address);
+    };
+    match body {
+        Body::Ping { nonce, origin } => send_acknowledgment(source, nonce, origin),
+        Body::Acknowledgment { nonce, origin: Some(origin) } => send_acknowledgment(origin, nonce, None),
+        Body::Acknowledgment { nonce, origin: None } => {
+            if let Some(count) = node.socket.probes.lock().get(&nonce) {
+                count.send_modify(|count| *count = count.saturating_add(1));
+            }
+        }
+        Body::Relay { nonce, target } => send_datagram(node, &target, Body::Ping { nonce, origin: Some(source) }),
+        Body::Announcement(update) => node.view.offer_update(update, &sender),
+        Body::Suspicion(suspect) => detector::start_investigation(node, suspect),
+    }
+    if versions.has_newer_part(node.view.get_versions()) {
+        node.newer_peer.send_replace((sender, versions));
+    }
+}

@@ -1,0 +1,155 @@
+//! The tests of one suspect.
+//!
+//! Overload is not failure. Time in which this thread did not run is not counted as the suspect's silence, and every
+//! timeout grows with this thread's recent scheduling delay, on the assumption that the suspect is as busy.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::Result;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Finding;
+use crate::datagram::Probe;
+use crate::message::{PeerRequest, call_peer};
+use crate::node::Node;
+
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// The suspect is `Unreachable`, and not just slow, once indirect pings were answered in this many intervals.
+const INDIRECT_SUCCESS_COUNT_MIN: u32 = 4;
+/// The delay between TCP connects doubles from the minimum to the maximum. A killed process closes its connections
+/// and its listener one by one, so the first connect after a reset can still succeed.
+const CONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
+const CONNECT_DELAY_MAX: Duration = Duration::from_millis(500);
+/// How long a request may wait behind bulk work in the suspect's data thread.
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(4);
+const RELAY_ATTEMPT_COUNT: u32 = 3;
+
+/// Each timeout is multiplied by one plus the peak scheduling delay divided by this.
+const DELAY_PER_DOUBLING: Duration = Duration::from_millis(150);
+/// A longer delay means that this process was paused, which says nothing about its peers.
+const DELAY_MAX: Duration = Duration::from_secs(1);
+const DELAY_HALF_LIFE: Duration = Duration::from_secs(3);
+
+/// The decaying peak of how late this thread's timers fire.
+#[derive(Default)]
+pub(super) struct SchedulingDelay {
+    peak: Mutex<Option<(Duration, Instant)>>,
+}
+
+impl SchedulingDelay {
+    pub async fn sleep_and_measure(&self, duration: Duration) {
+        let deadline = Instant::now() + duration;
+        tokio::time::sleep_until(deadline).await;
+        self.record_delay(Instant::now(), deadline.elapsed());
+    }
+
+    fn record_delay(&self, now: Instant, delay: Duration) {
+        let peak = self.get_peak(now).max(delay.min(DELAY_MAX));
+        *self.peak.lock() = Some((peak, now));
+    }
+
+    fn get_peak(&self, now: Instant) -> Duration {
+        let decay = |(peak, time): (Duration, Instant)| {
+            peak.mul_f64(0.5_f64.powf(now.duration_since(time).div_duration_f64(DELAY_HALF_LIFE)))
+        };
+        self.peak.lock().map_or(Duration::ZERO, decay)
+    }
+
+    fn scale_timeout(&self, now: Instant, timeout: Duration) -> Duration {
+        timeout.mul_f64(1.0 + self.get_peak(now).div_duration_f64(DELAY_PER_DOUBLING))
+    }
+
+    /// Calls `start_interval` every `PING_INTERVAL`, until this thread has run for the scaled `timeout`.
+    async fn wait_for_timeout(&self, timeout: Duration, mut start_interval: impl FnMut(u32)) {
+        for interval_index in 0.. {
+            if PING_INTERVAL * interval_index >= self.scale_timeout(Instant::now(), timeout) {
+                break;
+            }
+            start_interval(interval_index);
+            self.sleep_and_measure(PING_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns `None` as soon as the server answers a direct ping.
+pub(crate) async fn examine_server(
+    node: &Arc<Node>,
+    address: &str,
+    silence_timeout: Duration,
+    relays: &[String],
+) -> Option<Finding> {
+    let (direct, indirect) = (Probe::new(node), Probe::new(node));
+    let (mut acknowledgment_count, mut indirect_success_count) = (0, 0);
+    let silence = node.detector.scheduling_delay.wait_for_timeout(silence_timeout, |interval_index| {
+        direct.send_ping(address);
+        if interval_index > 0 {
+            relays.iter().for_each(|relay| indirect.send_indirect_ping(relay, address));
+        }
+        let previous_count = std::mem::replace(&mut acknowledgment_count, indirect.get_acknowledgment_count());
+        indirect_success_count += u32::from(acknowledgment_count > previous_count);
+    });
+    tokio::select! {
+        biased;
+        () = direct.wait_for_acknowledgment() => return None,
+        () = silence => {}
+        () = wait_for_refusal(address) => return Some(Finding::Crashed),
+    }
+    match indirect.get_acknowledgment_count() {
+        0 => Some(Finding::Silent),
+        _ => (indirect_success_count >= INDIRECT_SUCCESS_COUNT_MIN).then_some(Finding::Unreachable),
+    }
+}
+
+async fn wait_for_refusal(address: &str) {
+    let mut delay = CONNECT_DELAY_MIN;
+    loop {
+        if let Ok(Err(error)) = timeout(CONNECT_DELAY_MAX, TcpStream::connect(address)).await
+            && error.kind() == ErrorKind::ConnectionRefused
+        {
+            return;
+        }
+        sleep(delay).await;
+        delay = CONNECT_DELAY_MAX.min(delay * 2);
+    }
+}
+
+/// Returns whether the server answers a request on a new connection.
+pub(crate) async fn is_serving_requests(node: &Node, address: &str) -> bool {
+    let connector = node.create_connector();
+    let ping = call_peer(&connector, address, &PeerRequest::Ping, Duration::MAX);
+    tokio::select! {
+        biased;
+        result = ping => Result::<()>::is_ok(&result),
+        () = node.detector.scheduling_delay.wait_for_timeout(SERVICE_TIMEOUT, |_| ()) => false,
+    }
+}
+
+/// Returns whether `relay` and `target` can exchange datagrams.
+pub(crate) async fn is_reachable_through(node: &Arc<Node>, relay: &str, target: &str) -> bool {
+    let probe = Probe::new(node);
+    let send_ping = |_| probe.send_indirect_ping(relay, target);
+    tokio::select! {
+        biased;
+        () = probe.wait_for_acknowledgment() => true,
+        () = node.detector.scheduling_delay.wait_for_timeout(PING_INTERVAL * RELAY_ATTEMPT_COUNT, send_ping) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeout_grows_with_the_scheduling_delay_and_decays() {
+        let (delay, now, base) = (SchedulingDelay::default(), Instant::now(), Duration::from_secs(1));
+        assert_eq!(delay.scale_timeout(now, base), base);
+        delay.record_delay(now, DELAY_PER_DOUBLING * 2);
+        delay.record_delay(now, Duration::ZERO);
+        assert_eq!(delay.scale_timeout(now, base), base * 3);
+        assert_eq!(delay.scale_timeout(now + DELAY_HALF_LIFE, base), base * 2);
+    }
+}

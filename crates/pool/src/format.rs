@@ -1,0 +1,86 @@
+//! Pool creation.
+//!
+//! The server that receives `Format` asks every listed server whether it belongs to a pool. Only if none does, one of
+//! them founds a Raft group with itself as the only voter. From there the ordinary paths apply: the leader commits
+//! `Format`, or compares it with the existing pool, and recruits voters until there are five. Each step can be
+//! repeated after a crash.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, NewServer, PoolReply, PoolRequest, Result, ServerId};
+use futures::{StreamExt, stream};
+
+use crate::PoolState;
+use crate::datagram::{Body, send_datagram};
+use crate::forwarding::call_leader;
+use crate::message::{LeaderRequest, PeerRequest, call_peer};
+use crate::node::Node;
+
+/// Upper bound of the connections that are open at once.
+const INSPECTION_COUNT_MAX: usize = 128;
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group_count: u16) -> Result<PoolReply> {
+    let addresses: Vec<_> = servers.iter().map(|server| server.address.clone()).collect();
+    let request = PoolRequest::Format { servers, group_count };
+    PoolState::new(node.options.credential.claims.pool).execute_request(Duration::ZERO, &request)?;
+    if !is_formatted(node) {
+        let member = match find_formatted_server(node, &addresses).await? {
+            Some(address) => address,
+            None => {
+                // The other voters are chosen at the greatest distance from this one.
+                let founder = addresses.len() / 3;
+                let request = PeerRequest::Found(ServerId(founder as u32));
+                node.call_server::<()>(&addresses[founder], request, STEP_TIMEOUT).await.map_err(convert_error)?;
+                addresses[founder].clone()
+            }
+        };
+        // The acknowledgment names the leader.
+        send_datagram(node, &member, Body::Ping { nonce: 0, origin: None });
+        node.detector.set_contact(member);
+    }
+    call_leader(node, LeaderRequest::Execute(request)).await
+}
+
+/// Returns `None` only if every server has answered, because a silent one may hold an existing pool.
+async fn find_formatted_server(node: &Node, addresses: &[String]) -> Result<Option<String>> {
+    let inspect_server = |address: String| async move {
+        let request = PeerRequest::Inspect { address: address.clone() };
+        let is_formatted: bool = call_peer(&node.create_connector(), &address, &request, STEP_TIMEOUT).await?;
+        Ok(is_formatted.then_some(address))
+    };
+    let mut inspections = stream::iter(addresses.to_vec()).map(inspect_server).buffer_unordered(INSPECTION_COUNT_MAX);
+    let mut result = Ok(None);
+    let deadline = tokio::time::Instant::now() + STEP_TIMEOUT;
+    while let Some(inspection) = inspections.next().await {
+        match inspection {
+            Ok(None) => {}
+            Ok(Some(address)) => return Ok(Some(address)),
+            Err(error) => result = result.and(Err(convert_error(error))),
+        }
+        if result.is_err() && tokio::time::Instant::now() >= deadline {
+            break;
+        }
+    }
+    result
+}
+
+fn convert_error(error: Error) -> Error {
+    match error {
+        Error::Disconnected { .. } => Error::Unavailable(format!("formatting needs every listed server: {error}")),
+        error => error,
+    }
+}
+
+pub(crate) fn handle_inspect(node: &Node, address: &str) -> Result<bool> {
+    if address != node.get_address() {
+        let advertised_address = node.get_address();
+        return Err(Error::InvalidArgument(format!("the server at {address} advertises {advertised_address}")));
+    }
+    Ok(is_formatted(node))
+}
+
+pub(crate) fn is_formatted(node: &Node) -> bool {
+    node.view.get_map().is_some() || node.view.get_leader().is_some() || node.voter.get_voter().is_some()
+}

@@ -1,0 +1,167 @@
+//! The public handle, which starts the control thread and passes calls to it.
+
+use std::fs::DirBuilder;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    Catalog, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, decode,
+};
+use epochstore_transport::Credential;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+
+use crate::files::convert_io_error;
+use crate::node::Node;
+use crate::raft::Voter;
+use crate::{forwarding, registration};
+
+/// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
+const BLOCKING_THREAD_COUNT_MAX: usize = 3;
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
+/// How long a stopping node waits for a file write.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The parameters of a [`PoolNode`].
+pub struct PoolNodeOptions {
+    /// Holds the server's identity, its last map and any Raft state. It is created if need be. The caller ensures that
+    /// no other process uses it.
+    pub directory: PathBuf,
+    /// The pool's server credential.
+    pub credential: Credential,
+    /// The UDP address for probes, with the same port as the TCP listener.
+    pub bind_address: SocketAddr,
+    /// `host:port`, which identifies the server in the pool map.
+    pub advertised_address: String,
+    /// Addresses of servers through which a server without a stored map finds the pool.
+    pub seeds: Vec<String>,
+    /// Returns how long a pending write to the server's disks has made no progress. It must not block.
+    pub get_disk_stall: Box<dyn Fn() -> Duration + Send + Sync>,
+}
+
+/// One server's part of the pool service. Its methods work on any runtime. Dropping the last clone stops it.
+#[derive(Clone)]
+pub struct PoolNode {
+    node: Arc<Node>,
+    control: Arc<ControlThread>,
+}
+
+struct ControlThread {
+    runtime: Handle,
+    /// Dropping the sender ends the thread.
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl PoolNode {
+    /// Reads the directory and starts the control thread. Call it once the TCP listener is bound.
+    ///
+    /// From then on, peers need `handle_peer`, and `Format` needs `execute`, also before the registration.
+    pub fn start(options: PoolNodeOptions) -> Result<Self> {
+        let directory = &options.directory;
+        let creation = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+        creation.map_err(|error| convert_io_error(directory, error))?;
+        let publication = registration::load_publication(&options)?;
+        let bind_address = options.bind_address;
+        let convert_socket_error = move |error| Error::Io(format!("UDP socket {bind_address}: {error}"));
+        let socket = UdpSocket::bind(bind_address).map_err(convert_socket_error)?;
+        socket.set_nonblocking(true).map_err(convert_socket_error)?;
+        let receiver = socket.try_clone().map_err(convert_socket_error)?;
+
+        let convert_thread_error = |error| Error::Io(format!("cannot start the control thread: {error}"));
+        let (started_sender, started) = std::sync::mpsc::channel();
+        let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+        // The runtime lives only on its thread, because the caller's runtime must not drop another one.
+        let run_thread = move || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            builder.enable_all().thread_name("pool-blocking").max_blocking_threads(BLOCKING_THREAD_COUNT_MAX);
+            let runtime = match builder.thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT).build() {
+                Ok(runtime) => runtime,
+                Err(error) => return drop(started_sender.send(Err(convert_thread_error(error)))),
+            };
+            let start_node = async {
+                let receiver = tokio::net::UdpSocket::from_std(receiver).map_err(convert_socket_error)?;
+                let node = Arc::new(Node::new(options, publication, socket));
+                Voter::restore(&node)?;
+                node.spawn_tasks(receiver);
+                Ok((node, Handle::current()))
+            };
+            if started_sender.send(runtime.block_on(start_node)).is_ok() {
+                let _ = runtime.block_on(stop_receiver);
+            }
+            runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+        };
+        let thread = std::thread::Builder::new().name("pool-control".into()).spawn(run_thread);
+        let thread = thread.map_err(convert_thread_error)?;
+        let (node, runtime) =
+            started.recv().map_err(|_| Error::Io("the control thread ended at its start".into()))??;
+        Ok(Self { node, control: Arc::new(ControlThread { runtime, running: Some((stop_sender, thread)) }) })
+    }
+
+    /// Waits until this process has a new incarnation in the map. That has no time limit, because it needs a formatted
+    /// pool that lists this server. Both watches are current when it returns.
+    pub async fn wait_for_registration(&self) -> Result<ServerInstance> {
+        tokio::select! {
+            biased;
+            error = self.wait_for_failure() => Err(error),
+            instance = self.node.view.wait_for_state(|state| state.instance) => Ok(instance),
+        }
+    }
+
+    /// Returns the latest known map, which is `None` until the registration. Its version only ascends.
+    pub fn watch_map(&self) -> watch::Receiver<Option<Arc<PoolMap>>> {
+        self.node.view.watch_map()
+    }
+
+    /// Returns the latest known catalog. Its version only ascends.
+    pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.node.view.watch_catalog()
+    }
+
+    /// Returns a map of at least `version`, fetching it if need be, or `Unavailable` after a few seconds.
+    pub async fn wait_for_map(&self, version: MapVersion) -> Result<Arc<PoolMap>> {
+        let current = self.watch_map().borrow().clone();
+        match current {
+            Some(map) if map.version >= version => Ok(map),
+            _ => self.run_task(move |node| async move { forwarding::fetch_map(&node, version).await }).await,
+        }
+    }
+
+    /// Executes a request at the pool service's leader, within a bounded time. Both watches include its effect when it
+    /// returns. After `Unavailable`, repeat the request with the same token.
+    pub async fn execute(&self, request: PoolRequest) -> Result<PoolReply> {
+        self.run_task(|node| async move { forwarding::execute_request(&node, request).await }).await
+    }
+
+    /// Answers `Request::PoolPeer`. That can take seconds, so the connection must keep reading requests meanwhile.
+    pub async fn handle_peer(&self, message: Bytes) -> Result<Bytes> {
+        self.run_task(|node| async move { node.handle_request(decode(&message)?).await }).await
+    }
+
+    /// Waits for an error after which the process must exit.
+    pub async fn wait_for_failure(&self) -> Error {
+        self.node.wait_for_failure().await
+    }
+
+    async fn run_task<T: Send + 'static, Task: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        create_task: impl FnOnce(Arc<Node>) -> Task,
+    ) -> Result<T> {
+        let result = self.control.runtime.spawn(create_task(self.node.clone())).await;
+        result.map_err(|error| Error::Unavailable(format!("the pool node's task ended: {error}")))?
+    }
+}
+
+impl Drop for ControlThread {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.running.take() {
+            drop(stop_sender);
+            // A panic of the thread has been printed already.
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Decides which reported servers are marked `Down`, and when they are readmitted.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
+use tokio::time::Instant;
+
+use super::Leader;
+use crate::detector::{Finding, examine_server, is_reachable_through, is_serving_requests};
+use crate::node::Node;
+use crate::{MembershipChange, PoolState};
+
+/// How long the leader's own pings must stay unanswered. The reporter has already waited much longer.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a report of a broken link is remembered.
+const LINK_LIFETIME: Duration = Duration::from_secs(15);
+/// One end of a single broken link is excluded if the link is reported again after this long.
+const LINK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay before a readmission doubles with each exclusion, from the minimum to the maximum.
+const READMISSION_DELAY_MIN: Duration = Duration::from_millis(500);
+const READMISSION_DELAY_MAX: Duration = Duration::from_secs(64);
+/// Each period of this length in which a server stays in the pool halves its readmission delay.
+const STABLE_PERIOD: Duration = Duration::from_secs(15);
+/// Upper bound of the peers that must reach a server before it is readmitted.
+const WITNESS_COUNT_MAX: usize = 4;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+struct Exclusion {
+    instance: ServerInstance,
+    readmission_delay: Duration,
+    /// The earliest time of the readmission, and after it the actual time.
+    readmission_time: Instant,
+    /// The servers that could not reach it.
+    witnesses: Vec<ServerInstance>,
+}
+
+#[derive(Default)]
+pub(super) struct SuspectTable {
+    /// The findings that are being confirmed. An entry is live while its task holds the `Arc`.
+    confirmations: HashMap<(ServerInstance, Finding), Weak<()>>,
+    /// The time of the first report, by the link's ends in ascending order.
+    broken_links: BTreeMap<[ServerInstance; 2], Instant>,
+    /// The last automatic exclusion of each server.
+    exclusions: HashMap<ServerId, Exclusion>,
+    warning_time: Option<Instant>,
+}
+
+impl SuspectTable {
+    fn begin_confirmation(&mut self, suspect: ServerInstance, finding: Finding) -> Option<Arc<()>> {
+        self.confirmations.retain(|_, task| task.strong_count() > 0);
+        let guard = (!self.confirmations.contains_key(&(suspect, finding))).then(Arc::<()>::default)?;
+        self.confirmations.insert((suspect, finding), Arc::downgrade(&guard));
+        Some(guard)
+    }
+
+    fn list_link_peers(&self, instance: ServerInstance) -> BTreeSet<ServerInstance> {
+        let links = self.broken_links.keys().filter(|ends| ends.contains(&instance));
+        links.flatten().copied().filter(|&end| end != instance).collect()
+    }
+
+    /// Returns the end to exclude, if any. Both ends report each other, so the one with more broken links is at fault.
+    fn record_broken_link(
+        &mut self,
+        now: Instant,
+        reporter: ServerInstance,
+        suspect: ServerInstance,
+    ) -> Option<ServerInstance> {
+        self.broken_links.retain(|_, time| now.duration_since(*time) < LINK_LIFETIME);
+        let first_time = *self.broken_links.entry([reporter.min(suspect), reporter.max(suspect)]).or_insert(now);
+        let (link_count, end) = [reporter, suspect]
+            .map(|end| (self.list_link_peers(end).len(), end))
+            .into_iter()
+            .max_by_key(|(count, _)| *count)?;
+        (link_count > 1 || now.duration_since(first_time) >= LINK_TIMEOUT).then_some(end)
+    }
+
+    /// A new incarnation starts with the minimum delay.
+    fn record_exclusion(&mut self, now: Instant, instance: ServerInstance) {
+        let previous = self.exclusions.get(&instance.server).filter(|exclusion| exclusion.instance == instance);
+        if previous.is_some_and(|previous| now < previous.readmission_time) {
+            return;
+        }
+        let readmission_delay = previous.map_or(Duration::ZERO, |previous| {
+            let stable_periods = now.duration_since(previous.readmission_time).div_duration_f64(STABLE_PERIOD);
+            previous.readmission_delay.mul_f64(2.0 * 0.5_f64.powf(stable_periods.floor()))
+        });
+        let readmission_delay = readmission_delay.clamp(READMISSION_DELAY_MIN, READMISSION_DELAY_MAX);
+        let witnesses = self.list_link_peers(instance).into_iter().take(WITNESS_COUNT_MAX).collect();
+        self.broken_links.retain(|ends, _| !ends.contains(&instance));
+        let exclusion = Exclusion { instance, readmission_delay, readmission_time: now + readmission_delay, witnesses };
+        self.exclusions.insert(instance.server, exclusion);
+    }
+
+    /// Returns the servers that must reach `instance` first, or `None` while its delay lasts.
+    fn get_witnesses(&self, now: Instant, instance: ServerInstance) -> Option<Vec<ServerInstance>> {
+        match self.exclusions.get(&instance.server).filter(|exclusion| exclusion.instance == instance) {
+            Some(exclusion) => (now >= exclusion.readmission_time).then(|| exclusion.witnesses.clone()),
+            None => Some(Vec::new()),
+        }
+    }
+
+    fn record_readmission(&mut self, now: Instant, instance: ServerInstance) {
+        if let Some(exclusion) = self.exclusions.get_mut(&instance.server) {
+            exclusion.readmission_time = now;
+        }
+    }
+}
+
+impl Leader {
+    pub(super) async fn handle_report(
+        &self,
+        node: &Arc<Node>,
+        reporter: ServerInstance,
+        suspect: ServerInstance,
+        finding: Finding,
+    ) -> Result<()> {
+        // Also keeps a deposed leader, which may be the isolated one, from leaving exclusions in its log.
+        self.confirm_leadership().await?;
+        let Some(address) = node.view.get_reachable_address(suspect) else { return Ok(()) };
+        if node.view.get_reachable_address(reporter).is_none() || !self.is_exclusion_allowed() {
+            return Ok(());
+        }
+        let record_link = || self.suspects.lock().record_broken_link(Instant::now(), reporter, suspect);
+        let Some(_confirmation) = self.suspects.lock().begin_confirmation(suspect, finding) else { return Ok(()) };
+        let failed = match finding {
+            Finding::Crashed | Finding::Silent => {
+                examine_server(node, &address, CONFIRMATION_TIMEOUT, &[]).await.map(|_| suspect)
+            }
+            // The reporter's test was on a new connection, so one more success elsewhere means a broken link.
+            Finding::NotServing if self.is_serving(node, &address).await => record_link(),
+            Finding::Unreachable => record_link(),
+            Finding::NotServing | Finding::DiskHung => Some(suspect),
+        };
+        let Some(failed) = failed.filter(|&failed| node.view.get_reachable_address(failed).is_some()) else {
+            return Ok(());
+        };
+        tracing::warn!(server = %failed.server, reporter = %reporter.server, ?finding, "marking a server down");
+        self.suspects.lock().record_exclusion(Instant::now(), failed);
+        self.change_membership(MembershipChange::MarkDown(failed)).await
+    }
+
+    /// The test is cut short so that it ends within the request's timeout.
+    async fn is_serving(&self, node: &Node, address: &str) -> bool {
+        tokio::time::timeout(crate::node::LEADER_TIMEOUT * 3 / 4, is_serving_requests(node, address)).await == Ok(true)
+    }
+
+    fn is_exclusion_allowed(&self) -> bool {
+        let is_allowed = self.machine.read_state(PoolState::is_automatic_exclusion_allowed);
+        let warning_time = &mut self.suspects.lock().warning_time;
+        if !is_allowed && warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            *warning_time = Some(Instant::now());
+            tracing::warn!("automatic exclusion is paused, because too many servers are down");
+        }
+        is_allowed
+    }
+
+    pub(super) async fn readmit_server(&self, node: &Arc<Node>, instance: ServerInstance) -> Result<()> {
+        let map = self.get_map()?;
+        let entry = map.get_server(instance.server).filter(|entry| entry.state == ServerState::Down);
+        let witnesses = self.suspects.lock().get_witnesses(Instant::now(), instance);
+        let Some((entry, witnesses)) = entry.zip(witnesses) else { return Ok(()) };
+        for witness in witnesses.into_iter().filter_map(|witness| node.view.get_reachable_address(witness)) {
+            if !is_reachable_through(node, &witness, &entry.address).await {
+                return Ok(());
+            }
+        }
+        let is_alive = examine_server(node, &entry.address, CONFIRMATION_TIMEOUT, &[]).await.is_none();
+        if !is_alive || !self.is_serving(node, &entry.address).await {
+            return Ok(());
+        }
+        tracing::info!(server = %instance.server, "readmitting a server");
+        self.suspects.lock().record_readmission(Instant::now(), instance);
+        self.change_membership(MembershipChange::Readmit(instance)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::Incarnation;
+
+    use super::*;
+
+    fn make_instance(server: u32) -> ServerInstance {
+        ServerInstance { server: ServerId(server), incarnation: Incarnation(1) }
+    }
+
+    #[test]
+    fn server_with_several_broken_links_is_excluded_whoever_reports_them() {
+        let [isolated, first, second] = [0, 1, 2].map(make_instance);
+        for links in [[(first, isolated), (second, isolated)], [(isolated, first), (isolated, second)]] {
+            let (mut table, now) = (SuspectTable::default(), Instant::now());
+            let results = links.map(|(reporter, suspect)| table.record_broken_link(now, reporter, suspect));
+            assert_eq!(results, [None, Some(isolated)]);
+            table.record_exclusion(now, isolated);
+            assert_eq!(table.get_witnesses(now + READMISSION_DELAY_MIN, isolated), Some(vec![first, second]));
+        }
+    }
+
+    #[test]
+    fn single_broken_link_excludes_one_end_only_if_it_persists() {
+        let (mut table, now) = (SuspectTable::default(), Instant::now());
+        let [first, second] = [0, 1].map(make_instance);
+        assert_eq!(table.record_broken_link(now, first, second), None);
+        assert_eq!(table.record_broken_link(now, second, first), None);
+        assert_eq!(table.record_broken_link(now + LINK_LIFETIME, first, second), None);
+        assert_eq!(table.record_broken_link(now + LINK_LIFETIME + LINK_TIMEOUT, first, second), Some(second));
+    }
+
+    #[test]
+    fn readmission_delay_doubles_with_flapping_and_decays() {
+        let (mut table, mut now, instance) = (SuspectTable::default(), Instant::now(), make_instance(0));
+        for (stable_period_count, expected_factor) in [(0, 1), (0, 2), (0, 4), (0, 8), (2, 4), (100, 1)] {
+            now += STABLE_PERIOD * stable_period_count;
+            table.record_exclusion(now, instance);
+            now += READMISSION_DELAY_MIN * expected_factor;
+            assert_eq!(table.get_witnesses(now - Duration::from_millis(1), instance), None);
+            assert_eq!(table.get_witnesses(now, instance), Some(vec![]));
+            table.record_readmission(now, instance);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Registration, and the batching of membership changes into map versions.
+//!
+//! Every version makes groups reconfigure. A failure is committed at once, because writes wait for it; arrivals wait
+//! until no more come, so that a whole pool starts with few versions.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, PoolMap, Result, ServerInstance, ServerState};
+use rand::seq::IteratorRandom;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Leader;
+use crate::MembershipChange;
+use crate::datagram::{Body, send_to_all};
+use crate::message::Registration;
+use crate::node::Node;
+use crate::raft::{Operation, convert_raft_error};
+use crate::view::Update;
+
+/// A batch of arrivals closes after this long without another: the first value if it has one change, else the second.
+const QUIET_PERIODS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(300)];
+const BATCH_DELAY_MAX: Duration = Duration::from_secs(2);
+/// The interval between versions starts at the minimum, and doubles while changes keep coming.
+const VERSION_INTERVAL_MIN: Duration = Duration::from_millis(25);
+const VERSION_INTERVAL_MAX: Duration = Duration::from_millis(200);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// Upper bound of the absent servers that are contacted in one interval.
+const ANNOUNCEMENT_COUNT_MAX: usize = 1024;
+
+pub(crate) type QueuedChange = (MembershipChange, oneshot::Sender<Result<()>>);
+
+impl Leader {
+    pub(super) async fn register_server(&self, registration: Registration) -> Result<Option<ServerInstance>> {
+        let Registration { address, previous, process_token, known_map } = registration;
+        self.wait_for_all_voters().await?;
+        let map = self.read_latest_map().await?;
+        if let Some((version, stamp)) = known_map
+            && (version > map.version || stamp.lineage != self.machine.get_stamp().lineage)
+        {
+            return Err(Error::Corrupt(format!(
+                "server {address} has map_version={version}, which the pool service at map_version={} has not issued; \
+                 either the pool was formatted again, or most voters have lost state",
+                map.version
+            )));
+        }
+        let (server, entry) = map.find_server(&address).ok_or_else(|| {
+            Error::NotFound(format!("address {address} in the pool map; extend the pool with this server"))
+        })?;
+        let find_registration = || self.machine.read_state(|state| state.find_registration(&address, process_token));
+        if entry.incarnation == previous && find_registration().is_none() {
+            let previous = ServerInstance { server, incarnation: previous };
+            self.change_membership(MembershipChange::Register { previous, process_token }).await?;
+        }
+        Ok(find_registration())
+    }
+
+    /// Returns once the batch with `change` is applied.
+    pub(super) async fn change_membership(&self, change: MembershipChange) -> Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.changes.send((change, sender)).await.map_err(|_| convert_raft_error("the leader has changed"))?;
+        receiver.await.map_err(|_| convert_raft_error("the leader has changed"))?
+    }
+
+    pub(super) async fn commit_changes(&self, mut queue: mpsc::Receiver<QueuedChange>) {
+        let mut interval = Duration::ZERO;
+        let mut commit_time = Instant::now();
+        while let Some(first) = queue.recv().await {
+            let is_burst = commit_time.elapsed() < VERSION_INTERVAL_MAX;
+            interval = if is_burst { interval * 2 } else { Duration::ZERO };
+            interval = interval.clamp(VERSION_INTERVAL_MIN, VERSION_INTERVAL_MAX);
+            let batch = self.collect_batch(first, &mut queue, commit_time + interval).await;
+            let (changes, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let change_count = changes.len();
+            let result = self.commit_operation(Operation::ChangeMembership(changes)).await.map(drop);
+            commit_time = Instant::now();
+            if let (Ok(()), Ok(map)) = (&result, self.get_map()) {
+                tracing::info!(map_version = %map.version, change_count, "changed the pool map");
+            }
+            senders.into_iter().for_each(|sender| drop(sender.send(result.clone())));
+        }
+    }
+
+    async fn collect_batch(
+        &self,
+        first: QueuedChange,
+        queue: &mut mpsc::Receiver<QueuedChange>,
+        earliest_time: Instant,
+    ) -> Vec<QueuedChange> {
+        let latest_time = Instant::now() + BATCH_DELAY_MAX;
+        let server_count = self.get_map().map_or(0, |map| map.servers.len());
+        let (mut batch, mut registered, mut has_failure) = (Vec::new(), BTreeSet::new(), false);
+        let mut next = Some(first);
+        while let Some(queued) = next {
+            match queued.0 {
+                MembershipChange::Register { previous, .. } => drop(registered.insert(previous.server)),
+                MembershipChange::MarkDown(_) => has_failure = true,
+                MembershipChange::Readmit(_) => {}
+            }
+            batch.push(queued);
+            let deadline = if has_failure || registered.len() == server_count {
+                earliest_time
+            } else {
+                (Instant::now() + QUIET_PERIODS[usize::from(batch.len() > 1)]).min(latest_time).max(earliest_time)
+            };
+            next = timeout_at(deadline, queue.recv()).await.ok().flatten();
+        }
+        batch
+    }
+
+    /// Tells servers that are `Down` where the leader is, because their seeds and stored maps may all be out of date.
+    pub(super) async fn announce_to_absent_servers(&self, node: &Arc<Node>) {
+        let count_servers = |map: Option<&Arc<PoolMap>>| map.map_or(0, |map| map.servers.len());
+        loop {
+            let map = node.view.get_map();
+            let absent = map.iter().flat_map(|map| &map.servers).filter(|entry| entry.state == ServerState::Down);
+            let absent = absent.choose_multiple(&mut rand::rng(), ANNOUNCEMENT_COUNT_MAX);
+            send_to_all(node, absent.iter().map(|entry| entry.address.as_str()), Body::Announcement(Update::default()));
+            let extension = node.view.wait_for_state(|state| {
+                (count_servers(state.publication.map.as_ref()) > count_servers(map.as_ref())).then_some(())
+            });
+            let _ = timeout(ANNOUNCEMENT_INTERVAL, extension).await;
+        }
+    }
+}

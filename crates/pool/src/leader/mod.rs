@@ -1,0 +1,212 @@
+//! The work of the pool service's leader during one term. Nothing here is replicated: a new leader starts afresh.
+
+mod exclusion;
+mod horizons;
+mod membership;
+mod voters;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use epochstore_protocol::{PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus};
+use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{sleep, timeout};
+
+pub(crate) use horizons::HorizonLimits;
+
+use crate::PoolState;
+use crate::coalescer::Coalescer;
+use crate::message::{LeaderRequest, encode_reply};
+use crate::node::Node;
+use crate::raft::{
+    Command, Membership, Operation, PeerHealth, Raft, StateMachine, VOTER_COUNT, VoterId, convert_raft_error,
+};
+use crate::state::make_unformatted_error;
+use crate::view::LeaderHint;
+
+/// Upper bound of the membership changes that wait for a map version. Further senders wait.
+const QUEUED_CHANGE_COUNT_MAX: usize = 4096;
+/// The minimum time between two entries that expire pins.
+const EXPIRY_INTERVAL_MIN: Duration = Duration::from_millis(100);
+
+pub(crate) struct Leader {
+    /// The term and this voter.
+    leadership: (u64, VoterId),
+    raft: Raft,
+    machine: StateMachine,
+    health: Arc<PeerHealth>,
+    confirmation: Coalescer,
+    changes: mpsc::Sender<membership::QueuedChange>,
+    suspects: Mutex<exclusion::SuspectTable>,
+    horizons: horizons::HorizonQueue,
+    /// Signalled after a request that can create a pin with an earlier expiry time.
+    pin_created: Notify,
+}
+
+impl Leader {
+    /// Returns the leader, and the queue to pass to `run_duties`.
+    pub fn new(
+        leadership: (u64, VoterId),
+        raft: Raft,
+        machine: StateMachine,
+        health: Arc<PeerHealth>,
+    ) -> (Arc<Self>, mpsc::Receiver<membership::QueuedChange>) {
+        let (changes, receiver) = mpsc::channel(QUEUED_CHANGE_COUNT_MAX);
+        let leader = Self {
+            leadership,
+            raft,
+            machine,
+            health,
+            confirmation: Coalescer::default(),
+            changes,
+            suspects: Mutex::default(),
+            horizons: horizons::HorizonQueue::default(),
+            pin_created: Notify::new(),
+        };
+        (Arc::new(leader), receiver)
+    }
+
+    /// Runs until it is dropped at the end of the term.
+    pub async fn run_duties(&self, node: &Arc<Node>, changes: mpsc::Receiver<membership::QueuedChange>) {
+        self.publish_hint(node);
+        // Until its first entry is applied, a new leader's state can be far behind its log.
+        while self.confirm_leadership().await.is_err() {
+            sleep(EXPIRY_INTERVAL_MIN).await;
+        }
+        tokio::join!(
+            self.commit_changes(changes),
+            self.announce_to_absent_servers(node),
+            self.maintain_voters(node),
+            self.expire_pins()
+        );
+    }
+
+    pub async fn handle_request(&self, node: &Arc<Node>, request: LeaderRequest) -> Result<Bytes> {
+        Ok(match request {
+            LeaderRequest::Execute(request) => encode_reply(&self.execute_request(request).await?),
+            LeaderRequest::Synchronize => encode_reply(&self.read_latest_map().await.map(drop)?),
+            LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
+            LeaderRequest::Register(registration) => encode_reply(&self.register_server(registration).await?),
+            LeaderRequest::Report { reporter, suspect, finding } => {
+                encode_reply(&self.handle_report(node, reporter, suspect, finding).await?)
+            }
+            LeaderRequest::Readmit(instance) => encode_reply(&self.readmit_server(node, instance).await?),
+            LeaderRequest::IsMember(id) => {
+                self.confirm_leadership().await?;
+                let metrics = self.raft.server_metrics().borrow_watched().clone();
+                let memberships = [metrics.membership_config, metrics.committed_membership_config];
+                encode_reply(&memberships.iter().any(|membership| membership.get_node(&id).is_some()))
+            }
+        })
+    }
+
+    async fn execute_request(&self, request: PoolRequest) -> Result<PoolReply> {
+        match request {
+            PoolRequest::GetServiceStatus => {
+                let map_version = self.read_latest_map().await?.version;
+                let membership = self.get_membership();
+                let leader = membership.get_node(&self.leadership.1).map(|host| host.server);
+                let leader = leader.ok_or_else(|| convert_raft_error("the leader is being replaced"))?;
+                Ok(PoolReply::Service(ServiceStatus { leader, voters: list_voter_servers(&membership), map_version }))
+            }
+            PoolRequest::GetConfigurations(groups) => {
+                self.read_latest_map().await?;
+                self.machine.read_state(|state| state.get_configurations(groups))
+            }
+            PoolRequest::Format { .. } => {
+                let reply = self.commit_operation(Operation::Execute(request)).await?;
+                self.wait_for_all_voters().await.map(|()| reply)
+            }
+            request => {
+                let creates_pin = matches!(
+                    request,
+                    PoolRequest::BeginSnapshot { .. } | PoolRequest::RecordSnapshot { lifetime: Some(_), .. }
+                );
+                let result = self.commit_operation(Operation::Execute(request)).await;
+                if creates_pin {
+                    self.pin_created.notify_one();
+                }
+                result
+            }
+        }
+    }
+
+    async fn commit_operation(&self, operation: Operation) -> Result<PoolReply> {
+        let command = Command { time: get_unix_time(), operation };
+        self.raft.client_write(command).await.map_err(convert_raft_error)?.data
+    }
+
+    /// Returns once a quorum has confirmed this leader after the call, and the state includes all earlier commits.
+    async fn confirm_leadership(&self) -> Result<()> {
+        let run_round = |()| async {
+            self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(convert_raft_error)
+        };
+        self.confirmation.join_round(|()| (), run_round).await
+    }
+
+    async fn read_latest_map(&self) -> Result<Arc<PoolMap>> {
+        self.confirm_leadership().await?;
+        self.get_map()
+    }
+
+    fn get_map(&self) -> Result<Arc<PoolMap>> {
+        self.machine.read_state(|state| state.get_map().cloned()).ok_or_else(make_unformatted_error)
+    }
+
+    /// Returns the latest membership, committed or not.
+    fn get_membership(&self) -> Arc<Membership> {
+        self.raft.server_metrics().borrow_watched().membership_config.clone()
+    }
+
+    /// A new pool holds no data until its service tolerates two failures.
+    async fn wait_for_all_voters(&self) -> Result<()> {
+        let mut metrics = self.raft.server_metrics();
+        let is_complete = |membership: &Membership| {
+            membership.get_joint_config().first().is_some_and(|voters| voters.len() >= VOTER_COUNT)
+        };
+        while !is_complete(&metrics.borrow_watched().committed_membership_config) {
+            metrics.changed().await.map_err(convert_raft_error)?;
+        }
+        Ok(())
+    }
+
+    fn publish_hint(&self, node: &Node) {
+        let membership = self.get_membership();
+        node.view.offer_leader(LeaderHint {
+            leadership: self.leadership,
+            membership_index: membership.log_id().map_or(0, |log_id| log_id.index),
+            address: node.get_address().into(),
+            voters: list_voter_servers(&membership),
+        });
+    }
+
+    async fn expire_pins(&self) {
+        // The first entry moves the expiry times to this leader's clock.
+        let mut is_clock_current = false;
+        loop {
+            let expiry_time = self.machine.read_state(PoolState::get_next_expiry);
+            let delay = expiry_time.map_or(Duration::MAX, |time| time.saturating_sub(get_unix_time()));
+            if delay.is_zero() || expiry_time.is_some() && !is_clock_current {
+                is_clock_current = self.commit_operation(Operation::ExpirePins).await.is_ok();
+            } else {
+                is_clock_current = true;
+                let _ = timeout(delay, self.pin_created.notified()).await;
+            }
+            sleep(EXPIRY_INTERVAL_MIN).await;
+        }
+    }
+}
+
+fn list_voter_servers(membership: &Membership) -> Vec<ServerId> {
+    let mut servers: Vec<_> = membership.voter_ids().filter_map(|id| Some(membership.get_node(&id)?.server)).collect();
+    servers.sort();
+    servers
+}
+
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

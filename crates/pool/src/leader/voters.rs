@@ -1,0 +1,190 @@
+//! Keeps five voters on servers that are up.
+//!
+//! A replacement joins as a learner under a new id and catches up, and one joint-consensus change then swaps it in. A
+//! failed voter stays a member until it has a replacement, so the quorum never shrinks.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{PoolMap, Result, ServerId, ServerState};
+use futures::future::join_all;
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep};
+
+use super::Leader;
+use crate::message::PeerRequest;
+use crate::node::{Node, run_with_timeout};
+use crate::raft::{VOTER_COUNT, VoterHost, VoterId, convert_raft_error};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Upper bound of one attempt, which can otherwise wait forever for a quorum.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a server that failed to join is tried only after all others.
+const CANDIDATE_PENALTY_PERIOD: Duration = Duration::from_secs(30);
+/// How long a voter of a new pool may take to register.
+const FIRST_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Leader {
+    pub(super) async fn maintain_voters(&self, node: &Arc<Node>) {
+        node.view.wait_for_state(|state| state.publication.map.as_ref().map(drop)).await;
+        let start_time = Instant::now();
+        let mut attempt_times = HashMap::new();
+        loop {
+            attempt_times.retain(|_, time: &mut Instant| time.elapsed() < CANDIDATE_PENALTY_PERIOD);
+            let is_new_pool = start_time.elapsed() < FIRST_REGISTRATION_TIMEOUT;
+            let repair = self.repair_voters(node, is_new_pool, &mut attempt_times);
+            if let Err(error) = run_with_timeout(REPAIR_TIMEOUT, repair).await {
+                tracing::warn!(%error, "cannot replace a pool service voter");
+            }
+            self.publish_hint(node);
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn repair_voters(
+        &self,
+        node: &Arc<Node>,
+        is_new_pool: bool,
+        attempt_times: &mut HashMap<ServerId, Instant>,
+    ) -> Result<()> {
+        let (map, membership) = (self.get_map()?, self.get_membership());
+        self.health.retain_voters(|id| membership.get_node(&id).is_some());
+        // First finish or undo whatever an interrupted attempt has left.
+        if let [_, voters] = membership.get_joint_config().as_slice() {
+            return self.change_voters(ChangeMembers::ReplaceAllVoters(voters.clone())).await;
+        }
+        let learners: BTreeSet<_> = membership.membership().non_write_voter_ids().collect();
+        if !learners.is_empty() {
+            return self.change_voters(ChangeMembers::RemoveNodes(learners)).await;
+        }
+
+        // Registration starts only once there are five voters, so the first ones are on servers that are not up yet.
+        let is_forming = membership.voter_ids().count() < VOTER_COUNT;
+        let is_healthy = |(id, host): &(&VoterId, &VoterHost)| {
+            let is_usable = map.get_server(host.server).is_some_and(|entry| {
+                entry.state == ServerState::Up || !entry.has_started() && (is_new_pool || is_forming)
+            });
+            is_usable && !self.health.is_lost(**id)
+        };
+        let (healthy, mut unhealthy): (Vec<_>, Vec<_>) = membership.nodes().partition(is_healthy);
+        if healthy.len() >= VOTER_COUNT {
+            return Ok(());
+        }
+        if unhealthy.iter().any(|(id, _)| **id == self.leadership.1) && !healthy.is_empty() {
+            let successor = *healthy[rand::random_range(0..healthy.len())].0;
+            return self.raft.trigger().transfer_leader(successor).await.map_err(convert_raft_error);
+        }
+
+        let mut servers: Vec<_> = healthy.iter().map(|(_, host)| host.server).collect();
+        let is_eligible =
+            |server| is_forming || map.get_server(server).is_some_and(|entry| entry.state == ServerState::Up);
+        while servers.len() < VOTER_COUNT
+            && let Some(server) =
+                choose_voter_host(&map, &servers, is_eligible, |server| attempt_times.contains_key(&server))
+        {
+            servers.push(server);
+        }
+        let candidates = &servers[healthy.len()..];
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        attempt_times.extend(candidates.iter().map(|&server| (server, Instant::now())));
+        let learners = self.recruit_learners(node, &map, candidates).await?;
+        attempt_times.retain(|server, _| learners.values().all(|host| host.server != *server));
+
+        // Those that remain for lack of a replacement should be the ones that can return.
+        unhealthy.sort_by_key(|(id, host)| (candidates.contains(&host.server), self.health.is_lost(**id)));
+        let voters =
+            healthy.iter().map(|(id, _)| *id).chain(learners.keys()).chain(unhealthy.iter().map(|(id, _)| *id));
+        let voters = voters.copied().take(VOTER_COUNT).collect();
+        self.change_voters(ChangeMembers::ReplaceAllVoters(voters)).await?;
+        tracing::info!(voters = ?super::list_voter_servers(&self.get_membership()), "changed the pool service's voters");
+        Ok(())
+    }
+
+    /// Returns those of `candidates` that have joined and caught up, or an error if none has joined.
+    async fn recruit_learners(
+        &self,
+        node: &Arc<Node>,
+        map: &PoolMap,
+        candidates: &[ServerId],
+    ) -> Result<BTreeMap<VoterId, VoterHost>> {
+        self.confirm_leadership().await?;
+        let leader_log = self.raft.metrics().borrow_watched().last_applied;
+        let join_server = |server: ServerId| async move {
+            let address = map.servers[server.0 as usize].address.clone();
+            let id: VoterId = node.call_server(&address, PeerRequest::Join { leader_log }, JOIN_TIMEOUT).await?;
+            Ok((id, VoterHost { server, address }))
+        };
+        let results: Vec<Result<_>> = join_all(candidates.iter().copied().map(join_server)).await;
+        let learners: BTreeMap<_, _> = results.iter().flatten().cloned().collect();
+        if learners.is_empty() {
+            return results.into_iter().collect();
+        }
+        self.change_voters(ChangeMembers::AddNodes(learners.clone())).await?;
+        let required_log = *self.get_membership().log_id();
+        let have_caught_up = |metrics: &openraft::RaftMetrics<_>| {
+            let get_matched = |id| metrics.replication.as_ref().and_then(|matched| *matched.get(id)?);
+            learners.keys().all(|id| get_matched(id) >= required_log)
+        };
+        self.raft.wait(Some(CATCH_UP_TIMEOUT)).metrics(have_caught_up, "learners").await.map_err(convert_raft_error)?;
+        Ok(learners)
+    }
+
+    async fn change_voters(&self, change: ChangeMembers<VoterId, VoterHost>) -> Result<()> {
+        self.raft.change_membership(change, false).await.map(drop).map_err(convert_raft_error)
+    }
+}
+
+/// Prefers the fault domain with the fewest voters, and then the greatest distance in id from all `voters`, because
+/// servers with adjacent ids tend to share a host, a rack or a maintenance window.
+fn choose_voter_host(
+    map: &PoolMap,
+    voters: &[ServerId],
+    is_eligible: impl Fn(ServerId) -> bool,
+    has_failed: impl Fn(ServerId) -> bool,
+) -> Option<ServerId> {
+    let server_count = map.servers.len() as u32;
+    let candidates = map.iter_servers().filter(|(server, _)| is_eligible(*server) && !voters.contains(server));
+    let best = candidates.max_by_key(|(server, entry)| {
+        let domains = voters.iter().filter_map(|&voter| Some(&map.get_server(voter)?.fault_domain));
+        let shared_count = domains.filter(|domain| !domain.is_empty() && **domain == entry.fault_domain).count();
+        let distances = voters.iter().map(|voter| voter.0.abs_diff(server.0));
+        let distance = distances.map(|distance| distance.min(server_count - distance)).min();
+        (!has_failed(*server), std::cmp::Reverse(shared_count), distance)
+    });
+    best.map(|(server, _)| server)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{NewServer, PoolId, PoolRequest};
+
+    use super::*;
+    use crate::PoolState;
+
+    fn choose_voters(server_count: u32, get_domain: impl Fn(u32) -> String) -> Vec<u32> {
+        let make_server = |index| NewServer { address: format!("host-{index}:1"), fault_domain: get_domain(index) };
+        let request = PoolRequest::Format { servers: (0..server_count).map(make_server).collect(), group_count: 1 };
+        let mut state = PoolState::new(PoolId(1));
+        state.execute_request(Duration::ZERO, &request).unwrap();
+        let mut voters = vec![ServerId(server_count / 3)];
+        while voters.len() < VOTER_COUNT {
+            voters.extend(choose_voter_host(state.get_map().unwrap(), &voters, |_| true, |_| false));
+        }
+        voters.sort();
+        voters.into_iter().map(|server| server.0).collect()
+    }
+
+    #[test]
+    fn voters_spread_over_ids_and_fault_domains() {
+        let voters = choose_voters(1000, |_| String::new());
+        assert!(voters.windows(2).all(|pair| pair[1] - pair[0] >= 125), "{voters:?}");
+        let voters = choose_voters(20, |index| format!("rack-{}", index % 5));
+        assert_eq!(voters.iter().map(|server| server % 5).collect::<BTreeSet<_>>().len(), 5, "{voters:?}");
+    }
+}

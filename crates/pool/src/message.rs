@@ -1,0 +1,95 @@
+//! The requests inside `Request::PoolPeer`. A reply is the postcard encoding of the type that its request names.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    Error, Incarnation, MapVersion, PoolRequest, Request, Response, Result, ServerId, ServerInstance, decode, encode,
+};
+use epochstore_transport::{Connector, Payload};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::detector::Finding;
+use crate::leader::HorizonLimits;
+use crate::raft::{LogId, VoterId, VoterRequest};
+use crate::view::{MapStamp, Update, Versions};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    /// Tests the path through the server's TCP listener. Answered by `()`.
+    Ping,
+    /// Answered by `Update`.
+    GetUpdate(Versions),
+    /// Answered by the `Duration` of one small durable write.
+    MeasureDisk,
+    /// Refused unless the server advertises `address`. Answered by whether it belongs to a formatted pool.
+    Inspect { address: String },
+    /// Starts a pool service with this server as its only voter, unless it belongs to one. Answered by `()`.
+    Found(ServerId),
+    /// Replaces the server's Raft state, unless it is ahead of the leader's log. Answered by the new `VoterId`.
+    Join { leader_log: Option<LogId> },
+    /// Refused with `NotFound` if the server does not have that voter's state.
+    Voter(VoterId, VoterRequest),
+    /// Refused unless the server leads the pool service. Answered by `LeaderResponse`.
+    Leader { known: Versions, request: LeaderRequest },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LeaderRequest {
+    /// Answered by `PoolReply`.
+    Execute(PoolRequest),
+    /// Makes the response's update include every change that completed before the request. Answered by `()`.
+    Synchronize,
+    /// Answered by `()`.
+    AdvanceHorizons(HorizonLimits),
+    /// Answered by `Option<ServerInstance>`: `None` if `previous` is not the map's incarnation.
+    Register(Registration),
+    /// Reports what the probes of `reporter` found. Answered by `()`.
+    Report { reporter: ServerInstance, suspect: ServerInstance, finding: Finding },
+    /// Asks to return a live instance that is `Down`. Answered by `()`, whether or not it is granted.
+    Readmit(ServerInstance),
+    /// Answered by whether the id is in the Raft membership.
+    IsMember(VoterId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Registration {
+    pub address: String,
+    pub previous: Incarnation,
+    pub process_token: u64,
+    /// The latest map that the server has.
+    pub known_map: Option<(MapVersion, MapStamp)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LeaderResponse {
+    pub result: Result<Bytes>,
+    pub update: Update,
+}
+
+pub(crate) fn encode_reply(reply: &impl Serialize) -> Bytes {
+    encode(reply).into()
+}
+
+/// Sends one request over TCP. A connection that was silent for the whole `timeout` is closed, because a new one
+/// recovers from a partition sooner.
+pub(crate) async fn call_peer<T: DeserializeOwned>(
+    connector: &Connector,
+    address: &str,
+    request: &PeerRequest,
+    timeout: Duration,
+) -> Result<T> {
+    let reply = connector.send_request(address, &Request::PoolPeer(encode_reply(request)), Payload::new());
+    let mut reply = std::pin::pin!(reply);
+    let Ok(reply) = tokio::time::timeout(timeout, &mut reply).await else {
+        if connector.get_silence(address).is_some_and(|silence| silence >= timeout) {
+            connector.close_connection(address);
+        }
+        return Err(Error::Unavailable(format!("server {address} did not answer within {timeout:?}")));
+    };
+    match reply?.response {
+        Response::PoolPeer(bytes) => decode(&bytes),
+        _ => Err(Error::Malformed(format!("server {address} answered PoolPeer with another kind of response"))),
+    }
+}

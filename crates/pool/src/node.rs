@@ -1,0 +1,141 @@
+//! The state that the control thread's tasks share, and the dispatch of peers' requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, Result, decode};
+use epochstore_transport::Connector;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use crate::coalescer::Coalescer;
+use crate::datagram::{self, DatagramSocket};
+use crate::detector::{self, Detector};
+use crate::leader::HorizonLimits;
+use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
+use crate::raft::{Voter, VoterSlot};
+use crate::view::{Publication, Versions, View};
+use crate::{PoolNodeOptions, dissemination, format, registration};
+
+/// Upper bound of the time for which the leader works on one request.
+pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Node {
+    pub options: PoolNodeOptions,
+    pub view: Arc<View>,
+    /// For traffic with the leader and among the voters.
+    pub connector: Connector,
+    pub socket: DatagramSocket,
+    pub detector: Detector,
+    pub voter: VoterSlot,
+    /// The last peer that announced a newer map or catalog.
+    pub newer_peer: watch::Sender<(String, Versions)>,
+    pub synchronization: Coalescer,
+    pub horizon_advances: Coalescer<HorizonLimits>,
+    failure: watch::Sender<Option<Error>>,
+}
+
+impl Node {
+    pub fn new(options: PoolNodeOptions, publication: Publication, socket: std::net::UdpSocket) -> Self {
+        Self {
+            view: Arc::new(View::new(publication)),
+            connector: Connector::new(options.credential.clone()),
+            socket: DatagramSocket::new(socket),
+            detector: Detector::default(),
+            voter: VoterSlot::default(),
+            newer_peer: watch::Sender::default(),
+            synchronization: Coalescer::default(),
+            horizon_advances: Coalescer::default(),
+            failure: watch::Sender::default(),
+            options,
+        }
+    }
+
+    pub fn spawn_tasks(self: &Arc<Self>, receiver: tokio::net::UdpSocket) {
+        self.spawn_critical_task(datagram::receive_datagrams(self.clone(), receiver));
+        self.spawn_critical_task(dissemination::announce_changes(self.clone()));
+        self.spawn_critical_task(dissemination::fetch_updates(self.clone()));
+        self.spawn_critical_task(registration::maintain_registration(self.clone()));
+        self.spawn_critical_task(detector::probe_servers(self.clone()));
+    }
+
+    /// Runs a task whose error or panic ends the process.
+    pub fn spawn_critical_task(&self, task: impl Future<Output = Result<()>> + Send + 'static) {
+        let failure = self.failure.clone();
+        let task = tokio::spawn(task);
+        tokio::spawn(async move {
+            let error = match task.await {
+                Ok(Err(error)) => error,
+                Err(error) if error.is_panic() => Error::Unavailable(format!("a pool node task failed: {error}")),
+                _ => return,
+            };
+            tracing::error!(%error, "the pool node has failed");
+            failure.send_modify(|failure| *failure = failure.take().or(Some(error)));
+        });
+    }
+
+    pub async fn wait_for_failure(&self) -> Error {
+        let mut receiver = self.failure.subscribe();
+        let failure = receiver.wait_for(Option::is_some).await.ok().and_then(|failure| failure.clone());
+        failure.expect("the sender is a field of self")
+    }
+
+    pub fn get_address(&self) -> &str {
+        &self.options.advertised_address
+    }
+
+    /// Returns a connector whose connections close when it is dropped, for peers that are contacted rarely.
+    pub fn create_connector(&self) -> Connector {
+        Connector::new(self.options.credential.clone())
+    }
+
+    /// Like `call_peer`, but a request to this server does not use the network.
+    pub async fn call_server<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        address: &str,
+        request: PeerRequest,
+        timeout: Duration,
+    ) -> Result<T> {
+        if address == self.get_address() {
+            return decode(&run_with_timeout(timeout, self.handle_request(request)).await?);
+        }
+        call_peer(&self.connector, address, &request, timeout).await
+    }
+
+    /// The future is boxed because a handler can call this server again.
+    pub fn handle_request<'a>(self: &'a Arc<Self>, request: PeerRequest) -> BoxFuture<'a, Result<Bytes>> {
+        let handle = async move {
+            Ok(match request {
+                PeerRequest::Ping => encode_reply(&()),
+                PeerRequest::GetUpdate(known) => encode_reply(&self.view.get_state().publication.compute_update(known)),
+                PeerRequest::MeasureDisk => encode_reply(&detector::measure_disk(self).await?),
+                PeerRequest::Inspect { address } => encode_reply(&format::handle_inspect(self, &address)?),
+                PeerRequest::Found(server) => encode_reply(&Voter::found_service(self, server).await?),
+                PeerRequest::Join { leader_log } => encode_reply(&Voter::join_service(self, leader_log).await?),
+                PeerRequest::Voter(id, request) => {
+                    let voter = self.voter.get_voter().filter(|voter| voter.id == id);
+                    let voter =
+                        voter.ok_or_else(|| Error::NotFound(format!("voter {id} on {}", self.get_address())))?;
+                    voter.handle_request(request).await?
+                }
+                PeerRequest::Leader { known, request } => {
+                    let leader = self.voter.get_voter().and_then(|voter| voter.get_leader()).ok_or_else(|| {
+                        Error::Unavailable(format!("server {} does not lead the pool service", self.get_address()))
+                    })?;
+                    let result = run_with_timeout(LEADER_TIMEOUT, leader.handle_request(self, request)).await;
+                    let update = self.view.get_state().publication.compute_update(known);
+                    encode_reply(&LeaderResponse { result, update })
+                }
+            })
+        };
+        handle.boxed()
+    }
+}
+
+pub(crate) async fn run_with_timeout<T>(timeout: Duration, operation: impl Future<Output = Result<T>>) -> Result<T> {
+    let result = tokio::time::timeout(timeout, operation).await;
+    result.map_err(|_| Error::Unavailable(format!("the pool service did not answer within {timeout:?}")))?
+}

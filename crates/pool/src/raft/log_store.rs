@@ -1,0 +1,222 @@
+//! A voter's durable state: its id, vote, log and last snapshot, all in memory and in one file.
+//!
+//! The file starts with an image of that state and continues with changes to it. Each snapshot and each restart writes
+//! a new image, which compacts the log. A file with a damaged record is read up to that record, and is then no
+//! different from an old disk, which `recovery` handles.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochstore_protocol::Result;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::log_file::{LogFile, Write};
+use super::{Entry, LogId, Membership, SnapshotMeta, Types, Vote, VoterId};
+use crate::files::{append_record, convert_io_error, encode_file, read_records};
+
+const LOG_FILE_NAME: &str = "raft-log";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Image {
+    id: VoterId,
+    vote: Option<Vote>,
+    snapshot: Option<(SnapshotMeta, Bytes)>,
+    last_purged: Option<LogId>,
+    entries: BTreeMap<u64, Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Image(Box<Image>),
+    Vote(Vote),
+    Entry(Entry),
+    TruncateAfter(Option<LogId>),
+    Purge(LogId),
+}
+
+impl Image {
+    fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::Image(image) => *self = *image,
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            Record::TruncateAfter(last) => drop(self.entries.split_off(&last.map_or(0, |last| last.index + 1))),
+            Record::Purge(last) => {
+                self.entries = self.entries.split_off(&(last.index + 1));
+                self.last_purged = Some(last);
+            }
+        }
+    }
+
+    fn get_last_entry_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.last_purged)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct LogStore {
+    /// Writes are submitted while it is locked, so the file has the changes in the same order.
+    image: Arc<Mutex<Image>>,
+    file: Arc<LogFile>,
+}
+
+impl LogStore {
+    /// Returns an empty store. Nothing is durable before `rewrite_file`.
+    pub fn create(directory: &Path, id: VoterId) -> Result<Self> {
+        Self::from_image(directory, Image { id, ..Image::default() })
+    }
+
+    /// Returns `None` if the directory has no valid image. `rewrite_file` must precede any other change.
+    pub fn load(directory: &Path) -> Result<Option<Self>> {
+        let mut records = read_records(&directory.join(LOG_FILE_NAME))?.into_iter();
+        let Some(Record::Image(mut image)) = records.next() else { return Ok(None) };
+        records.for_each(|record| image.apply_record(record));
+        Self::from_image(directory, *image).map(Some)
+    }
+
+    fn from_image(directory: &Path, image: Image) -> Result<Self> {
+        let file = LogFile::start(directory.join(LOG_FILE_NAME)).map_err(|error| convert_io_error(directory, error))?;
+        Ok(Self { image: Arc::new(Mutex::new(image)), file: Arc::new(file) })
+    }
+
+    pub fn get_id(&self) -> VoterId {
+        self.image.lock().id
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.image.lock().vote
+    }
+
+    pub fn get_snapshot(&self) -> Option<(SnapshotMeta, Bytes)> {
+        self.image.lock().snapshot.clone()
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let image = self.image.lock();
+        image.get_last_entry_id().max(image.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
+    }
+
+    /// Returns the latest membership, committed or not.
+    pub fn get_membership(&self) -> Membership {
+        let image = self.image.lock();
+        let logged = image.entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(Membership::new(Some(entry.log_id), membership.clone())),
+            _ => None,
+        });
+        let compacted = image.snapshot.as_ref().map(|(meta, _)| meta.last_membership.clone());
+        logged.into_iter().chain(compacted).max_by_key(|membership| *membership.log_id()).unwrap_or_default()
+    }
+
+    /// Writes a new image whose vote is at least `minimum_vote`.
+    pub async fn rewrite_file(&self, minimum_vote: Option<Vote>) -> io::Result<()> {
+        self.replace_image(|image| {
+            if minimum_vote > image.vote {
+                image.vote = minimum_vote;
+            }
+        })
+        .await
+    }
+
+    /// Keeps the stored snapshot if it is newer, because one can be installed while another is being built.
+    pub async fn save_snapshot(&self, meta: SnapshotMeta, state: Bytes) -> io::Result<()> {
+        self.replace_image(|image| {
+            if image.snapshot.as_ref().is_none_or(|(stored, _)| stored.last_log_id <= meta.last_log_id) {
+                image.snapshot = Some((meta, state));
+            }
+        })
+        .await
+    }
+
+    pub async fn remove_file(&self) -> io::Result<()> {
+        wait_until_durable(|on_durable| self.file.submit_write(Write::Remove, on_durable)).await
+    }
+
+    async fn replace_image(&self, change_image: impl FnOnce(&mut Image)) -> io::Result<()> {
+        wait_until_durable(|on_durable| {
+            let mut image = self.image.lock();
+            change_image(&mut image);
+            self.file.submit_write(Write::Replace(encode_file(&Record::Image(Box::new(image.clone())))), on_durable);
+        })
+        .await
+    }
+
+    fn append_records(
+        &self,
+        records: impl IntoIterator<Item = Record>,
+        on_durable: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) {
+        let mut image = self.image.lock();
+        let mut bytes = Vec::new();
+        for record in records {
+            append_record(&mut bytes, &record);
+            image.apply_record(record);
+        }
+        self.file.submit_write(Write::Append(bytes), on_durable);
+    }
+}
+
+async fn wait_until_durable(submit_write: impl FnOnce(Box<dyn FnOnce(io::Result<()>) + Send>)) -> io::Result<()> {
+    let (sender, receiver) = oneshot::channel();
+    submit_write(Box::new(|result| drop(sender.send(result))));
+    receiver.await.map_err(io::Error::other)?
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<Range: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: Range,
+    ) -> io::Result<Vec<Entry>> {
+        let image = self.image.lock();
+        let entries = image.entries.range((range.start_bound().cloned(), std::ops::Bound::Unbounded));
+        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let image = self.image.lock();
+        Ok(LogState { last_purged_log_id: image.last_purged, last_log_id: image.get_last_entry_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        wait_until_durable(|on_durable| self.append_records([Record::Vote(*vote)], on_durable)).await
+    }
+
+    async fn append<Entries>(&mut self, entries: Entries, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        Entries: IntoIterator<Item = Entry> + Send,
+    {
+        self.append_records(entries.into_iter().map(Record::Entry), |result| callback.io_completed(result));
+        Ok(())
+    }
+
+    // Neither of these waits: the next append is durable only after them, and it fails if they did.
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.append_records([Record::TruncateAfter(last_log_id)], drop);
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.append_records([Record::Purge(log_id)], drop);
+        Ok(())
+    }
+}

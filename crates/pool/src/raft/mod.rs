@@ -1,0 +1,103 @@
+//! The Raft group of the pool service, built on openraft.
+//!
+//! A voter's id is random and belongs to its log file: a server that loses the file can only return under a new id.
+
+mod election;
+mod log_file;
+mod log_store;
+mod network;
+mod recovery;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+mod voter;
+
+use std::fmt;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, PoolReply, PoolRequest, ServerId};
+use openraft::{SnapshotPolicy, alias};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use network::{PeerHealth, VoterRequest};
+pub(crate) use state_machine::StateMachine;
+pub(crate) use voter::{Voter, VoterSlot};
+
+use crate::MembershipChange;
+
+pub(crate) const VOTER_COUNT: usize = 5;
+
+pub(crate) type VoterId = u64;
+
+/// The server on which a voter runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VoterHost {
+    pub server: ServerId,
+    pub address: String,
+}
+
+/// The content of a log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Command {
+    /// The leader's time since 1970.
+    pub time: Duration,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Execute(PoolRequest),
+    ChangeMembership(Vec<MembershipChange>),
+    ExpirePins,
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}", self.operation)
+    }
+}
+
+openraft::declare_raft_types!(
+    pub(crate) Types: D = Command, R = epochstore_protocol::Result<PoolReply>, NodeId = VoterId, Node = VoterHost
+);
+
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Membership = alias::StoredMembershipOf<Types>;
+type Vote = alias::VoteOf<Types>;
+type Entry = alias::EntryOf<Types>;
+type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+fn create_config() -> openraft::Config {
+    openraft::Config {
+        // The timers are slow, which costs an idle pool little and survives overload. The failure detector starts the
+        // elections that matter; see `election`.
+        heartbeat_interval: 500,
+        election_timeout_min: 1500,
+        election_timeout_max: 3000,
+        enable_pre_vote: Some(true),
+        // Enabled once the voter has caught up; see `recovery`.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        // Safe only together with `recovery`, which keeps a reverted voter from voting for a shorter log.
+        allow_log_reversion: Some(true),
+        install_snapshot_timeout: 30_000,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(2048),
+        max_in_snapshot_log_to_keep: 256,
+        api_channel_size: Some(4096),
+        notification_channel_size: Some(4096),
+        ..openraft::Config::default()
+    }
+}
+
+/// Converts a failure after which the request can be repeated at the next leader.
+pub(crate) fn convert_raft_error(error: impl fmt::Display) -> Error {
+    Error::Unavailable(format!("pool service: {error}"))
+}
+
+/// Returns whether the voters that satisfy `is_counted` are a majority of every configuration in `membership`.
+fn is_quorum(membership: &Membership, is_counted: impl Fn(VoterId) -> bool) -> bool {
+    let configurations = membership.get_joint_config();
+    !configurations.is_empty()
+        && configurations.iter().all(|voters| voters.iter().filter(|&&id| is_counted(id)).count() * 2 > voters.len())
+}

@@ -1,0 +1,164 @@
+//! Applies committed entries to the `PoolState`, and passes the resulting map and catalog to the local view.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{PoolId, PoolReply, Result, decode, encode};
+use futures::{Stream, TryStreamExt};
+use openraft::alias::SnapshotOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::log_store::LogStore;
+use super::{Command, LogId, Membership, Operation, SnapshotMeta, Types, VoterId};
+use crate::PoolState;
+use crate::view::{MapStamp, Publication, View, compute_map_digest};
+
+/// The content of a snapshot.
+#[derive(Serialize, Deserialize)]
+struct ServiceState {
+    pool: PoolState,
+    stamp: MapStamp,
+    /// The leader that issued the last command, and its time then.
+    clock: Option<(VoterId, Duration)>,
+}
+
+impl ServiceState {
+    fn apply_command(&mut self, log_id: LogId, Command { time, operation }: Command) -> Result<PoolReply> {
+        let leader = log_id.leader_id.node_id;
+        if let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
+            && previous_leader != leader
+        {
+            self.pool.rebase_clock(previous_time, time);
+        }
+        let previous_version = self.pool.get_map().map(|map| map.version);
+        let mut result = Ok(PoolReply::Done);
+        match operation {
+            Operation::Execute(request) => result = self.pool.execute_request(time, &request),
+            Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
+            Operation::ExpirePins => self.pool.expire_pins(time),
+        }
+        if let Some(map) = self.pool.get_map().filter(|map| Some(map.version) != previous_version) {
+            // The founder's random id identifies this history.
+            let lineage = previous_version.map_or(leader, |_| self.stamp.lineage);
+            self.stamp = MapStamp { lineage, log_index: log_id.index, digest: compute_map_digest(map) };
+        }
+        result
+    }
+}
+
+struct AppliedState {
+    last_log_id: Option<LogId>,
+    membership: Membership,
+    service: ServiceState,
+}
+
+/// It is not durable by itself: a restart begins at the stored snapshot.
+#[derive(Clone)]
+pub(crate) struct StateMachine {
+    applied: Arc<Mutex<AppliedState>>,
+    store: LogStore,
+    view: Arc<View>,
+}
+
+impl StateMachine {
+    pub(super) fn new(pool: PoolId, store: LogStore, view: Arc<View>) -> Result<Self> {
+        let service = ServiceState { pool: PoolState::new(pool), stamp: MapStamp::default(), clock: None };
+        let applied = AppliedState { last_log_id: None, membership: Membership::default(), service };
+        let machine = Self { applied: Arc::new(Mutex::new(applied)), store, view };
+        if let Some((meta, state)) = machine.store.get_snapshot() {
+            machine.restore_snapshot(&meta, &state)?;
+        }
+        Ok(machine)
+    }
+
+    pub fn read_state<T>(&self, read: impl FnOnce(&PoolState) -> T) -> T {
+        read(&self.applied.lock().service.pool)
+    }
+
+    pub fn get_stamp(&self) -> MapStamp {
+        self.applied.lock().service.stamp
+    }
+
+    fn restore_snapshot(&self, meta: &SnapshotMeta, state: &[u8]) -> Result<()> {
+        let (last_log_id, membership) = (meta.last_log_id, meta.last_membership.clone());
+        *self.applied.lock() = AppliedState { last_log_id, membership, service: decode(state)? };
+        self.update_view();
+        Ok(())
+    }
+
+    fn update_view(&self) {
+        let known = self.view.get_versions();
+        let service = &self.applied.lock().service;
+        let (map, catalog) = (service.pool.get_map(), service.pool.get_versioned_catalog());
+        if map.is_some_and(|map| map.version > known.map) || catalog.get_catalog().version > known.catalog {
+            let publication = Publication { map: map.cloned(), stamp: service.stamp, catalog: catalog.clone() };
+            self.view.offer_update(publication.compute_update(known), "the Raft log");
+        }
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let applied = self.applied.lock();
+        Ok((applied.last_log_id, applied.membership.clone()))
+    }
+
+    async fn apply<Entries>(&mut self, mut entries: Entries) -> io::Result<()>
+    where
+        Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut responses = Vec::new();
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut applied = self.applied.lock();
+            applied.last_log_id = Some(entry.log_id);
+            let mut result = Ok(PoolReply::Done);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(command) => result = applied.service.apply_command(entry.log_id, command),
+                EntryPayload::Membership(membership) => {
+                    applied.membership = Membership::new(Some(entry.log_id), membership);
+                }
+            }
+            responses.extend(responder.map(|responder| (responder, result)));
+        }
+        // Responses take their updates from the view, so it comes first.
+        self.update_view();
+        responses.into_iter().for_each(|(responder, result)| responder.send(result));
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, state: Bytes) -> io::Result<()> {
+        self.restore_snapshot(meta, &state).map_err(io::Error::other)?;
+        self.store.save_snapshot(meta.clone(), state).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Bytes>>> {
+        Ok(self.store.get_snapshot().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for StateMachine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
+        let (meta, snapshot) = {
+            let applied = self.applied.lock();
+            let meta = SnapshotMeta { last_log_id: applied.last_log_id, last_membership: applied.membership.clone() };
+            (meta, Bytes::from(encode(&applied.service)))
+        };
+        self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;
+        Ok(Snapshot { meta, snapshot })
+    }
+}

@@ -1,0 +1,297 @@
+//! The life of a voter: founding or joining the pool service, restarting, leading, and being discarded.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, Result, ServerId};
+use openraft::Snapshot;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::log_store::LogStore;
+use super::network::{AppendReply, Network};
+use super::recovery::{self, VoterStatus};
+use super::{
+    LogId, PeerHealth, Raft, StateMachine, Vote, VoterHost, VoterId, VoterRequest, convert_raft_error, create_config,
+    election,
+};
+use crate::format::is_formatted;
+use crate::forwarding::call_leader;
+use crate::leader::Leader;
+use crate::message::{LeaderRequest, encode_reply};
+use crate::node::Node;
+
+/// A voter that hears from no leader for this long asks whether it has been replaced.
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The voter that runs on this server, if any.
+#[derive(Default)]
+pub(crate) struct VoterSlot {
+    voter: Mutex<Option<Arc<Voter>>>,
+    /// Held while a voter is created or discarded, because all use the same file.
+    transition: tokio::sync::Mutex<()>,
+}
+
+impl VoterSlot {
+    pub fn get_voter(&self) -> Option<Arc<Voter>> {
+        self.voter.lock().clone()
+    }
+}
+
+pub(crate) struct Voter {
+    pub id: VoterId,
+    pub(super) store: LogStore,
+    /// Unset until a restarted voter has compared its state with the others.
+    raft: OnceLock<Raft>,
+    /// Until its log reaches this id, the voter neither campaigns nor votes for a shorter log.
+    pub(super) required_log: Mutex<Option<LogId>>,
+    /// A leader that is known to be gone.
+    pub(super) failed_leader: watch::Sender<Option<Vote>>,
+    /// Whether this process has led or has heard from a leader.
+    pub(super) has_seen_leader: AtomicBool,
+    has_recent_append: AtomicBool,
+    leader: Mutex<Option<Arc<Leader>>>,
+    is_discarded: watch::Sender<bool>,
+}
+
+impl Voter {
+    /// Starts the voter whose state is in the directory, if there is one.
+    pub fn restore(node: &Arc<Node>) -> Result<()> {
+        let store = LogStore::load(&node.options.directory)?;
+        // A voter that has never received a membership has never counted, so the leader recruits it again.
+        if let Some(store) = store.filter(|store| store.get_membership().log_id().is_some()) {
+            Self::start(node, store, StartKind::Restart);
+        }
+        Ok(())
+    }
+
+    /// Answers `Found`.
+    pub async fn found_service(node: &Arc<Node>, server: ServerId) -> Result<()> {
+        let _transition = node.voter.transition.lock().await;
+        if !is_formatted(node) {
+            Self::start(node, Self::create_store(node).await?, StartKind::Founder(server));
+        }
+        Ok(())
+    }
+
+    /// Answers `Join`. The comparison keeps a deposed leader or a delayed request from erasing a current voter.
+    pub async fn join_service(node: &Arc<Node>, leader_log: Option<LogId>) -> Result<VoterId> {
+        let _transition = node.voter.transition.lock().await;
+        if let Some(voter) = node.voter.get_voter() {
+            if voter.store.get_last_log_id() > leader_log {
+                return Err(Error::ConditionFailed(format!("voter {} is ahead of the leader's log", voter.id)));
+            }
+            voter.discard_state(node).await?;
+        }
+        Ok(Self::start(node, Self::create_store(node).await?, StartKind::Learner))
+    }
+
+    async fn create_store(node: &Node) -> Result<LogStore> {
+        let store = LogStore::create(&node.options.directory, rand::random())?;
+        store.rewrite_file(None).await.map_err(convert_store_error)?;
+        Ok(store)
+    }
+
+    fn start(node: &Arc<Node>, store: LogStore, kind: StartKind) -> VoterId {
+        let id = store.get_id();
+        let voter = Arc::new(Self {
+            id,
+            store,
+            raft: OnceLock::new(),
+            required_log: Mutex::default(),
+            failed_leader: watch::Sender::default(),
+            has_seen_leader: AtomicBool::new(matches!(kind, StartKind::Learner)),
+            has_recent_append: AtomicBool::new(false),
+            leader: Mutex::default(),
+            is_discarded: watch::Sender::default(),
+        });
+        *node.voter.voter.lock() = Some(voter.clone());
+        let task_node = node.clone();
+        node.spawn_critical_task(async move {
+            let node = task_node;
+            let mut is_discarded = voter.is_discarded.subscribe();
+            tokio::select! {
+                biased;
+                _ = is_discarded.wait_for(|&is_discarded| is_discarded) => return Ok(()),
+                result = voter.run_raft(&node, kind) => return result,
+                () = voter.wait_for_replacement(&node) => {}
+            }
+            let _transition = node.voter.transition.lock().await;
+            voter.discard_state(&node).await
+        });
+        id
+    }
+
+    /// The caller holds the slot's `transition`.
+    async fn discard_state(&self, node: &Node) -> Result<()> {
+        if self.is_discarded.send_replace(true) {
+            return Ok(());
+        }
+        tracing::info!(voter = self.id, "discarding the state of a replaced voter");
+        *node.voter.voter.lock() = None;
+        if let Some(raft) = self.raft.get() {
+            // An error means that it has stopped already.
+            let _ = raft.shutdown().await;
+        }
+        self.store.remove_file().await.map_err(convert_store_error)
+    }
+
+    async fn wait_for_replacement(&self, node: &Arc<Node>) {
+        loop {
+            sleep(MEMBERSHIP_CHECK_INTERVAL).await;
+            let is_active = self.has_recent_append.swap(false, Ordering::Relaxed) || self.get_leader().is_some();
+            if !is_active && call_leader(node, LeaderRequest::IsMember(self.id)).await == Ok(false) {
+                return;
+            }
+        }
+    }
+
+    async fn run_raft(&self, node: &Arc<Node>, kind: StartKind) -> Result<()> {
+        if let StartKind::Restart = kind {
+            let comparison = recovery::compare_voters(node, self).await;
+            *self.required_log.lock() = comparison.last_log_id;
+            self.store.rewrite_file(comparison.vote).await.map_err(convert_store_error)?;
+        }
+        let machine = StateMachine::new(node.options.credential.claims.pool, self.store.clone(), node.view.clone())?;
+        let health = Arc::new(PeerHealth::default());
+        let network = Network { connector: node.connector.clone(), health: health.clone() };
+        let raft = Raft::new(self.id, Arc::new(create_config()), network, self.store.clone(), machine.clone()).await;
+        let raft = raft.map_err(convert_store_error)?;
+        let raft = self.raft.get_or_init(|| raft);
+        if let StartKind::Founder(server) = kind {
+            let members = BTreeMap::from([(self.id, VoterHost { server, address: node.get_address().into() })]);
+            raft.initialize(members).await.map_err(convert_store_error)?;
+        }
+        let run_elections = async {
+            recovery::wait_for_required_log(node, self).await;
+            raft.runtime_config().elect(true);
+            election::run_elections(node, self, raft).await
+        };
+        tokio::select! {
+            result = self.run_leaderships(node, raft, &machine, &health) => result,
+            result = run_elections => result,
+        }
+    }
+
+    /// Runs a `Leader` for each term that this voter leads. Returns when Raft stops with an error.
+    async fn run_leaderships(
+        &self,
+        node: &Arc<Node>,
+        raft: &Raft,
+        machine: &StateMachine,
+        health: &Arc<PeerHealth>,
+    ) -> Result<()> {
+        let mut metrics = raft.server_metrics();
+        let mut wait_for_change = async |current: Option<Vote>| loop {
+            let leading_vote = {
+                let metrics = metrics.borrow_watched();
+                metrics.state.is_leader().then_some(metrics.vote)
+            };
+            if leading_vote != current {
+                return Some(leading_vote);
+            }
+            metrics.changed().await.ok()?;
+        };
+        let mut change = Some(None::<Vote>);
+        while let Some(leading_vote) = change {
+            let lead = async {
+                if let Some(vote) = leading_vote {
+                    tracing::info!(term = vote.leader_id.term, "leading the pool service");
+                    self.has_seen_leader.store(true, Ordering::Relaxed);
+                    let leadership = (vote.leader_id.term, self.id);
+                    let (leader, changes) = Leader::new(leadership, raft.clone(), machine.clone(), health.clone());
+                    *self.leader.lock() = Some(leader.clone());
+                    leader.run_duties(node, changes).await;
+                }
+                std::future::pending().await
+            };
+            change = tokio::select! {
+                biased;
+                change = wait_for_change(leading_vote) => change,
+                change = lead => change,
+            };
+            *self.leader.lock() = None;
+        }
+        let state = raft.metrics().borrow_watched().running_state.clone();
+        Err(convert_store_error(state.err().map_or("Raft has stopped".to_owned(), |error| error.to_string())))
+    }
+
+    pub fn get_leader(&self) -> Option<Arc<Leader>> {
+        self.leader.lock().clone()
+    }
+
+    /// Starts an election at once if this voter follows the leader `leadership`, which the detector found dead.
+    pub fn suspect_leader(&self, leadership: (u64, VoterId)) {
+        self.note_failed_leader(Vote::new_committed(leadership.0, leadership.1));
+    }
+
+    fn note_failed_leader(&self, leader: Vote) {
+        if self.store.get_vote() == Some(leader) && *self.failed_leader.borrow() != Some(leader) {
+            self.failed_leader.send_replace(Some(leader));
+        }
+    }
+
+    pub(super) fn has_required_log(&self) -> bool {
+        self.store.get_last_log_id() >= *self.required_log.lock()
+    }
+
+    pub(super) fn get_status(&self) -> VoterStatus {
+        VoterStatus {
+            vote: self.store.get_vote(),
+            last_log_id: self.store.get_last_log_id(),
+            membership: self.store.get_membership(),
+            is_running: self.raft.get().is_some(),
+            has_required_log: self.has_required_log(),
+            has_seen_leader: self.has_seen_leader.load(Ordering::Relaxed),
+        }
+    }
+
+    pub async fn handle_request(&self, request: VoterRequest) -> Result<Bytes> {
+        let recovering_error = || Error::Unavailable(format!("voter {} is recovering", self.id));
+        let get_raft = || self.raft.get().ok_or_else(recovering_error);
+        Ok(match request {
+            VoterRequest::GetStatus { failed_leader } => {
+                failed_leader.into_iter().for_each(|leader| self.note_failed_leader(leader));
+                encode_reply(&self.get_status())
+            }
+            VoterRequest::Append(request) => {
+                let raft = get_raft()?;
+                self.has_seen_leader.store(true, Ordering::Relaxed);
+                self.has_recent_append.store(true, Ordering::Relaxed);
+                self.failed_leader.send_if_modified(|leader| leader.take().is_some());
+                encode_reply(&AppendReply::from(raft.append_entries(request).await.map_err(convert_raft_error)?))
+            }
+            VoterRequest::Vote { request, is_pre_vote } => {
+                if request.last_log_id < *self.required_log.lock() {
+                    return Err(recovering_error());
+                }
+                let raft = get_raft()?;
+                let response = if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };
+                encode_reply(&response.map_err(convert_raft_error)?)
+            }
+            VoterRequest::InstallSnapshot { vote, meta, state } => {
+                let response = get_raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await;
+                encode_reply(&response.map_err(convert_raft_error)?)
+            }
+            VoterRequest::TransferLeader(request) => {
+                encode_reply(&get_raft()?.handle_transfer_leader(request).await.map_err(convert_raft_error)?)
+            }
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+enum StartKind {
+    Founder(ServerId),
+    Learner,
+    Restart,
+}
+
+fn convert_store_error(error: impl std::fmt::Display) -> Error {
+    Error::Io(format!("pool service voter: {error}"))
+}

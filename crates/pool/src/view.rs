@@ -1,0 +1,266 @@
+//! One server's copy of what the pool service has published: the map, the catalog and the leader's address.
+//!
+//! The copy only moves forward, whichever of Raft, a datagram or a reply delivers a change first.
+
+use std::sync::Arc;
+
+use epochstore_protocol::{
+    Catalog, CatalogVersion, Error, MapDelta, MapVersion, PoolMap, Result, ServerId, ServerInstance, compute_crc32c,
+    encode,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::raft::VoterId;
+use crate::state::{CatalogDelta, VersionedCatalog};
+
+/// The versions that a server has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Versions {
+    pub map: MapVersion,
+    pub catalog: CatalogVersion,
+}
+
+impl Versions {
+    pub fn has_newer_part(self, other: Self) -> bool {
+        self.map > other.map || self.catalog > other.catalog
+    }
+}
+
+/// Ties a map to the history that produced it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MapStamp {
+    /// Differs between pools that were formatted with the same credential.
+    pub lineage: u64,
+    /// Index of the Raft entry that created the map, which is therefore committed.
+    pub log_index: u64,
+    /// Checksum of the whole map. A delta from another history does not reproduce it.
+    pub digest: u32,
+}
+
+pub(crate) fn compute_map_digest(map: &PoolMap) -> u32 {
+    compute_crc32c(&encode(map))
+}
+
+/// Where the pool service's leader was last known to be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LeaderHint {
+    /// The Raft term and leader, which orders leaders.
+    pub leadership: (u64, VoterId),
+    /// Orders the hints of one leader.
+    pub membership_index: u64,
+    pub address: String,
+    pub voters: Vec<ServerId>,
+}
+
+impl LeaderHint {
+    pub fn get_rank(&self) -> ((u64, VoterId), u64) {
+        (self.leadership, self.membership_index)
+    }
+}
+
+/// What the receiver lacks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Update {
+    map: Option<(MapDelta, MapStamp)>,
+    catalog: Option<CatalogDelta>,
+}
+
+/// A map and a catalog, from which updates are computed.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Publication {
+    pub map: Option<Arc<PoolMap>>,
+    pub stamp: MapStamp,
+    pub catalog: VersionedCatalog,
+}
+
+impl Publication {
+    pub fn get_versions(&self) -> Versions {
+        let map = self.map.as_ref().map_or(MapVersion::default(), |map| map.version);
+        Versions { map, catalog: self.catalog.get_catalog().version }
+    }
+
+    pub fn compute_update(&self, known: Versions) -> Update {
+        let map = self.map.as_ref().filter(|map| map.version > known.map);
+        Update {
+            map: map.map(|map| (map.compute_delta(known.map), self.stamp)),
+            catalog: self.catalog.compute_delta(known.catalog),
+        }
+    }
+
+    /// Returns whether anything changed. Skips the parts that are older or that start after this version.
+    fn apply_update(&mut self, update: Update) -> Result<bool> {
+        let version = self.get_versions().map;
+        let mut is_changed = false;
+        if let Some((delta, stamp)) = update.map.filter(|(delta, _)| delta.base_version <= version) {
+            let current = self.map.clone().unwrap_or_else(|| Arc::new(PoolMap::new(delta.parameters)));
+            let is_same_lineage = self.map.is_none() || stamp.lineage == self.stamp.lineage;
+            let map = current.apply_delta(&delta)?;
+            if !is_same_lineage || map.as_ref().is_some_and(|map| compute_map_digest(map) != stamp.digest) {
+                return Err(Error::Corrupt(format!(
+                    "map_version={} does not descend from this server's map_version={version}",
+                    delta.version
+                )));
+            }
+            if let Some(map) = map {
+                (self.map, self.stamp, is_changed) = (Some(Arc::new(map)), stamp, true);
+            }
+        }
+        Ok(update.catalog.is_some_and(|delta| self.catalog.apply_delta(delta)) || is_changed)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ViewState {
+    pub publication: Publication,
+    pub leader: Option<LeaderHint>,
+    /// This process, once it is registered.
+    pub instance: Option<ServerInstance>,
+}
+
+pub(crate) struct View {
+    state: watch::Sender<ViewState>,
+    /// Empty until the registration, so that the rest of the server never acts on a map from its own disk.
+    map: watch::Sender<Option<Arc<PoolMap>>>,
+    catalog: watch::Sender<Arc<Catalog>>,
+}
+
+impl View {
+    pub fn new(publication: Publication) -> Self {
+        let state = watch::Sender::new(ViewState { publication, ..ViewState::default() });
+        Self { state, map: watch::Sender::default(), catalog: watch::Sender::default() }
+    }
+
+    /// Returns the state, which is locked until the result is dropped.
+    pub fn get_state(&self) -> watch::Ref<'_, ViewState> {
+        self.state.borrow()
+    }
+
+    pub fn get_versions(&self) -> Versions {
+        self.get_state().publication.get_versions()
+    }
+
+    pub fn get_map(&self) -> Option<Arc<PoolMap>> {
+        self.get_state().publication.map.clone()
+    }
+
+    pub fn get_instance(&self) -> Option<ServerInstance> {
+        self.get_state().instance
+    }
+
+    pub fn get_leader(&self) -> Option<LeaderHint> {
+        self.get_state().leader.clone()
+    }
+
+    /// Returns the address of `instance` if it is the current one and is expected to answer.
+    pub fn get_reachable_address(&self, instance: ServerInstance) -> Option<String> {
+        let map = self.get_map()?;
+        let entry = map.get_server(instance.server)?;
+        (entry.incarnation == instance.incarnation && entry.is_reachable()).then(|| entry.address.clone())
+    }
+
+    pub fn watch_state(&self) -> watch::Receiver<ViewState> {
+        self.state.subscribe()
+    }
+
+    pub fn watch_map(&self) -> watch::Receiver<Option<Arc<PoolMap>>> {
+        self.map.subscribe()
+    }
+
+    pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.catalog.subscribe()
+    }
+
+    /// Waits until `select` returns a value for the state.
+    pub async fn wait_for_state<T>(&self, select: impl Fn(&ViewState) -> Option<T>) -> T {
+        let mut receiver = self.watch_state();
+        loop {
+            if let Some(value) = select(&receiver.borrow_and_update()) {
+                return value;
+            }
+            receiver.changed().await.expect("the sender is a field of self");
+        }
+    }
+
+    /// Fails, and changes nothing, if the update's map belongs to another history.
+    pub fn apply_update(&self, update: Update) -> Result<()> {
+        let mut result = Ok(false);
+        self.state.send_if_modified(|state| {
+            result = state.publication.apply_update(update);
+            self.publish_state(state);
+            result == Ok(true)
+        });
+        result.map(drop)
+    }
+
+    /// Like `apply_update`, for updates that nobody waits for.
+    pub fn offer_update(&self, update: Update, source: &str) {
+        if let Err(error) = self.apply_update(update) {
+            tracing::error!(source, %error, "refused a pool map");
+        }
+    }
+
+    pub fn offer_leader(&self, hint: LeaderHint) {
+        self.state.send_if_modified(|state| {
+            let is_newer = state.leader.as_ref().is_none_or(|current| hint.get_rank() > current.get_rank());
+            if is_newer {
+                state.leader = Some(hint);
+            }
+            is_newer
+        });
+    }
+
+    pub fn set_instance(&self, instance: ServerInstance) {
+        self.state.send_modify(|state| {
+            state.instance = Some(instance);
+            self.publish_state(state);
+        });
+    }
+
+    fn publish_state(&self, ViewState { publication, instance, .. }: &ViewState) {
+        let versions = publication.get_versions();
+        if self.catalog.borrow().version < versions.catalog {
+            self.catalog.send_replace(publication.catalog.get_catalog().clone());
+        }
+        if instance.is_some() && self.map.borrow().as_ref().is_none_or(|map| map.version < versions.map) {
+            self.map.send_replace(publication.map.clone());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{Incarnation, PoolId, PoolParameters, ServerEntry, ServerState};
+
+    use super::*;
+
+    /// Returns a map in which server `i` last changed at `changed_versions[i]`.
+    fn make_publication(lineage: u64, changed_versions: [u64; 3]) -> Publication {
+        let make_entry = |version| ServerEntry {
+            address: "host:1".into(),
+            fault_domain: String::new(),
+            state: ServerState::Up,
+            incarnation: Incarnation(1),
+            changed_version: MapVersion(version),
+        };
+        let map = PoolMap {
+            parameters: PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: 3 },
+            version: MapVersion(changed_versions.into_iter().max().unwrap()),
+            servers: changed_versions.map(make_entry).to_vec(),
+        };
+        let stamp = MapStamp { lineage, log_index: 0, digest: compute_map_digest(&map) };
+        Publication { map: Some(Arc::new(map)), stamp, catalog: VersionedCatalog::default() }
+    }
+
+    #[test]
+    fn older_and_diverging_maps_are_refused() {
+        let view = View::new(make_publication(7, [2, 1, 1]));
+        let apply = |source: Publication| view.apply_update(source.compute_update(view.get_versions()));
+        assert!(matches!(apply(make_publication(7, [1, 2, 3])), Err(Error::Corrupt(_))));
+        assert!(matches!(apply(make_publication(8, [2, 1, 3])), Err(Error::Corrupt(_))));
+        view.apply_update(make_publication(7, [1, 1, 1]).compute_update(Versions::default())).unwrap();
+        assert_eq!(view.get_versions().map, MapVersion(2));
+        apply(make_publication(7, [2, 1, 3])).unwrap();
+        assert_eq!(view.get_versions().map, MapVersion(3));
+    }
+}

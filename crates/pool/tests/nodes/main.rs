@@ -1,0 +1,6 @@
+//! Real pool nodes, with their threads, files and sockets, on a loopback address.
+
+mod cluster;
+mod detection;
+mod requests;
+mod voters;

@@ -1,0 +1,107 @@
+//! Formatting, registration, requests and dissemination in a healthy pool.
+
+use std::time::Duration;
+
+use epochstore_pool::PoolNode;
+use epochstore_protocol::{Epoch, Error, Incarnation, MapVersion, PoolReply, PoolRequest, ServerId, ServerState};
+use futures::future::join_all;
+
+use crate::cluster::{Cluster, wait_until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn format_needs_every_server_and_cannot_found_a_second_pool() {
+    let mut cluster = Cluster::start_unformatted(8);
+    cluster.kill_servers([7]).await;
+    assert!(matches!(cluster.get_node(0).execute(cluster.make_format()).await, Err(Error::Unavailable(_))));
+    cluster.start_server(7);
+    assert_eq!(cluster.execute(0, cluster.make_format()).await, Ok(PoolReply::Done));
+    cluster.wait_for_registrations().await;
+    let voters = cluster.list_voters().await;
+    assert!((0..8).all(|index| cluster.has_raft_state(index) == voters.contains(&index)));
+    cluster.create_container("storm").await;
+
+    // The founder loses its disk, and receives the same request again.
+    let founder = voters[0];
+    cluster.kill_servers([founder]).await;
+    cluster.replace_disk(founder, None);
+    cluster.start_server(founder);
+    assert_eq!(cluster.execute(founder, cluster.make_format()).await, Ok(PoolReply::Done));
+    assert_eq!(cluster.get_instance(founder).await.incarnation, Incarnation(2));
+    assert_eq!(cluster.list_container_names().await, ["storm"]);
+    cluster.add_server();
+    assert!(matches!(cluster.execute(8, cluster.make_format()).await, Err(Error::AlreadyExists(_))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn catalog_changes_reach_every_server() {
+    let cluster = Cluster::start(20).await;
+    let container = cluster.create_container("storm").await.id;
+    let lookups = (0..200).map(|index| cluster.execute(index % 20, PoolRequest::OpenContainer("storm".into())));
+    assert!(join_all(lookups).await.iter().all(|reply| matches!(reply, Ok(PoolReply::Container(_)))));
+
+    // From the second snapshot on, the record is too large for a datagram.
+    for count in 1..=3 {
+        let (name, epoch) = (format!("{count:01000}"), Epoch(count));
+        let request = PoolRequest::RecordSnapshot { token: count, container, name, epoch, lifetime: None };
+        cluster.execute(3, request).await.unwrap();
+        let has_pin = |index| {
+            cluster.get_node(index).watch_catalog().borrow().containers[&container].retention.pins.contains(&epoch)
+        };
+        assert!(has_pin(3));
+        wait_until("all servers have the pin", || (0..20).all(has_pin)).await;
+    }
+
+    cluster.execute(4, PoolRequest::DeleteContainer(container)).await.unwrap();
+    assert!(matches!(cluster.execute(5, PoolRequest::GetContainer(container)).await, Err(Error::NotFound(_))));
+    assert!(matches!(cluster.get_node(5).wait_for_map(MapVersion(99)).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn horizon_advances_are_merged_and_snapshots_expire() {
+    let cluster = Cluster::start(6).await;
+    let container = cluster.create_container("storm").await.id;
+    let lifetime = Some(Duration::from_millis(300));
+    let request = PoolRequest::RecordSnapshot { token: 1, container, name: "reader".into(), epoch: Epoch(1), lifetime };
+    cluster.execute(0, request).await.unwrap();
+    let advances = (1..=600).map(|limit| {
+        cluster
+            .execute(limit % 6, PoolRequest::AdvanceHorizon { container, limit: Epoch(limit as u64), is_urgent: false })
+    });
+    for (limit, reply) in (1..).zip(join_all(advances).await) {
+        assert!(matches!(reply, Ok(PoolReply::Container(record)) if record.retention.horizon >= Epoch(limit)));
+    }
+    let catalog = cluster.get_node(0).watch_catalog();
+    wait_until("the snapshot expires", || catalog.borrow().containers[&container].snapshots.is_empty()).await;
+    assert!(catalog.borrow().version.0 < 60, "600 advances made {} versions", catalog.borrow().version);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn extension_drain_and_reintegration_change_the_map() {
+    let mut cluster = Cluster::start(5).await;
+    let leader = cluster.list_voters().await[0];
+    let drain = PoolRequest::Drain(vec![ServerId(leader as u32)]);
+    assert!(matches!(cluster.execute(0, drain.clone()).await, Err(Error::InvalidArgument(_))));
+    let server = cluster.add_server();
+    cluster.execute(0, PoolRequest::Extend(vec![server])).await.unwrap();
+    cluster.wait_for_registrations().await;
+
+    cluster.execute(0, drain).await.unwrap();
+    cluster.wait_for_voters(&[leader]).await;
+    wait_until("the replaced voter deletes its state", || !cluster.has_raft_state(leader)).await;
+    cluster.execute(0, PoolRequest::Exclude(vec![ServerId(leader as u32)])).await.unwrap();
+    cluster.kill_servers([leader]).await;
+    cluster.start_server(leader);
+    cluster.wait_for_registrations().await;
+    assert_eq!(cluster.get_map(0).servers[leader].state, ServerState::Excluded);
+    cluster.execute(0, PoolRequest::Reintegrate(vec![ServerId(leader as u32)])).await.unwrap();
+    cluster.wait_for_state(leader, ServerState::Up).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directory_of_another_server_is_refused() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.kill_servers([1, 2]).await;
+    cluster.replace_disk(1, Some(&cluster.save_disk(2)));
+    let error = PoolNode::start(cluster.make_options(1, Default::default())).err().unwrap();
+    assert!(error.to_string().contains("belongs to server 2"), "{error}");
+}
