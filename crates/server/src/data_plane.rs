@@ -1,0 +1,96 @@
+//! The parts of a server that exist once the pool service has given the process its incarnation.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use epochstore_group::{GroupHost, HostOptions};
+use epochstore_maintenance::{DEFAULT_SCRUB_INTERVAL, Maintenance, MaintenanceOptions};
+use epochstore_pool::PoolNode;
+use epochstore_protocol::{MapVersion, RecoveredReplica, Result, ServerInstance, ServerStatus, StorageStatus};
+use epochstore_session::{Session, SessionOptions};
+use epochstore_storage::Target;
+use epochstore_transport::{Connector, Credential};
+
+use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
+use crate::group_hosts::LocalHosts;
+use crate::view::PoolView;
+
+/// The targets, group hosts and background work of a registered server.
+pub(crate) struct DataPlane {
+    pub(crate) instance: ServerInstance,
+    pub(crate) view: PoolView,
+    pub(crate) targets: Vec<Target>,
+    pub(crate) hosts: Arc<LocalHosts>,
+    pub(crate) maintenance: Maintenance,
+    metrics_address: SocketAddr,
+}
+
+impl DataPlane {
+    /// Waits for the registration, then starts a group driver for each target with the replicas that it recovered.
+    pub(crate) async fn start(
+        node: PoolNode,
+        credential: Credential,
+        recovered_targets: Vec<(Target, Vec<RecoveredReplica>)>,
+        metrics_address: SocketAddr,
+    ) -> Result<Self> {
+        let instance = node.wait_for_registration().await?;
+        let view = PoolView::start(node.clone(), node.wait_for_map(MapVersion(1)).await?);
+        let target_count = recovered_targets.len() as u16;
+        let (mut targets, mut handles, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
+        for (target_index, (target, replicas)) in (0..).zip(recovered_targets) {
+            let host = GroupHost::new(HostOptions::new(instance, target_index, target_count), replicas);
+            let (handle, receiver) = DriverHandle::new(host);
+            targets.push(target);
+            handles.push(Arc::new(handle));
+            receivers.push(receiver);
+        }
+        let hosts = Arc::new(LocalHosts(handles));
+        let maintenance = Maintenance::start(MaintenanceOptions {
+            instance,
+            hosts: hosts.clone(),
+            session: Session::for_server(credential.clone(), SessionOptions::default(), node.watch_map()),
+            targets: targets.clone(),
+            placements: view.watch_placement(),
+            catalogs: node.watch_catalog(),
+            scrub_interval: DEFAULT_SCRUB_INTERVAL,
+        });
+        // Log replication has its own connections, so that it never queues behind the fragments of a rebuild.
+        let connector = Connector::new(credential);
+        let context = DriverContext {
+            instance,
+            hosts: hosts.clone(),
+            view: view.clone(),
+            connector,
+            maintenance: maintenance.clone(),
+        };
+        for ((handle, target), receiver) in hosts.0.iter().zip(&targets).zip(receivers) {
+            tokio::spawn(GroupDriver::new(context.clone(), handle.clone(), target.clone()).run(receiver));
+        }
+        Ok(Self { instance, view, targets, hosts, maintenance, metrics_address })
+    }
+
+    pub(crate) fn get_status(&self) -> ServerStatus {
+        ServerStatus {
+            instance: self.instance,
+            // Read before the groups, so that their state is at least as new as this version.
+            map_version: self.view.get_placement().get_map().version,
+            metrics_address: self.metrics_address.to_string(),
+            storage: self.targets.iter().map(Target::get_status).fold(StorageStatus::default(), combine_status),
+            maintenance: self.maintenance.get_status(),
+            groups: self.maintenance.list_group_statuses(),
+        }
+    }
+}
+
+fn combine_status(left: StorageStatus, right: StorageStatus) -> StorageStatus {
+    StorageStatus {
+        fragment_count: left.fragment_count + right.fragment_count,
+        stored_bytes: left.stored_bytes + right.stored_bytes,
+        used_bytes: left.used_bytes + right.used_bytes,
+        available_bytes: left.available_bytes + right.available_bytes,
+        device_write_bytes: left.device_write_bytes + right.device_write_bytes,
+        device_read_bytes: left.device_read_bytes + right.device_read_bytes,
+        sync_count: left.sync_count + right.sync_count,
+        commit_latency_microseconds: left.commit_latency_microseconds.max(right.commit_latency_microseconds),
+    }
+}

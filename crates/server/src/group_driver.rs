@@ -1,0 +1,213 @@
+//! Runs one target's [`GroupHost`]: feeds it events in batches and carries out its actions.
+
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use bytes::Bytes;
+use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, Now};
+use epochstore_maintenance::Maintenance;
+use epochstore_placement::Placement;
+use epochstore_protocol::{GroupId, GroupRequest, Request, Response, Result, ServerId, ServerInstance};
+use epochstore_storage::Target;
+use epochstore_transport::{Connector, Responder};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::group_hosts::LocalHosts;
+use crate::view::PoolView;
+
+/// Inputs that are handled between two flushes. Larger batches share more log appends, but hold the host longer.
+const BATCH_INPUT_COUNT_MAX: usize = 1024;
+/// A notification is sent once it has this many bytes, so that one more message cannot exceed the frame limit.
+const NOTIFICATION_BYTES_MAX: usize = 4 << 20;
+
+/// Work for a driver.
+pub(crate) enum Input {
+    Event(Event),
+    Request { group: GroupId, request: GroupRequest, responder: Responder },
+    Command { group: GroupId, command: MaintenanceCommand, reply: oneshot::Sender<Result<Vec<Result<()>>>> },
+}
+
+/// The shared end of a driver.
+pub(crate) struct DriverHandle {
+    pub(crate) host: Mutex<GroupHost>,
+    /// Bounded by its producers: the transport limits outstanding requests, each peer limits its unacknowledged
+    /// messages, and every other input answers an action of the host.
+    inputs: mpsc::UnboundedSender<Input>,
+}
+
+impl DriverHandle {
+    pub(crate) fn new(host: GroupHost) -> (Self, mpsc::UnboundedReceiver<Input>) {
+        let (inputs, receiver) = mpsc::unbounded_channel();
+        (Self { host: Mutex::new(host), inputs }, receiver)
+    }
+
+    pub(crate) fn submit(&self, input: Input) {
+        // The receiver is gone only while the process exits.
+        let _ = self.inputs.send(input);
+    }
+}
+
+/// What the drivers of all targets share.
+#[derive(Clone)]
+pub(crate) struct DriverContext {
+    pub(crate) instance: ServerInstance,
+    pub(crate) hosts: Arc<LocalHosts>,
+    pub(crate) view: PoolView,
+    pub(crate) connector: Connector,
+    pub(crate) maintenance: Maintenance,
+}
+
+/// The task that owns the I/O of one [`GroupHost`].
+pub(crate) struct GroupDriver {
+    context: DriverContext,
+    handle: Arc<DriverHandle>,
+    target: Target,
+    start_time: Instant,
+    last_token: u64,
+    responders: HashMap<u64, Responder>,
+    command_replies: HashMap<u64, oneshot::Sender<Result<Vec<Result<()>>>>>,
+    outboxes: HashMap<ServerId, Vec<(GroupId, Bytes)>>,
+}
+
+impl GroupDriver {
+    pub(crate) fn new(context: DriverContext, handle: Arc<DriverHandle>, target: Target) -> Self {
+        Self {
+            context,
+            handle,
+            target,
+            start_time: Instant::now(),
+            last_token: 0,
+            responders: HashMap::default(),
+            command_replies: HashMap::default(),
+            outboxes: HashMap::default(),
+        }
+    }
+
+    pub(crate) async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
+        let mut placements = self.context.view.watch_placement();
+        let mut catalogs = self.context.view.node.watch_catalog();
+        placements.mark_changed();
+        catalogs.mark_changed();
+        let mut inputs = Vec::new();
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
+        let mut is_timer_set = false;
+        loop {
+            tokio::select! {
+                biased;
+                _ = receiver.recv_many(&mut inputs, BATCH_INPUT_COUNT_MAX) => {}
+                Ok(()) = placements.changed() => placements.mark_changed(),
+                Ok(()) = catalogs.changed() => catalogs.mark_changed(),
+                () = &mut timer, if is_timer_set => {}
+            }
+            // The views are read after the inputs were received, so the host has every map that admitted one of them.
+            let (placement, map_event) = {
+                let placement = placements.borrow_and_update();
+                (placement.clone(), placement.has_changed().then(|| Event::Map(placement.clone())))
+            };
+            let catalog_event = {
+                let catalog = catalogs.borrow_and_update();
+                catalog.has_changed().then(|| Event::Catalog(catalog.clone()))
+            };
+            let view_inputs = catalog_event.into_iter().chain(map_event).map(Input::Event);
+            let deadline = self.process_batch(view_inputs.chain(inputs.drain(..)));
+            self.send_outboxes(&placement);
+            is_timer_set = deadline.is_some();
+            if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline().into_std()) {
+                timer.as_mut().reset(deadline.into());
+            }
+            // Lets connections run, and so gives the next batch more than one input.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Returns the host's next deadline.
+    fn process_batch(&mut self, inputs: impl Iterator<Item = Input>) -> Option<Instant> {
+        let unix = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let now = Now { monotonic: self.start_time.elapsed(), unix };
+        let handle = self.handle.clone();
+        let mut host = handle.host.lock();
+        for input in inputs {
+            host.handle_event(now, self.register_input(input));
+        }
+        host.flush(now);
+        while let Some(action) = host.poll_action() {
+            self.execute_action(action);
+        }
+        host.get_deadline().map(|deadline| self.start_time + deadline)
+    }
+
+    /// Keeps the reply channel of `input` under a new token, and returns its event.
+    fn register_input(&mut self, input: Input) -> Event {
+        self.last_token += 1;
+        let token = self.last_token;
+        match input {
+            Input::Event(event) => event,
+            Input::Request { group, request, responder } => {
+                self.responders.insert(token, responder);
+                Event::Request { token, group, request }
+            }
+            Input::Command { group, command, reply } => {
+                self.command_replies.insert(token, reply);
+                Event::Maintenance { token, group, command }
+            }
+        }
+    }
+
+    fn execute_action(&mut self, action: Action) {
+        match action {
+            Action::Reply { token, result } => {
+                if let Some(responder) = self.responders.remove(&token) {
+                    responder.send(result.map(Response::Group));
+                }
+            }
+            Action::MaintenanceReply { token, result } => {
+                if let Some(reply) = self.command_replies.remove(&token) {
+                    // Maintenance drops its receiver when it abandons the work.
+                    let _ = reply.send(result);
+                }
+            }
+            Action::Send { server, group, message } => self.outboxes.entry(server).or_default().push((group, message)),
+            Action::Persist { sequence, writes } => {
+                let handle = self.handle.clone();
+                self.target.write_replicas(writes, move || handle.submit(Input::Event(Event::Persisted { sequence })));
+            }
+            Action::Pool { token, request } => {
+                let (node, handle) = (self.context.view.node.clone(), self.handle.clone());
+                tokio::spawn(async move {
+                    let result = node.execute(request).await;
+                    handle.submit(Input::Event(Event::PoolReply { token, result }));
+                });
+            }
+            Action::RequireMap(version) => {
+                let view = self.context.view.clone();
+                // The host asks again if the map does not arrive.
+                tokio::spawn(async move { view.catch_up(version).await });
+            }
+            Action::StripesFreed { scope, stripes } => self.context.maintenance.handle_stripes_freed(scope, stripes),
+            Action::GroupChanged(group) => self.context.maintenance.handle_group_changed(group),
+        }
+    }
+
+    fn send_outboxes(&mut self, placement: &Placement) {
+        let DriverContext { instance: sender, hosts, connector, .. } = &self.context;
+        for (server, mut messages) in self.outboxes.drain() {
+            if server == sender.server {
+                hosts.deliver_messages(*sender, messages);
+                continue;
+            }
+            let Some(entry) = placement.get_map().get_server(server) else { continue };
+            while !messages.is_empty() {
+                let mut byte_count = 0;
+                let last_index = messages.iter().position(|(_, message)| {
+                    byte_count += message.len();
+                    byte_count >= NOTIFICATION_BYTES_MAX
+                });
+                let rest = last_index.map(|index| messages.split_off(index + 1)).unwrap_or_default();
+                connector.send_notification(&entry.address, &Request::GroupPeer { sender: *sender, messages });
+                messages = rest;
+            }
+        }
+    }
+}

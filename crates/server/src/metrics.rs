@@ -1,0 +1,111 @@
+//! The Prometheus endpoint. Every value is read from the server's status at scrape time, so the data path pays nothing.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{GroupStatus, PoolMap, ServerState, ServerStatus};
+use hyper::header::CONTENT_TYPE;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use prometheus::{Counter, Gauge, Registry, TextEncoder};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use crate::service::ServerService;
+
+const SCRAPE_COUNT_MAX: usize = 16;
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Answers `GET /metrics`, one request per connection.
+pub(crate) async fn serve_metrics(listener: TcpListener, service: Arc<ServerService>) {
+    let permits = Arc::new(Semaphore::new(SCRAPE_COUNT_MAX));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let service = service.clone();
+        tokio::spawn(async move {
+            let handler = service_fn(|request| {
+                std::future::ready(Ok::<_, Infallible>(build_response(request.uri().path(), &service)))
+            });
+            let connection = http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), handler);
+            // A failed scrape concerns only the scraper, which reports it.
+            let _ = tokio::time::timeout(SCRAPE_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+fn build_response(path: &str, service: &ServerService) -> Response<String> {
+    let (status, body) = if path == "/metrics" {
+        let state = service.get_data_plane().ok().map(|plane| (plane.get_status(), plane.view.get_placement()));
+        match encode_metrics(state.as_ref().map(|(status, placement)| (status, &**placement.get_map()))) {
+            Ok(text) => (StatusCode::OK, text),
+            Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()),
+        }
+    } else {
+        (StatusCode::NOT_FOUND, "only /metrics exists\n".to_owned())
+    };
+    let response = Response::builder().status(status).header(CONTENT_TYPE, prometheus::TEXT_FORMAT).body(body);
+    response.expect("the status and the header are constants")
+}
+
+fn encode_metrics(state: Option<(&ServerStatus, &PoolMap)>) -> prometheus::Result<String> {
+    let registry = Registry::new_custom(Some("epochstore".to_owned()), None)?;
+    let registered = ("registered", "Whether this process has joined the pool.", f64::from(state.is_some()));
+    let metrics = state.map(|(status, map)| list_metrics(status, map)).unwrap_or_default();
+    for (name, help, value) in metrics.into_iter().chain([registered]) {
+        if name.ends_with("_total") {
+            let counter = Counter::new(name, help)?;
+            counter.inc_by(value);
+            registry.register(Box::new(counter))?;
+        } else {
+            let gauge = Gauge::new(name, help)?;
+            gauge.set(value);
+            registry.register(Box::new(gauge))?;
+        }
+    }
+    TextEncoder::new().encode_to_string(&registry.gather())
+}
+
+/// Returns the name, help text and value of each metric. A name that ends in `_total` is a counter.
+fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'static str, f64)> {
+    let ServerStatus { storage, maintenance, groups, .. } = status;
+    let count_servers = |state| map.servers.iter().filter(|entry| entry.state == state).count() as u64;
+    let sum_groups = |get_value: fn(&GroupStatus) -> u64| groups.iter().map(get_value).sum::<u64>();
+    let entry_count = sum_groups(|group| group.containers.iter().map(|usage| usage.index_entry_count).sum());
+    let degraded_count = sum_groups(|group| group.degraded_stripe_count);
+    let misplaced_count = sum_groups(|group| group.misplaced_stripe_count);
+    let missing_count_max = groups.iter().map(|group| u64::from(group.missing_fragment_count_max)).max().unwrap_or(0);
+    let integers = [
+        ("map_version", "Version of this server's pool map.", map.version.0),
+        ("servers_up", "Servers that are up in this server's map.", count_servers(ServerState::Up)),
+        ("servers_down", "Servers that are down in this server's map.", count_servers(ServerState::Down)),
+        ("pool_groups", "Groups in the pool.", u64::from(map.parameters.group_count)),
+        ("served_groups", "Groups that this server leads and serves.", groups.len() as u64),
+        ("index_entries", "Index entries of the served groups.", entry_count),
+        ("degraded_stripes", "Stripes of the served groups that lack a fragment.", degraded_count),
+        ("misplaced_stripes", "Stripes of the served groups with a fragment on a non-member.", misplaced_count),
+        ("missing_fragments_max", "The most fragments that one stripe of the served groups lacks.", missing_count_max),
+        ("fragments", "Stored fragments.", storage.fragment_count),
+        ("stored_bytes", "Bytes of stored fragments.", storage.stored_bytes),
+        ("used_bytes", "Bytes of segments in use.", storage.used_bytes),
+        ("available_bytes", "Bytes that can still be used.", storage.available_bytes),
+        ("device_written_bytes_total", "Bytes written to the device.", storage.device_write_bytes),
+        ("device_read_bytes_total", "Bytes read from the device.", storage.device_read_bytes),
+        ("device_syncs_total", "Calls of fdatasync.", storage.sync_count),
+        ("rebuilt_stripes_total", "Stripes that rebuild repaired or moved.", maintenance.rebuilt_stripe_count),
+        ("rewritten_bytes_total", "Payload bytes that aggregation rewrote.", maintenance.rewritten_bytes),
+        ("scrubbed_bytes_total", "Bytes that the scrub verified.", maintenance.scrubbed_bytes),
+        ("corrupt_fragments_total", "Fragments that failed verification.", maintenance.corrupt_fragment_count),
+    ];
+    let latency = Duration::from_micros(storage.commit_latency_microseconds).as_secs_f64();
+    let mut metrics = integers.map(|(name, help, value)| (name, help, value as f64)).to_vec();
+    metrics.push(("commit_latency_seconds", "Moving average of the duration of one group commit.", latency));
+    metrics
+}

@@ -1,0 +1,112 @@
+//! Dispatches authenticated and authorized requests.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use epochstore_pool::PoolNode;
+use epochstore_protocol::{
+    Catalog, Claims, CredentialId, Epoch, Error, GroupId, MapVersion, Request, Response, Result,
+};
+use epochstore_transport::{Responder, Service};
+use tokio::sync::{SetOnce, watch};
+
+use crate::data_plane::DataPlane;
+use crate::group_driver::Input;
+
+/// Peers can learn of this process's registration before it does. Their first messages wait this long for it.
+const REGISTRATION_WAIT: Duration = Duration::from_secs(1);
+
+/// The request handler of a server. Until registration it serves only the pool service's traffic.
+pub(crate) struct ServerService {
+    node: PoolNode,
+    catalogs: watch::Receiver<Arc<Catalog>>,
+    data_plane: SetOnce<DataPlane>,
+}
+
+impl ServerService {
+    pub(crate) fn new(node: PoolNode) -> Self {
+        Self { catalogs: node.watch_catalog(), node, data_plane: SetOnce::new() }
+    }
+
+    pub(crate) fn set_data_plane(&self, data_plane: DataPlane) {
+        assert!(self.data_plane.set(data_plane).is_ok(), "a process registers once");
+    }
+
+    pub(crate) fn get_data_plane(&self) -> Result<&DataPlane> {
+        self.data_plane.get().ok_or_else(|| {
+            Error::Unavailable(
+                "the server has not joined the pool: the pool is not formatted, lacks a quorum, or does not list \
+                 this server"
+                    .to_owned(),
+            )
+        })
+    }
+
+    async fn admit_request(&self, map_version: MapVersion, group: GroupId) -> Result<&DataPlane> {
+        let plane = self.get_data_plane()?;
+        plane.view.admit_request(map_version, group).await?;
+        Ok(plane)
+    }
+}
+
+/// Answers with the result of `work`, without holding up the connection.
+fn respond_later(responder: Responder, work: impl Future<Output = Result<Response>> + Send + 'static) {
+    tokio::spawn(async move { responder.send(work.await) });
+}
+
+impl Service for ServerService {
+    async fn handle_request(&self, claims: &Claims, request: Request, payload: &[u8], responder: Responder) {
+        match request {
+            Request::Fragment { map_version, scope, request } => {
+                match self.admit_request(map_version, scope.group).await {
+                    Ok(plane) => plane.handle_fragment_request(claims.role, scope, request, payload, responder).await,
+                    Err(error) => responder.send(Err(error)),
+                }
+            }
+            Request::Group { map_version, group, request } => match self.admit_request(map_version, group).await {
+                Ok(plane) => plane.hosts.get_driver(group).submit(Input::Request { group, request, responder }),
+                Err(error) => responder.send(Err(error)),
+            },
+            Request::GroupPeer { sender, messages } => {
+                // Group state machines repeat a lost message.
+                if let Ok(plane) = tokio::time::timeout(REGISTRATION_WAIT, self.data_plane.wait()).await {
+                    plane.hosts.deliver_messages(sender, messages);
+                }
+            }
+            Request::GetMap { known_version, minimum_version } => {
+                let view = self.get_data_plane().map(|plane| plane.view.clone());
+                respond_later(responder, async move {
+                    let view = view?;
+                    view.catch_up(minimum_version).await?;
+                    let unix_time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+                    let delta = view.get_placement().get_map().compute_delta(known_version);
+                    Ok(Response::Map { delta, clock: Epoch::from_unix_time(unix_time) })
+                });
+            }
+            Request::ReportBadFragment { scope, fragment } => responder.send(self.get_data_plane().and_then(|plane| {
+                plane.view.check_group(scope.group)?;
+                plane.maintenance.handle_bad_fragment(scope, fragment);
+                Ok(Response::Done)
+            })),
+            Request::GetStatus => {
+                responder.send(self.get_data_plane().map(|plane| Response::Status(Box::new(plane.get_status()))));
+            }
+            Request::Scrub => {
+                let maintenance = self.get_data_plane().map(|plane| plane.maintenance.clone());
+                respond_later(responder, async move { maintenance?.run_scrub().await.map(|()| Response::Done) });
+            }
+            Request::Pool(request) => {
+                let node = self.node.clone();
+                respond_later(responder, async move { node.execute(request).await.map(Response::Pool) });
+            }
+            Request::PoolPeer(message) => {
+                let node = self.node.clone();
+                respond_later(responder, async move { node.handle_peer(message).await.map(Response::PoolPeer) });
+            }
+        }
+    }
+
+    fn is_revoked(&self, credential: CredentialId) -> bool {
+        self.catalogs.borrow().revoked_credentials.contains(&credential)
+    }
+}

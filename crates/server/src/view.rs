@@ -1,0 +1,87 @@
+//! The server's view of the pool: the placement under its newest map, and the catalog.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use epochstore_placement::Placement;
+use epochstore_pool::PoolNode;
+use epochstore_protocol::{Error, GroupId, MapVersion, PoolMap, Result};
+use tokio::sync::watch;
+
+/// Shares one [`Placement`] per map version among the tasks of the data runtime.
+#[derive(Clone)]
+pub(crate) struct PoolView {
+    pub(crate) node: PoolNode,
+    placement: watch::Sender<Arc<Placement>>,
+}
+
+impl PoolView {
+    /// Starts to follow the maps of `node`, beginning with `map`.
+    pub(crate) fn start(node: PoolNode, map: Arc<PoolMap>) -> Self {
+        let view = Self { node, placement: watch::Sender::new(Arc::new(Placement::new(map))) };
+        tokio::spawn(view.clone().follow_maps());
+        view
+    }
+
+    async fn follow_maps(self) {
+        let mut maps = self.node.watch_map();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            if let Some(map) = map {
+                self.install_map(map);
+            }
+            if maps.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn install_map(&self, map: Arc<PoolMap>) {
+        self.placement.send_if_modified(|placement| {
+            let is_newer = map.version > placement.get_map().version;
+            if is_newer {
+                *placement = Arc::new(Placement::new(map));
+            }
+            is_newer
+        });
+    }
+
+    pub(crate) fn get_placement(&self) -> Arc<Placement> {
+        self.placement.borrow().clone()
+    }
+
+    pub(crate) fn watch_placement(&self) -> watch::Receiver<Arc<Placement>> {
+        self.placement.subscribe()
+    }
+
+    /// Returns once the server has at least `version`.
+    pub(crate) async fn catch_up(&self, version: MapVersion) -> Result<()> {
+        if self.placement.borrow().get_map().version < version {
+            self.install_map(self.node.wait_for_map(version).await?);
+        }
+        Ok(())
+    }
+
+    /// Refuses a request for `group` whose map is older than the server's, and catches up if it is newer.
+    pub(crate) async fn admit_request(&self, version: MapVersion, group: GroupId) -> Result<()> {
+        loop {
+            let current = self.check_group(group)?;
+            match version.cmp(&current) {
+                Ordering::Equal => return Ok(()),
+                Ordering::Less => return Err(Error::StaleMap { current }),
+                Ordering::Greater => self.catch_up(version).await?,
+            }
+        }
+    }
+
+    /// Checks that `group` exists, and returns the server's map version.
+    pub(crate) fn check_group(&self, group: GroupId) -> Result<MapVersion> {
+        let placement = self.placement.borrow();
+        let map = placement.get_map();
+        let group_count = map.parameters.group_count;
+        if group.0 >= group_count {
+            return Err(Error::InvalidArgument(format!("group {group} is not below group_count={group_count}")));
+        }
+        Ok(map.version)
+    }
+}
