@@ -25,6 +25,7 @@ pub enum Subject {
     Piece {
         chunk_slot: u32,
         start: Epoch,
+        write_epoch: Epoch,
         bounds: Bounds,
     },
     /// The version of this key before the one at the epoch.
@@ -39,7 +40,8 @@ pub enum Subject {
 pub type Expiry = (Epoch, Subject);
 
 pub fn make_piece_expiry(chunk_slot: u32, footprint: &Footprint) -> Expiry {
-    (footprint.end, Subject::Piece { chunk_slot, start: footprint.start, bounds: footprint.bounds.clone() })
+    let Footprint { bounds, start, end, write_epoch } = footprint.clone();
+    (end, Subject::Piece { chunk_slot, start, write_epoch, bounds })
 }
 
 /// The expiries above `after`, up to and including those at `last_epoch`.
@@ -181,8 +183,10 @@ impl Container {
     fn expire_subject(&mut self, expiry: Expiry) {
         let epoch = expiry.0;
         match &expiry.1 {
-            &Subject::Piece { chunk_slot, start, ref bounds } if !self.is_interval_readable(start, epoch) => {
-                let footprint = Footprint { bounds: bounds.clone(), start, end: epoch, write_epoch: start };
+            &Subject::Piece { chunk_slot, start, write_epoch, ref bounds }
+                if !self.is_interval_readable(start, epoch) =>
+            {
+                let footprint = Footprint { bounds: bounds.clone(), start, end: epoch, write_epoch };
                 if let Some(piece) = self.detach_piece(chunk_slot, &footprint).filter(|piece| !piece.is_tombstone()) {
                     self.release_extent(piece.extent, true);
                 }

@@ -34,7 +34,7 @@ impl ExtentRef {
     pub const NONE: Self = Self { slot: u32::MAX, index: 0 };
 }
 
-/// A box of an array as its writer described it, or a slice of a single value as a box that starts at 0.
+/// A box of an array as its writer described it, or a slice of a single value as a one-dimensional box.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredExtent {
     pub bounds: Bounds,

@@ -80,7 +80,7 @@ impl PieceTree {
         });
     }
 
-    /// Removes the piece with the box, `start` and `end` of `footprint`.
+    /// Removes the piece with exactly this `footprint`.
     pub fn remove(&mut self, footprint: &Footprint) -> Option<Piece> {
         let mut orphans = Vec::new();
         let root = self.root.as_mut()?;
@@ -155,9 +155,7 @@ impl Node {
     fn remove(&mut self, footprint: &Footprint, orphans: &mut Vec<Piece>) -> Option<Piece> {
         let piece = match &mut self.children {
             Children::Pieces(pieces) => {
-                let index = pieces.iter().position(|Piece { footprint: other, .. }| {
-                    other.start == footprint.start && other.end == footprint.end && other.bounds == footprint.bounds
-                })?;
+                let index = pieces.iter().position(|piece| piece.footprint == *footprint)?;
                 let piece = pieces.remove(index);
                 if pieces.len() < pieces.capacity() / 2 {
                     pieces.shrink_to_fit();

@@ -101,9 +101,10 @@ impl Container {
             StoredData::Inline(bytes) => ValueData::Inline(bytes.clone()),
             StoredData::Striped(slices) => {
                 slots.extend(slices.iter().map(|slice| slice.extent.slot));
-                let export_slice = |&ValueSlice { extent, range }: &ValueSlice| StripeSlice {
-                    stripe: self.stripes.get_stripe(extent.slot).id,
-                    range: Span { start: self.stripes.get_extent(extent).offset + range.start, ..range },
+                let export_slice = |&ValueSlice { extent, range }: &ValueSlice| {
+                    let stored = self.stripes.get_extent(extent);
+                    let start = stored.offset + (range.start - stored.bounds[0].start);
+                    StripeSlice { stripe: self.stripes.get_stripe(extent.slot).id, range: Span { start, ..range } }
                 };
                 ValueData::Striped(slices.iter().map(export_slice).collect())
             }
