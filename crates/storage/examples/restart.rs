@@ -21,7 +21,7 @@ const GROUP_COUNT: u16 = 288;
 const REPLICA_COUNT: u16 = 64;
 const FRAGMENTS_PER_RECORD: u32 = 4;
 /// Longer than unused buffers stay mapped.
-const IDLE_DURATION: Duration = Duration::from_secs(5);
+const IDLE_DURATION: Duration = Duration::from_secs(7);
 
 #[derive(Parser)]
 struct Arguments {

@@ -26,7 +26,6 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-const PHASES: [&str; 3] = ["write_new", "write_reused", "read"];
 const FRAGMENTS_PER_RECORD: usize = 4;
 const RECORD_BYTES: usize = 200;
 const PAYLOAD_OFFSET_COUNT: usize = 4096;
@@ -39,6 +38,8 @@ struct Arguments {
     directory: PathBuf,
     #[arg(long, default_value_t = 36)]
     processes: usize,
+    #[arg(long, value_delimiter = ',', default_value = "write_new,write_reused,read", value_parser = ["write_new", "write_reused", "read"])]
+    phases: Vec<String>,
     /// MiB per phase, over all processes.
     #[arg(long, default_value_t = 8192)]
     total_mib: usize,
@@ -200,7 +201,8 @@ fn run_child(arguments: &Arguments, directory: PathBuf) -> Result<()> {
     for phase in std::io::stdin().lines() {
         println!("{}", serde_json::to_string(&pollster::block_on(child.run_phase(&phase?))?)?);
     }
-    Ok(())
+    drop(child);
+    Ok(std::fs::remove_dir_all(directory)?)
 }
 
 fn print_summary(phase: &str, duration: Duration, reports: &[Report]) {
@@ -236,7 +238,7 @@ fn run_parent(arguments: &Arguments) -> Result<()> {
         lines.next().context("a child process failed to start")??;
         children.push((process, lines));
     }
-    for phase in PHASES {
+    for phase in &arguments.phases {
         let started_at = Instant::now();
         for (process, _) in &mut children {
             writeln!(process.stdin.as_mut().context("stdin is not piped")?, "{phase}")?;
@@ -247,6 +249,7 @@ fn run_parent(arguments: &Arguments) -> Result<()> {
         }
         print_summary(phase, started_at.elapsed(), &reports);
     }
+    children.iter_mut().for_each(|(process, _)| drop(process.stdin.take()));
     for (mut process, _) in children {
         process.wait()?;
     }

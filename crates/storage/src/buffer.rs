@@ -16,7 +16,9 @@ use crate::format::{BLOCK_BYTES, align_up};
 /// Size of a huge page, and of every pooled buffer.
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How long an unused buffer stays mapped.
-pub const BUFFER_RETENTION: Duration = Duration::from_secs(2);
+pub const BUFFER_RETENTION: Duration = Duration::from_secs(5);
+/// Buffers hold about this much time of traffic.
+const DEMAND_WINDOW: Duration = Duration::from_millis(200);
 
 /// A zero-initialized, block-aligned memory mapping.
 pub struct IoBuffer {
@@ -83,6 +85,30 @@ impl Drop for IoBuffer {
     fn drop(&mut self) {
         // SAFETY: this is the whole mapping that `new` created, and nothing borrows it any more.
         let _ = unsafe { munmap(self.mapping.cast(), self.mapping_bytes) };
+    }
+}
+
+/// Estimates how much buffer memory is useful, from the recent transfer rate.
+///
+/// The first touch of a huge page is expensive, in a virtual machine above all. A target that shares its disk with a
+/// thousand others gains nothing from more than the minimum, while one that has a disk to itself needs many pages.
+pub struct BufferDemand {
+    /// The transferred bytes, decayed exponentially.
+    recent_bytes: f64,
+    updated_at: Instant,
+}
+
+impl BufferDemand {
+    pub fn new() -> Self {
+        Self { recent_bytes: 0.0, updated_at: Instant::now() }
+    }
+
+    /// Counts a transfer, and returns the useful buffer size.
+    pub fn record_transfer(&mut self, bytes: usize) -> usize {
+        let now = Instant::now();
+        let decay = (-(now - self.updated_at).div_duration_f64(DEMAND_WINDOW)).exp();
+        *self = Self { recent_bytes: self.recent_bytes * decay + bytes as f64, updated_at: now };
+        self.recent_bytes as usize
     }
 }
 

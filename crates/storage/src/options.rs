@@ -27,7 +27,7 @@ pub struct Tuning {
     pub segment_bytes_min: u32,
     /// Size of a large target's segments.
     pub segment_bytes_max: u32,
-    /// Upper bound of the bytes in one group commit. Twice as much can be buffered.
+    /// Upper bound of the bytes in one group commit. A fast target buffers twice as much.
     pub batch_bytes_max: u32,
     /// How long a free segment is kept for reuse before its file is deleted.
     pub free_segment_retention: Duration,

@@ -19,7 +19,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::oneshot;
 
-use crate::buffer::{BUFFER_RETENTION, HUGE_PAGE_BYTES, IoBuffer};
+use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
 use crate::disk::{Disk, DiskFile, FileId};
 use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
 use crate::segments::SegmentPin;
@@ -181,22 +181,30 @@ impl BufferLease {
 }
 
 /// Hands out consecutive ranges of a few huge pages. A page starts over once all its leases have ended.
-#[derive(Default)]
 struct BufferArena {
     /// Each page with the count of its bytes that were handed out.
     buffers: Vec<(Rc<IoBuffer>, usize)>,
+    demand: BufferDemand,
 }
 
 impl BufferArena {
+    fn new() -> Self {
+        Self { buffers: Vec::new(), demand: BufferDemand::new() }
+    }
+
     fn lease_range(&mut self, length: usize) -> Option<BufferLease> {
         for index in 0..BUFFER_COUNT_MAX {
             if index == self.buffers.len() {
+                if self.demand.record_transfer(0) < 2 * index * HUGE_PAGE_BYTES {
+                    break;
+                }
                 self.buffers.push((Rc::new(IoBuffer::new(HUGE_PAGE_BYTES)), 0));
             }
             let (buffer, leased_bytes) = &mut self.buffers[index];
             let start = if Rc::strong_count(buffer) == 1 { 0 } else { *leased_bytes };
             if start + length <= HUGE_PAGE_BYTES {
                 *leased_bytes = start + length;
+                self.demand.record_transfer(length);
                 return Some(BufferLease { buffer: Rc::clone(buffer), start });
             }
         }
@@ -258,7 +266,7 @@ impl ReaderThread {
         Self {
             ring: state.is_io_uring_enabled.then(create_ring).flatten(),
             state,
-            arena: BufferArena::default(),
+            arena: BufferArena::new(),
             round: VecDeque::new(),
             in_flight: (0..QUEUE_DEPTH).map(|_| None).collect(),
             unused_indexes: (0..QUEUE_DEPTH).collect(),

@@ -62,7 +62,6 @@ impl ReplicaQueue {
                 Some(ReplicaRequest::Write(key, ReplicaWrite::Remove)) => self.set_state(batch, key, None),
                 Some(ReplicaRequest::Write(key, ReplicaWrite::Checkpoint(remaining))) => {
                     let state = ReplicaState::new(generate_random_id()?);
-                    batch.new_lineages.push((state.lineage, key));
                     self.partial_write = Some(PartialWrite { key, state, remaining });
                 }
                 Some(ReplicaRequest::Write(key, ReplicaWrite::Append(remaining))) => match self.states.get(&key) {
@@ -80,6 +79,9 @@ impl ReplicaQueue {
             let part_bytes = write.remaining.len().min(PART_BYTES_MAX);
             if !batch.has_room(get_footprint(part_bytes) + ENTRY_BYTES) {
                 return false;
+            }
+            if write.state.part_count == 0 {
+                batch.new_lineages.push((write.state.lineage, write.key));
             }
             let payload = write.remaining.split_to(part_bytes);
             let (checksum, ends_record) = (compute_crc32c(&payload), write.remaining.is_empty());

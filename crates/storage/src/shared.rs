@@ -11,13 +11,12 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::compaction::Relocation;
 use crate::disk::{Disk, FileSystemSpace};
-use crate::format::STORED_FRAGMENT_BYTES_MAX;
 use crate::inventory::Inventory;
 use crate::options::Tuning;
 use crate::reader::Reader;
 use crate::replica_queue::ReplicaRequest;
 use crate::space::Space;
-use crate::staging::{Staging, get_staging_cost};
+use crate::staging::{STAGING_BYTES_MIN, Staging};
 
 /// How long a measurement of the file system's free space is used. Other processes change it.
 const FILE_SYSTEM_SPACE_LIFETIME: Duration = Duration::from_millis(50);
@@ -69,7 +68,6 @@ impl Shared {
         capacity_bytes: Option<u64>,
         tuning: Tuning,
     ) -> Result<Self> {
-        let staging_bytes = (2 * tuning.batch_bytes_max as usize).max(get_staging_cost(STORED_FRAGMENT_BYTES_MAX));
         Ok(Self {
             file_system: Mutex::new((Instant::now(), disk.measure_space()?)),
             tuning,
@@ -78,7 +76,7 @@ impl Shared {
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),
             work_queued: Condvar::new(),
-            staging_budget: Semaphore::new(staging_bytes),
+            staging_budget: Semaphore::new(STAGING_BYTES_MIN),
             staged_bytes: AtomicU64::new(0),
             space_changed: Notify::new(),
             is_new_segment_requested: AtomicBool::new(false),

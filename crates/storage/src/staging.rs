@@ -10,6 +10,9 @@ use crate::buffer::{BufferPool, HUGE_PAGE_BYTES, IoBuffer};
 /// The memory of a staged fragment apart from its bytes, which bounds the count of tiny fragments.
 const FRAGMENT_OVERHEAD_BYTES: usize = 256;
 
+/// The staging budget of a target with little traffic. It admits the largest fragment, and needs two or three pages.
+pub const STAGING_BYTES_MIN: usize = HUGE_PAGE_BYTES;
+
 /// Receives the outcome of storing a fragment.
 pub type FragmentCallback = Box<dyn FnOnce(Result<()>) + Send>;
 

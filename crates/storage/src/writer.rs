@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 use epochstore_protocol::{Error, Result};
 
 use crate::batch::Batch;
-use crate::buffer::{HUGE_PAGE_BYTES, IoBuffer};
+use crate::buffer::{BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
 use crate::compaction::Compactor;
 use crate::log::Log;
 use crate::replica_queue::ReplicaQueue;
 use crate::shared::Shared;
-use crate::staging::{StagingBuffer, get_staging_cost};
+use crate::staging::{STAGING_BYTES_MIN, StagingBuffer, get_staging_cost};
 
 /// Work that would delay a batch starts after this time without one.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
@@ -37,6 +37,9 @@ pub struct Writer {
     /// Staging buffers that callers no longer fill.
     backlog: VecDeque<StagingBuffer>,
     small_prefix: IoBuffer,
+    demand: BufferDemand,
+    /// The permits of the staging budget, available and acquired.
+    staging_bytes: usize,
     last_commit_at: Instant,
 }
 
@@ -49,6 +52,8 @@ impl Writer {
             replicas,
             backlog: VecDeque::new(),
             small_prefix: IoBuffer::new(SMALL_PREFIX_BYTES),
+            demand: BufferDemand::new(),
+            staging_bytes: STAGING_BYTES_MIN,
             last_commit_at: Instant::now(),
         }
     }
@@ -228,7 +233,16 @@ impl Writer {
         }
         let lengths = || completed.iter().map(|(_, range)| range.len());
         self.shared.staged_bytes.fetch_sub(lengths().sum::<usize>() as u64, Ordering::Relaxed);
-        self.shared.staging_budget.add_permits(lengths().map(get_staging_cost).sum());
+        self.release_budget(lengths().map(get_staging_cost).sum());
         completed.into_iter().for_each(|(write, _)| (write.on_durable)(result.clone()));
+    }
+
+    /// Returns `cost` to the staging budget, plus or minus what moves the budget towards the demand.
+    fn release_budget(&mut self, cost: usize) {
+        let bytes_max = 2 * self.shared.tuning.batch_bytes_max as usize;
+        let useful_bytes = self.demand.record_transfer(cost).clamp(STAGING_BYTES_MIN, bytes_max);
+        let retained_bytes = self.staging_bytes - cost;
+        self.staging_bytes = useful_bytes.max(retained_bytes);
+        self.shared.staging_budget.add_permits(self.staging_bytes - retained_bytes);
     }
 }

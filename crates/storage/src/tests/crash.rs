@@ -144,8 +144,7 @@ fn run_power_losses(seed: u64, is_sync_skipped: bool) -> std::result::Result<(),
 
 #[test]
 fn power_loss_keeps_acknowledged_writes() {
-    let seed_count = std::env::var("EPOCHSTORE_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count(12) {
         assert_eq!(run_power_losses(seed, false), Ok(()), "seed={seed}");
     }
 }

@@ -1,7 +1,11 @@
 //! Seeded tests of a whole target on real files. They are unit tests because they reach into the simulated disk.
 
 mod crash;
+mod damage;
 mod fixture;
+mod format;
+mod interface;
+mod reclamation;
 mod simulation;
 
 pub use simulation::DiskSimulation;

@@ -1,0 +1,214 @@
+//! Bit flips, zeroed blocks, truncation, and lost, old or swapped files.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, RecoveredReplica};
+use pollster::block_on;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::fixture::*;
+use crate::format::BLOCK_BYTES;
+use crate::{Priority, Target};
+
+const FRAGMENT_COUNT: u32 = 100;
+const FRAGMENT_BYTES: usize = 60_000;
+/// Above the seeds of the fragments, so that no fragment starts with the bytes of a replica record.
+const REPLICA_SEED: u64 = 1000;
+
+/// Fills about four segments. Replica 0 is in all of them, 1 only in the first, and 2 only in the last.
+fn populate_target(target: &Target, seed: u64) -> Vec<RecoveredReplica> {
+    let mut replicas: Vec<_> =
+        (0..2).map(|number| create_replica(target, number, generate_bytes(seed + u64::from(number), 9000))).collect();
+    for first in (0..FRAGMENT_COUNT).step_by(10) {
+        store_fragments(target, first..first + 10, FRAGMENT_BYTES);
+        append_record(target, &mut replicas[0], generate_bytes(seed + u64::from(first) + 10, 50_000));
+    }
+    replicas.push(create_replica(target, 2, generate_bytes(seed + 2, 100)));
+    replicas
+}
+
+fn create_populated_fixture(seed: u64) -> (Fixture, Vec<RecoveredReplica>) {
+    let fixture = Fixture::new();
+    let replicas = populate_target(&fixture.open_target().0, seed);
+    (fixture, replicas)
+}
+
+fn copy_fixture(source: &Fixture) -> Fixture {
+    let copy = Fixture::new();
+    fs::create_dir(&copy.options.directory).unwrap();
+    for path in source.list_segments().into_iter().chain([source.get_superblock_path()]) {
+        fs::copy(&path, copy.options.directory.join(path.file_name().unwrap())).unwrap();
+    }
+    copy
+}
+
+fn overwrite_bytes(path: &Path, offset: usize, bytes: &[u8]) {
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset as u64).unwrap();
+}
+
+/// Flips a bit in the last occurrence of `pattern`.
+fn corrupt_pattern(fixture: &Fixture, pattern: &[u8]) {
+    let find = |path: &Path| fs::read(path).unwrap().windows(pattern.len()).rposition(|window| window == pattern);
+    let (offset, path) = fixture.list_segments().into_iter().rev().find_map(|path| Some((find(&path)?, path))).unwrap();
+    overwrite_bytes(&path, offset, &[pattern[0] ^ 1]);
+}
+
+fn damage_file(path: &Path, foreign: &Fixture, random: &mut StdRng) {
+    let Ok(contents) = fs::read(path) else { return };
+    // Half of the offsets are in blocks that start with a frame.
+    let frames: Vec<_> = (0..contents.len().saturating_sub(6))
+        .step_by(BLOCK_BYTES)
+        .filter(|&offset| &contents[offset + 4..offset + 6] == b"EP")
+        .collect();
+    let offset = match frames.choose(random).filter(|_| random.random()) {
+        Some(frame) => (frame + random.random_range(0..100)).min(contents.len() - 1),
+        None if contents.is_empty() => return,
+        None => random.random_range(0..contents.len()),
+    };
+    let block_offset = offset - offset % BLOCK_BYTES;
+    match random.random_range(0..8) {
+        0..3 => overwrite_bytes(path, offset, &[contents[offset] ^ (1 << random.random_range(0..8))]),
+        3 => overwrite_bytes(path, block_offset, &[0; BLOCK_BYTES]),
+        4 => overwrite_bytes(path, block_offset, &vec![0; contents.len() - block_offset]),
+        5 => fs::write(path, &contents[..offset]).unwrap(),
+        6 => fs::remove_file(path).unwrap(),
+        _ => drop(fs::copy(foreign.options.directory.join(path.file_name().unwrap()), path).unwrap()),
+    }
+}
+
+#[test]
+fn random_damage_never_shortens_a_replica_or_prevents_a_start() {
+    let (original, expected) = create_populated_fixture(REPLICA_SEED);
+    let (foreign, _) = create_populated_fixture(2 * REPLICA_SEED);
+    let mut recovered_counts = [0; 4];
+    for seed in 0..get_seed_count(50) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let fixture = copy_fixture(&original);
+        let segments = fixture.list_segments();
+        // A foreign superblock with a foreign segment is a foreign directory, so only one kind of file is damaged.
+        let is_superblock_damaged = random.random_bool(0.2);
+        if is_superblock_damaged {
+            damage_file(&fixture.get_superblock_path(), &foreign, &mut random);
+        } else {
+            for _ in 0..random.random_range(1..3) {
+                damage_file(segments.choose(&mut random).unwrap(), &foreign, &mut random);
+            }
+        }
+
+        let (target, mut replicas) = fixture.open_target();
+        assert!(replicas.iter().all(|replica| expected.contains(replica)), "seed={seed}");
+        recovered_counts[replicas.len()] += 1;
+        for number in 0..FRAGMENT_COUNT {
+            let result = read_fragment(&target, number);
+            assert!(matches!(result, Ok(_) | Err(Error::FragmentNotFound)), "seed={seed}: {result:?}");
+        }
+        // What was dropped stays dropped, whether or not the target writes before the next start.
+        if random.random() {
+            store_fragments(&target, 0..40, FRAGMENT_BYTES);
+            verify_fragments(&target, 0..40, FRAGMENT_BYTES);
+            replicas.push(create_replica(&target, 3, generate_bytes(3, 10)));
+        }
+        drop(target);
+        assert!(fixture.open_target().1 == replicas, "seed={seed}");
+    }
+    assert!(recovered_counts.iter().all(|&count| count > 0), "recovered_counts={recovered_counts:?}");
+}
+
+#[test]
+fn damage_costs_only_what_it_touches() {
+    let (original, expected) = create_populated_fixture(REPLICA_SEED);
+    let check_damage = |damage: &dyn Fn(&Fixture), expected: &[RecoveredReplica]| {
+        let fixture = copy_fixture(&original);
+        damage(&fixture);
+        let (target, replicas) = fixture.open_target();
+        assert!(replicas == expected);
+        verify_fragments(&target, 0..FRAGMENT_COUNT, FRAGMENT_BYTES);
+    };
+    check_damage(&|fixture| corrupt_pattern(fixture, &expected[0].records[3][..64]), &expected[1..]);
+    // The watermark shows that the last batch was complete.
+    check_damage(&|fixture| corrupt_pattern(fixture, &expected[2].checkpoint), &expected[..2]);
+    check_damage(&|fixture| corrupt_pattern(fixture, b"EPSUMM"), &expected);
+    check_damage(&|fixture| fs::write(fixture.get_superblock_path(), "damaged").unwrap(), &[]);
+    let swap_files = |fixture: &Fixture| {
+        let paths = fixture.list_segments();
+        let (first, last) = (&paths[0], &paths[paths.len() - 1]);
+        rustix::fs::renameat_with(rustix::fs::CWD, first, rustix::fs::CWD, last, rustix::fs::RenameFlags::EXCHANGE)
+            .unwrap();
+    };
+    check_damage(&swap_files, &expected);
+}
+
+#[test]
+fn an_old_copy_of_the_head_drops_the_replicas() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let mut replica = create_replica(&target, 0, generate_bytes(0, 100));
+    let head = fixture.list_segments().remove(0);
+    let old_contents = fs::read(&head).unwrap();
+    append_record(&target, &mut replica, generate_bytes(1, 100));
+    drop(target);
+    fs::write(head, old_contents).unwrap();
+    assert_eq!(fixture.open_target().1, []);
+}
+
+#[test]
+fn an_invalid_batch_before_a_valid_one_is_corruption_without_a_watermark() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let old_superblock = fs::read(fixture.get_superblock_path()).unwrap();
+    let mut damaged = create_replica(&target, 0, generate_bytes(0, 100));
+    append_record(&target, &mut damaged, generate_bytes(1, 100));
+    let intact = create_replica(&target, 1, generate_bytes(2, 100));
+    drop(target);
+    fs::write(fixture.get_superblock_path(), old_superblock).unwrap();
+    // The header and each batch take one block.
+    overwrite_bytes(&fixture.list_segments()[0], 2 * BLOCK_BYTES, &[0; BLOCK_BYTES]);
+    assert_eq!(fixture.open_target().1, [intact]);
+}
+
+#[test]
+fn scrub_finds_damaged_replicas_and_a_checkpoint_repairs_them() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let mut replicas = populate_target(&target, REPLICA_SEED);
+    let mut check_repair = |damaged_numbers: &[u16]| {
+        let keys: Vec<_> = damaged_numbers.iter().copied().map(get_replica_key).collect();
+        assert_eq!(block_on(target.verify_replicas()), keys);
+        for &number in damaged_numbers {
+            replicas[usize::from(number)] = create_replica(&target, number, generate_bytes(500, 100));
+        }
+        assert_eq!(block_on(target.verify_replicas()), []);
+    };
+    check_repair(&[]);
+    overwrite_bytes(&fixture.list_segments()[1], 0, &[0; BLOCK_BYTES]);
+    check_repair(&[0]);
+    corrupt_pattern(&fixture, &generate_bytes(REPLICA_SEED + 1, 64));
+    check_repair(&[1]);
+    fs::remove_file(fixture.list_segments().pop().unwrap()).unwrap();
+    check_repair(&[1]);
+    drop(target);
+    assert!(fixture.open_target().1 == replicas);
+}
+
+#[test]
+fn a_fragment_that_compaction_cannot_read_stays_listed_until_it_is_stored_again() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..FRAGMENT_COUNT, FRAGMENT_BYTES);
+    fs::write(&fixture.list_segments()[0], "").unwrap();
+    assert!(matches!(read_fragment(&target, 0), Err(Error::Corrupt(_))));
+    (1..FRAGMENT_COUNT).for_each(|number| delete_fragment(&target, number));
+    wait_until(|| target.get_status().used_bytes == 2 * MIB as u64);
+    assert!(matches!(read_fragment(&target, 0), Err(Error::Corrupt(_))));
+
+    start_store(&target, 0, 1, b"repaired", Priority::Maintenance).recv_timeout(TIMEOUT).unwrap().unwrap();
+    assert_eq!(read_fragment(&target, 0), Ok(Bytes::from_static(b"repaired")));
+    // The truncated file is reused.
+    store_fragments(&target, 1..2 * FRAGMENT_COUNT, FRAGMENT_BYTES);
+    verify_fragments(&target, 1..2 * FRAGMENT_COUNT, FRAGMENT_BYTES);
+}

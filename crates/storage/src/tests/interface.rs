@@ -1,0 +1,214 @@
+//! The documented behaviour of each method on a healthy disk.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{ContainerId, Error, Generation, PoolId, ReplicaWrite, Span};
+use futures::FutureExt;
+use futures::future::join_all;
+use pollster::block_on;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::fixture::*;
+use crate::fragment_index::FragmentIndex;
+use crate::segments::Location;
+use crate::{Priority, STORED_FRAGMENT_BYTES_MAX, Target, TargetOptions};
+
+#[test]
+fn concurrent_range_reads_match_with_and_without_io_uring() {
+    let mut fixture = Fixture::new();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut payloads: Vec<_> = (0..300).map(|_| generate_payload(&mut random, 512 << 10)).collect();
+    payloads.push(generate_bytes(1, STORED_FRAGMENT_BYTES_MAX));
+    let (target, _) = fixture.open_target();
+    // Dropping the target completes the stores.
+    (0..).zip(&payloads).for_each(|(number, bytes)| drop(start_store(&target, number, 1, bytes, Priority::Client)));
+    drop(target);
+
+    for is_io_uring_enabled in [true, false] {
+        fixture.tuning.is_io_uring_enabled = is_io_uring_enabled;
+        let (target, _) = fixture.open_target();
+        assert_eq!(target.get_status().stored_bytes, payloads.iter().map(|bytes| bytes.len() as u64).sum());
+        block_on(join_all((0..2000).map(|_| {
+            let number = random.random_range(0..payloads.len() as u32);
+            let (target, payload) = (&target, &payloads[number as usize]);
+            let mut bounds: Vec<u32> =
+                (0..2 * random.random_range(0..4)).map(|_| random.random_range(0..=payload.len() as u32)).collect();
+            bounds.sort();
+            async move {
+                let ranges: Vec<_> = bounds.chunks(2).map(|pair| Span::from_bounds(pair[0], pair[1])).collect();
+                let pieces: Vec<_> =
+                    bounds.chunks(2).map(|pair| &payload[pair[0] as usize..pair[1] as usize]).collect();
+                let expected = if ranges.is_empty() { payload.to_vec() } else { pieces.concat() };
+                let actual = target.read_fragment(get_scope(number), get_copy(number, 1).fragment, &ranges).await;
+                assert!(actual.unwrap() == expected, "number={number} ranges={ranges:?}");
+            }
+        })));
+    }
+}
+
+#[test]
+fn invalid_requests_are_refused() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    for length in [0, STORED_FRAGMENT_BYTES_MAX + 1] {
+        assert!(matches!(store_fragment(&target, 0, 1, &vec![0; length]), Err(Error::InvalidArgument(_))));
+    }
+    assert_eq!(read_fragment(&target, 0), Err(Error::FragmentNotFound));
+    store_fragments(&target, 0..2, 100);
+    let overlapping = [Span::from_bounds(0, 10), Span::from_bounds(9, 20)];
+    for ranges in [&[Span::from_bounds(50, 101)][..], &[Span { start: 1, length: u32::MAX }], &overlapping] {
+        let result = block_on(target.read_fragment(get_scope(0), get_copy(0, 1).fragment, ranges));
+        assert!(matches!(result, Err(Error::InvalidArgument(_))), "ranges={ranges:?}");
+    }
+    assert!(!target.contains_fragment(get_scope(1), get_copy(0, 1).fragment));
+}
+
+#[test]
+fn storing_again_replaces_the_bytes_and_keeps_the_highest_generation() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    store_fragment(&target, 0, 9, b"first").unwrap();
+    store_fragments(&target, 1..9, MIB / 2);
+    store_fragment(&target, 0, 5, b"second").unwrap();
+    // This frees the segment with the record of generation 9.
+    (1..9).for_each(|number| delete_fragment(&target, number));
+    drop(target);
+
+    let (target, _) = fixture.open_target();
+    target.delete_copies(get_scope(0), &[get_copy(0, 8)]);
+    assert_eq!(read_fragment(&target, 0).unwrap(), &b"second"[..]);
+    target.delete_copies(get_scope(0), &[get_copy(0, 9)]);
+    assert_eq!(read_fragment(&target, 0), Err(Error::FragmentNotFound));
+}
+
+#[test]
+fn deleting_a_container_keeps_the_others() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..12, 10);
+    target.delete_container(ContainerId(1));
+    assert_eq!(target.list_scopes(), [get_scope(3), get_scope(1), get_scope(5)]);
+    assert_eq!(target.list_copies(get_scope(1)), [get_copy(1, 1), get_copy(7, 1)]);
+    assert_eq!((target.get_status().fragment_count, target.get_status().stored_bytes), (6, 60));
+}
+
+#[test]
+fn large_and_numerous_replicas_are_recovered() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    // Their states make the segment header longer than recovery's first read.
+    let writes = (2..1000).map(|number| (get_replica_key(number), ReplicaWrite::Checkpoint(Bytes::new())));
+    target.write_replicas(writes.collect(), || ());
+    let mut large = create_replica(&target, 0, generate_bytes(1, 30 * MIB));
+    append_record(&target, &mut large, Bytes::new());
+    append_record(&target, &mut large, generate_bytes(2, 3 * MIB));
+    write_replica(&target, 1, ReplicaWrite::Append(generate_bytes(3, 10)));
+    write_replica(&target, 2, ReplicaWrite::Remove);
+    assert_eq!(block_on(target.verify_replicas()), []);
+    drop(target);
+
+    let (_, replicas) = fixture.open_target();
+    assert!(replicas[0] == large);
+    assert!(replicas[1..].iter().map(|replica| replica.key).eq((3..1000).map(get_replica_key)));
+}
+
+#[test]
+fn a_small_commit_takes_one_sync_and_no_read() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let mut replica = create_replica(&target, 0, Bytes::new());
+    let before = target.get_status();
+    append_record(&target, &mut replica, generate_bytes(1, 300));
+    let after = target.get_status();
+    assert_eq!((after.sync_count - before.sync_count, after.device_read_bytes), (1, before.device_read_bytes));
+}
+
+#[test]
+fn a_stalled_disk_applies_backpressure_and_still_serves_reads() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..1, 100);
+    target.set_stalled(true);
+    let bytes = vec![1; MIB / 4];
+    let try_store = |&number: &u32| {
+        let store =
+            target.store_fragment(get_scope(number), get_copy(number, 1), &bytes, Priority::Client, Result::unwrap);
+        store.now_or_never().is_some()
+    };
+    let admitted_count = (1..1000).take_while(try_store).count();
+    wait_until(|| target.get_stall_duration() > Duration::from_millis(20));
+    verify_fragments(&target, 0..1, 100);
+    target.set_stalled(false);
+    assert!((1..=64).contains(&admitted_count), "admitted_count={admitted_count}");
+    wait_until(|| target.get_status().fragment_count == 1 + admitted_count as u64);
+    wait_until(|| target.get_stall_duration().is_zero());
+}
+
+#[test]
+fn unsuitable_directories_are_refused() {
+    let fixture = Fixture::new();
+    let assert_refused = |options: TargetOptions, expected: &str| {
+        let message = Target::open(options).err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
+    };
+    let options = || fixture.options.clone();
+    let directory = &fixture.options.directory;
+    for name in ["pool", "lost+found"] {
+        fs::create_dir_all(directory.join(name)).unwrap();
+    }
+    fs::write(directory.join("notes.txt"), "text").unwrap();
+    assert_refused(options(), "notes.txt");
+    assert!(!fixture.get_superblock_path().exists());
+    fs::remove_file(directory.join("notes.txt")).unwrap();
+
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..1, 10);
+    assert_refused(options(), "in use");
+    drop(target);
+    assert_refused(TargetOptions { pool: PoolId(8), ..options() }, "belongs to pool");
+    assert_refused(TargetOptions { target_count: 2, ..options() }, "target_count=1");
+    assert_refused(TargetOptions { capacity_bytes: Some(1000), ..options() }, "capacity_bytes=1000");
+    let modes = ["", "superblock", "segment-00000000"]
+        .map(|name| directory.join(name).metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(modes, [0o700, 0o600, 0o600]);
+
+    fs::remove_file(fixture.get_superblock_path()).unwrap();
+    assert_refused(TargetOptions { pool: PoolId(8), ..options() }, "belongs to pool");
+    verify_fragments(&fixture.open_target().0, 0..1, 10);
+}
+
+#[test]
+fn fragment_index_matches_a_map() {
+    let mut random = StdRng::seed_from_u64(2);
+    let (mut index, mut model) = (FragmentIndex::default(), BTreeMap::<u32, (Generation, Location)>::new());
+    let scope = get_scope(0);
+    for step in 0..200_000 {
+        let number = random.random_range(0..3000);
+        let copy = get_copy(number, random.random_range(0..4));
+        let previous = model.get(&number).copied();
+        // Phases of growth alternate with phases that empty whole pages.
+        if (step / 50_000) % 2 == 0 && random.random_bool(0.8) {
+            let location = Location { slot: step, span: Span { start: random.random(), length: step } };
+            assert_eq!(index.insert_copy(scope, copy, location), previous.map(|(_, location)| location));
+            model.insert(
+                number,
+                (previous.map_or(copy.generation, |(generation, _)| generation.max(copy.generation)), location),
+            );
+        } else {
+            let removed =
+                previous.filter(|&(generation, _)| generation <= copy.generation).and_then(|_| model.remove(&number));
+            assert_eq!(index.remove_copy(scope, copy), removed.map(|(_, location)| location));
+        }
+        if step % 1000 == 0 {
+            let expected =
+                model.iter().map(|(&number, &(generation, location))| (get_copy(number, generation.0), location));
+            assert!(index.iterate_copies(scope).eq(expected));
+            assert_eq!(index.fragment_count, model.len() as u64);
+        }
+    }
+}
