@@ -1,0 +1,61 @@
+//! `array`: listing and deletion.
+
+use anyhow::Result;
+use epochstore_client::{Array, ReadPosition};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::context::Context;
+use crate::output::{print_line, print_table};
+use crate::values::{ArrayPath, PositionArguments, is_byte_array};
+
+/// Each size is a query to every group of the array.
+const SIZE_QUERY_CONCURRENCY_MAX: usize = 16;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List a container's arrays. The shape of a byte array is its size
+    List {
+        /// The container
+        container: String,
+        /// List only names that start with this
+        #[arg(long, default_value = "")]
+        prefix: String,
+        #[command(flatten)]
+        position: PositionArguments,
+    },
+    /// Delete an array, and print the epoch. Snapshots keep their versions of it
+    Delete {
+        /// The array
+        #[arg(value_name = "CONTAINER/ARRAY")]
+        path: ArrayPath,
+    },
+}
+
+pub async fn run_command(context: &Context, command: Command) -> Result<()> {
+    match command {
+        Command::List { container, prefix, position } => {
+            let position = position.into();
+            let arrays = context.open_container(&container).await?.list_arrays(&prefix, &position).await?.value;
+            let rows = stream::iter(&arrays).map(|array| describe_array(array, &position));
+            print_table(
+                ["NAME", "SHAPE", "ELEMENT_BYTES"],
+                rows.buffered(SIZE_QUERY_CONCURRENCY_MAX).try_collect().await?,
+            )
+        }
+        Command::Delete { path } => {
+            let container = context.open_container(&path.container).await?;
+            container.open_array(&path.array, &ReadPosition::Latest).await?;
+            context.confirm_action(&format!("Delete array {:?} of container {:?}", path.array, path.container))?;
+            print_line(container.delete_array(&path.array).await?)
+        }
+    }
+}
+
+async fn describe_array(array: &Array, position: &ReadPosition) -> Result<[String; 3]> {
+    let definition = array.get_definition();
+    let shape = match is_byte_array(array) {
+        true => array.get_size(position).await?.value.to_string(),
+        false => definition.get_shape().iter().map(u64::to_string).collect::<Vec<_>>().join("x"),
+    };
+    Ok([array.get_name().to_owned(), shape, definition.get_element_bytes().to_string()])
+}

@@ -1,0 +1,14 @@
+//! One module per command group. Each defines its arguments and `run_command`.
+
+pub mod array;
+pub mod cluster;
+pub mod container;
+pub mod credential;
+pub mod demo;
+pub mod get;
+pub mod pool;
+pub mod put;
+pub mod server;
+pub mod snapshot;
+pub mod status;
+pub mod wait;

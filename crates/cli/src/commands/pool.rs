@@ -1,0 +1,247 @@
+//! `pool`: the creation of a pool on real hosts, and changes to its servers.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, ensure};
+use epochstore_client::{NewServer, Pool, ServerId};
+use epochstore_local_cluster::{POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, write_key_files};
+use epochstore_protocol::SERVER_COUNT_MIN;
+use epochstore_server::{DEFAULT_PORT, ServerConfig};
+
+use crate::context::Context;
+use crate::output::{format_bytes, format_list, print_line, print_table, start_spinner};
+use crate::values::parse_duration;
+
+/// The servers that `pool create` records for `pool format`, one per line.
+const SERVER_LIST_FILE_NAME: &str = "servers.txt";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Generate the keys of a new pool, and a configuration file for each server
+    Create {
+        /// Where to write the files
+        #[arg(long = "output", visible_alias = "dir", value_name = "DIR")]
+        output_directory: PathBuf,
+        /// A data directory on every server. Repeat it for each target
+        #[arg(long = "data-dir", value_name = "DIR", default_value = "/var/lib/epochstore")]
+        data_directories: Vec<PathBuf>,
+        /// The servers. The default port is 7400, and the default fault domain is the host
+        #[arg(required = true, value_name = "HOST[:PORT][@FAULT_DOMAIN]", value_delimiter = ',')]
+        servers: Vec<ServerSpecification>,
+    },
+    /// Initialize the pool on its running servers, and return once it serves
+    Format {
+        /// The list of servers [default: servers.txt beside the pool file]
+        #[arg(long, value_name = "FILE")]
+        servers_file: Option<PathBuf>,
+        /// Count of redundancy groups, which is fixed afterwards [default: chosen from the server count]
+        #[arg(long = "groups", value_name = "N")]
+        group_count: Option<u16>,
+        /// Fail if the pool does not serve after this long
+        #[arg(long, value_name = "SECONDS", value_parser = parse_duration, default_value = "120")]
+        timeout: Duration,
+    },
+    /// Add servers. Each takes its share of the data once it runs
+    Extend {
+        /// The servers. The default port is 7400, and the default fault domain is the host
+        #[arg(required = true, value_name = "HOST[:PORT][@FAULT_DOMAIN]", value_delimiter = ',')]
+        servers: Vec<ServerSpecification>,
+    },
+    /// Move all data off servers, which keep serving it meanwhile. `wait` returns when they are empty
+    Drain(ServerSelection),
+    /// Remove servers at once, and rebuild their data from redundancy
+    Exclude(ServerSelection),
+    /// Return drained or excluded servers to the pool
+    Reintegrate(ServerSelection),
+    /// Verify everything that the servers store, and repair what is corrupt
+    Scrub,
+}
+
+#[derive(clap::Args)]
+pub struct ServerSelection {
+    /// Server ids or addresses, as `status --servers` lists them
+    #[arg(required = true, value_name = "SERVER", value_delimiter = ',')]
+    servers: Vec<String>,
+}
+
+/// `HOST[:PORT][@FAULT_DOMAIN]`. An IPv6 address is in brackets.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ServerSpecification {
+    host: String,
+    port: u16,
+    fault_domain: String,
+}
+
+impl FromStr for ServerSpecification {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (address, fault_domain) =
+            text.split_once('@').map_or((text, None), |(address, name)| (address, Some(name)));
+        let (host, port) = match address.rsplit_once(':') {
+            Some((host, port)) if !address.ends_with(']') => (host, port.parse().unwrap_or(0)),
+            _ => (address, DEFAULT_PORT),
+        };
+        ensure!(port != 0, "the port in {text:?} must be from 1 to 65535");
+        let is_name = host.chars().all(|character| character.is_ascii_alphanumeric() || "-._".contains(character));
+        let is_host_valid = !host.is_empty() && (is_name || format!("{host}:{port}").parse::<SocketAddr>().is_ok());
+        ensure!(is_host_valid && !text.contains(char::is_control), "expected HOST[:PORT][@FAULT_DOMAIN], got {text:?}");
+        Ok(Self { host: host.to_owned(), port, fault_domain: fault_domain.unwrap_or(host).to_owned() })
+    }
+}
+
+impl ServerSpecification {
+    fn get_address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    fn to_new_server(&self) -> NewServer {
+        NewServer { address: self.get_address(), fault_domain: self.fault_domain.clone() }
+    }
+
+    /// A server with an IP address binds only that address. One with a host name binds all IPv4 interfaces.
+    fn get_listen_address(&self) -> SocketAddr {
+        let interface = if self.host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        self.get_address().parse().unwrap_or(SocketAddr::new(IpAddr::V4(interface), self.port))
+    }
+}
+
+pub async fn run_command(context: &Context, command: Command) -> Result<()> {
+    match command {
+        Command::Create { output_directory, data_directories, servers } => {
+            create_pool_files(&output_directory, &data_directories, &servers)
+        }
+        Command::Format { servers_file, group_count, timeout } => {
+            let default_path = context.get_pool_path()?.with_file_name(SERVER_LIST_FILE_NAME);
+            format_pool(context, &servers_file.unwrap_or(default_path), group_count, timeout).await
+        }
+        Command::Extend { servers } => {
+            let servers = servers.iter().map(ServerSpecification::to_new_server).collect();
+            Ok(context.connect_pool().await?.extend(servers).await?)
+        }
+        Command::Drain(selection) => {
+            let (pool, servers) = resolve_servers(context, selection).await?;
+            context.confirm_action(&format!("Drain servers {}", format_list(&servers)))?;
+            Ok(pool.drain_servers(servers).await?)
+        }
+        Command::Exclude(selection) => {
+            let (pool, servers) = resolve_servers(context, selection).await?;
+            context.confirm_action(&format!("Exclude servers {} and rebuild their data", format_list(&servers)))?;
+            Ok(pool.exclude_servers(servers).await?)
+        }
+        Command::Reintegrate(selection) => {
+            let (pool, servers) = resolve_servers(context, selection).await?;
+            Ok(pool.reintegrate_servers(servers).await?)
+        }
+        Command::Scrub => scrub_pool(&context.connect_pool().await?).await,
+    }
+}
+
+fn create_pool_files(directory: &Path, data_directories: &[PathBuf], servers: &[ServerSpecification]) -> Result<()> {
+    ensure!(
+        servers.len() >= SERVER_COUNT_MIN,
+        "a pool needs at least {SERVER_COUNT_MIN} servers, got {}",
+        servers.len()
+    );
+    let addresses: Vec<_> = servers.iter().map(ServerSpecification::get_address).collect();
+    let mut seen_addresses = BTreeSet::new();
+    for address in &addresses {
+        ensure!(seen_addresses.insert(address), "server {address} is listed twice");
+    }
+    create_private_directory(directory)?;
+    write_key_files(directory, addresses)?;
+
+    let mut rows = Vec::new();
+    for (index, server) in servers.iter().enumerate() {
+        // Servers on one host cannot share a directory.
+        let is_host_shared = servers.iter().filter(|other| other.host == server.host).count() > 1;
+        let resolve = |path: &PathBuf| if is_host_shared { path.join(server.port.to_string()) } else { path.clone() };
+        let config = ServerConfig {
+            listen: server.get_listen_address(),
+            advertise: Some(server.get_address()),
+            ..ServerConfig::new(SERVER_KEY_FILE_NAME.into(), data_directories.iter().map(resolve).collect())
+        };
+        let path = directory.join(format!("server-{index}.toml"));
+        config.save(&path)?;
+        rows.push([server.get_address(), path.display().to_string()]);
+    }
+    let list: String =
+        servers.iter().map(|server| format!("{}@{}\n", server.get_address(), server.fault_domain)).collect();
+    let list_path = directory.join(SERVER_LIST_FILE_NAME);
+    std::fs::write(&list_path, list).with_context(|| format!("cannot write {}", list_path.display()))?;
+    print_table(["SERVER", "CONFIGURATION"], rows)?;
+    eprintln!(
+        "Copy {SERVER_KEY_FILE_NAME} and each server's configuration to one directory on its host, run \
+         `epochstore server --config FILE` there, and then run `epochstore pool format --pool {}`.",
+        directory.join(POOL_FILE_NAME).display()
+    );
+    Ok(())
+}
+
+async fn format_pool(context: &Context, list_path: &Path, group_count: Option<u16>, timeout: Duration) -> Result<()> {
+    let describe_list = || format!("server list {}", list_path.display());
+    let list = std::fs::read_to_string(list_path).with_context(describe_list)?;
+    let lines = list.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let servers = lines.map(|line| Ok(line.parse::<ServerSpecification>()?.to_new_server()));
+    let servers = servers.collect::<Result<Vec<_>>>().with_context(describe_list)?;
+    let (server_count, start_time) = (servers.len(), Instant::now());
+    let spinner = start_spinner(format!("formatting a pool of {server_count} servers"));
+    Pool::format(context.load_pool_file()?.credential, servers, group_count, timeout).await?;
+    let pool = context.connect_pool().await?;
+    let status = pool.wait_until_serving(server_count, timeout.saturating_sub(start_time.elapsed())).await?;
+    drop(spinner);
+    print_line(format!("pool {} serves with {server_count} servers and {} groups", status.pool_id, status.group_count))
+}
+
+async fn resolve_servers(context: &Context, selection: ServerSelection) -> Result<(Pool, Vec<ServerId>)> {
+    let pool = context.connect_pool().await?;
+    let placement = pool.get_session().get_placement();
+    let map = placement.get_map();
+    let resolve = |text: &String| {
+        let by_id = text.parse().ok().map(ServerId).filter(|&server| map.get_server(server).is_some());
+        let server = by_id.or_else(|| map.find_server(text).map(|(server, _)| server));
+        server.with_context(|| format!("the pool has no server {text:?}; see `epochstore status --servers`"))
+    };
+    let servers = selection.servers.iter().map(resolve).collect::<Result<_>>()?;
+    Ok((pool, servers))
+}
+
+async fn scrub_pool(pool: &Pool) -> Result<()> {
+    let spinner = start_spinner("scrubbing");
+    let before = pool.get_status().await?;
+    pool.scrub().await?;
+    let after = pool.get_status().await?;
+    drop(spinner);
+    print_line(format!(
+        "scrubbed {}; found {} corrupt fragments; {} stripes are degraded",
+        format_bytes(after.scrubbed_bytes.saturating_sub(before.scrubbed_bytes)),
+        after.corrupt_fragment_count.saturating_sub(before.corrupt_fragment_count),
+        after.degraded_stripe_count
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn server_specifications_have_defaults_and_are_validated() {
+        for (text, address, fault_domain, listen) in [
+            ("node1", "node1:7400", "node1", "0.0.0.0:7400"),
+            ("127.0.0.2:9@rack-a", "127.0.0.2:9", "rack-a", "127.0.0.2:9"),
+            ("[::1]", "[::1]:7400", "[::1]", "[::1]:7400"),
+            ("localhost:9@", "localhost:9", "", "127.0.0.1:9"),
+        ] {
+            let server: ServerSpecification = text.parse().unwrap();
+            assert_eq!((server.get_address().as_str(), server.fault_domain.as_str()), (address, fault_domain));
+            assert_eq!(server.get_listen_address().to_string(), listen);
+        }
+        for text in ["", ":9", "node:0", "node:65536", "node:x", "::1", "a b", "node@a\nb"] {
+            assert!(text.parse::<ServerSpecification>().is_err(), "{text:?}");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! `server`: one server in the foreground.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use epochstore_server::{ServerConfig, parse_size, run_server};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A TOML file with the settings. Flags override its values
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The pool file with the server credential
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// A data directory. Repeat it for each target, always in the same order
+    #[arg(long = "directory", visible_alias = "dir", value_name = "DIR")]
+    directories: Vec<PathBuf>,
+    /// The TCP and UDP address to bind [default: 127.0.0.1:7400]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The address under which the pool map lists this server [default: the value of --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Seed addresses besides those in the key file
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    seeds: Vec<String>,
+    /// Bytes that each target may use [default: the file system's free space]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    capacity: Option<u64>,
+    /// The address of the Prometheus endpoint [default: a free loopback port]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// The format of the log on stderr
+    #[arg(long, value_enum, env = "EPOCHSTORE_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// Log levels, overall and per module
+    #[arg(long, env = "EPOCHSTORE_LOG", value_name = "FILTER", default_value = "info,openraft=off")]
+    log_level: Targets,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    /// One line of key=value fields per event
+    Text,
+    /// One JSON object per event
+    Json,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let registry = tracing_subscriber::registry().with(arguments.log_level.clone());
+    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    match arguments.log_format {
+        LogFormat::Text => registry.with(layer).init(),
+        LogFormat::Json => registry.with(layer.json().flatten_event(true)).init(),
+    }
+    Ok(run_server(build_config(arguments)?)?)
+}
+
+fn build_config(arguments: Arguments) -> Result<ServerConfig> {
+    let mut config = match (&arguments.config, &arguments.key_file) {
+        (Some(path), _) => ServerConfig::load(path)?,
+        (None, Some(key_file)) => ServerConfig::new(key_file.clone(), Vec::new()),
+        (None, None) => bail!("pass --config FILE, or --key-file FILE and --directory DIR"),
+    };
+    if !arguments.directories.is_empty() {
+        config.directories = arguments.directories;
+    }
+    config.key_file = arguments.key_file.unwrap_or(config.key_file);
+    config.listen = arguments.listen.unwrap_or(config.listen);
+    config.advertise = arguments.advertise.or(config.advertise);
+    config.seeds.extend(arguments.seeds);
+    config.capacity = arguments.capacity.or(config.capacity);
+    config.metrics_listen = arguments.metrics_listen.unwrap_or(config.metrics_listen);
+    Ok(config)
+}

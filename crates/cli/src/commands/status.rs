@@ -1,0 +1,169 @@
+//! `status`: the pool's health and space.
+
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use anyhow::Result;
+use epochstore_client::{ContainerSpace, Error, PoolStatus, ServerId, ServerSummary};
+use indicatif::HumanDuration;
+
+use crate::context::Context;
+use crate::output::{format_bytes, format_list, format_table, print_line};
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+/// Longer lists of servers are abbreviated. `--servers` and `--json` show all.
+const LISTED_SERVER_COUNT_MAX: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print one JSON object; with --watch, one per line
+    #[arg(long)]
+    json: bool,
+    /// Refresh every second
+    #[arg(long)]
+    watch: bool,
+    /// Also list every server
+    #[arg(long)]
+    servers: bool,
+}
+
+pub async fn run_command(context: &Context, arguments: Arguments) -> Result<()> {
+    let pool = context.connect_pool().await?;
+    let is_redrawn = arguments.watch && !arguments.json && io::stdout().is_terminal();
+    let prefix = if is_redrawn { CLEAR_SCREEN } else { "" };
+    loop {
+        match pool.get_status().await {
+            Ok(status) if arguments.json => print_line(serde_json::to_string(&status)?)?,
+            Ok(status) => print_line(format!("{prefix}{}", format_status(&status, arguments.servers)))?,
+            Err(error @ Error::Unavailable(_)) if arguments.watch => eprintln!("{prefix}{error}"),
+            Err(error) => return Err(error.into()),
+        }
+        if !arguments.watch {
+            return Ok(());
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+}
+
+fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
+    let service = status.service_leader.map_or("no leader".to_owned(), |leader| {
+        format!("leader {leader}, voters {}", format_list(&status.service_voters))
+    });
+    let servers = format!(
+        "{} up, {} down, {} draining, {} excluded",
+        status.servers_up, status.servers_down, status.servers_draining, status.servers_excluded
+    );
+    let space = [status.live_bytes, status.stored_bytes, status.used_bytes, status.available_bytes].map(format_bytes);
+    let [live, stored, used, available] = space;
+    let fields = [
+        ("pool", Some(format!("{}, map version {}", status.pool_id, status.map_version))),
+        ("health", Some(describe_health(status))),
+        ("servers", Some(servers)),
+        ("down", describe_servers(status, &status.down_servers)),
+        ("unresponsive", describe_servers(status, &status.unresponsive_servers)),
+        ("slow", describe_servers(status, &status.slow_servers)),
+        ("pool service", Some(service)),
+        ("rebuild", describe_rebuild(status)),
+        (
+            "corruption",
+            (status.corrupt_fragment_count > 0).then(|| format!("{} fragments found", status.corrupt_fragment_count)),
+        ),
+        ("space", Some(format!("{live} live, {stored} stored, {used} of disk used, {available} available"))),
+        ("index", Some(format!("{} entries, {} stripes", status.index_entry_count, status.stripe_count))),
+    ];
+    let lines: Vec<_> = fields.into_iter().filter_map(|(name, value)| Some(format!("{name:14}{}", value?))).collect();
+    let mut sections = vec![lines.join("\n")];
+    if !status.containers.is_empty() {
+        let header = ["CONTAINER", "LIVE", "STORED", "INDEX_ENTRIES", "SNAPSHOTS"];
+        sections.push(format_table(header, status.containers.iter().map(format_container_row).collect()));
+    }
+    if is_server_table_shown {
+        let header =
+            ["SERVER", "ADDRESS", "FAULT_DOMAIN", "STATE", "LED_GROUPS", "USED", "AVAILABLE", "COMMIT", "METRICS"];
+        sections.push(format_table(header, status.servers.iter().map(format_server_row).collect()));
+    }
+    sections.join("\n\n")
+}
+
+fn describe_health(status: &PoolStatus) -> String {
+    if status.unserved_group_count > 0 {
+        return format!("unavailable: {} of {} groups are not served", status.unserved_group_count, status.group_count);
+    }
+    let is_degraded = status.degraded_stripe_count > 0
+        || !status.unresponsive_servers.is_empty()
+        || status.servers_down > 0
+        || status.service_leader.is_none();
+    let state = if is_degraded { "degraded" } else { "healthy" };
+    match status.tolerated_failure_count {
+        0 => format!("{state}; tolerates no further server failure"),
+        1 => format!("{state}; tolerates 1 more server failure"),
+        count => format!("{state}; tolerates {count} more server failures"),
+    }
+}
+
+fn describe_servers(status: &PoolStatus, servers: &[ServerId]) -> Option<String> {
+    let summaries = status.servers.iter().filter(|summary| servers.contains(&summary.id));
+    let list = format_list(
+        summaries.take(LISTED_SERVER_COUNT_MAX).map(|server| format!("{} ({})", server.id, server.address)),
+    );
+    match servers.len() {
+        0 => None,
+        1..=LISTED_SERVER_COUNT_MAX => Some(list),
+        count => Some(format!("{list} and {} more", count - LISTED_SERVER_COUNT_MAX)),
+    }
+}
+
+fn describe_rebuild(status: &PoolStatus) -> Option<String> {
+    let PoolStatus { degraded_stripe_count, misplaced_stripe_count, rebuilt_stripes_per_second, .. } = *status;
+    let remaining_time = status.rebuild_seconds_remaining.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let progress = remaining_time.map_or("waiting".to_owned(), |time| {
+        format!("{rebuilt_stripes_per_second} stripes/s, {} remaining", HumanDuration(time))
+    });
+    (degraded_stripe_count + misplaced_stripe_count > 0)
+        .then(|| format!("{degraded_stripe_count} degraded and {misplaced_stripe_count} misplaced stripes; {progress}"))
+}
+
+fn format_container_row(space: &ContainerSpace) -> [String; 5] {
+    [
+        space.name.clone().unwrap_or_else(|| format!("(id {})", space.id)),
+        format_bytes(space.live_bytes),
+        format_bytes(space.stored_bytes),
+        space.index_entry_count.to_string(),
+        space.snapshot_count.to_string(),
+    ]
+}
+
+fn format_server_row(server: &ServerSummary) -> [String; 9] {
+    let or_dash = |value: Option<String>| value.filter(|text| !text.is_empty()).unwrap_or_else(|| "-".to_owned());
+    [
+        server.id.to_string(),
+        server.address.clone(),
+        or_dash(Some(server.fault_domain.clone())),
+        format!("{:?}", server.state).to_lowercase(),
+        server.led_group_count.to_string(),
+        or_dash(server.storage.map(|storage| format_bytes(storage.used_bytes))),
+        or_dash(server.storage.map(|storage| format_bytes(storage.available_bytes))),
+        or_dash(server.storage.map(|storage| format!("{:.1} ms", storage.commit_latency_microseconds as f64 / 1e3))),
+        or_dash(server.metrics_address.clone()),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rebuild_is_shown_with_its_remaining_time() {
+        let status = PoolStatus {
+            degraded_stripe_count: 300,
+            rebuilt_stripes_per_second: 10,
+            rebuild_seconds_remaining: Some(30.0),
+            tolerated_failure_count: 1,
+            ..PoolStatus::default()
+        };
+        let text = format_status(&status, false);
+        assert!(text.contains("degraded; tolerates 1 more server failure\n"), "{text}");
+        assert!(text.contains("300 degraded and 0 misplaced stripes; 10 stripes/s, 30 seconds remaining"), "{text}");
+    }
+}

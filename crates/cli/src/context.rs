@@ -1,0 +1,48 @@
+//! The options that every command shares.
+
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use epochstore_client::{Container, Pool, PoolFile};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct Context {
+    /// The pool file, with seed addresses and a credential
+    #[arg(long, global = true, env = "EPOCHSTORE_POOL", value_name = "FILE")]
+    pub pool: Option<PathBuf>,
+    /// Do not ask for confirmation on a terminal
+    #[arg(long, short, global = true)]
+    yes: bool,
+}
+
+impl Context {
+    pub fn get_pool_path(&self) -> Result<&Path> {
+        self.pool.as_deref().context("no pool is named: pass --pool FILE or set EPOCHSTORE_POOL")
+    }
+
+    pub fn load_pool_file(&self) -> Result<PoolFile> {
+        Ok(PoolFile::load(self.get_pool_path()?)?)
+    }
+
+    pub async fn connect_pool(&self) -> Result<Pool> {
+        Ok(Pool::connect(self.get_pool_path()?).await?)
+    }
+
+    pub async fn open_container(&self, name: &str) -> Result<Container> {
+        Ok(self.connect_pool().await?.open_container(name).await?)
+    }
+
+    /// Fails unless the user agrees to a destructive `action`. Scripts have no terminal, and are not asked.
+    pub fn confirm_action(&self, action: &str) -> Result<()> {
+        if self.yes || !io::stdin().is_terminal() || !io::stderr().is_terminal() {
+            return Ok(());
+        }
+        eprint!("{action}? [y/N] ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "cancelled; nothing was changed");
+        Ok(())
+    }
+}

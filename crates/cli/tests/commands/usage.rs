@@ -1,0 +1,30 @@
+//! Errors that need no pool.
+
+use crate::support::Shell;
+
+#[test]
+fn invalid_arguments_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("typo.toml"), "key_fil = 'key.toml'").unwrap();
+    for (line, expected) in [
+        ("status", "pool file pool.toml"),
+        ("status --pool typo.toml", "unknown field `key_fil`"),
+        ("server --config typo.toml", "unknown field `key_fil`"),
+        ("server", "--config FILE"),
+        ("server --key-file key.toml", "directories must list"),
+        ("cluster start --dir new --servers 4", "server_count must be from 5"),
+        ("cluster start --dir new --base-port 65530", "base_port=65530"),
+        ("cluster stop --dir new", "not found"),
+        ("pool create --output new localhost:1", "at least 5 servers"),
+        ("pool create --output new localhost,localhost,localhost,localhost,localhost", "twice"),
+        ("get storm", "CONTAINER/ARRAY"),
+        ("get storm/a --length 5parsecs", "expected a size"),
+        ("get storm/a --snapshot s --epoch 1", "cannot be used with"),
+        ("container create storm --redundancy 16+3", "two parities"),
+        ("wait --timeout soon", "expected seconds"),
+        ("credential revoke 12", "16 hexadecimal digits"),
+    ] {
+        Shell(directory.path()).assert_failure(line, expected);
+    }
+    assert!(!directory.path().join("new").exists());
+}
