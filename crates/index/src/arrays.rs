@@ -5,13 +5,12 @@
 
 use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, Extent, ObjectId};
 
-use crate::bounds::{Bounds, subtract_holes};
+use crate::bounds::Bounds;
 use crate::chunk::ChunkKey;
 use crate::container::{Container, PunchScope, StripeSlots};
 use crate::piece::{Filter, Footprint, Piece};
 use crate::retention::make_piece_expiry;
 use crate::stripes::{ExtentRef, StoredExtent};
-use crate::tree::PieceTree;
 
 impl Container {
     pub fn write_extent(&mut self, object: ObjectId, extent: &Extent, slots: &StripeSlots, epoch: Epoch) {
@@ -71,7 +70,7 @@ impl Container {
         Some(piece)
     }
 
-    /// Removes the reference of a detached piece. `may_lose_bytes` is false if other pieces cover all its bytes.
+    /// Removes the reference of a detached piece. `may_lose_bytes` makes a retention step measure the extent.
     pub fn release_extent(&mut self, extent: ExtentRef, may_lose_bytes: bool) {
         if !self.stripes.remove_reference(extent) {
             self.unmeasured_extents.remove(&extent);
@@ -96,36 +95,19 @@ impl Container {
         }
     }
 
-    /// Returns disjoint boxes that cover all pieces of an array's `extent`, each with the version of one such piece,
-    /// and the count of pieces that were examined.
-    pub fn find_live_parts(&self, extent: ExtentRef) -> (Vec<Piece>, usize) {
+    /// Returns the pieces of an array's `extent`, and the count of pieces that were examined.
+    pub fn find_pieces_of_extent(&self, extent: ExtentRef) -> (Vec<&Piece>, usize) {
         let stored = self.stripes.get_extent(extent);
-        let filter =
-            Filter { write_epoch_max: self.stripes.get_stripe(extent.slot).epoch, ..Filter::new(&stored.bounds) };
-        let mut pieces = self.chunks.slab[stored.chunk_slot].find_pieces(&filter);
+        let mut pieces =
+            self.chunks.slab[stored.chunk_slot].find_pieces(&self.select_references(extent, &stored.bounds));
         let examined_count = pieces.len();
         pieces.retain(|piece| piece.extent == extent);
-        // A remainder lies inside the piece that it was cut from, so in this order most pieces add one part or none.
-        pieces.sort_unstable_by_key(|&piece| (std::cmp::Reverse(piece.footprint.bounds.get_byte_count()), piece));
-        let (mut parts, mut covered) = (Vec::new(), PieceTree::default());
-        for piece in pieces {
-            let bounds = &piece.footprint.bounds;
-            let mut holes = Vec::new();
-            covered.collect_into(&Filter::new(bounds), &mut holes);
-            for part in subtract_holes(bounds.to_box(), holes.iter().map(|hole| &hole.footprint.bounds).collect()) {
-                covered.insert(Piece::new((&part).into(), Epoch::ZERO, extent));
-                parts.push(piece.with_bounds((&part).into()));
-            }
-        }
-        (parts, examined_count)
+        (pieces, examined_count)
     }
 
-    /// Computes the live bytes of an array's `extent`, and returns the count of pieces that were examined.
-    pub fn measure_extent(&mut self, extent: ExtentRef) -> usize {
-        let (parts, examined_count) = self.find_live_parts(extent);
-        let live_bytes: u64 = parts.iter().map(|part| part.footprint.bounds.get_byte_count()).sum();
-        self.stripes.set_live_bytes(extent, live_bytes as u32);
-        examined_count
+    /// Returns a filter that all pieces of `extent` in `bounds` match, and that excludes newer writes.
+    pub fn select_references<'a>(&self, extent: ExtentRef, bounds: &'a Bounds) -> Filter<'a> {
+        Filter { write_epoch_max: self.stripes.get_stripe(extent.slot).epoch, ..Filter::new(bounds) }
     }
 
     /// Adds the first piece of a write or a punch. If higher epochs are already applied, they hide it in turn.

@@ -24,7 +24,12 @@ impl Bounds {
 
     /// Compares the leading dimensions only, so empty `spans` overlap every box.
     pub fn overlaps(&self, spans: &[Span]) -> bool {
-        self.iter().zip(spans).all(|(left, right)| left.start < right.get_end() && right.start < left.get_end())
+        let is_overlapping =
+            |(left, right): (&Span, &Span)| left.start < right.get_end() && right.start < left.get_end();
+        match (self, spans) {
+            (Self::Linear(left), [right]) => is_overlapping((left, right)),
+            _ => self.iter().zip(spans).all(is_overlapping),
+        }
     }
 
     pub fn contains(&self, spans: &[Span]) -> bool {

@@ -16,6 +16,7 @@ mod changes;
 mod checkpoint;
 mod chunk;
 mod container;
+mod coverage;
 mod group_index;
 mod holder_lists;
 mod intent;

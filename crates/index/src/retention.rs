@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
 use crate::container::{Container, PunchScope};
+use crate::coverage::count_covered_bytes;
 use crate::piece::{Footprint, LAST_EPOCH};
 use crate::waste::clamp_data_count;
 
@@ -87,7 +88,9 @@ impl Container {
             if let Some(expiry) = self.advance_sweep() {
                 self.expire_subject(expiry);
             } else if let Some(extent) = self.unmeasured_extents.pop_first() {
-                examined_count += self.measure_extent(extent);
+                let (pieces, search_count) = self.find_pieces_of_extent(extent);
+                examined_count += search_count;
+                self.stripes.set_live_bytes(extent, count_covered_bytes(pieces));
             } else {
                 break;
             }

@@ -11,6 +11,7 @@ use epochstore_protocol::{ContainerId, Epoch, FRAGMENT_BYTES_MAX, Result, Span, 
 use crate::RewritePlan;
 use crate::bounds::Bounds;
 use crate::container::Container;
+use crate::coverage::{compute_cover, sum_bytes};
 use crate::piece::Piece;
 use crate::records::{MergeProgress, SwapPart, SwapTarget};
 use crate::stripes::{ExtentRef, Origin};
@@ -107,11 +108,9 @@ impl Container {
                 let ranges = self.find_live_ranges(extent).into_iter();
                 ranges.map(|range| Piece::new(Bounds::Linear(range), Epoch::ZERO, extent)).collect()
             } else {
-                self.find_live_parts(extent).0
+                compute_cover(self.find_pieces_of_extent(extent).0, PART_COUNT_MAX)
             };
-            if parts.iter().map(|part| part.footprint.bounds.get_byte_count()).sum::<u64>()
-                == stored.bounds.get_byte_count()
-            {
+            if sum_bytes(&parts) == stored.bounds.get_byte_count() {
                 parts = vec![parts[0].with_bounds(stored.bounds.clone())];
             }
             parts.into_iter().try_for_each(|part| selection.add_part(part))?;

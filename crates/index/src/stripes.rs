@@ -308,11 +308,22 @@ impl StripeTable {
         is_referenced
     }
 
-    pub fn set_live_bytes(&mut self, extent: ExtentRef, live_bytes: u32) {
+    /// A referenced extent keeps at least one live byte, so only [`Self::remove_reference`] can free a stripe.
+    pub fn set_live_bytes(&mut self, extent: ExtentRef, live_bytes: u64) {
         self.modify_stripe(extent.slot, |stripe| {
-            let old_bytes = std::mem::replace(&mut stripe.extents[extent.index as usize].live_bytes, live_bytes);
-            stripe.live_bytes = stripe.live_bytes - old_bytes + live_bytes;
+            let stored = &mut stripe.extents[extent.index as usize];
+            stripe.live_bytes -= stored.live_bytes;
+            stored.live_bytes =
+                live_bytes.clamp(stored.reference_count.min(1).into(), stored.bounds.get_byte_count()) as u32;
+            stripe.live_bytes += stored.live_bytes;
         });
+    }
+
+    /// Accounts for bytes that a swap moved out of `extent`, unless that left it unreferenced.
+    pub fn subtract_live_bytes(&mut self, extent: ExtentRef, moved_bytes: u64) {
+        if let Some(stored) = self.find_extent(extent).filter(|stored| stored.reference_count > 0) {
+            self.set_live_bytes(extent, u64::from(stored.live_bytes).saturating_sub(moved_bytes));
+        }
     }
 
     /// Returns the stripes that were freed since the last call, in ascending id order.

@@ -10,7 +10,8 @@ use crate::Swap;
 use crate::bounds::Bounds;
 use crate::chunk::ChunkKey;
 use crate::container::Container;
-use crate::piece::{Filter, Piece};
+use crate::coverage::count_covered_bytes;
+use crate::piece::Piece;
 use crate::records::{SwapPart, SwapTarget};
 use crate::rewrite::{PART_COUNT_MAX, get_payload_bytes_max};
 use crate::stripes::{ExtentRef, Origin, StoredExtent};
@@ -36,7 +37,7 @@ impl Container {
     }
 
     fn swap_targets(&mut self, slot: u32, targets: &[SwapTarget]) {
-        let (mut offset, mut changed_extents) = (0, Vec::new());
+        let mut offset = 0;
         for target in targets {
             let make_extent =
                 |chunk_slot| StoredExtent::new(target.bounds.clone(), offset, target.checksum, chunk_slot);
@@ -45,17 +46,11 @@ impl Container {
                 Some((object, chunk)) => {
                     let key = ChunkKey { object, chunk, dimension_count: target.bounds.len() as u8 };
                     if let Some(&chunk_slot) = self.chunks.slots.get(&key) {
-                        self.swap_pieces(&target.parts, slot, make_extent(Some(chunk_slot)), &mut changed_extents);
+                        self.swap_pieces(&target.parts, slot, make_extent(Some(chunk_slot)));
                     }
                 }
             }
             offset += target.bounds.get_byte_count() as u32;
-        }
-        // The next plan depends on the live bytes, so they cannot wait for a retention step.
-        for extent in changed_extents {
-            if self.unmeasured_extents.remove(&extent) {
-                self.measure_extent(extent);
-            }
         }
     }
 
@@ -67,49 +62,43 @@ impl Container {
         (is_same_owner && source.reference_count > 0 && !self.stripes.get_stripe(extent.slot).is_held).then_some(extent)
     }
 
-    /// Appends to `changed_extents` those whose live bytes need measuring.
-    fn swap_pieces(
-        &mut self,
-        parts: &[SwapPart],
-        slot: u32,
-        target: StoredExtent,
-        changed_extents: &mut Vec<ExtentRef>,
-    ) {
-        let (chunk_slot, mut moved) = (target.chunk_slot, Vec::new());
+    fn swap_pieces(&mut self, parts: &[SwapPart], slot: u32, target: StoredExtent) {
+        let (chunk_slot, mut moved, mut live_bytes) = (target.chunk_slot, Vec::new(), 0);
         for part in parts {
             let Some(source) = self.find_source(part, &target) else { continue };
-            changed_extents.push(source);
-            let filter =
-                Filter { write_epoch_max: self.stripes.get_stripe(source.slot).epoch, ..Filter::new(&part.bounds) };
-            let part_box = part.bounds.to_box();
-            for found in self.chunks.slab[chunk_slot].copy_pieces(&filter, |piece| piece.extent == source) {
-                let Some(piece) = self.detach_piece(chunk_slot, &found.footprint) else { continue };
-                // An unreadable piece is dropped here, because a sweep may already have passed the keys of its parts.
-                if self.is_interval_readable(piece.footprint.start, piece.footprint.end) {
-                    self.insert_remainders(chunk_slot, &piece, &part_box);
-                    let common = piece.footprint.bounds.to_box().intersect(&part_box);
-                    moved.extend(common.map(|common| piece.with_bounds((&common).into())));
-                }
-                self.release_extent(source, true);
-            }
+            let pieces = self.cut_out_pieces(chunk_slot, source, &part.bounds);
+            let moved_bytes = count_covered_bytes(pieces.iter().collect());
+            self.stripes.subtract_live_bytes(source, moved_bytes);
+            live_bytes += moved_bytes;
+            moved.extend(pieces);
         }
         if moved.is_empty() {
             return self.remove_chunk_if_empty(chunk_slot);
         }
-        let target_bounds = target.bounds.clone();
         let extent = self.stripes.add_extent(slot, target);
-        let mut is_fully_live = false;
         self.sort_for_merge(&mut moved);
-        let runs: Vec<_> = moved.chunk_by(|first, second| self.can_merge(first, second)).collect();
-        for run in runs {
-            let piece = merge_run(run, extent);
-            is_fully_live |= piece.footprint.bounds == target_bounds;
+        let runs = moved.chunk_by(|first, second| self.can_merge(first, second));
+        for piece in runs.map(|run| merge_run(run, extent)).collect::<Vec<_>>() {
             self.insert_piece(chunk_slot, piece);
         }
-        if !is_fully_live && self.stripes.get_extent(extent).reference_count > 0 {
-            self.unmeasured_extents.insert(extent);
-            changed_extents.push(extent);
+        self.stripes.set_live_bytes(extent, live_bytes);
+    }
+
+    /// Removes `bounds` from all pieces of `source`, and returns the removed parts that some read can see.
+    fn cut_out_pieces(&mut self, chunk_slot: u32, source: ExtentRef, bounds: &Bounds) -> Vec<Piece> {
+        let (filter, hole, mut parts) = (self.select_references(source, bounds), bounds.to_box(), Vec::new());
+        for found in self.chunks.slab[chunk_slot].copy_pieces(&filter, |piece| piece.extent == source) {
+            let Some(piece) = self.detach_piece(chunk_slot, &found.footprint) else { continue };
+            // An unreadable piece is dropped here, because a sweep may already have passed the keys of its parts.
+            let is_readable = self.is_interval_readable(piece.footprint.start, piece.footprint.end);
+            if is_readable {
+                self.insert_remainders(chunk_slot, &piece, &hole);
+                let common = piece.footprint.bounds.to_box().intersect(&hole);
+                parts.extend(common.map(|common| piece.with_bounds((&common).into())));
+            }
+            self.release_extent(source, !is_readable);
         }
+        parts
     }
 
     fn swap_value_slices(&mut self, part: &SwapPart, slot: u32, target: StoredExtent) {
@@ -138,9 +127,7 @@ impl Container {
             }
             self.set_version(&key, version.epoch, version.value);
         }
-        if let Some(stored) = self.stripes.find_extent(source).filter(|stored| stored.reference_count > 0) {
-            self.stripes.set_live_bytes(source, stored.live_bytes.saturating_sub(range.length).max(1));
-        }
+        self.stripes.subtract_live_bytes(source, range.length.into());
     }
 }
 

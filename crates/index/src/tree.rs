@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::bounds::join_spans;
+use crate::bounds::{Bounds, join_spans};
 use crate::piece::{Filter, Footprint, Piece};
 
 const CHILD_COUNT_MAX: usize = 24;
@@ -228,6 +228,10 @@ fn compute_volume(footprint: &Footprint) -> f64 {
 
 /// Returns the index of the node that grows least by including `footprint`, and among those the smallest.
 fn choose_subtree(nodes: &[Node], footprint: &Footprint) -> usize {
+    if let (Bounds::Linear(span), true) = (&footprint.bounds, footprint.is_latest()) {
+        // The latest pieces of a byte array are disjoint, so the nodes stay ordered like those of a B-tree.
+        return nodes.partition_point(|node| node.envelope.bounds[0].start <= span.start).saturating_sub(1);
+    }
     let (mut best_index, mut best_cost) = (0, (f64::INFINITY, 0.0));
     for (index, node) in nodes.iter().enumerate() {
         let volume = compute_volume(&node.envelope);
@@ -251,7 +255,7 @@ fn split_if_full<T: Child>(children: &mut Vec<T>, envelope: &mut Footprint) -> O
         let (lower, upper) = children.split_at(half);
         (axis, compute_volume(&compute_envelope(lower)) + compute_volume(&compute_envelope(upper)))
     });
-    let (axis, _) = costs.min_by(|left, right| left.1.total_cmp(&right.1))?;
+    let axis = if axis_count == 1 { 0 } else { costs.min_by(|left, right| left.1.total_cmp(&right.1))?.0 };
     sort_along_axis(children, axis);
     let upper = children.split_off(half);
     children.shrink_to_fit();

@@ -1,0 +1,116 @@
+//! The space and entry targets of retention and rewriting.
+
+use epochstore_index::GroupIndex;
+use epochstore_protocol::*;
+use rand::prelude::*;
+
+use crate::fixtures::*;
+
+/// Writes 1 GiB in unaligned pieces of 64 KiB to 4 MiB. Pieces that cross a 64 MiB chunk become two stripes.
+fn write_checkpoint(driver: &mut Driver, rng: &mut StdRng) -> Epoch {
+    for chunk in 0..16 {
+        let mut start = 0;
+        while start < 64 * MIB {
+            let length = ((64.0 * 64f64.powf(rng.random())) as u32 * KIB + 1).min(64 * MIB - start);
+            driver.write(&[make_region(chunk, &[(start, length)])]);
+            start += length;
+        }
+    }
+    driver.last_epoch
+}
+
+#[test]
+fn rotating_checkpoints_frees_space_without_copying() {
+    let (mut driver, mut rng, mut pins) = (Driver::default(), StdRng::seed_from_u64(1), Vec::new());
+    for _ in 0..5 {
+        pins.push(write_checkpoint(&mut driver, &mut rng));
+        let kept_pins = &pins[pins.len().saturating_sub(2)..];
+        assert_eq!(driver.aggregate(kept_pins).plan_count, 0);
+        assert_eq!(driver.get_usage().live_bytes, (kept_pins.len() as u64) << 30);
+    }
+    driver.commit(&make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]));
+    assert_eq!(driver.aggregate(&[]).plan_count, 0);
+    assert_eq!(driver.get_usage(), ContainerUsage { container: CONTAINER, ..Default::default() });
+}
+
+#[test]
+fn pending_work_is_reported_until_it_is_done() {
+    let mut driver = Driver::default();
+    let regions = [make_region(0, &[(0, MIB)])];
+    let pin = driver.write(&regions);
+    assert_eq!(driver.aggregate(&[pin]), AggregationTotals::default());
+    let overwrite_epoch = driver.write(&regions);
+    assert_eq!(driver.get_usage().pending_aggregation_epoch, Some(overwrite_epoch));
+    assert_eq!(driver.index.plan_retention(CONTAINER, &driver.retention, 16), None);
+    assert_eq!(driver.aggregate(&[pin]), AggregationTotals { step_count: 1, ..Default::default() });
+    driver.set_retention(overwrite_epoch, &[]);
+    assert_eq!(driver.get_usage().pending_aggregation_epoch, Some(pin));
+    assert_eq!(driver.aggregate(&[]), AggregationTotals { step_count: 1, freed_stripe_count: 1, ..Default::default() });
+}
+
+#[test]
+fn small_overlapping_writes_aggregate_to_the_targets() {
+    let (mut driver, mut rng, mut pins) = (Driver::default(), StdRng::seed_from_u64(2), Vec::new());
+    for round in 0..6 {
+        for _ in 0..10_000 {
+            driver.write(&[draw_zipf_range(&mut rng, 4096)]);
+        }
+        pins.push(driver.last_epoch);
+        if round % 2 == 1 {
+            pins.remove(rng.random_range(0..pins.len() - 1));
+        }
+        driver.aggregate(&pins);
+    }
+    driver.aggregate(&[driver.last_epoch]);
+    let visible = driver.find_extents(vec![make_region(0, &[(0, 32 * MIB)])], driver.last_epoch).unwrap();
+    let run_count = visible.chunk_by(|left, right| left.visible.0[0].get_end() == right.visible.0[0].start).count();
+    let usage = driver.get_usage();
+    assert_eq!(usage.live_bytes, visible.iter().map(|part| part.visible.get_byte_count()).sum::<u64>());
+    assert!(usage.index_entry_count <= 2 * run_count as u64, "run_count={run_count} {usage:?}");
+    assert!(usage.stored_bytes <= usage.live_bytes * 5 / 4, "{usage:?}");
+}
+
+#[test]
+fn adjacent_extents_merge_only_without_a_pin_between_them() {
+    let mut driver = Driver::default();
+    let epochs: Vec<_> = (0..100).map(|row| driver.write(&[make_region(0, &[(row, 1), (0, 100)])])).collect();
+    driver.aggregate(&[epochs[49]]);
+    assert_eq!(driver.get_usage().index_entry_count, 2);
+    driver.aggregate(&[]);
+    assert_eq!(driver.get_usage().index_entry_count, 1);
+}
+
+#[test]
+fn a_replica_restored_between_steps_does_the_same_work() {
+    let (mut driver, mut rng) = (Driver::default(), StdRng::seed_from_u64(3));
+    for _ in 0..12_000 {
+        driver.write(&[draw_zipf_range(&mut rng, 4096)]);
+    }
+    driver.set_retention(make_epoch(11_000), &[make_epoch(4000)]);
+    let (mut restored, mut totals) = (driver.clone(), [AggregationTotals::default(), AggregationTotals::default()]);
+    while driver.run_aggregation_step(&mut totals[0]) {
+        restored.index = GroupIndex::decode(&restored.index.encode()).unwrap();
+        assert!(restored.run_aggregation_step(&mut totals[1]));
+        assert_eq!(totals[0], totals[1]);
+    }
+    assert!(totals[0].step_count > 5 && totals[0].plan_count > 1, "{totals:?}");
+    assert!(driver.index.encode() == restored.index.encode());
+}
+
+#[test]
+fn narrow_stripes_are_kept_when_the_container_allows_no_wider_ones() {
+    let mut driver = Driver::default();
+    for chunk in 0..100 {
+        let mut part = make_write(chunk, OBJECT, &[make_region(chunk.into(), &[(0, 256 * KIB)])]);
+        part.stripes[0].shape.data_count = 1;
+        part.stripes[0].receipts.truncate(3);
+        driver.commit(&make_update(part));
+    }
+    driver.set_retention(driver.last_epoch, &[]);
+    for (data_count_max, expected) in [(1, false), (4, true)] {
+        let step = driver.index.plan_retention(CONTAINER, &driver.retention, data_count_max).unwrap();
+        driver.index.apply_retention(&step);
+        assert_eq!(driver.index.has_rewrite_work(CONTAINER), expected);
+        assert_eq!(driver.get_usage().pending_aggregation_epoch.is_some(), expected);
+    }
+}

@@ -1,0 +1,187 @@
+//! Validation, state checks and intents.
+
+use bytes::Bytes;
+use epochstore_index::IndexUpdate;
+use epochstore_protocol::*;
+
+use crate::fixtures::*;
+use crate::properties::make_commit_id;
+
+pub fn make_key(dkey: &str) -> ValueKey {
+    ValueKey { object: OBJECT, dkey: Bytes::copy_from_slice(dkey.as_bytes()), akey: Bytes::new() }
+}
+
+pub fn make_put(key: ValueKey, byte_count: usize) -> Mutation {
+    Mutation::PutValue { key, value: Value { data: ValueData::Inline(vec![1; byte_count].into()), checksum: 0 } }
+}
+
+fn get_extents(part: &mut CommitPart) -> &mut Vec<Extent> {
+    let Mutation::WriteExtents { extents, .. } = &mut part.writes[0][0] else { unreachable!() };
+    extents
+}
+
+fn replace_extent(part: &mut CommitPart, spans: &[(u32, u32)], offset: u32) {
+    get_extents(part)[1] = Extent::new(CONTAINER, OBJECT, make_region(0, spans), part.stripes[0].id, offset);
+}
+
+fn make_small_write(sequence: u32) -> CommitPart {
+    make_write(sequence, OBJECT, &[make_region(0, &[(0, 10)]), make_region(0, &[(20, 10)])])
+}
+
+#[test]
+fn invalid_parts_are_refused_with_their_cause() {
+    type Damage = fn(&mut CommitPart);
+    let cases: [(&str, Damage); 13] = [
+        ("1 to 65536 writes", |part| part.writes.clear()),
+        ("invalid stripe shape", |part| part.stripes[0].shape.data_count = 0),
+        ("3 fragments but 2 holders", |part| part.stripes[0].receipts.truncate(2)),
+        ("holds two fragments", |part| part.stripes[0].receipts[2] = part.stripes[0].receipts[0]),
+        ("introduced twice", |part| part.stripes.push(part.stripes[0].clone())),
+        ("not introduced", |part| part.stripes.clear()),
+        ("checksum mismatch", |part| get_extents(part)[0].offset = 1),
+        ("non-empty spans", |part| replace_extent(part, &[(0, 0)], 0)),
+        ("does not fit", |part| replace_extent(part, &[(0, 10)], u32::MAX)),
+        ("referenced_bytes=25", |part| replace_extent(part, &[(0, 15)], 0)),
+        ("a box has 2", |part| replace_extent(part, &[(0, 2), (0, 5)], 10)),
+        ("dkey has 4097 bytes", |part| part.writes[0].push(Mutation::PunchValue(make_key(&"k".repeat(4097))))),
+        ("inline value has 2049 bytes", |part| part.writes[0].push(make_put(make_key("k"), 2049))),
+    ];
+    for (expected, damage) in cases {
+        let mut part = make_small_write(1);
+        damage(&mut part);
+        let message = IndexUpdate::new(CONTAINER, part).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn a_used_stripe_id_and_another_dimension_count_are_refused() {
+    let mut driver = Driver::default();
+    driver.commit(&make_update(make_small_write(1)));
+    for part in [make_small_write(1), make_write(2, OBJECT, &[make_region(0, &[(0, 2), (0, 2)])])] {
+        assert!(matches!(driver.index.check_update(&make_update(part), None), Err(Error::InvalidArgument(_))));
+    }
+}
+
+#[test]
+fn each_write_of_a_part_gets_its_own_epoch() {
+    let mut driver = Driver::default();
+    let mut part = make_small_write(1);
+    part.writes.push(vec![Mutation::PunchObject(OBJECT)]);
+    let epoch = driver.commit(&make_update(part));
+    let count_extents = |epoch| driver.find_extents(vec![make_region(0, &[(0, 99)])], epoch).unwrap().len();
+    assert_eq!([epoch, epoch.add_ticks(1)].map(count_extents), [2, 0]);
+}
+
+#[test]
+fn conditions_and_the_write_fence_are_checked() {
+    let mut driver = Driver::default();
+    let epoch = driver.commit(&make_metadata_update(vec![make_put(make_key("k"), 1), Mutation::RaiseWriteFence(5)]));
+    driver.commit(&make_metadata_update(vec![Mutation::RaiseWriteFence(2)]));
+    let check = |dkey, expected_epoch, token| {
+        let update = make_metadata_update(vec![Mutation::Require { key: make_key(dkey), expected_epoch }]);
+        driver.index.check_update(&update, token)
+    };
+    assert_eq!(check("k", Some(epoch), Some(5)), Ok(()));
+    assert_eq!(check("other", None, None), Ok(()));
+    assert_eq!(check("other", None, Some(4)), Err(Error::Fenced { token: 4, fence: 5 }));
+    for (dkey, expected_epoch) in [("k", None), ("k", Some(Epoch(1))), ("other", Some(epoch))] {
+        assert!(matches!(check(dkey, expected_epoch, None), Err(Error::ConditionFailed(_))));
+    }
+}
+
+#[test]
+fn a_destroyed_object_refuses_extents_until_a_rollback_restores_it() {
+    let mut driver = Driver::default();
+    let (pin, write) = (driver.commit(&make_update(make_small_write(1))), make_update(make_small_write(2)));
+    let destroy_epoch = driver.commit(&make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]));
+    assert!(matches!(driver.index.check_update(&write, None), Err(Error::NotFound(_))));
+
+    let mut restored = driver.clone();
+    restored.commit(&make_metadata_update(vec![Mutation::Rollback { object: None, epoch: pin }]));
+    restored.aggregate(&[]);
+    assert_eq!((restored.index.check_update(&write, None), restored.get_usage().live_bytes), (Ok(()), 20));
+
+    driver.aggregate(&[]);
+    assert_eq!(driver.index.check_update(&write, None), Err(Error::StaleHandle { minimum_epoch: destroy_epoch }));
+    assert_eq!(driver.get_usage().index_entry_count, 0);
+}
+
+#[test]
+fn a_write_that_races_with_a_destruction_leaves_no_bytes() {
+    let updates = [make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]), make_update(make_small_write(1))];
+    for order in [[0, 1], [1, 0]] {
+        let mut driver = Driver { last_epoch: make_epoch(9), ..Driver::default() };
+        order
+            .into_iter()
+            .for_each(|index| drop(driver.index.apply_update(&updates[index], make_epoch(1 + index as u32))));
+        driver.aggregate(&[]);
+        assert_eq!(driver.get_usage().stripe_count, 0, "order={order:?}");
+    }
+}
+
+#[test]
+fn an_intent_retains_the_epochs_that_it_needs() {
+    let mut driver = Driver::default();
+    let region = make_region(0, &[(0, MIB)]);
+    let [first, _] = [(); 2].map(|()| driver.write(std::slice::from_ref(&region)));
+    let (id, proposal) = (make_commit_id(1), driver.commit(&make_metadata_update(Vec::new())));
+    driver.index.hold_intent(
+        id,
+        proposal,
+        make_metadata_update(vec![Mutation::Rollback { object: None, epoch: first }]),
+    );
+    driver.last_epoch = make_epoch(9);
+    driver.set_retention(driver.last_epoch, &[]);
+    let step = driver.index.plan_retention(CONTAINER, &driver.retention, 16).unwrap();
+    assert_eq!(driver.index.apply_retention(&step), []);
+    assert_eq!(driver.index.plan_retention(CONTAINER, &driver.retention, 16), None);
+    assert_eq!(driver.index.check_intent(id, None), Ok(()));
+    assert!(driver.find_extents(vec![region.clone()], Epoch(proposal.0 - 1)).is_ok());
+
+    driver.index.commit_intent(id, make_epoch(5));
+    assert_eq!(driver.aggregate(&[]).freed_stripe_count, 1);
+    assert_eq!(driver.find_extents(vec![region.clone()], driver.last_epoch).unwrap()[0].extent.stripe.sequence, 1);
+    assert_eq!(
+        driver.find_extents(vec![region], first),
+        Err(Error::EpochReclaimed { epoch: first, horizon: make_epoch(9) })
+    );
+}
+
+#[test]
+fn only_intents_that_can_change_a_result_overlap() {
+    let mut driver = Driver::default();
+    let (id, proposal, mut part) = (make_commit_id(1), make_epoch(5), make_small_write(1));
+    part.writes[0].push(make_put(make_key("key"), 1));
+    driver.index.hold_intent(id, proposal, make_update(part));
+    let query_extents =
+        |object, chunk, start| Query::Extents { object, regions: vec![make_region(chunk, &[(start, 10)])] };
+    let query_keys = |prefix: &'static str| Query::ListKeys { object: OBJECT, dkey_prefix: prefix.into(), after: None };
+    for (query, is_overlapping) in [
+        (query_extents(OBJECT, 0, 11), true),
+        (query_extents(OBJECT, 0, 10), false),
+        (query_extents(OBJECT, 1, 0), false),
+        (query_extents(ObjectId(8), 0, 0), false),
+        (Query::Values(vec![make_key("key")]), true),
+        (Query::Values(vec![make_key("k")]), false),
+        (query_keys("k"), true),
+        (query_keys("x"), false),
+        (Query::ListChunks { object: OBJECT, before: None, limit: 1 }, true),
+        (Query::Changes { base: Epoch::ZERO, cursor: None }, true),
+    ] {
+        assert_eq!(
+            driver.index.find_overlapping_intents(CONTAINER, &query, proposal) == [id],
+            is_overlapping,
+            "{query:?}"
+        );
+        assert_eq!(driver.index.find_overlapping_intents(CONTAINER, &query, make_epoch(4)), []);
+    }
+    for (mutation, is_blocked) in [
+        (Mutation::Require { key: make_key("key"), expected_epoch: None }, true),
+        (Mutation::Require { key: make_key("k"), expected_epoch: None }, false),
+        (Mutation::Rollback { object: None, epoch: proposal }, true),
+        (Mutation::Rollback { object: None, epoch: make_epoch(4) }, false),
+    ] {
+        assert_eq!(driver.index.find_blocking_intents(&make_metadata_update(vec![mutation])) == [id], is_blocked);
+    }
+}
