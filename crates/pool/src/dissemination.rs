@@ -16,6 +16,8 @@ use crate::node::Node;
 use crate::view::LeaderHint;
 
 const SUCCESSOR_COUNT: usize = 4;
+/// Two failures can disconnect the de Bruijn graphs of 6, 8 and 12 servers, so in a small pool each tells all.
+const COMPLETE_GRAPH_SERVER_COUNT_MAX: usize = 12;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Upper bound of the connections that stay open for fetching.
 const SOURCE_COUNT_MAX: usize = SUCCESSOR_COUNT;
@@ -47,7 +49,8 @@ fn list_successors<'a>(map: &'a PoolMap, own_address: &str) -> Vec<&'a str> {
 }
 
 fn compute_successors(rank: usize, server_count: usize) -> impl Iterator<Item = usize> {
-    (0..SUCCESSOR_COUNT.min(server_count)).map(move |digit| (rank * SUCCESSOR_COUNT + digit) % server_count)
+    let successor_count = if server_count <= COMPLETE_GRAPH_SERVER_COUNT_MAX { server_count } else { SUCCESSOR_COUNT };
+    (0..successor_count).map(move |digit| (rank * SUCCESSOR_COUNT + digit) % server_count)
 }
 
 pub(crate) async fn fetch_updates(node: Arc<Node>) -> Result<()> {
@@ -103,7 +106,7 @@ mod tests {
 
     #[test]
     fn announcement_bypasses_any_two_undetected_failures() {
-        for server_count in [5, 6, 18, 20, 36] {
+        for server_count in 5..=40 {
             for (first, second) in (1..server_count).flat_map(|first| (1..first).map(move |second| (first, second))) {
                 let hop_count = count_hops(server_count, 0, &[first, second]);
                 assert!(hop_count.is_some(), "server_count={server_count} failed={first},{second}");

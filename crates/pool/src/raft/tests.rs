@@ -29,7 +29,8 @@ fn make_log_id(term: u64, index: u64) -> LogId {
     LogId::new(Vote::new(term, 1).leader_id, index)
 }
 
-#[tokio::test]
+// The paused clock skips the suite's sleeps.
+#[tokio::test(start_paused = true)]
 async fn store_passes_the_openraft_conformance_suite() {
     Suite::test_all(TemporaryStoreBuilder).await.unwrap();
 }

@@ -75,7 +75,7 @@ impl Cluster {
     /// Starts servers that are not formatted. Server 0 is the only seed.
     pub fn start_unformatted(server_count: usize) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
-        let _ = tracing_subscriber::fmt().with_env_filter(filter).try_init();
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let mut cluster = Self {
             servers: Vec::new(),
             addresses: Vec::new(),
@@ -184,6 +184,10 @@ impl Cluster {
         self.get_node(index).watch_map().borrow().clone().unwrap()
     }
 
+    pub fn get_latest_map(&self) -> Arc<PoolMap> {
+        self.list_running().into_iter().map(|index| self.get_map(index)).max_by_key(|map| map.version).unwrap()
+    }
+
     pub async fn get_instance(&self, index: usize) -> ServerInstance {
         let registration = timeout(WAIT_TIMEOUT, self.get_node(index).wait_for_registration()).await;
         registration.unwrap_or_else(|_| panic!("server {index} did not register")).unwrap()
@@ -194,7 +198,7 @@ impl Cluster {
         for index in self.list_running() {
             self.get_instance(index).await;
         }
-        let version = self.list_running().into_iter().map(|index| self.get_map(index).version).max().unwrap();
+        let version = self.get_latest_map().version;
         let is_current = |index| self.get_map(index).version >= version;
         wait_until("all servers have the map", || self.list_running().into_iter().all(is_current)).await;
     }

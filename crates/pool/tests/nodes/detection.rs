@@ -29,29 +29,29 @@ async fn paused_leader_goes_down_and_returns_with_the_same_incarnation() {
     let leader = cluster.list_voters().await[0];
     cluster.get_faults(leader).is_paused.store(true, Ordering::Relaxed);
     cluster.wait_for_state(leader, ServerState::Down).await;
-    let version = cluster.get_map(0).version;
+    let version = cluster.get_latest_map().version;
     cluster.create_container("storm").await;
     cluster.get_faults(leader).is_paused.store(false, Ordering::Relaxed);
     // The deposed leader must not answer from its own state.
     cluster.execute(leader, PoolRequest::OpenContainer("storm".into())).await.unwrap();
     cluster.wait_for_state(leader, ServerState::Up).await;
-    let map = cluster.get_map(0);
+    let map = cluster.get_latest_map();
     assert_eq!((map.version.0, map.servers[leader].incarnation), (version.0 + 1, Incarnation(1)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn hung_disk_leads_to_down_unless_all_disks_stall() {
     let cluster = Cluster::start(6).await;
-    let version = cluster.get_map(0).version;
+    let version = cluster.get_latest_map().version;
     (0..6).for_each(|index| *cluster.get_faults(index).disk_stall_start.lock() = Some(Instant::now()));
     sleep(Duration::from_secs(4)).await;
-    assert_eq!(cluster.get_map(0).version, version);
+    assert_eq!(cluster.get_latest_map().version, version);
 
     let leader = cluster.list_voters().await[0];
     (0..6).filter(|&index| index != leader).for_each(|index| *cluster.get_faults(index).disk_stall_start.lock() = None);
     cluster.wait_for_state(leader, ServerState::Down).await;
     cluster.wait_for_voters(&[leader]).await;
-    assert_eq!(cluster.get_map(0).servers[leader].state, ServerState::Down);
+    assert_eq!(cluster.get_latest_map().servers[leader].state, ServerState::Down);
     *cluster.get_faults(leader).disk_stall_start.lock() = None;
     cluster.wait_for_state(leader, ServerState::Up).await;
 }
@@ -60,7 +60,7 @@ async fn hung_disk_leads_to_down_unless_all_disks_stall() {
 async fn reports_exclude_only_the_server_that_answers_no_requests() {
     let cluster = Cluster::start(8).await;
     let victim = cluster.list_voters().await[1];
-    let version = cluster.get_map(0).version;
+    let version = cluster.get_latest_map().version;
     cluster.get_faults(victim).is_ignoring_requests.store(true, Ordering::Relaxed);
     for suspect in 0..8 {
         let instance = cluster.get_instance(suspect).await;
@@ -70,7 +70,7 @@ async fn reports_exclude_only_the_server_that_answers_no_requests() {
         }
     }
     cluster.wait_for_state(victim, ServerState::Down).await;
-    assert_eq!(cluster.get_map(0).version.0, version.0 + 1);
+    assert_eq!(cluster.get_latest_map().version.0, version.0 + 1);
     cluster.get_faults(victim).is_ignoring_requests.store(false, Ordering::Relaxed);
     cluster.wait_for_state(victim, ServerState::Up).await;
 }
@@ -80,7 +80,7 @@ async fn automatic_exclusion_pauses_when_too_many_servers_fail() {
     let mut cluster = Cluster::start(12).await;
     let voters = cluster.list_voters().await;
     cluster.kill_servers((0..12).filter(|index| !voters.contains(index))).await;
-    let count_down = || cluster.get_map(voters[0]).servers.iter().filter(|entry| !entry.is_reachable()).count();
+    let count_down = || cluster.get_latest_map().servers.iter().filter(|entry| !entry.is_reachable()).count();
     wait_until("three servers are down", || count_down() >= 3).await;
     sleep(Duration::from_secs(2)).await;
     assert_eq!(count_down(), 3);
