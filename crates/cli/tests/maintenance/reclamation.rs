@@ -1,0 +1,69 @@
+//! Aggregation, garbage collection and a full pool.
+
+use std::time::Duration;
+
+use epochstore_client::{Error, PoolStatus, Redundancy, ServerId};
+use epochstore_local_cluster::ClusterOptions;
+
+use crate::harness::{ARRAY_BYTES, TestPool};
+
+/// Returns the bytes on holders that no stripe in the index accounts for, apart from checksums.
+fn get_garbage_bytes(status: &PoolStatus) -> u64 {
+    let referenced_bytes: u64 = status.containers.iter().map(|space| space.stored_bytes).sum();
+    status.stored_bytes.saturating_sub(referenced_bytes + referenced_bytes / 100)
+}
+
+#[tokio::test]
+async fn overwritten_and_small_writes_are_compacted_into_wide_stripes() {
+    let mut test = TestPool::start_filled(18).await;
+    test.overwrite_array().await;
+    for first_offset in [0, 1000, 2000] {
+        test.write_ranges((first_offset..ARRAY_BYTES / 4).step_by(3000).map(|offset| (offset, 1500))).await;
+    }
+    let status = test.settle_and_audit().await;
+    assert!(status.rewritten_bytes > 0 && status.index_entry_count < 1000, "{status:?}");
+    assert!(status.stored_bytes <= ARRAY_BYTES as u64 * 5 / 4, "{status:?}");
+    test.pool.delete_container("storm").await.unwrap();
+    test.wait_for_status(|status| status.stored_bytes == 0 && status.containers.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_full_pool_serves_reads_and_accepts_writes_after_a_deletion() {
+    let options = ClusterOptions { server_count: 6, capacity_bytes: Some(32 << 20), ..ClusterOptions::default() };
+    let mut test = TestPool::start(options).await;
+    test.overwrite_array().await;
+    let (payload, container) = (test.create_payload(1 << 20), test.array.get_container().clone());
+    let filler = container.open_or_create_byte_array("filler").await.unwrap();
+    let mut written_bytes = 0;
+    while let Ok(_epoch) = filler.write_bytes(written_bytes, payload.clone()).await.inspect_err(|error| {
+        assert!(matches!(error, Error::NoSpace(_)), "{error}");
+    }) {
+        written_bytes += payload.len() as u64;
+    }
+    assert!(written_bytes > 32 << 20, "written_bytes={written_bytes}");
+    test.verify_contents().await;
+    container.delete_array("filler").await.unwrap();
+    test.settle_and_audit().await;
+    test.overwrite_array().await;
+    test.verify_contents().await;
+}
+
+#[tokio::test]
+#[ignore = "takes two minutes, because it waits for the expiry window"]
+async fn sweeps_delete_uncommitted_missed_and_replaced_copies() {
+    let mut test = TestPool::start_filled(20).await;
+    let (scope, payload) = (test.locate_chunk_scope(0), test.create_payload(2 << 20));
+    test.pool.get_session().store_stripe(scope, Redundancy::default(), vec![payload]).await.unwrap();
+    test.cluster.kill_server(8).unwrap();
+    test.overwrite_array().await;
+    test.settle_and_audit().await;
+    test.start_servers();
+    test.pool.drain_servers(vec![ServerId(9)]).await.unwrap();
+    test.wait_for_status(|status| status.servers_draining == 1).await;
+    assert!(get_garbage_bytes(&test.settle_and_audit().await) > 2 << 20);
+    let is_swept = |status: &PoolStatus| {
+        get_garbage_bytes(status) == 0 && status.servers[9].storage.is_some_and(|storage| storage.fragment_count == 0)
+    };
+    test.wait_for_status_within(Duration::from_secs(180), is_swept).await;
+    test.settle_and_audit().await;
+}

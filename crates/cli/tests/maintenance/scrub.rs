@@ -1,0 +1,68 @@
+//! Corruption on disk, and wrong parity under a valid checksum.
+
+use std::os::unix::fs::FileExt;
+
+use epochstore_protocol::{CopyId, FragmentId, FragmentRequest, StripeLocation, StripeScope};
+use epochstore_stripe::encode_stripe;
+
+use crate::harness::{TestPool, list_files};
+
+/// Returns a settled pool and one of its full-width stripes.
+async fn start_with_wide_stripe() -> (TestPool, StripeScope, StripeLocation) {
+    let test = TestPool::start_filled(8).await;
+    test.settle_and_audit().await;
+    let (scope, stripe) = test.list_stripes().await.into_iter().find(|(_, stripe)| stripe.holders.len() == 8).unwrap();
+    (test, scope, stripe)
+}
+
+/// Flips a bit of a fragment's last block in the files of its running holder.
+async fn corrupt_fragment(test: &TestPool, scope: StripeScope, stripe: &StripeLocation, index: u8) {
+    let stored = test.fetch_fragment(scope, stripe, index).await.unwrap();
+    let pattern = &stored[stored.len() - 64..];
+    let mut match_count = 0;
+    for path in list_files(&test.cluster.get_data_directory(stripe.holders[usize::from(index)].0 as usize)) {
+        let Ok(contents) = std::fs::read(&path) else { continue };
+        for (offset, _) in contents.windows(pattern.len()).enumerate().filter(|(_, window)| *window == pattern) {
+            let file = std::fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(&[pattern[0] ^ 1], offset as u64).unwrap();
+            file.sync_all().unwrap();
+            match_count += 1;
+        }
+    }
+    assert!(match_count > 0, "fragment {index} of {stripe:?} is not in its holder's files");
+}
+
+#[tokio::test]
+async fn a_read_decodes_around_corruption_and_triggers_its_repair() {
+    let (test, scope, stripe) = start_with_wide_stripe().await;
+    corrupt_fragment(&test, scope, &stripe, 1).await;
+    test.verify_contents().await;
+    test.wait_for_status(|status| status.corrupt_fragment_count == 1).await;
+    test.settle_and_audit().await;
+}
+
+#[tokio::test]
+async fn a_scrub_repairs_corrupt_data_and_parity() {
+    let (test, scope, stripe) = start_with_wide_stripe().await;
+    corrupt_fragment(&test, scope, &stripe, 0).await;
+    corrupt_fragment(&test, scope, &stripe, 7).await;
+    test.pool.scrub().await.unwrap();
+    let status = test.settle_and_audit().await;
+    assert!(status.corrupt_fragment_count > 0 && status.scrubbed_bytes >= status.stored_bytes, "{status:?}");
+}
+
+#[tokio::test]
+async fn a_scrub_repairs_wrong_parity_under_a_valid_checksum() {
+    let (mut test, scope, stripe) = start_with_wide_stripe().await;
+    let index = stripe.shape.data_count;
+    let expected = test.fetch_fragment(scope, &stripe, index).await.unwrap();
+    let other_payload = test.create_payload(stripe.shape.payload_bytes as usize);
+    let wrong_parity = encode_stripe(stripe.id, stripe.shape, &[other_payload]).remove(index.into());
+    let copy = CopyId { fragment: FragmentId { stripe: stripe.id, index }, generation: stripe.id.generation };
+    let (session, holder) = (test.pool.get_session(), stripe.holders[usize::from(index)]);
+    session.call_holder(holder, scope, FragmentRequest::Store(copy), wrong_parity.parts).await.unwrap();
+    assert!(test.fetch_fragment(scope, &stripe, index).await.unwrap() != expected);
+    test.pool.scrub().await.unwrap();
+    assert_eq!(test.settle_and_audit().await.corrupt_fragment_count, 1);
+    assert!(test.fetch_fragment(scope, &stripe, index).await.unwrap() == expected);
+}
