@@ -11,7 +11,7 @@
 //! ```
 //!
 //! Server `I` has `ServerId(I)`. All state is in the directory, so any process can open a running cluster. Every
-//! function blocks, and may be called inside or outside a tokio runtime.
+//! method blocks, and may be called inside or outside a tokio runtime.
 
 mod cluster;
 mod files;
@@ -22,5 +22,5 @@ mod temporary;
 
 pub use cluster::{ClusterOptions, DEFAULT_SERVER_COUNT, LocalCluster};
 pub use files::{POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, write_key_files};
-pub use start::StartOptions;
+pub use start::{StartOptions, wait_for_connection};
 pub use temporary::TemporaryCluster;

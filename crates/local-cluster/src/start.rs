@@ -16,7 +16,7 @@ use crate::files::{Manifest, lock_directory};
 
 const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// An error quotes this much of the end of a server's log.
 const QUOTED_LOG_BYTES_MAX: u64 = 4096;
 const QUOTED_LINE_COUNT_MAX: usize = 8;
@@ -94,8 +94,7 @@ impl LocalCluster {
                 .await?;
             self.record_listed_servers(manifest)?;
         }
-        let options = SessionOptions { timeout: get_remaining_time(), ..SessionOptions::default() };
-        let pool = Pool::connect_with(pool_file, options).await?;
+        let pool = wait_for_connection(&pool_file, get_remaining_time()).await?;
         if manifest.listed_server_count < self.get_server_count() {
             pool.extend(self.list_new_servers(manifest.listed_server_count)?).await?;
             self.record_listed_servers(manifest)?;
@@ -142,6 +141,18 @@ impl LocalCluster {
                     ));
                 }
             }
+        }
+    }
+}
+
+/// Connects to a pool whose servers may still be starting. Unlike `Pool::connect`, it retries refused connections
+/// until `timeout`.
+pub async fn wait_for_connection(pool_file: &PoolFile, timeout: Duration) -> Result<Pool> {
+    let start_time = Instant::now();
+    loop {
+        match Pool::connect_with(pool_file.clone(), SessionOptions::default()).await {
+            Err(Error::Unavailable(_)) if start_time.elapsed() < timeout => sleep(STATUS_POLL_INTERVAL).await,
+            result => return result,
         }
     }
 }

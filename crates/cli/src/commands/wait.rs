@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use epochstore_client::{Error, Pool};
+use epochstore_local_cluster::wait_for_connection;
 use indicatif::{HumanDuration, ProgressBar};
 
 use crate::context::Context;
@@ -30,13 +30,7 @@ pub async fn run_command(context: &Context, Arguments { timeout }: Arguments) ->
 
 async fn wait_until_settled(context: &Context, timeout: Duration, spinner: &ProgressBar) -> Result<()> {
     let start_time = Instant::now();
-    // The servers may still be starting.
-    let pool = loop {
-        match Pool::connect(context.get_pool_path()?).await {
-            Err(Error::Unavailable(reason)) => spinner.set_message(reason),
-            result => break result?,
-        }
-    };
+    let pool = wait_for_connection(&context.load_pool_file()?, timeout).await?;
     let wait = pool.wait_until_settled(timeout.saturating_sub(start_time.elapsed()), |status, obstacle| {
         let remaining_time =
             status.rebuild_seconds_remaining.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
