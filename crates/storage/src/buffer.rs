@@ -45,7 +45,7 @@ impl IoBuffer {
         };
         let mapping = mapping.cast::<u8>();
         let start = mapping.map_addr(|address| address.next_multiple_of(alignment));
-        if alignment == HUGE_PAGE_BYTES && !crate::disk::is_experiment("small_pages") {
+        if alignment == HUGE_PAGE_BYTES {
             // SAFETY: the range is inside the new mapping. A refusal only costs speed.
             let _ = unsafe { madvise(start.cast(), length, Advice::LinuxHugepage) };
         }

@@ -147,11 +147,7 @@ impl Disk {
         let convert = |error| self.convert_error("allocate", id.get_name(), error);
         let file = self.open_file(id, OFlags::RDWR | OFlags::CREATE)?;
         let length = file.file.metadata().map_err(convert)?.len();
-        if is_experiment("append") && id != FileId::Superblock {
-            if length == 0 {
-                self.sync_directory()?;
-            }
-        } else if length != bytes {
+        if length != bytes {
             #[cfg(test)]
             self.faults.check_allocation().map_err(convert)?;
             match retry_on_intr(|| rustix::fs::fallocate(&file.file, FallocateFlags::empty(), 0, bytes)) {
@@ -247,37 +243,6 @@ impl Disk {
             }
             _ => Error::Io(message),
         }
-    }
-}
-
-/// Returns whether `EPOCHSTORE_STORAGE_EXPERIMENT` selects the variant `name`.
-pub fn is_experiment(name: &str) -> bool {
-    static NAME: std::sync::LazyLock<Option<String>> =
-        std::sync::LazyLock::new(|| std::env::var("EPOCHSTORE_STORAGE_EXPERIMENT").ok());
-    NAME.as_deref() == Some(name)
-}
-
-impl Disk {
-    /// Writes and synchronizes as two linked io_uring entries, with one system call.
-    pub fn commit_with_ring(&self, file: &DiskFile, offset: u64, slices: &[IoSlice<'_>]) -> Result<()> {
-        use io_uring::{IoUring, opcode, squeue, types};
-        thread_local!(static RING: std::cell::RefCell<IoUring> = IoUring::new(4).expect("io_uring").into());
-        let descriptor = types::Fd(std::os::fd::AsRawFd::as_raw_fd(&file.file));
-        let write = opcode::Writev::new(descriptor, slices.as_ptr().cast(), slices.len() as u32).offset(offset);
-        let sync = opcode::Fsync::new(descriptor).flags(types::FsyncFlags::DATASYNC);
-        let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
-        RING.with_borrow_mut(|ring| {
-            let entries = [write.build().flags(squeue::Flags::IO_LINK), sync.build()];
-            // SAFETY: the slices and the file outlive the wait for both completions.
-            unsafe { ring.submission().push_multiple(&entries) }.expect("the ring is empty");
-            while ring.completion().len() < 2 {
-                let _ = ring.submit_and_wait(2);
-            }
-            let results: Vec<_> = ring.completion().map(|completion| completion.result()).collect();
-            self.counters.write_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
-            self.counters.sync_count.fetch_add(1, Ordering::Relaxed);
-            if results == [bytes as i32, 0] { Ok(()) } else { Err(Error::Io(format!("ring results {results:?}"))) }
-        })
     }
 }
 

@@ -167,12 +167,8 @@ impl Log {
         let header = head.unwritten_header.take();
         let offset = if header.is_some() { 0 } else { directory.span.start };
         let mut slices: Vec<_> = header.as_deref().map(IoSlice::new).into_iter().chain(slices).collect();
-        if crate::disk::is_experiment("io_uring") {
-            self.shared.disk.commit_with_ring(&head.file, offset.into(), &slices)?;
-        } else {
-            self.shared.disk.write_slices(&head.file, offset.into(), &mut slices)?;
-            self.shared.disk.sync_file(&head.file)?;
-        }
+        self.shared.disk.write_slices(&head.file, offset.into(), &mut slices)?;
+        self.shared.disk.sync_file(&head.file)?;
         head.position.offset = directory.span.get_end();
         head.summary.extend(directory.entries.iter().filter_map(Entry::get_data));
         if let Some((slot, filled_bytes)) = self.former_head.take() {
