@@ -1,7 +1,8 @@
 //! The in-memory map from fragment ids to locations.
 //!
 //! Each scope has a sorted list of pages of 32-byte entries. A hash table would need up to 75 bytes per fragment just
-//! after it doubled, and would pause to rehash; pages grow and shrink in small steps, so they stay nearly full.
+//! after it doubled, and would pause to rehash; pages of varying size would fragment the heap. So pages
+//! have one size, and stay dense by sharing entries with their neighbours, as in a B*-tree.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -11,9 +12,10 @@ use epochstore_protocol::{CopyId, FragmentId, Generation, Span, StripeId, Stripe
 use crate::format::STORED_FRAGMENT_BYTES_MAX;
 use crate::segments::Location;
 
-const PAGE_ENTRY_COUNT_MAX: usize = 128;
-/// The step by which a page's capacity changes.
-const PAGE_GROWTH_ENTRY_COUNT: usize = 16;
+/// The capacity of every page but a small scope's only one.
+const PAGE_ENTRY_COUNT: usize = 64;
+/// Entries move to a neighbouring page only if that leaves both with some room.
+const SPARE_ENTRY_COUNT_MIN: usize = 4;
 
 /// What the index knows about a fragment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +61,40 @@ fn search_pages(pages: &Pages, fragment: FragmentId) -> (usize, Result<usize, us
     (page_index, pages[page_index].binary_search_by_key(&fragment, PackedEntry::get_fragment))
 }
 
+/// Returns the lower index of the pair of adjacent pages that includes `page_index` and has the fewest entries, and
+/// their count.
+fn find_sparsest_pair(pages: &Pages, page_index: usize) -> Option<(usize, usize)> {
+    let lower_indexes = (page_index.saturating_sub(1)..=page_index).filter(|index| index + 1 < pages.len());
+    lower_indexes.map(|index| (index, pages[index].len() + pages[index + 1].len())).min_by_key(|&(_, count)| count)
+}
+
+/// Evens a full page out with a neighbour, or else with a new page.
+fn relieve_full_page(pages: &mut Pages, page_index: usize) {
+    let pair = find_sparsest_pair(pages, page_index)
+        .filter(|&(_, count)| count + SPARE_ENTRY_COUNT_MIN <= 2 * PAGE_ENTRY_COUNT);
+    let (lower_index, entry_count) = pair.unwrap_or_else(|| {
+        pages.insert(page_index + 1, Vec::with_capacity(PAGE_ENTRY_COUNT));
+        (page_index, PAGE_ENTRY_COUNT)
+    });
+    let [lower, upper] = pages.get_disjoint_mut([lower_index, lower_index + 1]).expect("both pages exist");
+    match (entry_count / 2).checked_sub(lower.len()) {
+        Some(moved_count) => lower.extend(upper.drain(..moved_count)),
+        None => drop(upper.splice(..0, lower.drain(entry_count / 2..))),
+    }
+}
+
+/// Removes an empty page, or joins a page with a neighbour if one has room for both.
+fn merge_sparse_page(pages: &mut Pages, page_index: usize) {
+    if pages[page_index].is_empty() {
+        pages.remove(page_index);
+    } else if let Some((lower_index, entry_count)) = find_sparsest_pair(pages, page_index)
+        && entry_count + SPARE_ENTRY_COUNT_MIN <= PAGE_ENTRY_COUNT
+    {
+        let upper = pages.remove(lower_index + 1);
+        pages[lower_index].extend(upper);
+    }
+}
+
 /// The fragments of one target.
 #[derive(Default)]
 pub struct FragmentIndex {
@@ -93,14 +129,9 @@ impl FragmentIndex {
                 Some(replaced)
             }
             Err(entry_index) => {
-                if page.len() == page.capacity() {
-                    page.reserve_exact(PAGE_GROWTH_ENTRY_COUNT - page.len() % PAGE_GROWTH_ENTRY_COUNT);
-                }
                 page.insert(entry_index, entry);
-                if page.len() == PAGE_ENTRY_COUNT_MAX {
-                    let upper_half = page.split_off(PAGE_ENTRY_COUNT_MAX / 2);
-                    page.shrink_to_fit();
-                    pages.insert(page_index + 1, upper_half);
+                if page.len() == PAGE_ENTRY_COUNT {
+                    relieve_full_page(pages, page_index);
                 }
                 self.fragment_count += 1;
                 None
@@ -115,11 +146,7 @@ impl FragmentIndex {
         let page = &mut pages[page_index];
         let entry_index = entry_index.ok().filter(|&index| page[index].generation <= copy.generation)?;
         let location = page.remove(entry_index).get_copy().location;
-        if page.is_empty() {
-            pages.remove(page_index);
-        } else if page.capacity() - page.len() > PAGE_GROWTH_ENTRY_COUNT {
-            page.shrink_to_fit();
-        }
+        merge_sparse_page(pages, page_index);
         if pages.is_empty() {
             self.scopes.remove(&scope);
         }

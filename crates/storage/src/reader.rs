@@ -362,7 +362,9 @@ impl Drop for ReaderThread {
 }
 
 fn create_ring() -> Option<IoUring> {
+    // A seccomp policy may permit creating a ring but not using it.
     let ring = IoUring::new(QUEUE_DEPTH as u32)
+        .and_then(|ring| ring.submit().map(|_| ring))
         .inspect_err(|error| tracing::debug!(%error, "io_uring is unavailable; reading with pread"))
         .ok()?;
     // A kernel worker only resubmits reads that found the device queue full, so one is enough. Old kernels refuse this.

@@ -51,13 +51,16 @@ pub struct UsedSegment {
     pub live_record_count: u32,
     /// Whether the last planning pass of compaction found it sparse.
     pub was_sparse: bool,
+    /// Whether recovery might not find its records, so that compaction must move them whatever it costs.
+    is_damaged: bool,
 }
 
 impl UsedSegment {
     /// Returns whether compacting the segment is worth the copying under `pressure`.
     pub fn is_sparse(&self, pressure: Pressure) -> bool {
-        self.filled_bytes
-            .is_some_and(|filled| self.live_bytes * 100 < u64::from(filled) * pressure.get_live_percent_max())
+        self.filled_bytes.is_some_and(|filled| {
+            self.is_damaged || self.live_bytes * 100 < u64::from(filled) * pressure.get_live_percent_max()
+        })
     }
 }
 
@@ -94,6 +97,7 @@ impl SegmentTable {
             live_bytes: 0,
             live_record_count: 0,
             was_sparse: false,
+            is_damaged: false,
         };
         self.used.insert(segment.pin.get_slot(), segment);
     }
@@ -102,6 +106,15 @@ impl SegmentTable {
     pub fn seal_segment(&mut self, slot: u32, filled_bytes: u32) {
         self.get_used(slot).filled_bytes = Some(filled_bytes);
         self.check_liveness(slot);
+    }
+
+    /// Marks a segment for compaction if it is in use, and returns whether it is the head.
+    pub fn mark_damaged(&mut self, slot: u32) -> bool {
+        self.settled_pressure = None;
+        self.used.get_mut(&slot).is_some_and(|segment| {
+            segment.is_damaged = true;
+            segment.filled_bytes.is_none()
+        })
     }
 
     pub fn pin_segment(&self, slot: u32) -> SegmentPin {

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::disk::Disk;
-use crate::format::{BLOCK_BYTES, Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
+use crate::format::{Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
 use crate::log::Log;
 use crate::options::{Priority, TargetOptions, Tuning};
 use crate::reader::{MERGE_GAP_BYTES_MAX, PendingRead, Reader};
@@ -27,8 +27,8 @@ use crate::space::CAPACITY_BYTES_MIN;
 use crate::staging::{FragmentWrite, get_staging_cost};
 use crate::writer::Writer;
 
-/// Upper bound of the bytes of queued fragment reads. They take no buffer until they start.
-const QUEUED_READ_BYTES_MAX: usize = 64 << 20;
+/// Upper bound of the queued fragment reads. They take no buffer until they start, and a longer queue merges better.
+const QUEUED_READ_COUNT_MAX: usize = 1 << 15;
 /// How long a fragment that does not fit waits for compaction before it gets `NoSpace`.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -90,7 +90,7 @@ impl Target {
             .map_err(|error| Error::Io(format!("cannot start the storage writer thread: {error}")))?;
         let target = Self {
             _writer: Arc::new(WriterHandle { shared: Arc::clone(&shared), thread: Some(thread) }),
-            read_budget: Arc::new(Semaphore::new(QUEUED_READ_BYTES_MAX)),
+            read_budget: Arc::new(Semaphore::new(QUEUED_READ_COUNT_MAX)),
             shared,
         };
         Ok((target, recovered.replicas))
@@ -170,11 +170,9 @@ impl Target {
             return Err(Error::Corrupt(format!("{fragment:?} was unreadable when its segment was compacted")));
         }
         let spans = locate_ranges(stored, ranges)?;
-        let runs = || spans.chunk_by(|left, right| right.start - left.get_end() <= MERGE_GAP_BYTES_MAX);
         let mut reads = SmallVec::<[PendingRead; 2]>::new();
-        for run in runs() {
-            let cost = run[run.len() - 1].get_end() - run[0].start + BLOCK_BYTES as u32;
-            let permit = Arc::clone(&self.read_budget).acquire_many_owned(cost).await;
+        for run in spans.chunk_by(|left, right| right.start - left.get_end() <= MERGE_GAP_BYTES_MAX) {
+            let permit = Arc::clone(&self.read_budget).acquire_owned().await;
             let (request, read) = PendingRead::prepare(pin.clone(), run.into(), permit);
             self.shared.reader.submit_reads([request]);
             reads.push(read);
@@ -239,6 +237,7 @@ impl Target {
     }
 
     /// Reads all replicas, and returns those whose stored bytes are damaged. A new checkpoint repairs one.
+    /// It also moves the records of a segment whose header is damaged.
     pub async fn verify_replicas(&self) -> Vec<ReplicaKey> {
         scrub::verify_replicas(&self.shared).await
     }

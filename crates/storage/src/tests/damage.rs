@@ -185,14 +185,37 @@ fn scrub_finds_damaged_replicas_and_a_checkpoint_repairs_them() {
         assert_eq!(block_on(target.verify_replicas()), []);
     };
     check_repair(&[]);
-    overwrite_bytes(&fixture.list_segments()[1], 0, &[0; BLOCK_BYTES]);
-    check_repair(&[0]);
     corrupt_pattern(&fixture, &generate_bytes(REPLICA_SEED + 1, 64));
-    check_repair(&[1]);
-    fs::remove_file(fixture.list_segments().pop().unwrap()).unwrap();
     check_repair(&[1]);
     drop(target);
     assert!(fixture.open_target().1 == replicas);
+}
+
+#[test]
+fn a_replica_in_a_deleted_head_is_repaired_in_a_new_segment() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    create_replica(&target, 0, generate_bytes(0, 100));
+    fs::remove_file(&fixture.list_segments()[0]).unwrap();
+    assert_eq!(block_on(target.verify_replicas()), [get_replica_key(0)]);
+    let repaired = create_replica(&target, 0, generate_bytes(1, 100));
+    drop(target);
+    assert_eq!(fixture.open_target().1, [repaired]);
+}
+
+#[test]
+fn scrub_moves_the_records_behind_a_damaged_header() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let replicas = populate_target(&target, REPLICA_SEED);
+    let salt = target.shared.inventory.lock().segments.used[&1].salt;
+    overwrite_bytes(&fixture.list_segments()[1], 0, &[0; BLOCK_BYTES]);
+    assert_eq!(block_on(target.verify_replicas()), []);
+    wait_until(|| target.shared.inventory.lock().segments.used.values().all(|segment| segment.salt != salt));
+    drop(target);
+    let (target, recovered) = fixture.open_target();
+    assert!(recovered == replicas);
+    verify_fragments(&target, 0..FRAGMENT_COUNT, FRAGMENT_BYTES);
 }
 
 #[test]
