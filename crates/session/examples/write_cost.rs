@@ -20,7 +20,7 @@ const DEFAULTS: [(&str, u64); 9] = [
     ("ranks", 1000),
     ("piece_bytes", 65_544),
     ("total_mib", 4096),
-    // The servers acknowledge fragments at multiples of this interval, like a group commit.
+    // The servers acknowledge fragments in batches at this mean interval, like a group commit.
     ("sync_ms", 10),
     ("source_mib", 256),
     ("in_flight_mib", 64),
@@ -29,6 +29,10 @@ const DEFAULTS: [(&str, u64); 9] = [
 ];
 
 static FRAGMENT_COUNT: AtomicU64 = AtomicU64::new(0);
+
+fn mix_bits(value: u64) -> u64 {
+    value.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24
+}
 
 struct DiscardingServer {
     map: Arc<PoolMap>,
@@ -39,8 +43,9 @@ struct DiscardingServer {
 impl DiscardingServer {
     async fn acknowledge_fragments(self: Arc<Self>, interval: Duration) {
         let receipt = ServerInstance { server: self.server, incarnation: Incarnation(1) };
-        loop {
-            tokio::time::sleep(interval).await;
+        // Real servers do not flush in step, so each interval is from half to one and a half times the mean.
+        for flush_index in u64::from(self.server.0) << 32.. {
+            tokio::time::sleep(interval * (50 + (mix_bits(flush_index) % 100) as u32) / 100).await;
             let responders = std::mem::take(&mut *self.unsynced.lock());
             FRAGMENT_COUNT.fetch_add(responders.len() as u64, Ordering::Relaxed);
             responders.into_iter().for_each(|responder| responder.send(Ok(Response::Receipt(receipt))));
@@ -91,7 +96,7 @@ fn start_servers(server_count: u32, sync_interval: Duration) -> Result<PoolFile>
 /// Writes `pieces` in order, each to a pseudo-random chunk and from a pseudo-random offset of `source`.
 async fn run_rank(session: Session, source: Bytes, piece_bytes: usize, pieces: std::ops::Range<u64>) -> Result<()> {
     for piece in pieces {
-        let random = piece.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
+        let random = mix_bits(piece);
         let offset = (random as usize % (source.len() - piece_bytes)) & !7;
         let region = ChunkRegion { chunk: random, bounds: ChunkBox::from_byte_range(0, piece_bytes as u32) };
         let extents = vec![(region, source.slice(offset..offset + piece_bytes))];

@@ -168,6 +168,9 @@ impl Session {
     }
 
     async fn store_fragments(&self, stripe: &mut PendingStripe, mut permits: Permits<'_>) -> Result<(), StoreError> {
+        // The queue admits one stripe per task wakeup. Yielding lets it admit the others that fit before any is sent,
+        // so that each connection sends their fragments in one system call.
+        tokio::task::yield_now().await;
         let mut retrier = Retrier::new(self, "storing a stripe");
         let mut fragments = Vec::new();
         let mut calls = FragmentCalls { session: self, calls: Vec::new(), failure: None, has_new_receipt: false };
