@@ -21,11 +21,16 @@ fn main() -> ExitCode {
     match std::env::args().nth(1).as_deref() {
         Some("memory") => measure_memory(|chunk, index| make_region(chunk, &[(index * 2 * MIB, 2 * MIB)])),
         Some("memory-3d") => measure_memory(|chunk, index| make_region(chunk, &[(index * 8, 8), (0, 256), (0, KIB)])),
-        Some("hidden") => measure_hidden_versions(),
+        Some("hidden-same") => measure_hidden_versions(|_| make_region(0, &[(0, 4 * KIB)])),
+        Some("hidden-zipf") => measure_hidden_versions(|rng| draw_zipf_range(rng, 4096)),
+        Some("hidden-uniform") => {
+            measure_hidden_versions(|rng| make_region(0, &[(rng.random_range(0..MIB), rng.random_range(1..16 * KIB))]))
+        }
+        Some("hidden-3d") => measure_hidden_versions(|rng| draw_box(rng, 32, 4)),
         Some("scattered") => measure_scattered_boxes(),
         Some("zipf") => measure_zipf_writes(),
         _ => {
-            eprintln!("usage: index_benchmark memory | memory-3d | hidden | scattered | zipf");
+            eprintln!("usage: index_benchmark memory | memory-3d | hidden-{{same,zipf,uniform,3d}} | scattered | zipf");
             return ExitCode::FAILURE;
         }
     }
@@ -84,28 +89,17 @@ fn draw_box(rng: &mut StdRng, chunk_length: u32, length_max: u32) -> ChunkRegion
 }
 
 /// Compares lookups under a million versions with the same lookups after retention has dropped the hidden ones.
-fn measure_hidden_versions() {
-    let cases: [(&str, DrawRegion); 4] = [
-        ("one 4 KiB range", |_| make_region(0, &[(0, 4 * KIB)])),
-        ("Zipf over 16 MiB", |rng| draw_zipf_range(rng, 4096)),
-        ("uniform over 1 MiB", |rng| make_region(0, &[(rng.random_range(0..MIB), rng.random_range(1..16 * KIB))])),
-        ("3-D boxes", |rng| draw_box(rng, 64, 4)),
-    ];
-    for (name, draw_region) in cases {
-        let (mut driver, mut rng) = (Driver::default(), StdRng::seed_from_u64(1));
-        let ((), duration) =
-            measure_duration(|| (0..1_000_000).for_each(|_| _ = driver.write(&[draw_region(&mut rng)])));
-        let epochs = [("latest", driver.last_epoch), ("snapshot", make_epoch(500_000))];
-        println!("{name}: {:?} per write, {} entries", duration / 1_000_000, driver.get_usage().index_entry_count);
-        let hidden = epochs.map(|(_, epoch)| measure_lookups(&driver, epoch, draw_region).0);
-        for ((label, epoch), hidden) in epochs.into_iter().zip(hidden) {
-            let clean = build_without_history(epoch, draw_region);
-            let (none, extent_count) = measure_lookups(&clean, epoch, draw_region);
-            let ratio = hidden.as_secs_f64() / none.as_secs_f64();
-            println!(
-                "  {label}: {hidden:?} hidden, {none:?} none, ratio {ratio:.2}, {extent_count:.1} visible extents"
-            );
-        }
+fn measure_hidden_versions(draw_region: DrawRegion) {
+    let (mut driver, mut rng) = (Driver::default(), StdRng::seed_from_u64(1));
+    let ((), duration) = measure_duration(|| (0..1_000_000).for_each(|_| _ = driver.write(&[draw_region(&mut rng)])));
+    let epochs = [("latest", driver.last_epoch), ("snapshot", make_epoch(500_000))];
+    println!("{:?} per write, {} entries", duration / 1_000_000, driver.get_usage().index_entry_count);
+    let hidden = epochs.map(|(_, epoch)| measure_lookups(&driver, epoch, draw_region).0);
+    for ((label, epoch), hidden) in epochs.into_iter().zip(hidden) {
+        let clean = build_without_history(epoch, draw_region);
+        let (none, extent_count) = measure_lookups(&clean, epoch, draw_region);
+        let ratio = hidden.as_secs_f64() / none.as_secs_f64();
+        println!("  {label}: {hidden:?} hidden, {none:?} none, ratio {ratio:.2}, {extent_count:.1} visible extents");
     }
 }
 

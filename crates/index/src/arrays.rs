@@ -143,6 +143,7 @@ impl Container {
     fn hide_box(&mut self, chunk_slot: u32, hole: Option<&ChunkBox>, epoch: Epoch, write_epoch_max: Epoch) {
         let chunk = &mut self.chunks.slab[chunk_slot];
         chunk.last_epoch = chunk.last_epoch.max(epoch);
+        chunk.views.invalidate_views(|view_epoch| view_epoch >= epoch);
         let filter = Filter { write_epoch_max, ..Filter::select_after(hole.map_or(&[], |hole| &hole.0), epoch) };
         for found in chunk.copy_pieces(&filter, |piece| !piece.is_tombstone()) {
             let Some(mut piece) = self.detach_piece(chunk_slot, &found.footprint) else { continue };

@@ -11,6 +11,7 @@ use crate::piece::{Filter, Footprint, Piece};
 use crate::slab::Slab;
 use crate::tree::PieceTree;
 use crate::update::check_dimension_count;
+use crate::view_cache::ViewCache;
 
 /// Two intents can pass their checks and still disagree on a chunk's dimension count. Applying them cannot fail, so
 /// the count is part of the key.
@@ -45,6 +46,8 @@ pub struct Chunk {
     /// The highest epoch at which the chunk changed.
     pub last_epoch: Epoch,
     pub merge: MergeState,
+    #[serde(skip)]
+    pub views: ViewCache,
 }
 
 impl Chunk {
@@ -89,8 +92,8 @@ pub struct ChunkTable {
 impl ChunkTable {
     pub fn find_or_create_slot(&mut self, key: ChunkKey) -> u32 {
         *self.slots.entry(key).or_insert_with(|| {
-            let (latest, history, last_epoch, merge) = Default::default();
-            self.slab.insert(Chunk { key, latest, history, last_epoch, merge })
+            let (latest, history, last_epoch, merge, views) = Default::default();
+            self.slab.insert(Chunk { key, latest, history, last_epoch, merge, views })
         })
     }
 

@@ -32,6 +32,7 @@ mod swap;
 mod tree;
 mod update;
 mod values;
+mod view_cache;
 mod waste;
 
 pub use group_index::GroupIndex;

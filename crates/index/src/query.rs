@@ -7,10 +7,11 @@ use epochstore_protocol::{
     ChunkBox, ChunkRegion, Epoch, Error, MESSAGE_BYTES_MAX, ObjectId, Query, QueryResult, RESULT_ENTRY_COUNT_MAX,
     Result, ValueKey, VersionedValue, VisibleExtent,
 };
+use smallvec::SmallVec;
 
 use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
-use crate::piece::{Filter, LAST_EPOCH};
+use crate::piece::{Filter, LAST_EPOCH, Piece};
 use crate::values::{StoredData, make_first_key, select_visible};
 
 /// Upper bound of the keys and inline values in one result, which leaves room for the rest of the message.
@@ -32,24 +33,30 @@ impl Container {
     }
 
     fn find_extents(&self, object: ObjectId, regions: &[ChunkRegion], epoch: Epoch) -> Result<QueryResult> {
-        let (mut extents, mut slots, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut extents, mut slots) = (Vec::new(), Vec::new());
         for (region_index, region) in (0..).zip(regions) {
             region.bounds.validate()?;
             let Some(chunk) = self.chunks.find_chunk(object, region)? else { continue };
-            let search = chunk.visit_pieces(&Filter::select_visible(&region.bounds.0, epoch), |piece| {
+            let (filter, view) = (Filter::select_visible(&region.bounds.0, epoch), chunk.find_view(epoch));
+            let mut pieces = SmallVec::<[&Piece; 8]>::new();
+            let mut add_piece = |piece| {
                 if extents.len() + pieces.len() == RESULT_ENTRY_COUNT_MAX {
                     return ControlFlow::Break(());
                 }
                 pieces.push(piece);
                 ControlFlow::Continue(())
-            });
+            };
+            let search = match &view {
+                Some(view) => view.visit(&filter, &mut add_piece),
+                None => chunk.visit_pieces(&filter, add_piece),
+            };
             if search.is_break() {
                 return Err(Error::ResultTooLarge);
             }
             pieces.sort_unstable();
             slots.extend(pieces.iter().map(|piece| piece.extent.slot));
             extents.reserve(pieces.len());
-            extents.extend(pieces.drain(..).filter_map(|piece| {
+            extents.extend(pieces.into_iter().filter_map(|piece| {
                 let visible = piece.footprint.bounds.to_box().intersect(&region.bounds)?;
                 Some(VisibleExtent {
                     region_index,

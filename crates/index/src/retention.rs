@@ -193,6 +193,7 @@ impl Container {
                 if let Some(piece) = self.detach_piece(chunk_slot, &footprint).filter(|piece| !piece.is_tombstone()) {
                     self.release_extent(piece.extent, true);
                 }
+                self.chunks.slab[chunk_slot].views.invalidate_views(|epoch| !self.retention.is_readable(epoch));
                 self.remove_chunk_if_empty(chunk_slot);
             }
             Subject::Version(key) => self.expire_version(key, epoch),

@@ -64,6 +64,7 @@ impl Container {
 
     fn swap_pieces(&mut self, parts: &[SwapPart], slot: u32, target: StoredExtent) {
         let (chunk_slot, mut moved, mut live_bytes) = (target.chunk_slot, Vec::new(), 0);
+        self.chunks.slab[chunk_slot].views.invalidate_views(|_| true);
         for part in parts {
             let Some(source) = self.find_source(part, &target) else { continue };
             let pieces = self.cut_out_pieces(chunk_slot, source, &part.bounds);

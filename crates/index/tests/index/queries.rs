@@ -1,6 +1,7 @@
 //! Limits and pages of queries.
 
 use epochstore_protocol::*;
+use rand::prelude::*;
 
 use crate::commits::{make_key, make_put};
 use crate::fixtures::*;
@@ -84,4 +85,30 @@ fn chunks_are_listed_in_descending_pages() {
         let actual = driver.index.run_query(CONTAINER, &Query::ListChunks { object: OBJECT, before, limit: 2 }, epoch);
         assert_eq!(actual, Ok(QueryResult::Chunks(expected.to_vec())));
     }
+}
+
+#[test]
+fn repeated_lookups_at_a_snapshot_follow_late_writes_and_swaps() {
+    let (mut driver, mut rng) = (Driver::default(), StdRng::seed_from_u64(1));
+    for _ in 0..2000 {
+        driver.write(&[draw_zipf_range(&mut rng, 4)]);
+    }
+    let (snapshot, region) = (make_epoch(1000), make_region(0, &[(0, MIB)]));
+    let look_up = |driver: &Driver| {
+        // A clone has no cached views.
+        let expected = driver.clone().find_extents(vec![region.clone()], snapshot).unwrap();
+        (0..50).for_each(|_| assert_eq!(driver.find_extents(vec![region.clone()], snapshot).unwrap(), expected));
+        expected
+    };
+    let initial = look_up(&driver);
+    driver.write(std::slice::from_ref(&region));
+    assert_eq!(look_up(&driver), initial);
+
+    let plan = driver.index.plan_stripe_rewrite(CONTAINER, initial[0].extent.stripe, 16).unwrap().unwrap();
+    let swap = driver.make_swap(plan);
+    driver.index.apply_swap(&swap);
+    assert_eq!(look_up(&driver)[0].extent.stripe, swap.get_stripe().unwrap().id);
+
+    driver.index.apply_update(&make_metadata_update(vec![Mutation::PunchObject(OBJECT)]), snapshot);
+    assert_eq!(look_up(&driver), []);
 }

@@ -1,0 +1,84 @@
+//! A cache of what one past epoch sees in a chunk with much history.
+//!
+//! In a tree of pieces with very different lifetimes, a search at a past epoch enters several times more nodes than one
+//! at the latest state. Readers of a snapshot repeat one epoch, so once their lookups have cost about as much as a copy
+//! would, the visible pieces are copied to a tree of their own. The cache changes no result and is not replicated.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use epochstore_protocol::Epoch;
+use parking_lot::Mutex;
+
+use crate::chunk::Chunk;
+use crate::piece::{Filter, Piece};
+use crate::tree::PieceTree;
+
+const VIEW_COUNT_MAX: usize = 4;
+/// Bounds the time for which a lookup that builds a view delays other work.
+const VIEW_PIECE_COUNT_MAX: usize = 65_536;
+/// A chunk has views only if it has this many times more hidden pieces than latest ones, and at least the count below.
+const HISTORY_RATIO_MIN: usize = 4;
+const HISTORY_PIECE_COUNT_MIN: usize = 16;
+/// The count of pieces that can be copied in the time that a view saves one lookup.
+const PIECES_PER_LOOKUP: usize = 8;
+
+#[derive(Debug)]
+struct View {
+    epoch: Epoch,
+    lookup_count: usize,
+    /// `None` until it is worth building, and afterwards if it was too large.
+    tree: Option<Arc<PieceTree>>,
+    is_built: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct ViewCache(Mutex<Vec<View>>);
+
+impl Clone for ViewCache {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl ViewCache {
+    /// Drops the views whose epoch is `is_stale`.
+    pub fn invalidate_views(&mut self, is_stale: impl Fn(Epoch) -> bool) {
+        self.0.get_mut().retain(|view| !is_stale(view.epoch));
+    }
+}
+
+impl Chunk {
+    /// Counts a lookup at `epoch`, and returns the pieces that are visible at it if they are cached.
+    pub fn find_view(&self, epoch: Epoch) -> Option<Arc<PieceTree>> {
+        let latest_count = self.latest.get_piece_count();
+        let history_count_min = HISTORY_PIECE_COUNT_MIN.max(HISTORY_RATIO_MIN * latest_count);
+        if epoch >= self.last_epoch || self.history.get_piece_count() < history_count_min {
+            return None;
+        }
+        let mut views = self.views.0.lock();
+        let Some(view) = views.iter_mut().find(|view| view.epoch == epoch) else {
+            views.sort_by_key(|view| std::cmp::Reverse(view.lookup_count));
+            views.truncate(VIEW_COUNT_MAX - 1);
+            views.push(View { epoch, lookup_count: 1, tree: None, is_built: false });
+            return None;
+        };
+        view.lookup_count += 1;
+        if !view.is_built && view.lookup_count * PIECES_PER_LOOKUP >= latest_count {
+            (view.tree, view.is_built) = (self.build_view(epoch), true);
+        }
+        view.tree.clone()
+    }
+
+    fn build_view(&self, epoch: Epoch) -> Option<Arc<PieceTree>> {
+        let mut tree = PieceTree::default();
+        let search = self.visit_pieces(&Filter::select_visible(&[], epoch), |piece| {
+            if tree.get_piece_count() == VIEW_PIECE_COUNT_MAX {
+                return ControlFlow::Break(());
+            }
+            tree.insert(Piece::new(piece.footprint.bounds.clone(), epoch, piece.extent));
+            ControlFlow::Continue(())
+        });
+        search.is_continue().then(|| Arc::new(tree))
+    }
+}
