@@ -125,6 +125,7 @@ async fn measure_detection(
     }
     let mut durations = result??;
     durations.sort();
-    println!("{role} {server} is Down after {:.0?} to {:.0?}", durations[0], durations[durations.len() - 1]);
+    let (first, last) = (durations[0].as_millis(), durations[durations.len() - 1].as_millis());
+    println!("{role} {server} is Down after {first} to {last} ms");
     Ok(())
 }

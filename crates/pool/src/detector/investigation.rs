@@ -27,9 +27,11 @@ const CONNECT_DELAY_MAX: Duration = Duration::from_millis(500);
 /// How long a request may wait behind bulk work in the suspect's data thread.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(4);
 const RELAY_ATTEMPT_COUNT: u32 = 3;
+/// A later answer is logged, which shows how close a healthy server came to its timeout.
+const SLOW_ANSWER_DURATION_MIN: Duration = Duration::from_millis(300);
 
 /// Each timeout is multiplied by one plus the peak scheduling delay divided by this.
-const DELAY_PER_DOUBLING: Duration = Duration::from_millis(150);
+const DELAY_PER_DOUBLING: Duration = Duration::from_millis(300);
 /// A longer delay means that this process was paused, which says nothing about its peers.
 const DELAY_MAX: Duration = Duration::from_secs(1);
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(3);
@@ -82,6 +84,7 @@ pub(crate) async fn examine_server(
     silence_timeout: Duration,
     relays: &[String],
 ) -> Option<Finding> {
+    let start_time = Instant::now();
     let (direct, indirect) = (Probe::new(node), Probe::new(node));
     let (mut acknowledgment_count, mut indirect_success_count) = (0, 0);
     let silence = node.detector.scheduling_delay.wait_for_timeout(silence_timeout, |interval_index| {
@@ -94,7 +97,13 @@ pub(crate) async fn examine_server(
     });
     tokio::select! {
         biased;
-        () = direct.wait_for_acknowledgment() => return None,
+        () = direct.wait_for_acknowledgment() => {
+            let (silence, peak_delay) = (start_time.elapsed(), node.detector.scheduling_delay.get_peak(Instant::now()));
+            if silence >= SLOW_ANSWER_DURATION_MIN {
+                tracing::info!(address, ?silence, ?peak_delay, "a server answered pings late");
+            }
+            return None;
+        }
         () = silence => {}
         () = wait_for_refusal(address) => return Some(Finding::Crashed),
     }

@@ -173,13 +173,10 @@ pub(crate) fn start_investigation(node: &Arc<Node>, suspect: ServerInstance) {
             && let Some((leader, map)) = node.view.get_leader().zip(node.view.get_map())
             && leader.address == address
         {
-            match node.voter.get_voter() {
-                Some(voter) => voter.suspect_leader(leader.leadership),
-                None => {
-                    let voters = leader.voters.iter().filter_map(|&server| map.get_server(server));
-                    send_to_all(&node, voters.map(|entry| entry.address.as_str()), Body::Suspicion(suspect));
-                }
-            }
+            // A voter tells the others too, because it may have been replaced without knowing it.
+            let voters = leader.voters.iter().filter_map(|&server| map.get_server(server));
+            send_to_all(&node, voters.map(|entry| entry.address.as_str()), Body::Suspicion(suspect));
+            node.voter.get_voter().inspect(|voter| voter.suspect_leader(leader.leadership));
         }
         Some(finding)
     });

@@ -66,16 +66,17 @@ impl Leader {
 
     pub(super) async fn commit_changes(&self, mut queue: mpsc::Receiver<QueuedChange>) {
         let mut interval = Duration::ZERO;
-        let mut commit_time = Instant::now();
+        let mut commit_time = None::<Instant>;
         while let Some(first) = queue.recv().await {
-            let is_burst = commit_time.elapsed() < VERSION_INTERVAL_MAX;
+            let is_burst = commit_time.is_some_and(|time| time.elapsed() < VERSION_INTERVAL_MAX);
             interval = if is_burst { interval * 2 } else { Duration::ZERO };
             interval = interval.clamp(VERSION_INTERVAL_MIN, VERSION_INTERVAL_MAX);
-            let batch = self.collect_batch(first, &mut queue, commit_time + interval).await;
+            let earliest_time = commit_time.map_or_else(Instant::now, |time| time + interval);
+            let batch = self.collect_batch(first, &mut queue, earliest_time).await;
             let (changes, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             let change_count = changes.len();
             let result = self.commit_operation(Operation::ChangeMembership(changes)).await.map(drop);
-            commit_time = Instant::now();
+            commit_time = Some(Instant::now());
             if let (Ok(()), Ok(map)) = (&result, self.get_map()) {
                 tracing::info!(map_version = %map.version, change_count, "changed the pool map");
             }
