@@ -4,12 +4,12 @@
 //! connections, and wakes the operations that wait for replies. Timeouts are measured in *active time*, which advances
 //! only on ticks. A process that was suspended for minutes therefore resumes with its timeouts intact.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::{MapVersion, ServerId};
 use parking_lot::RwLock;
-use smallvec::SmallVec;
 use tokio::time::{Instant, sleep};
 
 use crate::Session;
@@ -18,15 +18,17 @@ const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// A late tick advances active time by at most this.
 const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
 /// A server that has been silent for this long is lagging: stripes that wait only for it leave the in-flight budget.
+/// It need not have failed. A leader that holds a commit for a paused backup is silent too.
 const LAGGING_SILENCE: Duration = Duration::from_millis(150);
 /// A server that has been silent for this long is reported, or disconnected if the map says that it is unreachable.
 pub(crate) const SUSPECT_SILENCE: Duration = Duration::from_secs(1);
-/// If more servers than this are silent together, the cause is taken to be overload or this client's own network.
+/// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
 /// While too many servers are silent to suspect any, the map is polled once per this many ticks.
 const OVERLOAD_POLL_TICK_COUNT: u64 = 5;
 
-pub(crate) type LaggingServers = SmallVec<[ServerId; SILENT_SERVER_COUNT_MAX]>;
+/// In ascending order.
+pub(crate) type LaggingServers = Arc<[ServerId]>;
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
@@ -64,7 +66,7 @@ impl Watchdog {
         if self.activity_count.load(Ordering::SeqCst) > 0 {
             return false;
         }
-        self.lagging_servers.write().clear();
+        *self.lagging_servers.write() = LaggingServers::default();
         self.is_running.store(false, Ordering::SeqCst);
         // An activity that began before the store did not start a task.
         self.activity_count.load(Ordering::SeqCst) == 0 || self.is_running.swap(true, Ordering::SeqCst)
@@ -109,7 +111,7 @@ impl Session {
     fn check_connections(&self, tick_index: u64) {
         let placement = self.get_placement();
         let map = placement.get_map();
-        let mut lagging_servers = LaggingServers::new();
+        let mut lagging_servers = Vec::new();
         let mut suspects = Vec::new();
         for (server, entry) in map.iter_servers() {
             let silence = self.shared.data_connector.get_silence(&entry.address).unwrap_or_default();
@@ -122,10 +124,7 @@ impl Session {
                 self.shared.data_connector.close_connection(&entry.address);
             }
         }
-        if lagging_servers.len() > SILENT_SERVER_COUNT_MAX {
-            lagging_servers = LaggingServers::new();
-        }
-        *self.shared.watchdog.lagging_servers.write() = lagging_servers;
+        *self.shared.watchdog.lagging_servers.write() = lagging_servers.into();
 
         let is_overload = suspects.len() > SILENT_SERVER_COUNT_MAX;
         if !is_overload {

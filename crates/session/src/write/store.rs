@@ -278,7 +278,8 @@ impl FragmentCalls<'_> {
             let is_finished = poll_fn(|context| {
                 if self.poll_in_sequence(context, receipts, &lagging_servers).is_ready() {
                     self.poll_all(context, receipts);
-                    if !self.calls.is_empty() {
+                    // If more holders than this lag, the pool is saturated and must not be sent more.
+                    if (1..=PARITY_FRAGMENT_COUNT).contains(&self.calls.len()) {
                         permits.in_flight = None;
                     }
                     if self.calls.is_empty() || self.failure.is_some() {
@@ -306,7 +307,7 @@ impl FragmentCalls<'_> {
         lagging_servers: &LaggingServers,
     ) -> Poll<()> {
         while let Some(position) =
-            self.calls.iter().rposition(|(_, call)| !lagging_servers.contains(&call.instance.server))
+            self.calls.iter().rposition(|(_, call)| lagging_servers.binary_search(&call.instance.server).is_err())
         {
             std::task::ready!(self.poll_call(context, receipts, position));
         }

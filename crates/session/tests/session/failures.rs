@@ -73,6 +73,13 @@ async fn stripes_that_wait_for_a_failed_server_do_not_block_other_groups() {
         pool.lock_state().is_detection_enabled = false;
         let session =
             pool.connect(SessionOptions { in_flight_bytes_max: 1, pack_bytes_max: 0, ..Default::default() }).await;
+        // Leaders that hold a commit, as they do while a backup is paused, are silent too.
+        pool.lock_state().commit_faults.extend((0..8).map(|_| CommitFault::HoldReply));
+        for chunk in 2..10 {
+            let session = session.clone();
+            tokio::spawn(async move { write_chunk(&session, chunk, &make_data(1, 10)).await });
+        }
+        pool.wait_until(|state| state.commits.len() == 8).await;
         let healthy_members = pool.get_chunk_layout(1).members;
         let victim =
             pool.get_chunk_layout(0).members.into_iter().find(|server| !healthy_members.contains(server)).unwrap();
