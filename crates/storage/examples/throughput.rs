@@ -234,9 +234,11 @@ fn run_parent(arguments: &Arguments) -> Result<()> {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
-        let mut lines = BufReader::new(process.stdout.take().context("stdout is not piped")?).lines();
-        lines.next().context("a child process failed to start")??;
+        let lines = BufReader::new(process.stdout.take().context("stdout is not piped")?).lines();
         children.push((process, lines));
+    }
+    for (_, lines) in &mut children {
+        lines.next().context("a child process failed to start")??;
     }
     for phase in &arguments.phases {
         let started_at = Instant::now();

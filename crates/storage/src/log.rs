@@ -128,7 +128,9 @@ impl Log {
             return Ok(Some((free.pin, free.segment_bytes, file)));
         }
 
-        let preferred_bytes = self.shared.get_space().choose_segment_bytes(&self.shared.tuning).max(bytes_min);
+        let head_bytes = self.head.as_ref().map_or(0, |head| head.segment_bytes);
+        let preferred_bytes =
+            self.shared.get_space().choose_segment_bytes(head_bytes, &self.shared.tuning).max(bytes_min);
         for segment_bytes in [preferred_bytes, bytes_min] {
             if let Some(file) = self.open_segment(self.next_slot, segment_bytes)? {
                 let pin = SegmentPin::new(self.next_slot);

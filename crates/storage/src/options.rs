@@ -23,9 +23,9 @@ pub struct TargetOptions {
 /// Parameters that only tests and benchmarks change. `journal/storage-write-path.md` has the measurements.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// Size of a nearly empty target's segments. Segments grow with the stored data.
+    /// Size of the first new segment after a start. Each further one is twice as large.
     pub segment_bytes_min: u32,
-    /// Size of a large target's segments.
+    /// Upper bound of a new segment's size.
     pub segment_bytes_max: u32,
     /// Upper bound of the bytes in one group commit. A fast target buffers twice as much.
     pub batch_bytes_max: u32,

@@ -19,8 +19,6 @@ const FILE_SYSTEM_SHARE_DIVISOR: u64 = 256;
 /// A pool that keeps two checkpoints and is 70% full while it writes a third must have freed the oldest by then.
 const SHORT_AVAILABLE_PERCENT: u64 = 40;
 const HIGH_PRESSURE_AVAILABLE_PERCENT: u64 = 15;
-/// A new segment is at most this fraction of the used bytes, so that a nearly empty target stays small.
-const SEGMENT_GROWTH_DIVISOR: u64 = 4;
 /// A new segment is at most this fraction of a limit, so that space is freed in small steps.
 const SEGMENT_LIMIT_DIVISOR: u64 = 64;
 
@@ -114,10 +112,11 @@ impl Space {
                 .is_some_and(|capacity| self.get_available_bytes(Priority::Client) < capacity / 100 * percent)
     }
 
-    /// Returns the size of a new segment file, a power of two.
-    pub fn choose_segment_bytes(&self, tuning: &Tuning) -> u32 {
+    /// Returns the size of a new segment file, a power of two. Large segments are faster, so it doubles that of the
+    /// head. After a start there is no head, so a target that writes little stays small.
+    pub fn choose_segment_bytes(&self, head_bytes: u32, tuning: &Tuning) -> u32 {
         let limit = self.capacity_bytes.unwrap_or(u64::MAX).min(self.file_system.available_bytes);
-        let bytes = (self.used_bytes / SEGMENT_GROWTH_DIVISOR)
+        let bytes = (2 * u64::from(head_bytes))
             .max(tuning.segment_bytes_min.into())
             .min(tuning.segment_bytes_max.into())
             .min(limit / SEGMENT_LIMIT_DIVISOR)
