@@ -28,9 +28,12 @@ fn main() -> ExitCode {
         }
         Some("hidden-3d") => measure_hidden_versions(|rng| draw_box(rng, 32, 4)),
         Some("scattered") => measure_scattered_boxes(),
-        Some("zipf") => measure_zipf_writes(),
+        Some("zipf-1m") => measure_zipf_writes(10),
+        Some("zipf-10m") => measure_zipf_writes(100),
         _ => {
-            eprintln!("usage: index_benchmark memory | memory-3d | hidden-{{same,zipf,uniform,3d}} | scattered | zipf");
+            eprintln!(
+                "usage: index_benchmark memory | memory-3d | hidden-{{same,zipf,uniform,3d}} | scattered | zipf-{{1m,10m}}"
+            );
             return ExitCode::FAILURE;
         }
     }
@@ -73,15 +76,19 @@ fn measure_memory(make_piece: fn(u64, u32) -> ChunkRegion) {
     );
 }
 
-/// Returns the mean latency of the fastest of five rounds, and the mean count of visible extents.
-fn measure_lookups(driver: &Driver, epoch: Epoch, draw_region: DrawRegion) -> (Duration, f64) {
-    const LOOKUP_COUNT: u32 = 20_000;
+/// Alternates between both drivers. Returns the mean latency of each one's fastest round.
+fn measure_lookups(drivers: [&Driver; 2], epoch: Epoch, draw_region: DrawRegion) -> [Duration; 2] {
+    const LOOKUP_COUNT: u32 = 10_000;
     let mut rng = StdRng::seed_from_u64(2);
     let regions: Vec<_> = (0..LOOKUP_COUNT).map(|_| draw_region(&mut rng)).collect();
-    let look_up = |region: &ChunkRegion| black_box(driver.find_extents(vec![region.clone()], epoch).unwrap()).len();
-    let rounds = (0..5).map(|_| measure_duration(|| regions.iter().map(look_up).sum::<usize>()));
-    let (extent_count, duration) = rounds.min().unwrap();
-    (duration / LOOKUP_COUNT, extent_count as f64 / f64::from(LOOKUP_COUNT))
+    let mut latencies = [Duration::MAX; 2];
+    for _ in 0..15 {
+        for (driver, latency) in drivers.iter().zip(&mut latencies) {
+            let look_up = |region: &ChunkRegion| _ = black_box(driver.find_extents(vec![region.clone()], epoch));
+            *latency = (*latency).min(measure_duration(|| regions.iter().for_each(look_up)).1 / LOOKUP_COUNT);
+        }
+    }
+    latencies
 }
 
 fn draw_box(rng: &mut StdRng, chunk_length: u32, length_max: u32) -> ChunkRegion {
@@ -94,12 +101,9 @@ fn measure_hidden_versions(draw_region: DrawRegion) {
     let ((), duration) = measure_duration(|| (0..1_000_000).for_each(|_| _ = driver.write(&[draw_region(&mut rng)])));
     let epochs = [("latest", driver.last_epoch), ("snapshot", make_epoch(500_000))];
     println!("{:?} per write, {} entries", duration / 1_000_000, driver.get_usage().index_entry_count);
-    let hidden = epochs.map(|(_, epoch)| measure_lookups(&driver, epoch, draw_region).0);
-    for ((label, epoch), hidden) in epochs.into_iter().zip(hidden) {
-        let clean = build_without_history(epoch, draw_region);
-        let (none, extent_count) = measure_lookups(&clean, epoch, draw_region);
-        let ratio = hidden.as_secs_f64() / none.as_secs_f64();
-        println!("  {label}: {hidden:?} hidden, {none:?} none, ratio {ratio:.2}, {extent_count:.1} visible extents");
+    for (label, epoch) in epochs {
+        let [hidden, none] = measure_lookups([&driver, &build_without_history(epoch, draw_region)], epoch, draw_region);
+        println!("{label}: {hidden:?} hidden, {none:?} none, ratio {:.2}", hidden.as_secs_f64() / none.as_secs_f64());
     }
 }
 
@@ -142,12 +146,12 @@ fn measure_scattered_boxes() {
     }
 }
 
-/// Ten million writes over 256 MiB. The horizon trails by 100,000 writes, and snapshots are deleted out of order.
-fn measure_zipf_writes() {
+/// Rounds of 100,000 writes over 256 MiB. The horizon trails by one round, and snapshots are deleted out of order.
+fn measure_zipf_writes(round_count: u32) {
     let (mut driver, mut rng, mut pins) = (Driver::default(), StdRng::seed_from_u64(1), Vec::new());
     let (mut totals, mut written_bytes) = (AggregationTotals::default(), 0);
     let (mut write_duration, mut step_durations) = (Duration::ZERO, Vec::new());
-    for round in 1..=100 {
+    for round in 1..=round_count {
         let horizon = driver.last_epoch;
         let regions: Vec<_> = (0..100_000).map(|_| draw_zipf_range(&mut rng, 1 << 16)).collect();
         written_bytes += regions.iter().map(|region| region.bounds.get_byte_count()).sum::<u64>();
