@@ -1,13 +1,14 @@
-//! Credentials, file modes and confirmations.
+//! Credentials, file modes, confirmations and connection limits.
 
 use std::fs::File;
 use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
-use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
-use crate::support::{Shell, start_cluster};
+use crate::support::{Shell, start_cluster, wait_until};
 
 #[test]
 fn credentials_are_limited_to_their_role_until_they_are_revoked() {
@@ -57,16 +58,10 @@ fn credentials_are_limited_to_their_role_until_they_are_revoked() {
 }
 
 fn wait_for_refusal(shell: &Shell, pool_file_name: &str, reason: &str) {
-    let deadline = Instant::now() + Duration::from_secs(30);
-    loop {
+    wait_until(&format!("{pool_file_name} is refused as {reason}"), || {
         let output = shell.run_with_input(&format!("get storm/a --pool {pool_file_name}"), &[]);
-        if !output.status.success() {
-            let error = String::from_utf8_lossy(&output.stderr);
-            return assert!(error.contains(reason), "expected {reason:?} in: {error}");
-        }
-        assert!(Instant::now() < deadline, "{pool_file_name} is still accepted");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(reason)
+    });
 }
 
 #[test]
@@ -86,4 +81,21 @@ fn deletion_on_a_terminal_needs_confirmation() {
     assert!(run_on_terminal("snapshot delete storm step-1", "y\n"));
     assert!(run_on_terminal("container delete storm --yes", "n\n"));
     assert_eq!(shell.get_text("container list"), "");
+}
+
+#[test]
+fn server_survives_running_out_of_file_descriptors() {
+    const OPEN_FILE_COUNT_MAX: u64 = 128;
+    let cluster = start_cluster(5);
+    let shell = Shell(cluster.get_directory());
+    let (pid, address) = (cluster.find_pid(0).unwrap().unwrap(), cluster.get_address(0).unwrap());
+    let limit = Rlimit { current: Some(OPEN_FILE_COUNT_MAX), maximum: Some(OPEN_FILE_COUNT_MAX) };
+    prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+    let streams: Vec<_> = (0..OPEN_FILE_COUNT_MAX).map(|_| TcpStream::connect(address).unwrap()).collect();
+    wait_until("the server reports EMFILE", || {
+        std::fs::read_to_string(cluster.get_log_path(0)).unwrap().contains("cannot accept connections")
+    });
+    drop(streams);
+    assert!(shell.get_status()["servers"][0]["storage"].is_object());
+    assert_eq!(cluster.find_pid(0).unwrap(), Some(pid));
 }

@@ -1,10 +1,12 @@
 //! Starting, killing, stopping, extending and deploying pools.
 
 use std::path::Path;
+use std::time::Instant;
 
-use epochstore_local_cluster::{ClusterOptions, TemporaryCluster};
+use epochstore_local_cluster::{ClusterOptions, LocalCluster};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{BINARY, Shell, generate_bytes, start_cluster};
+use crate::support::{Shell, create_cluster, generate_bytes, start_cluster, wait_until};
 
 #[test]
 fn acknowledged_data_survives_sigkill_of_every_server() {
@@ -89,8 +91,7 @@ fn files_of_pool_create_give_a_working_pool() {
     }
     // This cluster is never started. It provides a directory and reserved ports.
     let options = ClusterOptions { server_count: 5, ..Default::default() };
-    let reservation =
-        TemporaryCluster::create_in(Path::new(env!("CARGO_TARGET_TMPDIR")), Path::new(BINARY), &options).unwrap();
+    let reservation = create_cluster(&options);
     let addresses: Vec<_> = (0..5).map(|index| format!("{}@", reservation.get_address(index).unwrap())).collect();
     let create = format!("pool create --output deployment --data-dir disk-a --data-dir disk-b {}", addresses.join(","));
     Shell(reservation.get_directory()).get_text(&create);
@@ -120,4 +121,35 @@ fn demo_verifies_its_data_and_cleans_up() {
     let summary = Shell(directory.path()).get_text("demo --servers 7 --ranks 16 --bytes 16MiB --dir .");
     assert!(summary.contains("16777216 bytes verified, 0 mismatches, 0 errors"), "{summary}");
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn interrupted_demo_cleans_up() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let demo = Shell(directory.path()).build_command("demo --servers 5 --bytes 64MiB --dir .").spawn().unwrap();
+    let mut pid = None;
+    wait_until("the demo's last server runs", || {
+        let entry = directory.path().read_dir().unwrap().next();
+        pid = entry.and_then(|entry| LocalCluster::open(&entry.ok()?.path()).ok()?.find_pid(4).ok()?);
+        pid.is_some()
+    });
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    assert!(String::from_utf8_lossy(&demo.wait_with_output().unwrap().stderr).contains("interrupted"));
+    assert!(!Path::new(&format!("/proc/{}", pid.unwrap())).exists());
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+#[ignore = "starts 1,000 processes; run it with --release --nocapture to see the start times"]
+fn pool_of_1000_servers_starts_and_restarts() {
+    let options = ClusterOptions { server_count: 1000, ..Default::default() };
+    let cluster = create_cluster(&options);
+    let shell = Shell(cluster.get_directory());
+    for phase in ["first start", "restart"] {
+        let start_time = Instant::now();
+        shell.get_text("cluster start --dir .");
+        println!("{phase}: {:.1?}", start_time.elapsed());
+        assert_eq!(shell.get_status()["servers_up"], 1000);
+        shell.get_text("cluster stop --dir .");
+    }
 }

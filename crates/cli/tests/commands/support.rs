@@ -3,12 +3,13 @@
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
 
 use epochstore_local_cluster::{ClusterOptions, TemporaryCluster};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-pub const BINARY: &str = env!("CARGO_BIN_EXE_epochstore");
+const BINARY: &str = env!("CARGO_BIN_EXE_epochstore");
 
 /// Runs commands in a directory, where `pool.toml` names the pool. Command lines are split at spaces.
 pub struct Shell<'a>(pub &'a Path);
@@ -66,11 +67,15 @@ fn require_success(line: &str, output: Output) -> Vec<u8> {
     output.stdout
 }
 
+/// Creates a cluster without starting it.
+pub fn create_cluster(options: &ClusterOptions) -> TemporaryCluster {
+    TemporaryCluster::create_in(Path::new(env!("CARGO_TARGET_TMPDIR")), Path::new(BINARY), options).unwrap()
+}
+
 /// Starts a pool that has a container named `storm`.
 pub fn start_cluster(server_count: usize) -> TemporaryCluster {
     let options = ClusterOptions { server_count, group_count: Some(2 * server_count as u16), ..Default::default() };
-    let parent_directory = Path::new(env!("CARGO_TARGET_TMPDIR"));
-    let cluster = TemporaryCluster::create_in(parent_directory, Path::new(BINARY), &options).unwrap();
+    let cluster = create_cluster(&options);
     let shell = Shell(cluster.get_directory());
     shell.get_text("cluster start --dir .");
     shell.get_text("container create storm");
@@ -81,4 +86,13 @@ pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }

@@ -1,5 +1,7 @@
 //! Peers that stop in the middle of a frame or stop reading.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tokio::io::AsyncWriteExt;
 
 use super::*;
@@ -85,4 +87,43 @@ async fn incomplete_handshake_times_out() {
     let mut stream = TcpStream::connect(&server.address).await.unwrap();
     stream.write_all(b"EPST").await.unwrap();
     assert!(!matches!(stream.read(&mut [0]).await, Ok(1)));
+}
+
+/// Never finishes handling a client's payload, as a full disk queue would.
+struct BlockedService(AtomicUsize);
+
+impl Service for BlockedService {
+    async fn handle_request(&self, claims: &Claims, _: Request, payload: &[u8], responder: Responder) {
+        if claims.role != Role::Server && !payload.is_empty() {
+            self.0.fetch_add(payload.len(), Ordering::Relaxed);
+            std::future::pending::<()>().await;
+        }
+        responder.send(Ok(Response::Done));
+    }
+
+    fn is_revoked(&self, _: CredentialId) -> bool {
+        false
+    }
+}
+
+#[tokio::test]
+async fn full_client_budget_blocks_neither_servers_nor_small_requests() {
+    const BUDGET_BYTES: usize = 128 << 20;
+    let (credential, service) = (Credential::generate_pool(), Arc::new(BlockedService(0.into())));
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(serve(listener, credential.clone(), service.clone()));
+    let administrator = credential.derive(Role::Administrator, None).unwrap();
+    let payload = create_payload(&vec![1; PAYLOAD_BYTES_MAX]);
+    let send_store = |credential: &Credential| {
+        Connector::new(credential.clone()).send_request(&address, &create_store(), payload.clone())
+    };
+    let _blocked: Vec<_> = (0..140).map(|_| send_store(&administrator)).collect();
+    wait_until(|| service.0.load(Ordering::Relaxed) >= BUDGET_BYTES - PAYLOAD_BYTES_MAX).await;
+
+    limit_time(send_store(&credential)).await.unwrap();
+    limit_time(Connector::new(administrator).send_request(&address, &Request::GetStatus, Payload::new()))
+        .await
+        .unwrap();
+    assert!(service.0.load(Ordering::Relaxed) <= BUDGET_BYTES);
 }
