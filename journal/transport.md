@@ -70,8 +70,28 @@ kernel has all of it. A paused client then costs only its socket buffer, and can
 1 MiB frames, 2.3 times the budget, serves another client and closes nobody. Eviction remains for messages above 1 MiB
 and for clients that stop reading replies. It waits 1 s because shorter stalls are normal on an oversubscribed host.
 
+Replies had the same flaw. With a 16 MiB window each, 40 clients that stopped reading needed 640 MiB of a 256 MiB
+budget, and a healthy fetch waited for their eviction: the test of this case took 1.01 s. A connection's window now
+shrinks to 512 KiB while half of the budget is in use. The same clients are then served 144 MiB instead of 448 MiB, and
+the test takes 0.02 s. Its first version passed without the fix: the test's raw sockets lacked `TCP_NODELAY`, so their
+requests had not even arrived. It now also asserts a lower bound on the bytes served.
+
+## Connections and authentication
+
+Measured with a throwaway program: one thread opened 8,000 connections to itself in sequence, each with its own
+`Connector` and a container credential, and sent 64 KiB on each. Three runs, with a load average above 100.
+
+| cost | both ends together |
+|---|---|
+| connect, handshake and first request | 152-158 µs |
+| resident memory of an idle connection | 11.5-11.8 KiB |
+| clock read for expiry, and `authorize` | 34-38 ns per request |
+
+At 262,144 fragments per GiB the per-request check is about 0.01 CPU s/GiB, 0.6% of the transport's cost for that size.
+The server's lookup in the revocation list is not included.
+
 ## Known limits
 
 - A commit overtakes fragments in the sender, but not those already in the receiver's socket buffer.
-- Clients that stop reading hold up to 16 MiB of replies each. More than 16 at once can delay other clients' fetches by
-  1 s per 128 MiB that they hold or have requested. Stores, commits and lookups on other connections are not affected.
+- About 250 clients that stop reading at once, each with fetches outstanding at one server, still exhaust its reply
+  budget. Other clients' fetches then wait for evictions, which begin after 1 s.

@@ -8,11 +8,14 @@ use epochstore_protocol::{Claims, Error, Response, Result};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use crate::authorization::authorize_response;
+use crate::budget::Budget;
 use crate::frame::{EncodedFrame, FrameKind, Payload};
 use crate::outbox::Outbox;
 
 /// A connection reads no further request while its unanswered requests and unsent replies are charged this much.
 const WINDOW_BYTES: usize = 16 << 20;
+/// The window for fetches while the reply budget is short, so that clients that stop reading cannot take all of it.
+const REDUCED_WINDOW_BYTES: usize = 512 << 10;
 /// The least that a request is charged, which bounds a connection's outstanding requests to 16,384.
 const REQUEST_CHARGE_BYTES_MIN: usize = 1 << 10;
 
@@ -50,6 +53,19 @@ impl ReplyChannel {
             self.window_opened.notified().await;
         }
     }
+
+    /// Reserves `byte_count` of `budget` for the payload of a reply.
+    pub(crate) async fn reserve_reply(&self, budget: &Budget, byte_count: usize) -> OwnedSemaphorePermit {
+        loop {
+            if let Some(permit) = budget.try_acquire_spare_permit(byte_count) {
+                return permit;
+            }
+            if self.get_charged_bytes() < REDUCED_WINDOW_BYTES {
+                return budget.acquire_permit(byte_count).await;
+            }
+            self.window_opened.notified().await;
+        }
+    }
 }
 
 impl Charge {
@@ -63,7 +79,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if self.channel.charged_bytes.fetch_sub(self.bytes, Ordering::AcqRel) >= WINDOW_BYTES {
+        if self.channel.charged_bytes.fetch_sub(self.bytes, Ordering::AcqRel) >= REDUCED_WINDOW_BYTES {
             self.channel.window_opened.notify_one();
         }
     }

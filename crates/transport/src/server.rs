@@ -208,7 +208,7 @@ impl<S: Service> Connection<'_, S> {
         let responder = match frame.kind {
             FrameKind::Request => {
                 let permit = match request.as_ref().ok().and_then(estimate_reply_payload_bytes) {
-                    Some(bytes) => Some(self.class.reply_budget.acquire_permit(bytes).await),
+                    Some(bytes) => Some(self.channel.reserve_reply(&self.class.reply_budget, bytes).await),
                     None => None,
                 };
                 Responder::new(&self.channel, frame.request_id, permit)

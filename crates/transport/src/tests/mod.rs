@@ -87,6 +87,7 @@ impl TestServer {
 
     async fn open_authenticated_stream(&self) -> TcpStream {
         let mut stream = TcpStream::connect(&self.address).await.unwrap();
+        stream.set_nodelay(true).unwrap();
         authenticate_server(&mut stream, &self.derive_administrator()).await.unwrap();
         stream
     }

@@ -127,3 +127,20 @@ async fn full_client_budget_blocks_neither_servers_nor_small_requests() {
         .unwrap();
     assert!(service.0.load(Ordering::Relaxed) <= BUDGET_BYTES);
 }
+
+#[tokio::test]
+async fn clients_that_stop_reading_cannot_take_the_whole_reply_budget() {
+    // With a full window each, these clients would need 640 MiB.
+    const CLIENT_COUNT: usize = 40;
+    const FETCH_BYTES: u32 = 256 << 10;
+    let server = TestServer::start_new_pool();
+    let requests = encode_frame(FrameKind::Request, &create_fetch(FETCH_BYTES), &[]).repeat(200);
+    let mut streams = Vec::new();
+    for _ in 0..CLIENT_COUNT {
+        streams.push(open_partial_frame(&server, &requests).await);
+    }
+    server.assert_serving().await;
+    // Evictions would have let the last clients take full windows too.
+    let fetched_bytes = server.service.requests.lock().len() * FETCH_BYTES as usize;
+    assert!((128 << 20..256 << 20).contains(&fetched_bytes), "fetched_bytes={fetched_bytes}");
+}
