@@ -23,6 +23,8 @@ const SHAPE: StripeShape = StripeShape { payload_bytes: 1 << 20, data_count: 16 
 #[derive(Default)]
 struct Costs {
     host_time: Duration,
+    /// The sum over all rounds of the slowest host's time.
+    critical_path_time: Duration,
     round_count: usize,
     message_count: usize,
     written_bytes: usize,
@@ -78,15 +80,19 @@ impl Pool {
             self.costs.round_count += 1;
             self.now.monotonic += ROUND_DURATION;
             let inboxes = std::mem::replace(&mut self.inboxes, vec![Vec::new(); self.hosts.len()]);
+            let mut slowest_time = Duration::ZERO;
             for (index, events) in inboxes.into_iter().enumerate().filter(|(_, events)| !events.is_empty()) {
                 let Some(host) = &mut self.hosts[index] else { continue };
                 let start = Instant::now();
                 events.into_iter().for_each(|event| host.handle_event(self.now, event));
                 host.flush(self.now);
-                self.costs.host_time += start.elapsed();
+                let elapsed = start.elapsed();
+                self.costs.host_time += elapsed;
+                slowest_time = slowest_time.max(elapsed);
                 let actions: Vec<_> = std::iter::from_fn(|| host.poll_action()).collect();
                 actions.into_iter().for_each(|action| self.execute_action(index, action));
             }
+            self.costs.critical_path_time += slowest_time;
         }
     }
 
@@ -148,8 +154,9 @@ impl Pool {
         let costs = std::mem::take(&mut self.costs);
         let divide = |total: f64| total / operation_count as f64;
         println!(
-            "{name:<44}{:>12.1}{:>10.2}{:>12.0}{:>8}{:>8}",
+            "{name:<44}{:>12.1}{:>14.1}{:>10.2}{:>12.0}{:>8}{:>8}",
             divide(costs.host_time.as_secs_f64() * 1e6),
+            divide(costs.critical_path_time.as_secs_f64() * 1e6),
             divide(costs.message_count as f64),
             divide(costs.written_bytes as f64),
             costs.round_count,
@@ -159,7 +166,10 @@ impl Pool {
 }
 
 fn main() {
-    println!("{:<44}{:>12}{:>10}{:>12}{:>8}{:>8}", "operation", "CPU us", "messages", "disk bytes", "rounds", "pool");
+    println!(
+        "{:<44}{:>12}{:>14}{:>10}{:>12}{:>8}{:>8}",
+        "operation", "CPU us", "critical us", "messages", "disk bytes", "rounds", "pool"
+    );
     Pool::start(1000).print_costs("first activation of 1,000 servers", 1);
     for (part_count, concurrency, commit_count) in
         [(1, 100, 200_000), (1, 8000, 1_600_000), (2, 100, 100_000), (2, 8000, 200_000)]

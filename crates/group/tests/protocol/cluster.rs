@@ -56,6 +56,8 @@ pub struct Cluster {
     pub replies: BTreeMap<u64, Result<GroupReply>>,
     pub freed_stripes: Vec<StripeId>,
     pub reported_servers: BTreeSet<ServerId>,
+    /// If present, receives every peer message.
+    pub message_log: Option<Vec<(ServerId, Event)>>,
     pub message_bytes: usize,
     pub written_bytes: usize,
     pub last_sequence: u32,
@@ -89,6 +91,7 @@ impl Cluster {
             replies: BTreeMap::new(),
             freed_stripes: Vec::new(),
             reported_servers: BTreeSet::new(),
+            message_log: None,
             message_bytes: 0,
             written_bytes: 0,
             last_sequence: 0,
@@ -336,10 +339,14 @@ impl Cluster {
             Action::MaintenanceReply { token, result } => _ = self.maintenance_replies.insert(token, result),
             Action::Send { server, group, message } => {
                 self.message_bytes += message.len();
+                let event = Event::Peer { sender, group, message };
+                if let Some(log) = &mut self.message_log {
+                    log.push((server, event.clone()));
+                }
                 // Duplication is as likely as loss.
                 for _ in 0..1 + u32::from(self.is_lost()) {
                     if !self.cut_links.contains(&(sender.server, server)) && !self.is_lost() {
-                        self.send(Delivery::Network(server, Event::Peer { sender, group, message: message.clone() }));
+                        self.send(Delivery::Network(server, event.clone()));
                     }
                 }
             }

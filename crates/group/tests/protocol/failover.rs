@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use epochstore_group::Event;
-use epochstore_protocol::{Error, GroupRequest, ServerId};
+use epochstore_protocol::{Error, GroupRequest, Mutation, ServerId};
 
 use crate::cluster::{Cluster, Disk, list_servers};
-use crate::requests::{FIRST, LATEST, Version, build_read};
+use crate::requests::{FIRST, KEY, LATEST, SECOND, Version, build_read, get_epoch};
 
 /// Writes twice, and then cuts the power of all servers. Returns each server's disk as it was between the writes.
 fn lose_power_after_two_writes(cluster: &mut Cluster) -> (Vec<Disk>, Version) {
@@ -206,4 +206,58 @@ fn a_stalled_group_answers_with_the_server_that_it_waits_for() {
     let commit = cluster.build_commit(&[FIRST], 1);
     assert!(matches!(cluster.commit(&commit), Err(Error::OutcomeUnknown(_))));
     assert_waiting_for(&mut cluster, &[backup]);
+}
+
+#[test]
+fn a_sealed_replica_blocks_the_old_leader_before_the_successor_is_recorded() {
+    let mut cluster = Cluster::start(1);
+    let deposed = cluster.get_leader(FIRST);
+    let commit = cluster.build_commit(&[FIRST], 1);
+    cluster.get_server(deposed).is_cut_from_pool = true;
+    cluster.mark_down(&[deposed]);
+    // The successor has the map already, and adopts its own log, but cannot record its configuration.
+    cluster.get_server(cluster.get_leader(FIRST)).is_cut_from_pool = true;
+    cluster.run_for(Duration::from_millis(20));
+    let token = cluster.submit_to(deposed, FIRST, GroupRequest::Commit(commit));
+    assert!(matches!(cluster.wait_for_reply(token), Err(Error::OutcomeUnknown(_))));
+    cluster.heal_network();
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(None));
+}
+
+#[test]
+fn a_leaders_checkpoint_keeps_the_records_that_it_has_not_applied() {
+    let mut cluster = Cluster::start(1);
+    let replicas = cluster.get_replicas(FIRST);
+    let old_disk = cluster.get_server(replicas[1]).disk.clone();
+    let commit = cluster.build_commit(&[FIRST], 1);
+    let token = cluster.submit_commit(&commit);
+    let key = *cluster.get_server(replicas[0]).disk.keys().next().unwrap();
+    cluster.deliver(replicas[0], Event::RewriteReplica(key));
+    let epoch = get_epoch(cluster.wait_for_reply(token).unwrap());
+    list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.get_server(replicas[1]).disk = old_disk;
+    cluster.start_servers(&list_servers_except(&replicas[2..]));
+    cluster.mark_down(&replicas[2..]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some((epoch, 1))));
+}
+
+#[test]
+fn replaying_every_earlier_message_changes_nothing() {
+    let mut cluster = Cluster::start(1);
+    cluster.message_log = Some(Vec::new());
+    let punch = cluster.build_metadata_commit(&[SECOND, FIRST], &Mutation::PunchValue(KEY));
+    cluster.commit(&punch).unwrap();
+    let leader = cluster.get_leader(FIRST);
+    cluster.mark_down(&[leader]);
+    cluster.write(&[SECOND, FIRST], 1);
+    cluster.readmit_server(leader);
+    let version = cluster.write(&[SECOND, FIRST], 2);
+    cluster.run_for(Duration::from_secs(2));
+    for (server, event) in cluster.message_log.take().unwrap() {
+        cluster.deliver(server, event);
+        cluster.run_for(Duration::from_millis(5));
+        assert!(cluster.get_view(FIRST).unwrap().index.get_intent(punch.id).is_none());
+        cluster.assert_no_obsolete_replicas();
+    }
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
 }
