@@ -26,6 +26,11 @@ delay only the horizon.
 test kills the coordinator or the participant at each millisecond of a commit, and no case needs a timer to finish. The
 timer could therefore be slow (1 s), which matters when disks are saturated: every repeat is another log entry.
 
+That was too optimistic. On a real pool of 20 servers, with one killed at 40% and all writes across groups, one run had a
+maximum write latency of 1.19 s, which matches this timer; four runs with larger chunks stayed within 0.3 s. The machine's
+load average was 340, and which message was lost, if any, is not known. The timer is now 100 ms during the first second
+after a new map or a failover. The real run was not repeated for this entry.
+
 ## Holes in the first design
 
 All were found by reasoning while the code was written.

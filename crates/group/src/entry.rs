@@ -12,9 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::MaintenanceCommand;
 
-/// Upper bound of an encoded entry, which keeps every peer message below the transport's limit.
-pub(crate) const ENTRY_BYTES_MAX: usize = 16 << 20;
-
 /// The count of records in a group's log, over all its configurations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogPosition(pub u64);

@@ -7,6 +7,9 @@ use crate::{GroupId, MapVersion, ServerInstance};
 
 /// Count of a group's index replicas, while that many servers are up.
 pub const INDEX_REPLICA_COUNT: usize = 4;
+/// Upper bound of an encoded log entry, and so of one part of a commit. It keeps every message between replicas below
+/// the transport's limit.
+pub const LOG_ENTRY_BYTES_MAX: usize = 16 << 20;
 
 /// Identifies one attempt to install a group's index on a set of replicas.
 ///

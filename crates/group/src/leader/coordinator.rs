@@ -12,7 +12,7 @@ use epochstore_protocol::{
 };
 
 use super::commits::iter_receipts;
-use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
+use super::{Leader, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
 use crate::message::{Demand, TransactionMessage};
@@ -265,9 +265,9 @@ impl Leader {
         send_transaction(self.group, participant, message, context);
     }
 
-    pub(super) fn check_coordinations(&mut self, is_map_new: bool, context: &mut Context) {
+    pub(super) fn check_coordinations(&mut self, retry_interval: Duration, context: &mut Context) {
         let (group, now) = (self.group, context.now.monotonic);
-        let is_retry_due = |send_time| is_map_new || now >= send_time + TRANSACTION_RETRY_INTERVAL;
+        let is_retry_due = |send_time| now >= send_time + retry_interval;
         self.coordinator.preparations.retain(|_, preparation| {
             if now >= preparation.start_time + TRANSACTION_WAIT_TIMEOUT {
                 let awaited = describe_groups(preparation.awaited_parts.keys(), context);

@@ -8,11 +8,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{ConfigurationId, Error, GroupId, Result, ServerId, ServerInstance, encode_into};
+use epochstore_protocol::{
+    ConfigurationId, Error, GroupId, LOG_ENTRY_BYTES_MAX, Result, ServerId, ServerInstance, encode_into,
+};
 
 use super::Waiter;
 use crate::context::Context;
-use crate::entry::{ENTRY_BYTES_MAX, Entry, LogPosition};
+use crate::entry::{Entry, LogPosition};
 use crate::message::{BackupProgress, PeerMessage};
 use crate::replica::Replica;
 use crate::timer::find_earliest;
@@ -118,10 +120,10 @@ impl ReplicatedLog {
         let entry_offset = buffer.len();
         self.open_buffer = encode_into(&entry, buffer);
         let entry_bytes = self.open_buffer.len() - entry_offset;
-        if entry_bytes > ENTRY_BYTES_MAX {
+        if entry_bytes > LOG_ENTRY_BYTES_MAX {
             self.open_buffer = self.open_buffer[..entry_offset].to_vec();
             let message =
-                format!("the request needs a log entry of {entry_bytes} bytes; the limit is {ENTRY_BYTES_MAX}");
+                format!("the request needs a log entry of {entry_bytes} bytes; the limit is {LOG_ENTRY_BYTES_MAX}");
             return Some((waiter, Error::InvalidArgument(message)));
         }
         self.open_entries.push((entry, waiter));

@@ -40,6 +40,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const TRANSACTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// An unanswered two-phase commit message is repeated after this long, and at once under a new map.
 const TRANSACTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Messages are most likely to be lost while connections are being replaced, so for one ordinary interval after a new
+/// map or a failover they are repeated after this long.
+const FAILOVER_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A request that waits this long for other groups is returned to its client, which retries it.
 const TRANSACTION_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -52,6 +55,8 @@ pub(crate) struct Leader {
     coordinator: Coordinator,
     participant: Participant,
     transaction_deadline: Option<Duration>,
+    /// When this leader began to serve, or last received a map.
+    last_change_time: Duration,
     expiry: ExpirySchedule,
     retention: RetentionSchedule,
 }
@@ -111,6 +116,7 @@ impl Leader {
             coordinator: Coordinator::default(),
             participant: Participant::default(),
             transaction_deadline: None,
+            last_change_time: context.now.monotonic,
             expiry: ExpirySchedule::default(),
             retention: RetentionSchedule::default(),
         };
@@ -192,13 +198,16 @@ impl Leader {
     /// Follows a map that keeps the group's replicas. Other groups may have new leaders.
     pub fn handle_map(&mut self, context: &mut Context) {
         self.log_members(context);
-        self.check_transactions(true, context);
+        self.last_change_time = context.now.monotonic;
+        self.check_transactions(Duration::ZERO, context);
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.log.handle_timeout(context);
         if take_if_due(&mut self.transaction_deadline, context.now.monotonic) {
-            self.check_transactions(false, context);
+            let is_change_recent = context.now.monotonic < self.last_change_time + TRANSACTION_RETRY_INTERVAL;
+            let retry_interval = if is_change_recent { FAILOVER_RETRY_INTERVAL } else { TRANSACTION_RETRY_INTERVAL };
+            self.check_transactions(retry_interval, context);
         }
         self.check_expiry(context);
     }
@@ -333,10 +342,10 @@ impl Leader {
         }
     }
 
-    /// Repeats unanswered messages and ends overdue waits. Under a new map it repeats all messages.
-    fn check_transactions(&mut self, is_map_new: bool, context: &mut Context) {
-        self.check_coordinations(is_map_new, context);
-        self.check_intents(is_map_new, context);
+    /// Repeats the messages that have been unanswered for `retry_interval`, and ends overdue waits.
+    fn check_transactions(&mut self, retry_interval: Duration, context: &mut Context) {
+        self.check_coordinations(retry_interval, context);
+        self.check_intents(retry_interval, context);
     }
 
     fn check_container(&self, container: ContainerId, context: &Context) -> Result<()> {

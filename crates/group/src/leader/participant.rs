@@ -11,7 +11,7 @@ use epochstore_protocol::{CommitId, CommitPart, ContainerId, Epoch, Error, Group
 
 use super::coordinator::describe_groups;
 use super::reads::Read;
-use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
+use super::{Leader, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry};
 use crate::message::{Demand, TransactionMessage};
@@ -184,13 +184,13 @@ impl Leader {
         }
     }
 
-    pub(super) fn check_intents(&mut self, is_map_new: bool, context: &mut Context) {
+    pub(super) fn check_intents(&mut self, retry_interval: Duration, context: &mut Context) {
         let now = context.now.monotonic;
         let Participant { watches, blocked_reads, .. } = &mut self.participant;
         for (id, watch) in watches.iter_mut() {
             let is_answer_needed = now >= watch.abort_time || watch.requested > watch.closed;
-            let is_retry_due = watch.send_time.is_none_or(|time| now >= time + TRANSACTION_RETRY_INTERVAL);
-            if is_answer_needed && (is_map_new || is_retry_due) {
+            let is_retry_due = watch.send_time.is_none_or(|time| now >= time + retry_interval);
+            if is_answer_needed && is_retry_due {
                 watch.send_inquiry(self.group, *id, context);
             }
         }

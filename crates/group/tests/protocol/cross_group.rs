@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{Commit, Epoch, Error, GroupId, Mutation, ReadEpoch};
 
-use crate::cluster::{Cluster, GROUP_COUNT};
+use crate::cluster::{Cluster, GROUP_COUNT, list_servers};
 use crate::requests::{FIRST, KEY, LATEST, SECOND, get_epoch, invalidate_receipt};
 
 const THIRD: GroupId = GroupId(2);
@@ -144,4 +144,19 @@ fn a_fenced_writer_gets_no_epoch_while_the_fence_is_prepared() {
     commit.fence_token = Some(4);
     assert_eq!(retry_commit(&mut cluster, &mut commit), Err(Error::Fenced { token: 4, fence: 5 }));
     cluster.wait_for_reply(token).unwrap();
+}
+
+#[test]
+fn a_message_that_is_lost_just_after_a_map_change_is_repeated_early() {
+    let mut cluster = Cluster::start(1);
+    let leaders = (cluster.get_leader(FIRST), cluster.get_leader(SECOND));
+    let victim = list_servers().into_iter().find(|server| ![leaders.0, leaders.1].contains(server)).unwrap();
+    cluster.kill_server(victim);
+    cluster.run_for(Duration::from_millis(50));
+    let (commit, start) = (cluster.build_commit(&[FIRST, SECOND], 1), cluster.now);
+    cluster.cut_links.insert(leaders);
+    let token = cluster.submit_commit(&commit);
+    cluster.cut_links.clear();
+    cluster.wait_for_reply(token).unwrap();
+    assert!((100..250).contains(&(cluster.now - start).as_millis()), "{:?}", cluster.now - start);
 }
