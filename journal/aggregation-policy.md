@@ -49,14 +49,21 @@ took 49 to 316 ms in 1-D and 221 to 608 ms in 3-D.
 Writes of 1 byte to 16 KiB at Zipf offsets in one 256 MiB chunk, with up to three snapshots deleted out of order. A
 contiguous run of written bytes needs one entry, and is counted once for the snapshot and once for the latest state.
 
-| | 1 million writes (`zipf-1m`) |
-|---|---|
-| entries / runs, one older snapshot | 127,714 / 83,370 |
-| entries / runs, snapshot of the latest state | 37,743 / 37,171 |
-| stored / live bytes in those two states | 1.181, 1.147 |
-| bytes copied per byte written | 1.46 |
-| time in writes; in aggregation | 12 s; 27 s |
-| one retention step, or one plan with its swap: median, p99, maximum | 5, 82, 131 ms |
+| | 1 million writes (`zipf-1m`) | 10 million (`zipf-10m`) |
+|---|---|---|
+| entries / runs, one older snapshot | 127,714 / 83,370 | 99,981 / 156 |
+| entries / runs, snapshot of the latest state | 37,743 / 37,171 | 3,713 / 46 |
+| stored / live bytes in those two states | 1.181, 1.147 | 1.175, 1.170 |
+| bytes copied per byte written | 1.46 | 3.58 |
+| time in writes; in aggregation | 12 s; 27 s | 109 s; 360 s |
+| one retention step, or one plan with its swap: median, p99, maximum | 5, 82, 131 ms | 3, 60, 255 ms |
+
+From 2 to 10 million writes the index stayed between 480,000 and 577,000 entries, and between 169 and 179 MiB resident.
+
+Against the count of runs, the 2x target is met while the array is sparse and missed once it is dense. Pieces of 32 KiB
+or more are not copied to be merged, so 256 MiB ends as 3,713 entries, about what writing it in 64 KiB pieces needs.
+With an older snapshot, the latest state alternates between bytes that it shares with the snapshot and its own. Each
+alternation needs an entry unless the shared bytes are stored twice. That lower bound was not computed.
 
 A swap of 4,096 parts on a hot range redirects every retained version of those bytes, which is the likely cause of the
 slow steps. Smaller plans would shorten them, but give narrow stripes for tiny extents. That trade-off is unmeasured.

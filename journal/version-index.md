@@ -51,7 +51,7 @@ writes, both indexes timed alternately, fastest of 15 rounds):
 | one 4 KiB range | 178 / 178 ns | 216 / 201 ns |
 | uniform over 1 MiB | 363 / 370 ns | 481 / 502 ns |
 | Zipf over 16 MiB | 1,240 / 1,147 ns | 985 / 982 ns |
-| 3-D boxes (not alternated) | 4,684 / 4,666 ns | 6,045 / 6,211 ns |
+| 3-D boxes | 5,292 / 4,583 ns | 6,441 / 4,249 ns |
 
 An earlier run that did not alternate gave 1.9x and 2.4x for Zipf and 0.4x for the hot range, which is why the
 benchmark alternates now. The first lookups at an epoch still take the slower path, and so does a chunk with more than
