@@ -71,6 +71,11 @@ impl Container {
 }
 
 impl Object {
+    /// Returns the container.
+    pub fn get_container(&self) -> &Container {
+        &self.container
+    }
+
     /// Returns the id.
     pub fn get_id(&self) -> ObjectId {
         self.id

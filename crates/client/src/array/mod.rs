@@ -99,6 +99,11 @@ impl Array {
         &self.shared.record.definition
     }
 
+    /// Returns the epoch at which the array got its name.
+    pub fn get_creation_epoch(&self) -> Epoch {
+        self.shared.creation_epoch
+    }
+
     /// Returns the id of the object that holds the data.
     pub fn get_object(&self) -> ObjectId {
         self.shared.record.object

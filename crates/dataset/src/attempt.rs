@@ -1,0 +1,290 @@
+//! The life of an attempt: begin, then commit or abandon.
+//!
+//! An attempt's serial number is its fence token. A job's first attempt raises the container's write fence to it, which
+//! refuses everything from earlier jobs, and a commit raises it past the attempt. An attempt is marked as abandoned
+//! before any of its data is removed, and a commit checks that mark inside its snapshot. So a commit that races with a
+//! restart either fails or records a checkpoint with all its data.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochstore_client::{Container, Error, KeyRange, Object, ReadPosition, Result, Snapshot};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::names::{ATTEMPTS_DKEY, AttemptId, CHECKPOINT_PREFIX, INCREMENTAL_PREFIX, SETTINGS_DKEY, WRITER_DKEY_COUNT};
+use crate::record::{decode_record, encode_record, open_run_object, read_records};
+use crate::{CheckpointInfo, CheckpointSelector, CheckpointWriter, Run};
+
+/// The lifetime of the snapshot that a commit verifies before it gives it a permanent name.
+const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
+/// This many of the latest abandoned attempts stay listed.
+const ABANDONED_COUNT_MAX: usize = 64;
+
+/// Exists from the beginning of an attempt until its commit has been cleaned up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct AttemptRecord {
+    pub(crate) attempt: AttemptId,
+    status: AttemptStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum AttemptStatus {
+    Open,
+    Abandoned,
+    Reclaimed,
+}
+
+/// What a [`Run`] knows about the attempts that it began.
+#[derive(Default)]
+pub(crate) struct JobState {
+    /// The write fence that this job has raised. `None` before its first attempt.
+    fence: Option<u64>,
+    /// The serial numbers of the attempts that can still commit.
+    open_serials: BTreeSet<u64>,
+    /// The checkpoint that the incremental arrays equal, if that is known.
+    incremental_base: Option<u64>,
+}
+
+/// The right to end an attempt. Dropping it leaves the attempt for the next one to reclaim.
+pub(crate) struct Ownership {
+    run: Run,
+    attempt: AttemptId,
+    is_exclusive: bool,
+    /// Makes an abort wait for a commit in progress.
+    end_lock: tokio::sync::Mutex<()>,
+}
+
+impl Run {
+    /// Begins a checkpoint. Call it in one process, and give the others [`CheckpointWriter::export_handle`].
+    ///
+    /// The first call on a [`Run`] takes the container over: unfinished attempts of earlier jobs are reclaimed, and
+    /// their writes fail with [`Error::Fenced`]. A step may repeat. Incremental variables continue from `base`.
+    pub async fn begin_checkpoint(&self, step: i64, base: CheckpointSelector) -> Result<CheckpointWriter> {
+        let _begin_guard = self.shared.begin_lock.lock().await;
+        let has_incremental = !self.list_array_names(INCREMENTAL_PREFIX, &ReadPosition::Latest).await?.is_empty();
+        if has_incremental {
+            // Two attempts cannot share the incremental arrays, so commits in progress end first.
+            drop(self.shared.commit_lock.write().await);
+        }
+        let (fence, is_exclusive) = {
+            let job = self.shared.job.lock();
+            (job.fence, job.open_serials.is_empty())
+        };
+        if has_incremental && !is_exclusive {
+            return Err(Error::InvalidArgument(format!(
+                "step {step} cannot begin: the run has incremental variables, so commit or abort the open checkpoint"
+            )));
+        }
+        let container =
+            fence.map_or_else(|| self.get_container().clone(), |token| self.get_container().with_fence_token(token));
+        let epoch = open_run_object(&container).put(SETTINGS_DKEY.as_bytes(), b"last_begin", "").await?;
+        let attempt = AttemptId { serial: epoch.0, step };
+        self.shared.job.lock().open_serials.insert(attempt.serial);
+        let ownership = Ownership { run: self.clone(), attempt, is_exclusive, end_lock: Default::default() };
+
+        let container = self.get_container().with_fence_token(attempt.serial);
+        let object = open_run_object(&container);
+        let records = load_attempt_records(&object).await?;
+        if fence.is_none() || records.iter().any(|record| self.is_leftover(record)) {
+            self.advance_fence(attempt.serial, attempt.serial).await?;
+            // Read again, since the earlier job could add records until the fence was raised.
+            self.reclaim_leftovers(&object).await?;
+        }
+        if is_exclusive {
+            self.restore_incremental_arrays(&container, base).await?;
+        }
+        store_record(&object, attempt, AttemptStatus::Open).await?;
+        Ok(CheckpointWriter::new(self.get_container(), attempt, is_exclusive, Some(ownership)))
+    }
+
+    fn is_leftover(&self, record: &AttemptRecord) -> bool {
+        record.status != AttemptStatus::Reclaimed
+            && !self.shared.job.lock().open_serials.contains(&record.attempt.serial)
+    }
+
+    /// Raises the fence to `limit`, or to the oldest open attempt other than `serial` if that is lower.
+    async fn advance_fence(&self, serial: u64, limit: u64) -> Result<()> {
+        let fence = {
+            let mut job = self.shared.job.lock();
+            let fence = job.open_serials.iter().filter(|open| **open != serial).fold(limit, |low, open| low.min(*open));
+            // Recorded first, so that this job's next attempt is not refused if the outcome is unknown.
+            job.fence = job.fence.map(|earlier| earlier.max(fence));
+            fence
+        };
+        self.get_container().with_fence_token(limit).raise_write_fence(fence).await?;
+        self.shared.job.lock().fence.get_or_insert(fence);
+        Ok(())
+    }
+
+    async fn reclaim_leftovers(&self, object: &Object) -> Result<()> {
+        let records = load_attempt_records(object).await?;
+        for record in records.iter().filter(|record| self.is_leftover(record)) {
+            abandon_attempt(object, record.attempt).await?;
+        }
+        for record in
+            records.iter().rev().skip(ABANDONED_COUNT_MAX).filter(|old| old.status == AttemptStatus::Reclaimed)
+        {
+            object.punch_akey(ATTEMPTS_DKEY.as_bytes(), record.attempt.format_key().as_bytes()).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the incremental arrays equal to those of `base`, or removes them if the run has no checkpoint.
+    async fn restore_incremental_arrays(&self, container: &Container, base: CheckpointSelector) -> Result<()> {
+        let base = match self.find_checkpoint(base).await {
+            Err(Error::NotFound(_)) if base == CheckpointSelector::Latest => None,
+            result => Some(result?),
+        };
+        let known_base = self.shared.job.lock().incremental_base.take();
+        if known_base.is_some() && known_base == base.as_ref().map(|(attempt, _)| attempt.serial) {
+            return Ok(());
+        }
+        let mut base_names = Vec::new();
+        if let Some((_, snapshot)) = &base {
+            base_names = self.list_array_names(INCREMENTAL_PREFIX, &ReadPosition::Epoch(snapshot.epoch)).await?;
+            if !base_names.is_empty() {
+                container.roll_back_arrays(&snapshot.name, &base_names).await?;
+            }
+        }
+        let mut newer_names = self.list_array_names(INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
+        newer_names.retain(|name| base_names.binary_search(name).is_err());
+        container.delete_arrays(&newer_names).await.map(drop)
+    }
+
+    async fn list_array_names(&self, prefix: &str, position: &ReadPosition) -> Result<Vec<String>> {
+        list_array_names(self.get_container(), prefix, position).await
+    }
+}
+
+impl Ownership {
+    /// Commits after `flush`. After a failure the attempt is left for an abort or the next attempt to reclaim.
+    pub(crate) async fn commit_attempt(&self, flush: impl Future<Output = Result<()>>) -> Result<CheckpointInfo> {
+        let _end_guard = self.end_lock.lock().await;
+        let commit_guard = self.run.shared.commit_lock.read().await;
+        let result = async {
+            flush.await?;
+            self.record_checkpoint().await
+        };
+        let result = result.await;
+        if result.is_ok() {
+            if self.is_exclusive {
+                self.run.shared.job.lock().incremental_base = Some(self.attempt.serial);
+            }
+            // The checkpoint is complete, so this is no failure of the commit. The next attempt repeats it.
+            if let Err(error) = self.clean_up().await {
+                tracing::warn!(step = self.attempt.step, %error, "cleaning up after a commit failed");
+            }
+        }
+        self.release();
+        drop(commit_guard);
+        result.map(|snapshot| CheckpointInfo::new(self.attempt, Some(snapshot)))
+    }
+
+    pub(crate) async fn abort_attempt(&self) -> Result<()> {
+        let _end_guard = self.end_lock.lock().await;
+        self.release();
+        let (container, serial) = (self.run.get_container(), self.attempt.serial);
+        let object = open_run_object(container);
+        let key = self.attempt.format_key();
+        if object.get(ATTEMPTS_DKEY.as_bytes(), key.as_bytes(), &ReadPosition::Latest).await?.value.is_none() {
+            return Ok(());
+        }
+        match self.run.advance_fence(serial, serial + 1).await {
+            // A later attempt or job has raised the fence further.
+            Ok(()) | Err(Error::Fenced { .. }) => abandon_attempt(&object, self.attempt).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn record_checkpoint(&self) -> Result<Snapshot> {
+        let (container, serial) = (self.run.get_container(), self.attempt.serial);
+        // A later attempt of this job may have raised the fence, but never past an open attempt.
+        self.run.advance_fence(serial, serial + 1).await?;
+        let candidate_name = self.attempt.format_snapshot_name("candidate-");
+        let candidate = container.create_expiring_snapshot(&candidate_name, CANDIDATE_LIFETIME).await?;
+        let result = async {
+            self.verify_candidate(&ReadPosition::Epoch(candidate.epoch)).await?;
+            container.copy_snapshot(&candidate, &self.attempt.format_snapshot_name(CHECKPOINT_PREFIX), None).await
+        };
+        let result = result.await;
+        // If this fails, the candidate expires.
+        let _ = container.delete_expiring_snapshot(&candidate_name).await;
+        result
+    }
+
+    /// Checks that, at `position`, the attempt is open and no rank has unflushed puts.
+    async fn verify_candidate(&self, position: &ReadPosition) -> Result<()> {
+        let (object, step) = (open_run_object(self.run.get_container()), self.attempt.step);
+        let (key, range) = (self.attempt.format_key(), KeyRange::default());
+        let list_writers =
+            async |index| object.list_akeys(self.attempt.format_writer_dkey(index).as_bytes(), &range, position).await;
+        let (record, pages) = tokio::try_join!(
+            object.get(ATTEMPTS_DKEY.as_bytes(), key.as_bytes(), position),
+            try_join_all((0..WRITER_DKEY_COUNT).map(list_writers)),
+        )?;
+        let record = record.value.map(|stored| decode_record::<AttemptRecord>(&stored.value)).transpose()?;
+        if record.is_none_or(|record| record.status != AttemptStatus::Open) {
+            return Err(Error::ConditionFailed(format!(
+                "step {step} cannot commit: a newer job or a rollback ended it"
+            )));
+        }
+        match pages.iter().map(|page| page.keys.len()).sum::<usize>() {
+            0 => Ok(()),
+            writer_count => Err(Error::ConditionFailed(format!(
+                "step {step} cannot commit: {writer_count} ranks have failed, died or not flushed since their last put"
+            ))),
+        }
+    }
+
+    async fn clean_up(&self) -> Result<()> {
+        let object = open_run_object(self.run.get_container());
+        remove_attempt_data(&object, self.attempt).await?;
+        object.punch_akey(ATTEMPTS_DKEY.as_bytes(), self.attempt.format_key().as_bytes()).await?;
+        self.run.apply_retention().await
+    }
+
+    fn release(&self) {
+        self.run.shared.job.lock().open_serials.remove(&self.attempt.serial);
+    }
+}
+
+impl Drop for Ownership {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
+/// Returns the records in the order in which their attempts began.
+pub(crate) async fn load_attempt_records(object: &Object) -> Result<Vec<AttemptRecord>> {
+    let records = read_records(object, ATTEMPTS_DKEY, "", &ReadPosition::Latest).await?;
+    Ok(records.into_iter().map(|(_, record)| record.value).collect())
+}
+
+async fn store_record(object: &Object, attempt: AttemptId, status: AttemptStatus) -> Result<()> {
+    let record = encode_record(&AttemptRecord { attempt, status });
+    object.put(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), record).await.map(drop)
+}
+
+/// Removes an attempt's data from the latest state. If it did commit, its snapshot keeps the data and lists it.
+async fn abandon_attempt(object: &Object, attempt: AttemptId) -> Result<()> {
+    store_record(object, attempt, AttemptStatus::Abandoned).await?;
+    remove_attempt_data(object, attempt).await?;
+    store_record(object, attempt, AttemptStatus::Reclaimed).await
+}
+
+async fn remove_attempt_data(object: &Object, attempt: AttemptId) -> Result<()> {
+    let container = object.get_container();
+    let mut batch = container.begin_batch();
+    for dkey in
+        (0..WRITER_DKEY_COUNT).map(|index| attempt.format_writer_dkey(index)).chain([attempt.format_values_dkey()])
+    {
+        batch.punch_dkey(object, dkey.as_bytes())?;
+    }
+    let names = list_array_names(container, &attempt.format_array_prefix(), &ReadPosition::Latest).await?;
+    tokio::try_join!(container.delete_arrays(&names), batch.commit()).map(drop)
+}
+
+async fn list_array_names(container: &Container, prefix: &str, position: &ReadPosition) -> Result<Vec<String>> {
+    Ok(container.list_arrays(prefix, position).await?.value.iter().map(|array| array.get_name().to_owned()).collect())
+}

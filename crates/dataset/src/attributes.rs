@@ -1,0 +1,124 @@
+//! Typed attributes of a checkpoint or of its variables. Each is one single value, put if absent.
+
+use epochstore_client::{Error, Object, ReadPosition, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::DataType;
+use crate::names::{AttemptId, validate_name};
+use crate::record::{decode_record, encode_record, read_records};
+
+/// Upper bound of the stored size of one attribute.
+const ATTRIBUTE_BYTES_MAX: usize = 16 << 20;
+const AKEY_PREFIX: &str = "attribute/";
+
+/// The value of an attribute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttributeValue {
+    /// One text.
+    Text(String),
+    /// A list of texts.
+    TextList(Vec<String>),
+    /// A scalar, with an empty `shape`, or an array of fixed-size elements.
+    Array {
+        /// The type of the elements.
+        data_type: DataType,
+        /// The length of each dimension.
+        shape: Vec<u64>,
+        /// The row-major elements.
+        bytes: Vec<u8>,
+    },
+}
+
+/// A named value that describes a checkpoint or a variable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attribute {
+    /// The variable, or `None` for the checkpoint.
+    pub variable: Option<String>,
+    /// The name.
+    pub name: String,
+    /// The value.
+    pub value: AttributeValue,
+}
+
+/// An attribute with its index in the call that set it, which keeps the order among those of one epoch.
+type AttributeRecord = (u32, Attribute);
+
+impl Attribute {
+    fn format_akey(&self) -> String {
+        format!("{AKEY_PREFIX}{}\0{}", self.variable.as_deref().unwrap_or_default(), self.name)
+    }
+
+    fn describe(&self) -> String {
+        let owner = self.variable.as_ref().map_or("the checkpoint".to_owned(), |name| format!("variable {name:?}"));
+        format!("attribute {:?} of {owner}", self.name)
+    }
+
+    fn encode(&self, index: usize) -> Result<Vec<u8>> {
+        validate_name("attribute", &self.name)?;
+        self.variable.iter().try_for_each(|name| validate_name("variable", name))?;
+        let record = encode_record(&(index as u32, self));
+        if record.len() > ATTRIBUTE_BYTES_MAX {
+            return Err(Error::InvalidArgument(format!("{} exceeds {ATTRIBUTE_BYTES_MAX} bytes", self.describe())));
+        }
+        if let AttributeValue::Array { data_type, shape, bytes } = &self.value {
+            let byte_count = shape.iter().fold(u64::from(data_type.get_element_bytes()), |n, &m| n.saturating_mul(m));
+            if *data_type == DataType::String || byte_count != bytes.len() as u64 {
+                return Err(Error::InvalidArgument(format!(
+                    "{}: {} bytes are not a fixed-size {data_type} array of shape {shape:?}",
+                    self.describe(),
+                    bytes.len()
+                )));
+            }
+        }
+        Ok(record)
+    }
+
+    fn check_repetition(&self, existing: &Self) -> Result<()> {
+        if existing == self {
+            return Ok(());
+        }
+        let (old, new) = (format!("{:?}", existing.value), format!("{:?}", self.value));
+        Err(Error::AlreadyExists(format!("{} is {old:.200}, which differs from {new:.200}", self.describe())))
+    }
+}
+
+/// Stores those of `attributes` that are absent, and checks that the others are identical.
+pub(crate) async fn store_attributes(object: &Object, attempt: AttemptId, attributes: &[Attribute]) -> Result<()> {
+    let dkey = attempt.format_values_dkey();
+    let mut distinct = std::collections::BTreeMap::new();
+    for (index, attribute) in attributes.iter().enumerate() {
+        let (first, _) = distinct.entry(attribute.format_akey()).or_insert((attribute, attribute.encode(index)?));
+        attribute.check_repetition(first)?;
+    }
+    let keys: Vec<_> = distinct.keys().map(|akey| (&dkey, akey)).collect();
+    // Each lost race makes another of the attributes present, so the loop ends.
+    loop {
+        let stored = object.get_many(&keys, &ReadPosition::Latest).await?.value;
+        let mut batch = object.get_container().begin_batch();
+        for ((akey, (attribute, record)), stored) in distinct.iter().zip(stored) {
+            match stored {
+                Some(stored) => attribute.check_repetition(&decode_record::<AttributeRecord>(&stored.value)?.1)?,
+                None => {
+                    batch.require_value(object, dkey.as_bytes(), akey.as_bytes(), None)?;
+                    batch.put_value(object, dkey.as_bytes(), akey.as_bytes(), record.clone())?;
+                }
+            }
+        }
+        match batch.commit().await {
+            Err(Error::ConditionFailed(_)) => {}
+            result => return result.map(drop),
+        }
+    }
+}
+
+/// Returns all attributes of an attempt, in the order in which they were set.
+pub(crate) async fn load_attributes(
+    object: &Object,
+    attempt: AttemptId,
+    position: &ReadPosition,
+) -> Result<Vec<Attribute>> {
+    let mut records =
+        read_records::<AttributeRecord>(object, &attempt.format_values_dkey(), AKEY_PREFIX, position).await?;
+    records.sort_by_key(|(_, record)| (record.epoch, record.value.0));
+    Ok(records.into_iter().map(|(_, record)| record.value.1).collect())
+}

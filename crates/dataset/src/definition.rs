@@ -1,0 +1,109 @@
+//! The immutable properties of a variable.
+
+use epochstore_client::{ArrayDefinition, Error, Result, Selection};
+use serde::{Deserialize, Serialize};
+
+use crate::DataType;
+use crate::record::{decode_record, encode_record};
+
+/// Upper bound of an element's size, which keeps the fill value and every slab small.
+const ELEMENT_BYTES_MAX: u32 = 1 << 20;
+
+/// The immutable properties of a variable. Every rank that defines it must give the same ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VariableDefinition {
+    /// The type of the elements.
+    pub data_type: DataType,
+    /// The length of each of 0 to 8 dimensions, slowest first. A length may be 0.
+    pub shape: Vec<u64>,
+    /// One name per dimension, or none.
+    pub dimension_names: Vec<String>,
+    /// The bytes of the element that unwritten regions read as, or the UTF-8 text for [`DataType::String`]. `None`
+    /// reads as zeros or as empty text.
+    pub fill_value: Option<Vec<u8>>,
+    /// Whether unwritten regions keep the values of the checkpoint that the attempt continues from.
+    pub is_incremental: bool,
+    /// The shape of a chunk. `None` chooses one.
+    pub chunk_shape: Option<Vec<u64>>,
+}
+
+impl VariableDefinition {
+    /// Returns a definition with no dimension names and no fill value.
+    pub fn new(data_type: DataType, shape: &[u64]) -> Self {
+        let shape = shape.to_vec();
+        Self {
+            data_type,
+            shape,
+            dimension_names: Vec::new(),
+            fill_value: None,
+            is_incremental: false,
+            chunk_shape: None,
+        }
+    }
+
+    /// Returns the selection of every element.
+    pub fn select_all(&self) -> Selection {
+        Selection::new(&vec![0; self.shape.len()], &self.shape)
+    }
+
+    pub(crate) fn get_element_bytes(&self) -> usize {
+        self.data_type.get_element_bytes() as usize
+    }
+
+    /// Returns the pattern that unwritten elements of the array read as.
+    pub(crate) fn get_fill_pattern(&self) -> &[u8] {
+        self.fill_value.as_deref().filter(|_| self.data_type != DataType::String).unwrap_or(&[0])
+    }
+
+    /// Checks that a call suits the data type: strings have calls of their own.
+    pub(crate) fn check_call(&self, name: &str, is_string_call: bool) -> Result<()> {
+        if is_string_call == (self.data_type == DataType::String) {
+            return Ok(());
+        }
+        let advice = if is_string_call { "use put and get" } else { "use put_strings and get_strings" };
+        Err(Error::InvalidArgument(format!("variable {name:?} has data type {}; {advice}", self.data_type)))
+    }
+
+    /// Returns the definition of the array, which carries this one as its metadata. A scalar is an array of length 1.
+    pub(crate) fn build_array_definition(&self, name: &str) -> Result<ArrayDefinition> {
+        if let Some(defect) = self.find_defect() {
+            return Err(Error::InvalidArgument(format!("variable {name:?}: {defect}")));
+        }
+        let shape = if self.shape.is_empty() { &[1] } else { &self.shape[..] };
+        let mut definition = ArrayDefinition::new(shape, self.data_type.get_element_bytes())?;
+        if let Some(chunk_shape) = self.chunk_shape.as_ref().filter(|chunk_shape| !chunk_shape.is_empty()) {
+            definition = definition.with_chunk_shape(chunk_shape)?;
+        }
+        Ok(definition.with_metadata(encode_record(self)))
+    }
+
+    pub(crate) fn from_array_definition(name: &str, array_definition: &ArrayDefinition) -> Result<Self> {
+        let definition: Self = decode_record(array_definition.get_metadata())?;
+        let expected = definition.build_array_definition(name)?;
+        let layout = |array: &ArrayDefinition| (array.get_shape().to_vec(), array.get_element_bytes());
+        if layout(&expected) != layout(array_definition) {
+            return Err(Error::Malformed(format!(
+                "variable {name:?} is {definition:?}, but its array has {array_definition}"
+            )));
+        }
+        Ok(definition)
+    }
+
+    fn find_defect(&self) -> Option<String> {
+        let (element_bytes, is_string) = (self.data_type.get_element_bytes(), self.data_type == DataType::String);
+        let fill_value = self.fill_value.as_deref();
+        if !(1..=ELEMENT_BYTES_MAX).contains(&element_bytes) {
+            Some(format!("an element needs 1 to {ELEMENT_BYTES_MAX} bytes, but {} has {element_bytes}", self.data_type))
+        } else if !self.dimension_names.is_empty() && self.dimension_names.len() != self.shape.len() {
+            Some(format!("dimension names {:?} do not match shape {:?}", self.dimension_names, self.shape))
+        } else if !is_string && fill_value.is_some_and(|fill| fill.len() != element_bytes as usize) {
+            Some(format!("the fill value of a {} variable needs {element_bytes} bytes", self.data_type))
+        } else if is_string && fill_value.is_some_and(|fill| str::from_utf8(fill).is_err()) {
+            Some("the fill value of a string variable must be UTF-8".to_owned())
+        } else if is_string && self.is_incremental {
+            Some("a string variable cannot be incremental".to_owned())
+        } else {
+            None
+        }
+    }
+}

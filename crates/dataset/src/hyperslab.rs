@@ -1,0 +1,106 @@
+//! Regular selections of a variable's elements, and how they are cut into slabs of bounded size.
+
+use epochstore_client::{Coordinates, Error, Result, Selection};
+
+/// Upper bound of the bytes that one put or get copies at once.
+pub(crate) const SLAB_BYTES_MAX: u64 = 32 << 20;
+
+/// In each dimension, `count` indexes from `start`, `step` apart. A scalar's hyperslab has no dimensions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hyperslab {
+    /// The first index.
+    pub start: Coordinates,
+    /// The count of indexes. With a zero, the hyperslab is empty.
+    pub count: Coordinates,
+    /// The distance between indexes, at least 1.
+    pub step: Coordinates,
+}
+
+impl From<Selection> for Hyperslab {
+    fn from(Selection { start, count }: Selection) -> Self {
+        Self { step: count.iter().map(|_| 1).collect(), start, count }
+    }
+}
+
+/// A part of a hyperslab whose elements are consecutive in the hyperslab's row-major order.
+#[derive(Clone, Debug)]
+pub(crate) struct Slab {
+    /// The position of the part's first element in the whole hyperslab.
+    pub(crate) origin: Coordinates,
+    pub(crate) part: Hyperslab,
+}
+
+impl Hyperslab {
+    /// Returns the count of selected elements, or `u64::MAX` if that overflows.
+    pub fn get_element_count(&self) -> u64 {
+        self.count.iter().fold(1, |product, &count| product.saturating_mul(count))
+    }
+
+    /// Checks that this lies within the variable `name` of `shape`. An empty hyperslab may start anywhere.
+    pub(crate) fn validate(&self, name: &str, shape: &[u64]) -> Result<()> {
+        let is_dimension_valid = |dimension: usize| {
+            let distance = u128::from(self.count[dimension] - 1) * u128::from(self.step[dimension]);
+            self.step[dimension] > 0 && distance + u128::from(self.start[dimension]) < u128::from(shape[dimension])
+        };
+        let has_all_dimensions = [&self.start, &self.count, &self.step].iter().all(|part| part.len() == shape.len());
+        if has_all_dimensions && (self.get_element_count() == 0 || (0..shape.len()).all(is_dimension_valid)) {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!(
+            "start={:?} count={:?} step={:?} is outside variable {name:?} of shape {shape:?}",
+            self.start, self.count, self.step
+        )))
+    }
+
+    /// Returns the smallest box of the array that contains this valid, non-empty hyperslab.
+    pub(crate) fn get_bounds(&self) -> Selection {
+        let count = self.count.iter().zip(&self.step).map(|(count, step)| (count - 1) * step + 1).collect();
+        convert_scalar_selection(Selection { start: self.start.clone(), count })
+    }
+
+    /// Returns whether no unselected element lies within the bounds.
+    pub(crate) fn is_dense(&self) -> bool {
+        self.count.iter().zip(&self.step).all(|(&count, &step)| count == 1 || step == 1)
+    }
+
+    /// Cuts this valid hyperslab, in row-major order, into the largest slabs that are single elements or `is_accepted`.
+    pub(crate) fn iter_slabs(&self, is_accepted: impl Fn(&Self) -> bool) -> impl Iterator<Item = Slab> {
+        let whole = Slab { origin: self.count.iter().map(|_| 0).collect(), part: self.clone() };
+        let mut stack = Vec::from_iter((self.get_element_count() > 0).then_some(whole));
+        std::iter::from_fn(move || {
+            let mut slab = stack.pop()?;
+            while let Some(dimension) = slab.part.count.iter().position(|&count| count > 1)
+                && !is_accepted(&slab.part)
+            {
+                let first_count = slab.part.count[dimension] / 2;
+                let mut second = slab.clone();
+                second.origin[dimension] += first_count;
+                second.part.start[dimension] += first_count * slab.part.step[dimension];
+                second.part.count[dimension] -= first_count;
+                stack.push(second);
+                slab.part.count[dimension] = first_count;
+            }
+            Some(slab)
+        })
+    }
+}
+
+/// Maps the selection of a scalar to the only element of its array, and leaves others as they are.
+pub(crate) fn convert_scalar_selection(selection: Selection) -> Selection {
+    if selection.start.is_empty() && selection.count.is_empty() { (0..1).into() } else { selection }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dense_slabs_enumerate_a_stepped_hyperslab_in_order() {
+        let hyperslab = Hyperslab { start: [1, 2][..].into(), count: [3, 4][..].into(), step: [5, 1][..].into() };
+        let boxes: Vec<_> = hyperslab.iter_slabs(Hyperslab::is_dense).map(|slab| slab.part.get_bounds()).collect();
+        assert_eq!(boxes, [1, 6, 11].map(|row| Selection::new(&[row, 2], &[1, 4])));
+        assert!(hyperslab.validate("v", &[12, 6]).is_ok());
+        assert!(hyperslab.validate("v", &[11, 6]).is_err());
+        assert!(hyperslab.validate("v", &[12]).is_err());
+    }
+}

@@ -1,0 +1,56 @@
+//! Checkpoints of named, typed variables.
+//!
+//! A [`Run`] is a container that holds checkpoints. One process begins an attempt and shares its [`WriterHandle`].
+//! Every rank defines variables, puts its parts and flushes. Then the first process commits.
+//!
+//! Each attempt writes arrays of its own, so an unwritten region reads as the fill value. The commit records a snapshot
+//! and removes those arrays from the latest state. A checkpoint is therefore complete exactly if its snapshot exists,
+//! and deleting that snapshot frees its space. Only incremental variables keep one array across attempts.
+//!
+//! ```no_run
+//! use epochstore_client::{Pool, Selection};
+//! use epochstore_dataset::{CheckpointSelector, DataType, MemoryLayout, Run, VariableDefinition};
+//!
+//! # async fn write() -> epochstore_client::Result<()> {
+//! let pool = Pool::connect("pool.toml").await?;
+//! let run = Run::new(pool.open_or_create_container("storm", Default::default()).await?);
+//! let checkpoint = run.begin_checkpoint(100, CheckpointSelector::Latest).await?;
+//! let definition = VariableDefinition::new(DataType::Float32, &[64, 128]);
+//! let temperature = checkpoint.define_variable("temperature", definition).await?;
+//! let block = vec![0u8; 8 * 128 * 4];
+//! temperature.put(&Selection::new(&[0, 0], &[8, 128]).into(), &block, &MemoryLayout::Dense).await?;
+//! checkpoint.commit().await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod attempt;
+mod attributes;
+mod data_type;
+mod definition;
+mod hyperslab;
+mod lease;
+mod memory;
+mod names;
+mod queue;
+mod reader;
+mod record;
+mod retention;
+mod run;
+mod strings;
+mod variable_reader;
+mod variable_writer;
+mod writer;
+
+pub use attributes::{Attribute, AttributeValue};
+pub use data_type::DataType;
+pub use definition::VariableDefinition;
+pub use hyperslab::Hyperslab;
+pub use memory::MemoryLayout;
+pub use reader::{CheckpointReader, ReaderHandle};
+pub use run::{CheckpointInfo, CheckpointSelector, Run};
+pub use variable_reader::{Coverage, VariableReader};
+pub use variable_writer::VariableWriter;
+pub use writer::{CheckpointWriter, WriterHandle};
+
+const _: () = assert!(cfg!(target_endian = "little"), "elements are stored little-endian, and copied as they are");

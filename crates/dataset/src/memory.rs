@@ -1,0 +1,174 @@
+//! Where the selected elements are in an application's buffer.
+
+use epochstore_client::{Error, Result};
+
+/// Where the elements of a hyperslab are in a buffer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum MemoryLayout {
+    /// The buffer holds exactly the elements, in row-major order.
+    #[default]
+    Dense,
+    /// The buffer is a row-major array of `shape`, and the elements are the box at `start`. This skips halo cells.
+    Interior {
+        /// The length of each dimension of the buffer.
+        shape: Vec<u64>,
+        /// The index of the first element.
+        start: Vec<u64>,
+    },
+    /// Element `(i, j, ...)` is at byte `offset + i * strides[0] + j * strides[1] + ...`.
+    Strided {
+        /// The byte offset of the first element.
+        offset: usize,
+        /// The distance in bytes between neighbours in each dimension. It may be zero or negative.
+        strides: Vec<isize>,
+    },
+}
+
+/// A layout that is known to keep every element inside its buffer.
+#[derive(Clone, Debug)]
+pub(crate) struct Strides {
+    offset: usize,
+    strides: Vec<isize>,
+    element_bytes: usize,
+}
+
+impl MemoryLayout {
+    /// Checks that a buffer of `buffer_bytes` holds `count` elements, none of which is zero, in this layout.
+    pub(crate) fn resolve(&self, count: &[u64], element_bytes: usize, buffer_bytes: usize) -> Result<Strides> {
+        let has_buffer_size = |shape: &[u64]| {
+            shape.iter().try_fold(element_bytes as u64, |product, &length| product.checked_mul(length))
+                == Some(buffer_bytes as u64)
+        };
+        let strides = match self {
+            Self::Dense => has_buffer_size(count).then(|| Strides::new_dense(count, element_bytes)),
+            Self::Interior { shape, start } => {
+                let fits = |dimension: usize| start[dimension].saturating_add(count[dimension]) <= shape[dimension];
+                let is_inside = shape.len() == count.len() && start.len() == count.len() && (0..count.len()).all(fits);
+                (is_inside && has_buffer_size(shape)).then(|| Strides::new_dense(shape, element_bytes).move_to(start))
+            }
+            Self::Strided { offset, strides } => {
+                let strides = Strides { offset: *offset, strides: strides.clone(), element_bytes };
+                strides.is_inside(count, buffer_bytes).then_some(strides)
+            }
+        };
+        strides.ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "a buffer of {buffer_bytes} bytes with layout {self:?} does not match count={count:?} elements of \
+                 {element_bytes} bytes"
+            ))
+        })
+    }
+}
+
+impl Strides {
+    /// Returns the layout of a row-major array that fits in memory.
+    pub(crate) fn new_dense(shape: &[u64], element_bytes: usize) -> Self {
+        let get_stride =
+            |dimension: usize| shape[dimension + 1..].iter().product::<u64>() as isize * element_bytes as isize;
+        Self { offset: 0, strides: (0..shape.len()).map(get_stride).collect(), element_bytes }
+    }
+
+    /// Returns the layout of the elements from `origin` on.
+    pub(crate) fn move_to(&self, origin: &[u64]) -> Self {
+        let distance: isize = origin.iter().zip(&self.strides).map(|(&index, stride)| index as isize * stride).sum();
+        Self { offset: self.offset.wrapping_add_signed(distance), ..self.clone() }
+    }
+
+    /// Returns the layout of every `step`th element.
+    pub(crate) fn apply_step(mut self, step: &[u64]) -> Self {
+        self.strides.iter_mut().zip(step).for_each(|(stride, &step)| *stride = stride.wrapping_mul(step as isize));
+        self
+    }
+
+    /// Returns the byte range of `count` elements, if they are contiguous and in row-major order.
+    pub(crate) fn find_contiguous_range(&self, count: &[u64]) -> Option<std::ops::Range<usize>> {
+        let (outer_count, run_bytes) = self.find_run(count);
+        (outer_count == 0).then(|| self.offset..self.offset + run_bytes)
+    }
+
+    /// Appends `count` elements of `buffer` to `output`, in row-major order.
+    pub(crate) fn gather(&self, count: &[u64], buffer: &[u8], output: &mut Vec<u8>) {
+        self.visit_runs(count, |offset, length| output.extend_from_slice(&buffer[offset..][..length]));
+    }
+
+    /// Stores `count` row-major elements of `input` in `buffer`.
+    pub(crate) fn scatter(&self, count: &[u64], mut input: &[u8], buffer: &mut [u8]) {
+        self.visit_runs(count, |offset, length| {
+            let (run, rest) = input.split_at(length);
+            buffer[offset..][..length].copy_from_slice(run);
+            input = rest;
+        });
+    }
+
+    fn is_inside(&self, count: &[u64], buffer_bytes: usize) -> bool {
+        let distances =
+            || count.iter().zip(&self.strides).map(|(&count, &stride)| i128::from(count - 1) * stride as i128);
+        let first = distances().filter(|distance| *distance < 0).fold(self.offset as i128, i128::saturating_add);
+        let last = distances().filter(|distance| *distance > 0).fold(self.offset as i128, i128::saturating_add);
+        self.strides.len() == count.len() && first >= 0 && last <= buffer_bytes as i128 - self.element_bytes as i128
+    }
+
+    /// Returns how many leading dimensions lie outside the longest contiguous run, and that run's length in bytes.
+    fn find_run(&self, count: &[u64]) -> (usize, usize) {
+        let (mut outer_count, mut run_bytes) = (count.len(), self.element_bytes);
+        while outer_count > 0 && (count[outer_count - 1] == 1 || self.strides[outer_count - 1] == run_bytes as isize) {
+            outer_count -= 1;
+            run_bytes *= count[outer_count] as usize;
+        }
+        (outer_count, run_bytes)
+    }
+
+    fn visit_runs(&self, count: &[u64], mut visit: impl FnMut(usize, usize)) {
+        let (outer_count, run_bytes) = self.find_run(count);
+        let (count, strides) = (&count[..outer_count], &self.strides[..]);
+        // A constant length lets the compiler turn the copy of a transposed element into one move.
+        match run_bytes {
+            4 => visit_offsets(self.offset, count, strides, &mut |offset| visit(offset, 4)),
+            8 => visit_offsets(self.offset, count, strides, &mut |offset| visit(offset, 8)),
+            _ => visit_offsets(self.offset, count, strides, &mut |offset| visit(offset, run_bytes)),
+        }
+    }
+}
+
+fn visit_offsets(offset: usize, count: &[u64], strides: &[isize], visit: &mut impl FnMut(usize)) {
+    let get_offset = |index: u64| offset.wrapping_add_signed(index as isize * strides[0]);
+    match count {
+        [] => visit(offset),
+        [length] => (0..*length).for_each(|index| visit(get_offset(index))),
+        [length, inner @ ..] => {
+            (0..*length).for_each(|index| visit_offsets(get_offset(index), inner, &strides[1..], visit))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gather(layout: MemoryLayout, count: &[u64]) -> Result<Vec<u8>> {
+        let (buffer, mut output) = (Vec::from_iter(0..12), Vec::new());
+        layout.resolve(count, 1, buffer.len())?.gather(count, &buffer, &mut output);
+        Ok(output)
+    }
+
+    #[test]
+    fn gather_skips_halos_transposes_and_reverses() {
+        assert_eq!(
+            gather(MemoryLayout::Interior { shape: vec![3, 4], start: vec![1, 1] }, &[2, 2]).unwrap(),
+            [5, 6, 9, 10]
+        );
+        assert_eq!(
+            gather(MemoryLayout::Strided { offset: 0, strides: vec![1, 4] }, &[2, 3]).unwrap(),
+            [0, 4, 8, 1, 5, 9]
+        );
+        assert_eq!(gather(MemoryLayout::Strided { offset: 2, strides: vec![0, -1] }, &[2, 2]).unwrap(), [2, 1, 2, 1]);
+    }
+
+    #[test]
+    fn layouts_that_leave_the_buffer_are_refused() {
+        assert!(gather(MemoryLayout::Dense, &[13]).is_err());
+        assert!(gather(MemoryLayout::Interior { shape: vec![3, 4], start: vec![2, 1] }, &[2, 2]).is_err());
+        assert!(gather(MemoryLayout::Strided { offset: 0, strides: vec![-1] }, &[2]).is_err());
+        assert!(gather(MemoryLayout::Strided { offset: 0, strides: vec![isize::MAX] }, &[u64::MAX]).is_err());
+    }
+}
