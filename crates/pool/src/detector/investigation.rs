@@ -20,6 +20,8 @@ use crate::node::Node;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// The suspect is `Unreachable`, and not just slow, once indirect pings were answered in this many intervals.
 const INDIRECT_SUCCESS_COUNT_MIN: u32 = 4;
+/// With fewer answers from the relays themselves, it is this server that is cut off, and it reports nobody.
+const RELAY_ANSWER_COUNT_MIN: u32 = 4;
 /// The delay between TCP connects doubles from the minimum to the maximum. A killed process closes its connections
 /// and its listener one by one, so the first connect after a reset can still succeed.
 const CONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
@@ -85,12 +87,13 @@ pub(crate) async fn examine_server(
     relays: &[String],
 ) -> Option<Finding> {
     let start_time = Instant::now();
-    let (direct, indirect) = (Probe::new(node), Probe::new(node));
+    let [direct, indirect, control] = std::array::from_fn(|_| Probe::new(node));
     let (mut acknowledgment_count, mut indirect_success_count) = (0, 0);
     let silence = node.detector.scheduling_delay.wait_for_timeout(silence_timeout, |interval_index| {
         direct.send_ping(address);
         if interval_index > 0 {
             relays.iter().for_each(|relay| indirect.send_indirect_ping(relay, address));
+            relays.iter().for_each(|relay| control.send_ping(relay));
         }
         let previous_count = std::mem::replace(&mut acknowledgment_count, indirect.get_acknowledgment_count());
         indirect_success_count += u32::from(acknowledgment_count > previous_count);
@@ -108,7 +111,8 @@ pub(crate) async fn examine_server(
         () = wait_for_refusal(address) => return Some(Finding::Crashed),
     }
     match indirect.get_acknowledgment_count() {
-        0 => Some(Finding::Silent),
+        0 => (relays.is_empty() || control.get_acknowledgment_count() >= RELAY_ANSWER_COUNT_MIN)
+            .then_some(Finding::Silent),
         _ => (indirect_success_count >= INDIRECT_SUCCESS_COUNT_MIN).then_some(Finding::Unreachable),
     }
 }
