@@ -13,7 +13,9 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use epochstore_bench::{BenchArguments, run_bench};
 
-use crate::commands::{array, cluster, container, credential, demo, get, pool, put, server, snapshot, status, wait};
+use crate::commands::{
+    array, checkpoint, cluster, container, credential, demo, get, pool, put, server, snapshot, status, wait,
+};
 use crate::context::Context;
 
 /// The status that a shell reports for a process ended by SIGPIPE.
@@ -55,9 +57,12 @@ enum Command {
     /// List or delete arrays
     #[command(subcommand)]
     Array(array::Command),
-    /// Create, list or delete snapshots
+    /// Create, list, compare, restore or delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// List, describe and retain the checkpoints of a run
+    #[command(subcommand)]
+    Checkpoint(checkpoint::Command),
     /// Create or revoke credentials
     #[command(subcommand)]
     Credential(credential::Command),
@@ -92,6 +97,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
         Command::Get(arguments) => run_on_runtime(get::run_command(context, arguments)),
         Command::Array(command) => run_on_runtime(array::run_command(context, command)),
         Command::Snapshot(command) => run_on_runtime(snapshot::run_command(context, command)),
+        Command::Checkpoint(command) => run_on_runtime(checkpoint::run_command(context, command)),
         Command::Credential(command) => run_on_runtime(credential::run_command(context, command)),
     }
 }

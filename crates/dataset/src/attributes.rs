@@ -1,5 +1,8 @@
 //! Typed attributes of a checkpoint or of its variables. Each is one single value, put if absent.
 
+use std::collections::BTreeMap;
+use std::fmt;
+
 use epochstore_client::{Error, Object, ReadPosition, Result};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +12,7 @@ use crate::record::{decode_record, encode_record, read_records};
 
 /// Upper bound of the stored size of one attribute.
 const ATTRIBUTE_BYTES_MAX: usize = 16 << 20;
+const SHOWN_ELEMENT_COUNT_MAX: usize = 16;
 const AKEY_PREFIX: &str = "attribute/";
 
 /// The value of an attribute.
@@ -27,6 +31,22 @@ pub enum AttributeValue {
         /// The row-major elements.
         bytes: Vec<u8>,
     },
+}
+
+impl fmt::Display for AttributeValue {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Text(text) => write!(formatter, "{text:?}"),
+            Self::TextList(texts) => write!(formatter, "{texts:?}"),
+            Self::Array { data_type, bytes, .. } => {
+                let mut elements = bytes.chunks(data_type.get_element_bytes().max(1) as usize);
+                let shown =
+                    elements.by_ref().take(SHOWN_ELEMENT_COUNT_MAX).map(|bytes| data_type.format_element(bytes));
+                let shown = shown.collect::<Vec<_>>().join(", ");
+                write!(formatter, "{shown}{} ({data_type})", if elements.next().is_some() { ", ..." } else { "" })
+            }
+        }
+    }
 }
 
 /// A named value that describes a checkpoint or a variable.
@@ -77,7 +97,7 @@ impl Attribute {
         if existing == self {
             return Ok(());
         }
-        let (old, new) = (format!("{:?}", existing.value), format!("{:?}", self.value));
+        let (old, new) = (existing.value.to_string(), self.value.to_string());
         Err(Error::AlreadyExists(format!("{} is {old:.200}, which differs from {new:.200}", self.describe())))
     }
 }
@@ -85,7 +105,7 @@ impl Attribute {
 /// Stores those of `attributes` that are absent, and checks that the others are identical.
 pub(crate) async fn store_attributes(object: &Object, attempt: AttemptId, attributes: &[Attribute]) -> Result<()> {
     let dkey = attempt.format_values_dkey();
-    let mut distinct = std::collections::BTreeMap::new();
+    let mut distinct = BTreeMap::new();
     for (index, attribute) in attributes.iter().enumerate() {
         let (first, _) = distinct.entry(attribute.format_akey()).or_insert((attribute, attribute.encode(index)?));
         attribute.check_repetition(first)?;

@@ -66,6 +66,42 @@ impl DataType {
         }
     }
 
+    /// Formats the bytes of one element for people. Types that Rust lacks, and wrong lengths, appear as hexadecimal.
+    pub fn format_element(self, bytes: &[u8]) -> String {
+        macro_rules! format_number {
+            ($number:ty) => {
+                bytes.try_into().ok().map(|bytes| format!("{:?}", <$number>::from_le_bytes(bytes)))
+            };
+        }
+        let format_complex = |part: Self| {
+            let (real, imaginary) = bytes.split_at(bytes.len() / 2);
+            Some(format!("({}, {})", part.format_element(real), part.format_element(imaginary)))
+        };
+        let format_text = |text: &str| Some(format!("{:?}", text.trim_end_matches('\0')));
+        let text = match self {
+            Self::Bool => Some((bytes != [0]).to_string()),
+            Self::Int8 => format_number!(i8),
+            Self::Int16 => format_number!(i16),
+            Self::Int32 => format_number!(i32),
+            Self::Int64 => format_number!(i64),
+            Self::UInt8 => format_number!(u8),
+            Self::UInt16 => format_number!(u16),
+            Self::UInt32 => format_number!(u32),
+            Self::UInt64 => format_number!(u64),
+            Self::Float32 => format_number!(f32),
+            Self::Float64 => format_number!(f64),
+            Self::Complex64 => format_complex(Self::Float32),
+            Self::Complex128 => format_complex(Self::Float64),
+            Self::FixedBytes(_) | Self::String => format_text(&String::from_utf8_lossy(bytes)),
+            Self::FixedUnicode(_) => {
+                let characters = bytes.as_chunks().0.iter().map(|unit| char::from_u32(u32::from_le_bytes(*unit)));
+                characters.collect::<Option<String>>().and_then(|text| format_text(&text))
+            }
+            Self::Float16 => None,
+        };
+        text.unwrap_or_else(|| format!("{bytes:02x?}"))
+    }
+
     fn get_name_and_size(self) -> (&'static str, u32) {
         let (_, name, size) = SIMPLE_TYPES.iter().find(|entry| entry.0 == self).expect("the type has no parameter");
         (name, *size)

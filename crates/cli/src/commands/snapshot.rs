@@ -1,8 +1,9 @@
-//! `snapshot`: creation, listing and deletion.
+//! `snapshot`: creation, listing, comparison, rollback and deletion.
 
 use std::time::Duration;
 
 use anyhow::Result;
+use epochstore_client::{Difference, ReadPosition};
 
 use crate::context::Context;
 use crate::output::{format_unix_time, print_line, print_table};
@@ -24,6 +25,22 @@ pub enum Command {
     List {
         /// The container
         container: String,
+    },
+    /// List what was written between two snapshots, from metadata alone
+    Diff {
+        /// The container
+        container: String,
+        /// The older snapshot
+        base: String,
+        /// The newer snapshot [default: the latest state]
+        target: Option<String>,
+    },
+    /// Make a snapshot's state the latest state again, without copying data, and print the epoch
+    Rollback {
+        /// The container
+        container: String,
+        /// The snapshot's name
+        name: String,
     },
     /// Delete a snapshot, which frees the versions that only it needed
     Delete {
@@ -52,6 +69,20 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             });
             print_table(["NAME", "EPOCH", "TIME", "EXPIRES"], rows.collect())
         }
+        Command::Diff { container, base, target } => {
+            let container = context.open_container(&container).await?;
+            let base = container.get_snapshot(&base).await?.epoch;
+            let differences =
+                container.diff(base, &target.map_or(ReadPosition::Latest, ReadPosition::Snapshot)).await?;
+            print_table(["CHANGE", "NAME", "REGION"], differences.value.into_iter().map(describe_difference).collect())
+        }
+        Command::Rollback { container, name } => {
+            let container = context.open_container(&container).await?;
+            container.get_snapshot(&name).await?;
+            context
+                .confirm_action(&format!("Undo every write to {:?} since snapshot {name:?}", container.get_name()))?;
+            print_line(container.roll_back(&name).await?)
+        }
         Command::Delete { container, name } => {
             let container = context.open_container(&container).await?;
             let snapshot = container.get_snapshot(&name).await?;
@@ -62,4 +93,14 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             }
         }
     }
+}
+
+fn describe_difference(difference: Difference) -> [String; 3] {
+    let (change, name, region) = match difference {
+        Difference::ArrayDeleted(array) => ("deleted", array, String::new()),
+        Difference::ArrayCreated(array) => ("created", array, String::new()),
+        Difference::Region { array, selection } => ("written", array, selection.to_string()),
+        Difference::Value(key) => ("value", key.object.to_string(), format!("{:?} {:?}", key.dkey, key.akey)),
+    };
+    [change.to_owned(), name, region]
 }

@@ -1,6 +1,7 @@
 //! Runs the `epochstore` binary against pools of real server processes, as a user's script would.
 
 mod access;
+mod checkpoints;
 mod data;
 mod lifecycle;
 mod support;

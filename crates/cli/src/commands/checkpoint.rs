@@ -1,0 +1,157 @@
+//! `checkpoint`: the checkpoints of a run, their variables, and their retention.
+
+use std::num::NonZeroU32;
+
+use anyhow::{Result, ensure};
+use epochstore_client::Epoch;
+use epochstore_dataset::{CheckpointReader, CheckpointSelector, Run, VariableReader};
+
+use crate::context::Context;
+use crate::output::{format_bytes, format_list, format_unix_time, print_line, print_table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List a run's checkpoints and incomplete attempts, oldest first
+    List {
+        /// The run's container
+        container: String,
+    },
+    /// Show a checkpoint's variables and attributes
+    Describe(Choice),
+    /// Fail if any element of a checkpoint was never written
+    Coverage(Choice),
+    /// Exempt a checkpoint from retention
+    Pin(Choice),
+    /// Subject a checkpoint to retention again
+    Unpin(Choice),
+    /// Delete a checkpoint that is not pinned
+    Delete(Choice),
+    /// Keep only the last checkpoints and the pinned ones, now and after each commit
+    Keep {
+        /// The run's container
+        container: String,
+        /// How many to keep; 0 keeps all
+        count: u32,
+    },
+}
+
+/// One complete checkpoint.
+#[derive(clap::Args)]
+pub struct Choice {
+    /// The run's container
+    container: String,
+    /// The latest checkpoint of this step [default: the latest checkpoint]
+    #[arg(long, allow_negative_numbers = true)]
+    step: Option<i64>,
+    /// The checkpoint with this id, as `list` shows it
+    #[arg(long, conflicts_with = "step")]
+    id: Option<u64>,
+}
+
+impl Choice {
+    fn get_selector(&self) -> CheckpointSelector {
+        self.step.map(CheckpointSelector::Step).or(self.id.map(CheckpointSelector::Id)).unwrap_or_default()
+    }
+}
+
+pub async fn run_command(context: &Context, command: Command) -> Result<()> {
+    let open_run = async |name: &str| context.open_container(name).await.map(Run::new);
+    match &command {
+        Command::List { container } => print_checkpoints(&open_run(container).await?).await,
+        Command::Describe(choice) | Command::Coverage(choice) => {
+            let checkpoint = open_run(&choice.container).await?.open_checkpoint(choice.get_selector()).await?;
+            let result = match command {
+                Command::Describe(_) => describe_checkpoint(&checkpoint).await,
+                _ => check_coverage(&checkpoint).await,
+            };
+            checkpoint.close().await;
+            result
+        }
+        Command::Pin(choice) | Command::Unpin(choice) => {
+            let is_pinned = matches!(command, Command::Pin(_));
+            Ok(open_run(&choice.container).await?.set_pinned(choice.get_selector(), is_pinned).await?)
+        }
+        Command::Delete(choice) => {
+            ensure!(choice.get_selector() != CheckpointSelector::Latest, "name the checkpoint with --step or --id");
+            let run = open_run(&choice.container).await?;
+            context.confirm_action(&format!("Delete the {} of run {:?}", choice.get_selector(), choice.container))?;
+            Ok(run.delete_checkpoint(choice.get_selector()).await?)
+        }
+        Command::Keep { container, count } => {
+            let run = open_run(container).await?;
+            if *count > 0 {
+                context.confirm_action(&format!("Delete all but the last {count} checkpoints of run {container:?}"))?;
+            }
+            Ok(run.set_retention(NonZeroU32::new(*count)).await?)
+        }
+    }
+}
+
+async fn print_checkpoints(run: &Run) -> Result<()> {
+    let rows = run.list_checkpoints().await?.into_iter().map(|info| {
+        let state = match (&info.snapshot, info.is_pinned) {
+            (None, _) => "incomplete",
+            (Some(_), false) => "complete",
+            (Some(_), true) => "complete, pinned",
+        };
+        let begin_time = format_unix_time(Epoch(info.id).to_unix_time());
+        let snapshot_name = info.snapshot.map_or("-".to_owned(), |snapshot| snapshot.name);
+        [info.step.to_string(), state.to_owned(), begin_time, info.id.to_string(), snapshot_name]
+    });
+    print_table(["STEP", "STATE", "BEGAN", "ID", "SNAPSHOT"], rows.collect())
+}
+
+async fn describe_checkpoint(checkpoint: &CheckpointReader) -> Result<()> {
+    let (variables, attributes) = tokio::try_join!(checkpoint.list_variables(), checkpoint.list_attributes())?;
+    print_line(format!(
+        "step {}, id {}, epoch {}\n",
+        checkpoint.get_step(),
+        checkpoint.get_id(),
+        checkpoint.get_epoch()
+    ))?;
+    print_table(["VARIABLE", "TYPE", "SHAPE", "SIZE", "FILL"], variables.iter().map(describe_variable).collect())?;
+    if !attributes.is_empty() {
+        print_line("")?;
+    }
+    let rows = attributes.into_iter().map(|attribute| {
+        [attribute.variable.unwrap_or_else(|| "(checkpoint)".to_owned()), attribute.name, attribute.value.to_string()]
+    });
+    print_table(["OWNER", "ATTRIBUTE", "VALUE"], rows.collect())
+}
+
+fn describe_variable(variable: &VariableReader) -> [String; 5] {
+    let definition = variable.get_definition();
+    let dimensions =
+        definition.shape.iter().enumerate().map(|(index, length)| match definition.dimension_names.get(index) {
+            Some(name) => format!("{name}={length}"),
+            None => length.to_string(),
+        });
+    let byte_count =
+        definition.select_all().get_element_count().saturating_mul(definition.data_type.get_element_bytes().into());
+    let fill = definition.fill_value.as_ref().map_or("-".to_owned(), |fill| definition.data_type.format_element(fill));
+    let suffix = if definition.is_incremental { ", incremental" } else { "" };
+    let name = variable.get_name().to_owned();
+    [
+        name,
+        definition.data_type.to_string(),
+        format!("({})", format_list(dimensions)),
+        format_bytes(byte_count),
+        fill + suffix,
+    ]
+}
+
+async fn check_coverage(checkpoint: &CheckpointReader) -> Result<()> {
+    let (mut rows, mut incomplete_count) = (Vec::new(), 0);
+    for variable in checkpoint.list_variables().await? {
+        let coverage = variable.check_coverage().await?;
+        incomplete_count += usize::from(coverage.unwritten_count > 0);
+        rows.push([
+            variable.get_name().to_owned(),
+            coverage.element_count.to_string(),
+            coverage.unwritten_count.to_string(),
+        ]);
+    }
+    print_table(["VARIABLE", "ELEMENTS", "UNWRITTEN"], rows)?;
+    ensure!(incomplete_count == 0, "{incomplete_count} variables have unwritten elements");
+    Ok(())
+}
