@@ -10,6 +10,9 @@ use crate::{
     MapVersion, ServerId, ServerInstance, Snapshot,
 };
 
+/// Count of the pool service's voters. It serves while a majority of this count is alive.
+pub const VOTER_COUNT: usize = 5;
+
 /// Identifies a pool service update across retries. The client draws it at random.
 pub type RequestToken = u64;
 
@@ -141,7 +144,7 @@ pub enum PoolRequest {
 pub struct ServiceStatus {
     /// The leader.
     pub leader: ServerId,
-    /// The voters.
+    /// The voters that are known to have their state. Fewer than [`VOTER_COUNT`] until a lost one is replaced.
     pub voters: Vec<ServerId>,
     /// The latest map version.
     pub map_version: MapVersion,

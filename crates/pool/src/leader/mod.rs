@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use epochstore_protocol::{PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus};
+use epochstore_protocol::{PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, VOTER_COUNT};
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -22,9 +22,7 @@ use crate::PoolState;
 use crate::coalescer::Coalescer;
 use crate::message::{LeaderRequest, encode_reply};
 use crate::node::Node;
-use crate::raft::{
-    Command, Membership, Operation, PeerHealth, Raft, StateMachine, VOTER_COUNT, VoterId, convert_raft_error,
-};
+use crate::raft::{Command, Membership, Operation, PeerHealth, Raft, StateMachine, VoterId, convert_raft_error};
 use crate::state::make_unformatted_error;
 use crate::view::LeaderHint;
 
@@ -111,7 +109,8 @@ impl Leader {
                 let membership = self.get_membership();
                 let leader = membership.get_node(&self.leadership.1).map(|host| host.server);
                 let leader = leader.ok_or_else(|| convert_raft_error("the leader is being replaced"))?;
-                Ok(PoolReply::Service(ServiceStatus { leader, voters: list_voter_servers(&membership), map_version }))
+                let voters = list_voter_servers(&membership, |id| self.is_established_voter(id));
+                Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version }))
             }
             PoolRequest::GetConfigurations(groups) => {
                 self.read_latest_map().await?;
@@ -162,6 +161,15 @@ impl Leader {
         self.raft.server_metrics().borrow_watched().membership_config.clone()
     }
 
+    /// Returns whether a voter counts in every quorum that can be needed now, and has answered from its own log.
+    fn is_established_voter(&self, id: VoterId) -> bool {
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let memberships = [&metrics.membership_config, &metrics.committed_membership_config];
+        let mut configurations = memberships.into_iter().flat_map(|membership| membership.get_joint_config());
+        let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&id)?);
+        configurations.all(|voters| voters.contains(&id)) && matched.is_some() && !self.health.is_lost(id)
+    }
+
     /// A new pool holds no data until its service tolerates two failures.
     async fn wait_for_all_voters(&self) -> Result<()> {
         let mut metrics = self.raft.server_metrics();
@@ -180,7 +188,7 @@ impl Leader {
             leadership: self.leadership,
             membership_index: membership.log_id().map_or(0, |log_id| log_id.index),
             address: node.get_address().into(),
-            voters: list_voter_servers(&membership),
+            voters: list_voter_servers(&membership, |_| true),
         });
     }
 
@@ -201,8 +209,9 @@ impl Leader {
     }
 }
 
-fn list_voter_servers(membership: &Membership) -> Vec<ServerId> {
-    let mut servers: Vec<_> = membership.voter_ids().filter_map(|id| Some(membership.get_node(&id)?.server)).collect();
+fn list_voter_servers(membership: &Membership, is_listed: impl Fn(VoterId) -> bool) -> Vec<ServerId> {
+    let ids = membership.voter_ids().filter(|&id| is_listed(id));
+    let mut servers: Vec<_> = ids.filter_map(|id| Some(membership.get_node(&id)?.server)).collect();
     servers.sort();
     servers
 }

@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{PoolMap, Result, ServerId, ServerState};
+use epochstore_protocol::{PoolMap, Result, ServerId, ServerState, VOTER_COUNT};
 use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use super::Leader;
 use crate::message::PeerRequest;
 use crate::node::{Node, run_with_timeout};
-use crate::raft::{VOTER_COUNT, VoterHost, VoterId, convert_raft_error};
+use crate::raft::{VoterHost, VoterId, convert_raft_error};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,7 +41,7 @@ impl Leader {
                 tracing::warn!(%error, "cannot replace a pool service voter");
             }
             self.publish_hint(node);
-            sleep(CHECK_INTERVAL).await;
+            let _ = timeout(CHECK_INTERVAL, self.health.wait_for_loss()).await;
         }
     }
 
@@ -102,7 +102,7 @@ impl Leader {
             healthy.iter().map(|(id, _)| *id).chain(learners.keys()).chain(unhealthy.iter().map(|(id, _)| *id));
         let voters = voters.copied().take(VOTER_COUNT).collect();
         self.change_voters(ChangeMembers::ReplaceAllVoters(voters)).await?;
-        tracing::info!(voters = ?super::list_voter_servers(&self.get_membership()), "changed the pool service's voters");
+        tracing::info!(voters = ?super::list_voter_servers(&self.get_membership(), |_| true), "changed the pool service's voters");
         Ok(())
     }
 

@@ -25,8 +25,6 @@ pub(crate) use voter::{Voter, VoterSlot};
 
 use crate::MembershipChange;
 
-pub(crate) const VOTER_COUNT: usize = 5;
-
 pub(crate) type VoterId = u64;
 
 /// The server on which a voter runs.

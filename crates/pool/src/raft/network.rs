@@ -18,6 +18,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::{LogId, SnapshotMeta, Types, Vote, VoterHost, VoterId};
@@ -66,11 +67,17 @@ impl From<AppendResult<Types>> for AppendReply {
 #[derive(Default)]
 pub(crate) struct PeerHealth {
     loss_times: Mutex<HashMap<VoterId, Instant>>,
+    state_lost: Notify,
 }
 
 impl PeerHealth {
     pub fn is_lost(&self, id: VoterId) -> bool {
         self.loss_times.lock().get(&id).is_some_and(|&time| time <= Instant::now())
+    }
+
+    /// Returns once another voter has answered that it no longer has its state.
+    pub async fn wait_for_loss(&self) {
+        self.state_lost.notified().await;
     }
 
     pub fn retain_voters(&self, is_retained: impl Fn(VoterId) -> bool) {
@@ -81,7 +88,12 @@ impl PeerHealth {
         let mut loss_times = self.loss_times.lock();
         match error {
             None => drop(loss_times.remove(&id)),
-            Some(Error::NotFound(_)) => drop(loss_times.insert(id, Instant::now())),
+            Some(Error::NotFound(_)) => {
+                let now = Instant::now();
+                if loss_times.insert(id, now).is_none_or(|time| time > now) {
+                    self.state_lost.notify_one();
+                }
+            }
             Some(_) => drop(loss_times.entry(id).or_insert(Instant::now() + FAILURE_TIMEOUT)),
         }
     }

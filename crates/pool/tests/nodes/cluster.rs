@@ -246,12 +246,12 @@ impl Cluster {
         voters.into_iter().map(|voter| voter.0 as usize).collect()
     }
 
-    /// Waits until there are five voters, each with its state and none among `removed`.
+    /// Waits until there are five voters, none among `removed`.
     pub async fn wait_for_voters(&self, removed: &[usize]) -> Vec<usize> {
         let start_time = Instant::now();
         loop {
             let voters = self.list_voters().await;
-            if voters.len() == 5 && voters.iter().all(|voter| !removed.contains(voter) && self.has_raft_state(*voter)) {
+            if voters.len() == 5 && voters.iter().all(|voter| !removed.contains(voter)) {
                 return voters;
             }
             assert!(start_time.elapsed() < WAIT_TIMEOUT, "voters={voters:?}, removed={removed:?}");
