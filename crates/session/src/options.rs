@@ -25,7 +25,7 @@ pub struct SessionOptions {
     /// Queued writes to one group share a stripe and a commit, up to this many bytes. Zero disables packing.
     pub pack_bytes_max: u32,
     /// A read decodes around a holder that has been silent for this long, and for much longer than recent reads took.
-    /// `None` disables hedging.
+    /// `None` disables hedging. See `journal/hedged-reads.md`.
     pub hedge_delay: Option<Duration>,
 }
 

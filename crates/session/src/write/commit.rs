@@ -44,35 +44,39 @@ enum NextStep {
 /// What is known about the attempts under the current commit id. No I/O.
 #[derive(Default)]
 struct AttemptHistory {
-    may_be_applied: bool,
+    /// The first error that leaves open whether an attempt was applied.
+    ambiguous_error: Option<Error>,
 }
 
 impl AttemptHistory {
     /// `generation` is that of the commit id.
     fn handle_error(&mut self, generation: Generation, error: &Error) -> NextStep {
-        self.may_be_applied |= is_ambiguous(error);
+        if is_ambiguous(error) {
+            self.ambiguous_error.get_or_insert_with(|| error.clone());
+        }
         match *error {
             _ if is_final_refusal(error) => NextStep::Fail(error.clone()),
             Error::Aborted => {
-                self.may_be_applied = false;
+                self.ambiguous_error = None;
                 NextStep::ReplaceIds
             }
             Error::Expired { fence } if generation >= fence => NextStep::ReplaceStripes,
-            Error::Expired { .. } if self.may_be_applied => NextStep::Fail(Error::OutcomeUnknown(
-                "the commit's reply was lost, and the leader has since expired its record".into(),
-            )),
-            Error::Expired { .. } => NextStep::ReplaceIds,
+            Error::Expired { .. } => self
+                .make_unknown_outcome("the leader no longer keeps results of that age")
+                .map_or(NextStep::ReplaceIds, NextStep::Fail),
             _ => NextStep::Resend,
         }
     }
 
     /// Returns the error for the application when `error` ends the attempts without a verdict from the leader.
     fn explain_failure(&self, error: Error) -> Error {
-        match error {
-            error if !self.may_be_applied => error,
-            Error::Unavailable(message) => Error::OutcomeUnknown(message),
-            error => Error::OutcomeUnknown(format!("a commit's reply was lost, and its retry failed: {error}")),
-        }
+        self.make_unknown_outcome(&error.to_string()).unwrap_or(error)
+    }
+
+    /// Returns `None` if no attempt can have been applied.
+    fn make_unknown_outcome(&self, reason: &str) -> Option<Error> {
+        let first_error = self.ambiguous_error.as_ref()?;
+        Some(Error::OutcomeUnknown(format!("a commit got no verdict ({first_error}), and its retry failed: {reason}")))
     }
 }
 
@@ -103,10 +107,12 @@ impl Session {
                     Err(StoreError::PayloadTooLarge) => {
                         (plan, admission) = self.plan_again(batch, start_time, &history)?
                     }
-                    Err(StoreError::Failed(error)) => match last_request.filter(|_| history.may_be_applied) {
-                        Some(request) => return self.query_outcome(request, history.explain_failure(error)).await,
-                        None => return Err(error),
-                    },
+                    Err(StoreError::Failed(error)) => {
+                        match last_request.filter(|_| history.ambiguous_error.is_some()) {
+                            Some(request) => return self.query_outcome(request, history.explain_failure(error)).await,
+                            None => return Err(error),
+                        }
+                    }
                 }
                 retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time);
                 continue;
@@ -210,7 +216,7 @@ mod tests {
     fn expired_stripes_keep_the_commit_id() {
         let (history, step) = replay_errors(&[make_disconnected(true), Error::Expired { fence: GENERATION }]);
         assert_eq!(step, NextStep::ReplaceStripes);
-        assert!(history.may_be_applied);
+        assert!(history.ambiguous_error.is_some());
     }
 
     #[test]

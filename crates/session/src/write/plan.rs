@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use epochstore_placement::{Placement, locate_chunk, locate_dkey};
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, GroupId, INLINE_VALUE_BYTES_MAX, Mutation,
-    NewStripe, ObjectId, Result, Span, StripeScope, StripeSlice, Value, ValueData, ValueKey,
+    ChunkBox, ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, GroupId, INLINE_VALUE_BYTES_MAX,
+    LOG_ENTRY_BYTES_MAX, Mutation, NewStripe, ObjectId, Result, Span, StripeScope, StripeSlice, Value, ValueData,
+    ValueKey,
 };
 use foldhash::HashMap;
 use serde::Serialize;
@@ -15,8 +16,6 @@ use super::store::{PendingStripe, get_data_count_max};
 use crate::call::find_layout;
 use crate::options::FRAGMENT_BYTES_TARGET;
 
-/// A leader refuses a commit that encodes to more bytes than this.
-const COMMIT_BYTES_MAX: usize = 16 << 20;
 /// Upper bounds of what an encoded commit spends on a stripe with its receipts, on a reference to a stripe, and on
 /// the fixed fields of a mutation.
 const STRIPE_RECORD_BYTES: usize = 160;
@@ -223,11 +222,11 @@ impl Planner<'_> {
     }
 
     fn check_commit_bytes(&self) -> Result<()> {
-        if self.commit_bytes <= COMMIT_BYTES_MAX {
+        if self.commit_bytes <= LOG_ENTRY_BYTES_MAX {
             return Ok(());
         }
         Err(Error::InvalidArgument(format!(
-            "the extents, keys and stripe records of one write exceed {COMMIT_BYTES_MAX} bytes; split the write"
+            "the extents, keys and stripe records of one write exceed {LOG_ENTRY_BYTES_MAX} bytes; split the write"
         )))
     }
 }

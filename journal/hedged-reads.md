@@ -1,0 +1,38 @@
+# Hedged stripe reads
+
+## Problem
+
+A paused holder is marked down only after about 2 s, and until then every read of its fragments waits. Decoding around
+it avoids the wait, but fetches up to 16 times the bytes. If reads hedged whenever they were slow, a saturated pool would
+receive more load at the worst moment.
+
+## Rule
+
+A read decodes around a holder if all of these are true:
+
+- The holder's connection has been *silent*, for every request and not only this one, for `hedge_delay` (50 ms). A holder
+  with a long queue keeps answering other requests, so it does not qualify.
+- The silence is at least four times the moving average of recent reads, which rises under saturation.
+- At most two of the stripe's holders are that silent. More cannot be decoded around anyway.
+
+Because the test is on the connection, later reads hedge at their start once the watchdog has seen the silence. The
+slow holder's answer is still accepted. The additional fetches come from a separate quarter of the memory bound, so that
+reads that already hold memory never wait for each other in a cycle.
+
+## Measurements
+
+`bench replay` on 36 servers, with and without `--hedge-delay 0`, three alternating runs, on a shared 32-core machine
+with a load average of 55 to 415.
+
+| case | | hedging on | hedging off |
+|---|---|---|---|
+| one server paused as 400 MiB is read from a snapshot | seconds | 0.56, 0.55, 2.68 | 2.82, 2.97, 2.53 |
+| | p99, ms | 68, 68, 1,906 | 2,311, 1,929, 1,991 |
+| healthy, 8,000 ranks read 1 GiB of 64 KiB pieces | seconds | 0.71, 0.72, 0.74 | 0.63, 0.88, 0.77 |
+| | p99, ms | 498, 454, 530 | 422, 603, 488 |
+
+Hedging has no cost that these runs can show, and it removed the stall in two runs of three, so it is on.
+
+The third run was not analysed. Its likely cause is that the paused server led a group that the trace reads: lookups go
+only to the leader, so they wait for the failover whatever the fetches do. Sending snapshot lookups to a backup would
+remove that wait; it is not implemented.
