@@ -1,0 +1,68 @@
+"""The cases of the single-machine table: a trace, a pool, and the rows that are derived from one replay."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Literal
+
+Limit = Literal["write_new", "write_reused", "read"]
+
+
+@dataclass(frozen=True)
+class Row:
+    """One line of the table: the bytes of some phases divided by their seconds, compared with one disk limit."""
+
+    name: str
+    phases: tuple[int, ...]
+    limit: Limit = "write_new"
+
+    def get_operation(self) -> str:
+        return "read" if self.limit == "read" else "write"
+
+
+@dataclass(frozen=True)
+class Case:
+    """One replay on a new pool. The argument strings are split as by a shell."""
+
+    rows: tuple[Row, ...]
+    trace_arguments: str = ""
+    trace_generator: str = "make_trace.py"
+    cluster_arguments: str = "--servers 36"
+    replay_arguments: str = ""
+    is_ceph_comparable: bool = False
+
+
+def make_checkpoint_case(
+    name: str, trace_arguments: str = "", replay_arguments: str = "", cluster_arguments: str = "--servers 36"
+) -> Case:
+    """Return a case that writes one checkpoint and reads it back. Ceph can replay it if only the trace is special."""
+    return Case(
+        rows=(Row(name, (0,)), Row(f"{name} restart", (1,), "read")),
+        trace_arguments=f"--checkpoints 1 {trace_arguments}",
+        cluster_arguments=cluster_arguments,
+        replay_arguments=replay_arguments,
+        is_ceph_comparable=not replay_arguments and cluster_arguments == "--servers 36",
+    )
+
+
+CASES: dict[str, Case] = {
+    "standard": Case(
+        rows=(Row("standard", (0,)), Row("standard with readers", (1,)), Row("standard restart", (2,), "read")),
+        is_ceph_comparable=True,
+    ),
+    "steady": Case(
+        rows=(Row("steady", (5, 6, 7), "write_reused"),), trace_arguments="--checkpoints 8 --keep 1 --readers 0"
+    ),
+    "aligned": make_checkpoint_case("aligned", "--bytes 4GiB --max-piece 64KiB"),
+    "unaligned": make_checkpoint_case("unaligned", "--bytes 4GiB --min-piece 65544 --max-piece 65544"),
+    "healthy": make_checkpoint_case("healthy"),
+    "killed": make_checkpoint_case("killed", replay_arguments="--kill-at 0.4"),
+    "paused": make_checkpoint_case("paused", replay_arguments="--pause-at 0.4"),
+    "deep-queue": make_checkpoint_case("deep-queue", replay_arguments="--queue-depth 8"),
+    "processes": make_checkpoint_case("processes", replay_arguments="--processes 8000"),
+    "one-rank": make_checkpoint_case("one-rank", "--ranks 1", "--queue-depth 256"),
+    "servers-1000": make_checkpoint_case("servers-1000", cluster_arguments="--servers 1000"),
+    "ranks-40000": make_checkpoint_case(
+        "ranks-40000", "--ranks 40000 --max-piece 512KiB", cluster_arguments="--servers 512"
+    ),
+}
