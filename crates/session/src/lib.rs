@@ -28,3 +28,9 @@ mod write;
 pub use options::SessionOptions;
 pub use session::Session;
 pub use write::{ExtentData, Write, WriteOperation};
+
+/// The decisions of a write, without I/O or a clock, so that a simulator can run them.
+pub mod decisions {
+    pub use crate::retry::RetrySchedule;
+    pub use crate::write::{AttemptHistory, NextStep, ReceiptTable};
+}

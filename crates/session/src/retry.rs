@@ -15,8 +15,9 @@ const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each retry after `NoSpace` sends the data again, so it waits longer than others.
 const NO_SPACE_DELAY: Duration = Duration::from_millis(400);
 
-/// The retry decisions of one operation, without I/O. Times are the watchdog's active time.
-struct RetrySchedule {
+/// The retry decisions of one operation, without I/O. Times may have any origin.
+#[derive(Debug)]
+pub struct RetrySchedule {
     operation: &'static str,
     timeout: Duration,
     next_delay: Duration,
@@ -25,12 +26,13 @@ struct RetrySchedule {
 }
 
 impl RetrySchedule {
-    fn new(operation: &'static str, timeout: Duration) -> Self {
+    /// `operation` names the work in the timeout error.
+    pub fn new(operation: &'static str, timeout: Duration) -> Self {
         Self { operation, timeout, next_delay: DELAY_MIN, first_failure_time: None }
     }
 
     /// Returns the delay before the next attempt, or the error for the application.
-    fn handle_failure(&mut self, now: Duration, error: &Error) -> Result<Duration> {
+    pub fn handle_failure(&mut self, now: Duration, error: &Error) -> Result<Duration> {
         let failure_duration = now.saturating_sub(*self.first_failure_time.get_or_insert(now));
         match error {
             Error::NoSpace(_) if failure_duration <= NO_SPACE_TIMEOUT.min(self.timeout) => Ok(NO_SPACE_DELAY),

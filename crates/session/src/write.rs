@@ -17,7 +17,9 @@ use epochstore_protocol::{
 use epochstore_stripe::get_payload_bytes_max;
 
 use self::commit::Batch;
+pub use self::commit::{AttemptHistory, NextStep};
 pub(crate) use self::pack::OpenPacks;
+pub use self::receipts::ReceiptTable;
 use self::store::{Admission, PendingStripe, StoreError};
 use crate::Session;
 

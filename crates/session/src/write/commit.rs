@@ -31,26 +31,27 @@ pub(super) struct Batch {
 
 /// What follows a failed attempt.
 #[derive(Debug, PartialEq)]
-enum NextStep {
+pub enum NextStep {
     /// Keep the commit id and the stripes, and renew the receipts that the map has invalidated.
     Resend,
     /// Keep the commit id, and store the data again under new stripe ids.
     ReplaceStripes,
     /// Start again with new commit and stripe ids.
     ReplaceIds,
+    /// Return this error to the application.
     Fail(Error),
 }
 
 /// What is known about the attempts under the current commit id. No I/O.
-#[derive(Default)]
-struct AttemptHistory {
+#[derive(Debug, Default)]
+pub struct AttemptHistory {
     /// The first error that leaves open whether an attempt was applied.
     ambiguous_error: Option<Error>,
 }
 
 impl AttemptHistory {
-    /// `generation` is that of the commit id.
-    fn handle_error(&mut self, generation: Generation, error: &Error) -> NextStep {
+    /// Records the error of an attempt. `generation` is that of the commit id.
+    pub fn handle_error(&mut self, generation: Generation, error: &Error) -> NextStep {
         if is_ambiguous(error) {
             self.ambiguous_error.get_or_insert_with(|| error.clone());
         }
@@ -69,8 +70,13 @@ impl AttemptHistory {
     }
 
     /// Returns the error for the application when `error` ends the attempts without a verdict from the leader.
-    fn explain_failure(&self, error: Error) -> Error {
+    pub fn explain_failure(&self, error: Error) -> Error {
         self.make_unknown_outcome(&error.to_string()).unwrap_or(error)
+    }
+
+    /// Returns whether any attempt under the current commit id may have been applied.
+    pub fn may_be_applied(&self) -> bool {
+        self.ambiguous_error.is_some()
     }
 
     /// Returns `None` if no attempt can have been applied.
@@ -107,12 +113,10 @@ impl Session {
                     Err(StoreError::PayloadTooLarge) => {
                         (plan, admission) = self.plan_again(batch, start_time, &history)?
                     }
-                    Err(StoreError::Failed(error)) => {
-                        match last_request.filter(|_| history.ambiguous_error.is_some()) {
-                            Some(request) => return self.query_outcome(request, history.explain_failure(error)).await,
-                            None => return Err(error),
-                        }
-                    }
+                    Err(StoreError::Failed(error)) => match last_request.filter(|_| history.may_be_applied()) {
+                        Some(request) => return self.query_outcome(request, history.explain_failure(error)).await,
+                        None => return Err(error),
+                    },
                 }
                 retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time);
                 continue;
@@ -216,7 +220,7 @@ mod tests {
     fn expired_stripes_keep_the_commit_id() {
         let (history, step) = replay_errors(&[make_disconnected(true), Error::Expired { fence: GENERATION }]);
         assert_eq!(step, NextStep::ReplaceStripes);
-        assert!(history.ambiguous_error.is_some());
+        assert!(history.may_be_applied());
     }
 
     #[test]

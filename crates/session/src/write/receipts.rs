@@ -7,8 +7,11 @@ use epochstore_protocol::{
 use smallvec::SmallVec;
 
 /// The holder of each fragment of one encoding, and whether it has confirmed the fragment.
-pub(super) struct ReceiptTable {
+#[derive(Debug)]
+pub struct ReceiptTable {
+    /// The stripe.
     pub id: StripeId,
+    /// Its shape.
     pub shape: StripeShape,
     /// Distinct members under `map_version`, by fragment index.
     holders: SmallVec<[ServerInstance; MEMBER_COUNT_MAX]>,
@@ -47,6 +50,7 @@ impl ReceiptTable {
         true
     }
 
+    /// Returns the instance that must store fragment `index`.
     pub fn get_holder(&self, index: u8) -> ServerInstance {
         self.holders[usize::from(index)]
     }
@@ -60,15 +64,21 @@ impl ReceiptTable {
         is_valid
     }
 
+    /// Returns whether every fragment has a receipt.
     pub fn is_complete(&self) -> bool {
         self.missing_receipts == 0
     }
 
+    /// Iterates over the fragments without a receipt.
     pub fn iter_missing_indexes(&self) -> impl Iterator<Item = u8> + use<> {
         let missing_receipts = self.missing_receipts;
         (0..self.holders.len() as u8).filter(move |index| missing_receipts & 1 << index != 0)
     }
 
+    /// Returns the stripe as a commit names it.
+    ///
+    /// # Panics
+    /// Unless the table is complete.
     pub fn to_new_stripe(&self) -> NewStripe {
         assert!(self.is_complete(), "stripe {} lacks receipts", self.id);
         NewStripe { id: self.id, shape: self.shape, receipts: self.holders.to_vec() }
