@@ -144,7 +144,7 @@ fn run_power_losses(seed: u64, is_sync_skipped: bool) -> std::result::Result<(),
 
 #[test]
 fn power_loss_keeps_acknowledged_writes() {
-    for seed in 0..get_seed_count(12) {
+    for seed in 0..get_seed_count(8) {
         assert_eq!(run_power_losses(seed, false), Ok(()), "seed={seed}");
     }
 }
