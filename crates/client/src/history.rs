@@ -9,7 +9,7 @@ use crate::support::{reject_reply, validate_name};
 use crate::view::{View, retry_read};
 use crate::{Array, Container, ReadPosition, Selection, Versioned};
 
-/// A difference between two states of a container. Data that was written again counts, even with equal bytes.
+/// A difference between two states of a container. Data that was written again with equal bytes may be reported too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Difference {
     /// The array exists only in the older state. A name that was deleted and created again is reported as both.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     ContainerId, ContainerRecord, Epoch, Error, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest,
-    Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus,
+    Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus, VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -240,7 +240,7 @@ fn aggregate_status(
 
     if let Some(service) = service {
         let live_voter_count = service.voters.iter().filter(|voter| reports_by_server.contains_key(voter)).count();
-        let spare_voter_count = live_voter_count.saturating_sub(service.voters.len() / 2 + 1);
+        let spare_voter_count = live_voter_count.saturating_sub(VOTER_COUNT / 2 + 1);
         let missing_count_max = groups.values().map(|group| group.missing_fragment_count_max).max().unwrap_or(0);
         // Leaders do not yet count the fragments of a server that has failed but is still `Up`.
         let lost_count = usize::from(missing_count_max) + status.unresponsive_servers.len();

@@ -24,9 +24,13 @@ impl RetryTimer {
         Self { start_time: Instant::now(), timeout, delay: RETRY_DELAY_MIN }
     }
 
+    pub(crate) fn has_time_for(&self, duration: Duration) -> bool {
+        self.start_time.elapsed() + duration < self.timeout
+    }
+
     /// Sleeps until the next attempt and returns `true`, or returns `false` if it would start after the timeout.
     pub(crate) async fn wait_for_retry(&mut self) -> bool {
-        if self.start_time.elapsed() + self.delay >= self.timeout {
+        if !self.has_time_for(self.delay) {
             return false;
         }
         tokio::time::sleep(self.delay).await;

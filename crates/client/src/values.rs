@@ -38,15 +38,6 @@ fn compute_value_checksum(key: &ValueKey, bytes: &[u8]) -> u32 {
 
 /// Returns the value of each key with the epoch of its write.
 pub(crate) async fn read_values(view: &mut View<'_>, keys: &[ValueKey]) -> Result<Vec<Option<Versioned<Bytes>>>> {
-    loop {
-        match try_read_values(view, keys).await {
-            Err(error @ Error::DataUnreadable(_)) => view.wait_to_repeat_lookup(error).await?,
-            result => return result,
-        }
-    }
-}
-
-async fn try_read_values(view: &mut View<'_>, keys: &[ValueKey]) -> Result<Vec<Option<Versioned<Bytes>>>> {
     let container = view.container;
     let mut indexes_by_group = BTreeMap::<GroupId, Vec<usize>>::new();
     for (index, key) in keys.iter().enumerate() {
@@ -59,10 +50,27 @@ async fn try_read_values(view: &mut View<'_>, keys: &[ValueKey]) -> Result<Vec<O
             queries.push((group, Query::Values(batch.iter().map(|&index| keys[index].clone()).collect())));
         }
     }
-    let results = view.run_queries(queries).await?;
+    let mut results = view.run_queries(queries.clone()).await?;
+    loop {
+        match load_values(container, keys, &batches, &results).await {
+            Err(error @ Error::DataUnreadable(_)) => {
+                let old_results = std::mem::replace(&mut results, view.run_queries(queries.clone()).await?);
+                view.wait_to_fetch_again(results != old_results, error).await?;
+            }
+            result => return result,
+        }
+    }
+}
 
+/// Loads the values that `results` describe. Each batch has the group and the key indexes of one result.
+async fn load_values(
+    container: &Container,
+    keys: &[ValueKey],
+    batches: &[(GroupId, &[usize])],
+    results: &[QueryResult],
+) -> Result<Vec<Option<Versioned<Bytes>>>> {
     let (mut found_indexes, mut loads) = (Vec::new(), Vec::new());
-    for ((group, batch), result) in batches.into_iter().zip(&results) {
+    for (&(group, batch), result) in batches.iter().zip(results) {
         match result {
             QueryResult::Values { values, stripes } if values.len() == batch.len() => {
                 for (&index, value) in batch.iter().zip(values) {

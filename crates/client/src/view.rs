@@ -5,9 +5,13 @@
 
 use epochstore_protocol::{Epoch, Error, GroupId, GroupReply, GroupRequest, Query, QueryResult, ReadEpoch, Result};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::Container;
 use crate::support::{RetryTimer, reject_reply, run_requests};
+
+/// Upper bound of the times that one read follows moved data, or restarts above an advancing horizon.
+const MOVE_COUNT_MAX: u32 = 256;
 
 /// The state of a container that a read sees.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +40,8 @@ pub(crate) struct View<'a> {
     pub(crate) container: &'a Container,
     epoch: ReadEpoch,
     is_latest: bool,
-    has_repeated_lookup: bool,
+    move_count: u32,
+    attempt_start_time: Instant,
     timer: RetryTimer,
 }
 
@@ -69,7 +74,7 @@ impl<'a> View<'a> {
             ReadPosition::Snapshot(name) => ReadEpoch::Issued(container.get_snapshot(name).await?.epoch),
         };
         let (is_latest, timer) = (*position == ReadPosition::Latest, container.get_pool().start_retry_timer());
-        Ok(Self { container, epoch, is_latest, has_repeated_lookup: false, timer })
+        Ok(Self { container, epoch, is_latest, move_count: 0, attempt_start_time: Instant::now(), timer })
     }
 
     /// Returns the read's epoch. A latest read that has needed no query is valid at any epoch seen so far.
@@ -114,12 +119,18 @@ impl<'a> View<'a> {
         results.into_iter().map(|result| result.ok_or_else(|| reject_reply(Error::ResultTooLarge))).collect()
     }
 
-    /// Waits before the lookup of unreadable data is repeated, since rebuild or aggregation may have moved it. Returns
-    /// `error` after the timeout. The first repetition is unconditional, because a read can spend its whole timeout
-    /// queued behind other reads, while its lookup ages.
-    pub(crate) async fn wait_to_repeat_lookup(&mut self, error: Error) -> Result<()> {
-        let is_first = !std::mem::replace(&mut self.has_repeated_lookup, true);
-        if is_first || self.timer.wait_for_retry().await { Ok(()) } else { Err(error) }
+    /// Decides whether to fetch again after `error`, once the lookup has been repeated. Data that rebuild or
+    /// aggregation has moved is fetched at once, even after the timeout: a lookup can age for that long while its read
+    /// is queued behind others. The same location is tried again only if that attempt can end within the timeout.
+    pub(crate) async fn wait_to_fetch_again(&mut self, has_moved: bool, error: Error) -> Result<()> {
+        let is_allowed = if has_moved {
+            self.move_count += 1;
+            self.move_count <= MOVE_COUNT_MAX
+        } else {
+            self.timer.has_time_for(self.attempt_start_time.elapsed()) && self.timer.wait_for_retry().await
+        };
+        self.attempt_start_time = Instant::now();
+        if is_allowed { Ok(()) } else { Err(error) }
     }
 
     /// Prepares to start the read again after `error`, or returns the error if it is final.
@@ -127,7 +138,7 @@ impl<'a> View<'a> {
         match (&error, self.epoch) {
             (&Error::EpochReclaimed { horizon, .. }, _) if self.is_latest => {
                 self.epoch = ReadEpoch::Latest { minimum: horizon };
-                self.wait_to_repeat_lookup(error).await
+                self.wait_to_fetch_again(true, error).await
             }
             // One group cannot tell an invented epoch from one that a server with a fast clock issued.
             (Error::EpochInFuture { .. }, ReadEpoch::Unverified(epoch)) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_client::{
     Array, ArrayDefinition, Blocking, Bytes, ContainerOptions, Epoch, Error, ObjectId, Pool, PoolFile, ReadPosition,
-    Selection,
+    Selection, SessionOptions,
 };
 use epochstore_local_cluster::LocalCluster;
 use rand::rngs::StdRng;
@@ -172,6 +172,26 @@ async fn handles_fences_and_snapshots_keep_their_contracts() {
     container.with_fence_token(2).raise_write_fence(2).await.unwrap();
     assert_eq!(attached.write_bytes(0, "stale").await, Err(Error::Fenced { token: 1, fence: 2 }));
     assert_eq!(array.read(0..6, LATEST).await.unwrap().value, b"valid\0");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_beyond_the_redundancy_fails_and_recovers_when_servers_return() {
+    let cluster = start_cluster(8);
+    let options = SessionOptions { timeout: Duration::from_secs(5), ..Default::default() };
+    let short_timeout_pool =
+        Pool::connect_with(PoolFile::load(&cluster.get_pool_path()).unwrap(), options).await.unwrap();
+    let container = connect(&cluster).await.create_container("c", Default::default()).await.unwrap();
+    let array = container.open_or_create_byte_array("wide").await.unwrap();
+    let data = generate_bytes(8 << 20);
+    array.write_bytes(0, data.clone()).await.unwrap();
+    let attached =
+        short_timeout_pool.attach_container(container.export_handle()).unwrap().attach_array(array.export_handle());
+
+    (5..8).for_each(|index| cluster.pause_server(index).unwrap());
+    let message = attached.unwrap().read(0..8 << 20, LATEST).await.map(drop).unwrap_err().to_string();
+    assert!(message.contains("range [0..8388608] of array \"wide\"") && message.contains("server "), "{message}");
+    (5..8).for_each(|index| cluster.resume_server(index).unwrap());
+    assert!(array.read(0..8 << 20, LATEST).await.unwrap().value == data);
 }
 
 #[test]

@@ -45,7 +45,7 @@ type Elements = BTreeMap<Vec<u64>, Cell>;
 struct State {
     /// Each array's handle and written elements.
     arrays: BTreeMap<&'static str, (Array, Elements)>,
-    values: BTreeMap<(&'static [u8], &'static [u8]), Cell>,
+    values: BTreeMap<(&'static [u8], &'static [u8]), Bytes>,
 }
 
 /// Lists a selection's elements in row-major order.
@@ -179,7 +179,7 @@ impl Run {
                     let length = *[0, 1, 2048, 2049, 70_001].choose(&mut self.random).unwrap();
                     let value = self.generate_bytes(length);
                     batch.put_value(&object, dkey, akey, value.clone()).unwrap();
-                    self.latest.values.insert((dkey, akey), (step, value));
+                    self.latest.values.insert((dkey, akey), value);
                 }
                 35..38 => {
                     batch.punch_akey(&object, dkey, akey).unwrap();
@@ -313,7 +313,7 @@ impl Run {
         let keys: Vec<_> = KEYS.into_iter().flat_map(|dkey| KEYS.map(|akey| (dkey, akey))).collect();
         let values = self.object.get_many(&keys, position).await.unwrap().value;
         for (key, value) in keys.iter().zip(values) {
-            let expected = state.values.get(key).map(|(_, bytes)| bytes.clone());
+            let expected = state.values.get(key).cloned();
             assert!(value.map(|value| value.value) == expected, "{context}: wrong value of {key:?}");
         }
 

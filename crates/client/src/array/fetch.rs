@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochstore_protocol::{Result, Span};
+use epochstore_stripe::BLOCK_BYTES;
 
 use super::lookup::{StoredPiece, StripeRead};
 use super::pieces::visit_runs;
@@ -11,7 +12,7 @@ use crate::Container;
 use crate::support::reject_reply;
 
 /// Runs closer than this are fetched as one range. A smaller gap lies in checksum blocks that are read anyway.
-const RANGE_GAP_BYTES_MIN: u32 = 8192;
+const RANGE_GAP_BYTES_MIN: u32 = BLOCK_BYTES as u32;
 
 /// Receives the bytes of a read, in any order. Offsets refer to the concatenation of the selections.
 pub(super) trait Sink {

@@ -1,7 +1,7 @@
 //! Reads of arrays.
 //!
 //! A read looks up all its pieces at one epoch, then fetches stripe by stripe. If a stripe is unreadable, rebuild or
-//! aggregation may have moved its data, so only its pieces are looked up again, at the same epoch.
+//! aggregation may have moved its data, so the undelivered pieces are looked up again, at the same epoch.
 
 use std::ops::Range;
 
@@ -9,8 +9,8 @@ use bytes::Bytes;
 use epochstore_protocol::{Epoch, Error, Result};
 use futures::{StreamExt, stream};
 
-use super::fetch::{Fetched, Sink};
-use super::lookup::{StoredPiece, StripeRead};
+use super::fetch::Sink;
+use super::lookup::StripeRead;
 use super::pieces::Piece;
 use super::{Array, Selection};
 use crate::support::{add_context, reject_reply};
@@ -160,32 +160,38 @@ impl Array {
 
     async fn fetch_all(&self, view: &mut View<'_>, mut reads: Vec<StripeRead>, sink: &mut impl Sink) -> Result<()> {
         loop {
-            let fetches: Vec<_> = reads.into_iter().map(|read| self.fetch_stripe(read)).collect();
-            let mut fetches = stream::iter(fetches).buffer_unordered(STRIPE_CONCURRENCY_MAX);
-            let (mut missed_pieces, mut first_error) = (Vec::new(), None);
-            while let Some((parts, result)) = fetches.next().await {
-                match result {
-                    Ok(fetched) => fetched.deliver(&parts, sink),
-                    Err(error @ Error::DataUnreadable(_)) => {
-                        first_error.get_or_insert(error);
-                        missed_pieces.extend(parts.into_iter().map(|part| part.piece));
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-            let Some(error) = first_error else { return Ok(()) };
-            view.wait_to_repeat_lookup(error).await?;
-            let missed_bytes = count_bytes(missed_pieces.iter());
-            reads = self.look_up_pieces(view, missed_pieces).await?;
-            if count_bytes(iter_pieces(&reads)) != missed_bytes {
+            let mut is_delivered = vec![false; reads.len()];
+            let (failed_index, error) = match self.fetch_until_failure(&reads, &mut is_delivered, sink).await {
+                Ok(()) => return Ok(()),
+                Err(failure @ (_, Error::DataUnreadable(_))) => failure,
+                Err((_, error)) => return Err(error),
+            };
+            let failed_location = reads[failed_index].location.clone();
+            let undelivered = reads.into_iter().zip(is_delivered).filter(|(_, is_delivered)| !is_delivered);
+            let pieces: Vec<_> = undelivered.flat_map(|(read, _)| read.parts).map(|part| part.piece).collect();
+            let expected_bytes = count_bytes(pieces.iter());
+            reads = self.look_up_pieces(view, pieces).await?;
+            if count_bytes(iter_pieces(&reads)) != expected_bytes {
                 return Err(reject_reply(("a repeated lookup lacks bytes that were visible at", view.get_epoch())));
             }
+            view.wait_to_fetch_again(reads.iter().all(|read| read.location != failed_location), error).await?;
         }
     }
 
-    async fn fetch_stripe(&self, read: StripeRead) -> (Vec<StoredPiece>, Result<Fetched>) {
-        let result = read.fetch(self.get_container()).await;
-        (read.parts, result)
+    /// Stops at the first error, so that the timeouts of many stripes do not add up, and returns its stripe's index.
+    async fn fetch_until_failure(
+        &self,
+        reads: &[StripeRead],
+        is_delivered: &mut [bool],
+        sink: &mut impl Sink,
+    ) -> Result<(), (usize, Error)> {
+        let fetch = |index: usize| async move { (index, reads[index].fetch(self.get_container()).await) };
+        let mut fetches = stream::iter(0..reads.len()).map(fetch).buffer_unordered(STRIPE_CONCURRENCY_MAX);
+        while let Some((index, result)) = fetches.next().await {
+            result.map_err(|error| (index, error))?.deliver(&reads[index].parts, sink);
+            is_delivered[index] = true;
+        }
+        Ok(())
     }
 
     fn describe_read(&self, selections: &[Selection]) -> String {
