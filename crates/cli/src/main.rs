@@ -5,6 +5,7 @@
 mod commands;
 mod context;
 mod output;
+mod signals;
 mod values;
 
 use std::io;
@@ -14,7 +15,7 @@ use clap::{Parser, Subcommand};
 use epochstore_bench::{BenchArguments, run_bench};
 
 use crate::commands::{
-    array, checkpoint, cluster, container, credential, demo, get, pool, put, server, snapshot, status, wait,
+    array, check, checkpoint, cluster, container, credential, demo, get, pool, put, server, snapshot, status, wait,
 };
 use crate::context::Context;
 
@@ -68,6 +69,8 @@ enum Command {
     Credential(credential::Command),
     /// Measure a pool with a trace
     Bench(BenchArguments),
+    /// Verify what concurrent clients observe under faults, on a temporary pool or on the one that --pool names
+    Check(check::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -87,6 +90,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(arguments) => run_on_runtime(demo::run_command(arguments)),
         Command::Bench(arguments) => run_bench(arguments, context.pool.as_deref()),
+        Command::Check(arguments) => run_on_runtime(check::run_command(context, arguments)),
         Command::Cluster(command) => cluster::run_command(command),
         Command::Server(arguments) => server::run_command(arguments),
         Command::Pool(command) => run_on_runtime(pool::run_command(context, command)),

@@ -1,7 +1,7 @@
 //! A cluster for one test or demonstration.
 
 use std::ops::{Deref, DerefMut};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use epochstore_protocol::Result;
 use tempfile::TempDir;
@@ -13,7 +13,7 @@ use crate::{ClusterOptions, LocalCluster, StartOptions};
 #[derive(Debug)]
 pub struct TemporaryCluster {
     cluster: LocalCluster,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl TemporaryCluster {
@@ -22,10 +22,7 @@ impl TemporaryCluster {
         let directory = TempDir::with_prefix_in("epochstore-", parent_directory);
         let directory =
             directory.map_err(|error| describe_io_error("create a directory in", parent_directory, error))?;
-        Ok(Self {
-            cluster: LocalCluster::create(directory.path(), options)?.with_binary(binary),
-            _directory: directory,
-        })
+        Ok(Self { cluster: LocalCluster::create(directory.path(), options)?.with_binary(binary), directory })
     }
 
     /// Creates a cluster under the system's temporary directory, and returns once it serves.
@@ -33,6 +30,12 @@ impl TemporaryCluster {
         let cluster = Self::create_in(&std::env::temp_dir(), binary, options)?;
         cluster.start(&StartOptions::default())?;
         Ok(cluster)
+    }
+
+    /// Kills the servers, but keeps their directory and returns it.
+    pub fn keep_directory(mut self) -> PathBuf {
+        self.directory.disable_cleanup(true);
+        self.get_directory().to_owned()
     }
 }
 

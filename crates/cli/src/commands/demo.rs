@@ -6,10 +6,10 @@ use anyhow::{Context as _, Result, bail, ensure};
 use epochstore_bench::{ReplayOptions, Trace, replay_trace};
 use epochstore_local_cluster::{ClusterOptions, DEFAULT_SERVER_COUNT, StartOptions, TemporaryCluster};
 use epochstore_server::parse_size;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::output::{format_bytes, print_line};
+use crate::signals::TerminationSignals;
 
 const CHECKPOINT_COUNT: u64 = 2;
 /// The fraction of the last checkpoint at which a server is killed.
@@ -36,10 +36,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let Arguments { server_count, rank_count, checkpoint_bytes, parent_directory } = arguments;
     ensure!((1 << 20..=CHECKPOINT_BYTES_MAX).contains(&checkpoint_bytes), "--bytes must be from 1MiB to 1TiB");
-    // The servers are detached, so these signals must lead to the cleanup. One that arrives early stays pending.
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut hangup = signal(SignalKind::hangup())?;
+    let mut signals = TerminationSignals::register()?;
 
     let parent_directory = parent_directory.unwrap_or_else(std::env::temp_dir);
     let options = ClusterOptions { server_count, ..ClusterOptions::default() };
@@ -59,16 +56,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         let options = ReplayOptions { kill_at: Some(KILL_FRACTION), ..ReplayOptions::default() };
         sender.send(replay_trace(&trace, &pool_path, &options)).is_ok()
     });
-    let wait_for_signal = async {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
-        }
-    };
     let report = tokio::select! {
         biased;
-        () = wait_for_signal => bail!("interrupted"),
+        () = signals.wait_for_signal() => bail!("interrupted"),
         report = receiver => report.context("the replay panicked")??,
     };
     print_line(&report)?;

@@ -1,6 +1,7 @@
 //! One module per command group. Each defines its arguments and `run_command`.
 
 pub mod array;
+pub mod check;
 pub mod checkpoint;
 pub mod cluster;
 pub mod container;

@@ -1,0 +1,196 @@
+//! Injects server faults that the pool promises to survive.
+//!
+//! A fault that keeps the disks may follow the previous one at once, so that it meets a failover or a rebuild. A fault
+//! that damages disks starts from full redundancy, and the next one waits for it again: otherwise three lost fragments
+//! of one stripe would be the schedule's doing.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use epochstore_client::{Pool, PoolStatus};
+use epochstore_local_cluster::LocalCluster;
+use epochstore_protocol::PARITY_FRAGMENT_COUNT;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{SliceRandom, index};
+use tokio::time::sleep;
+
+use super::disk::{copy_directory, corrupt_files};
+use super::{FaultKind, KindSequence};
+use crate::history::{Fault, History, Promise, Violation, read_clock};
+
+const FAULT_INTERVAL_MAX: Duration = Duration::from_millis(1000);
+/// Longer than failure detection and the rebuild's grace period, so that some victims return before each and some after.
+const OUTAGE_MAX: Duration = Duration::from_secs(6);
+const START_INTERVAL_MAX: Duration = Duration::from_millis(150);
+const DISK_AGE_MAX: Duration = Duration::from_secs(2);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+struct Injector<'a> {
+    cluster: &'a LocalCluster,
+    pool: &'a Pool,
+    rng: SmallRng,
+}
+
+/// Injects the server faults among `kinds` until `deadline`, and records them. A pool that fails to recover from one
+/// is a finding, and ends the schedule.
+pub(crate) async fn inject_server_faults(
+    cluster: &LocalCluster,
+    pool: &Pool,
+    kinds: &[FaultKind],
+    rng: SmallRng,
+    deadline: Instant,
+    history: &mut History,
+) {
+    let (mut sequence, mut injector) = (KindSequence::new(kinds, false), Injector { cluster, pool, rng });
+    while let Some(kind) = sequence.draw_kind(&mut injector.rng) {
+        injector.sleep_up_to(FAULT_INTERVAL_MAX).await;
+        if Instant::now() >= deadline {
+            return;
+        }
+        let mut fault = Fault { kind, victims: Vec::new(), start_time: read_clock(), end_time: 0 };
+        let result =
+            injector.inject_fault(&mut fault).await.with_context(|| format!("{kind:?} of {:?}", fault.victims));
+        history.faults.push(Fault { end_time: read_clock(), ..fault });
+        if let Err(error) = result {
+            history.findings.push(Violation { promise: Promise::Availability, description: format!("{error:#}") });
+            return;
+        }
+    }
+}
+
+impl Injector<'_> {
+    async fn inject_fault(&mut self, fault: &mut Fault) -> Result<()> {
+        let cluster = self.cluster;
+        fault.victims = self.choose_victims(fault.kind).await?;
+        let victims = &fault.victims;
+        let kill_victims = || cluster.kill_servers(victims.iter().copied());
+        let start_victims = || victims.iter().try_for_each(|&victim| cluster.start_server(victim));
+        match fault.kind {
+            FaultKind::Restart => kill_victims().and_then(|()| start_victims())?,
+            FaultKind::Kill | FaultKind::KillLeader => {
+                for &victim in victims {
+                    cluster.kill_server(victim)?;
+                    self.sleep_up_to(OUTAGE_MAX / victims.len() as u32).await;
+                }
+                start_victims()?;
+            }
+            FaultKind::Pause | FaultKind::PauseLeader => {
+                victims.iter().try_for_each(|&victim| cluster.pause_server(victim))?;
+                self.sleep_up_to(OUTAGE_MAX).await;
+                victims.iter().try_for_each(|&victim| cluster.resume_server(victim))?;
+            }
+            FaultKind::KillAll => {
+                kill_victims()?;
+                for &victim in victims {
+                    self.sleep_up_to(START_INTERVAL_MAX).await;
+                    cluster.start_server(victim)?;
+                }
+            }
+            FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::CorruptFiles => {
+                return self.damage_disks(fault.kind, victims).await;
+            }
+            FaultKind::PauseClient | FaultKind::KillClient => unreachable!("the sequence has only server faults"),
+        }
+        if self.rng.random() {
+            self.wait_for_status("every group is served", is_serving).await?;
+        }
+        Ok(())
+    }
+
+    async fn choose_victims(&mut self, kind: FaultKind) -> Result<Vec<usize>> {
+        let (server_count, victim_count) =
+            (self.cluster.get_server_count(), self.rng.random_range(1..=PARITY_FRAGMENT_COUNT));
+        let mut victims = index::sample(&mut self.rng, server_count, victim_count).into_vec();
+        match kind {
+            FaultKind::KillAll => {
+                victims = (0..server_count).collect();
+                victims.shuffle(&mut self.rng);
+            }
+            FaultKind::KillLeader | FaultKind::PauseLeader => {
+                let status = self.wait_for_status("every group is served", is_serving).await?;
+                victims[0] = status.service_leader.context("the pool service has no leader")?.0 as usize;
+                victims.dedup();
+            }
+            _ => {}
+        }
+        Ok(victims)
+    }
+
+    async fn damage_disks(&mut self, kind: FaultKind, victims: &[usize]) -> Result<()> {
+        let cluster = self.cluster;
+        let backup_directory = tempfile::tempdir_in(cluster.get_directory())?;
+        let get_backup_path = |victim: usize| backup_directory.path().join(victim.to_string());
+        if kind == FaultKind::OldDisk {
+            cluster.kill_servers(victims.iter().copied())?;
+            for &victim in victims {
+                copy_directory(&cluster.get_data_directory(victim), &get_backup_path(victim))?;
+                cluster.start_server(victim)?;
+            }
+            self.wait_for_full_redundancy(&[]).await?;
+            self.sleep_up_to(DISK_AGE_MAX).await;
+        }
+        let status = self.wait_for_full_redundancy(&[]).await?;
+        cluster.kill_servers(victims.iter().copied())?;
+        for &victim in victims {
+            let directory = cluster.get_data_directory(victim);
+            match kind {
+                FaultKind::CorruptFiles => corrupt_files(&directory, &mut self.rng)?,
+                _ => cluster.wipe_server(victim)?,
+            }
+            if kind == FaultKind::OldDisk {
+                copy_directory(&get_backup_path(victim), &directory)?;
+            }
+            cluster.start_server(victim)?;
+        }
+        let incarnations: Vec<_> = victims.iter().map(|&victim| (victim, status.servers[victim].incarnation)).collect();
+        self.wait_for_full_redundancy(&incarnations).await?;
+        if kind == FaultKind::CorruptFiles {
+            self.pool.scrub().await?;
+            self.wait_for_full_redundancy(&[]).await?;
+        }
+        Ok(())
+    }
+
+    /// Also waits until each server in `old_incarnations` has registered a later one.
+    async fn wait_for_full_redundancy(&self, old_incarnations: &[(usize, u32)]) -> Result<PoolStatus> {
+        self.wait_for_status("redundancy is full", |status| {
+            is_serving(status)
+                && status.tolerated_failure_count == PARITY_FRAGMENT_COUNT
+                && status.degraded_stripe_count + status.unverified_holder_count == 0
+                && old_incarnations.iter().all(|&(server, old)| status.servers[server].incarnation > old)
+        })
+        .await
+    }
+
+    async fn wait_for_status(&self, condition: &str, is_reached: impl Fn(&PoolStatus) -> bool) -> Result<PoolStatus> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            for server in 0..self.cluster.get_server_count() {
+                if self.cluster.find_pid(server)?.is_none() {
+                    bail!("server {server} exited by itself; see {}", self.cluster.get_log_path(server).display());
+                }
+            }
+            match self.pool.get_status().await {
+                Ok(status) if is_reached(&status) => return Ok(status),
+                status if Instant::now() >= deadline => {
+                    let status = status.map(|status| PoolStatus { servers: Vec::new(), ..status });
+                    bail!("timeout={RECOVERY_TIMEOUT:?} expired before {condition}: {status:?}");
+                }
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn sleep_up_to(&mut self, maximum: Duration) {
+        sleep(self.rng.random_range(Duration::ZERO..maximum)).await;
+    }
+}
+
+fn is_serving(status: &PoolStatus) -> bool {
+    status.servers_up == status.servers.len()
+        && status.unresponsive_servers.is_empty()
+        && status.stale_server_count + status.unserved_group_count == 0
+        && status.service_leader.is_some()
+}

@@ -1,0 +1,26 @@
+//! Checks the promises of `docs/guarantees.md` on real processes.
+//!
+//! Client processes issue overlapping operations and record each one's start, end and result, while a seeded schedule
+//! injects faults. Afterwards every snapshot is read and the fragments are audited. [`verify_history`] is a pure
+//! function of the resulting [`History`], and shares no code with the index or the group protocol.
+
+mod audit;
+mod clients;
+mod dataset;
+mod executor;
+mod faults;
+mod history;
+mod payload;
+mod report;
+mod run;
+mod verify;
+mod worker;
+mod workload;
+
+pub use audit::{AuditSummary, audit_container};
+pub use faults::FaultKind;
+pub use history::{History, Promise, Violation};
+pub use report::Report;
+pub use run::{CheckOptions, delete_container, inspect_final_state, record_history};
+pub use verify::verify_history;
+pub use worker::run_worker;

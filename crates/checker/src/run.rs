@@ -1,0 +1,148 @@
+//! The phases of a check that use a pool: the recording, and the final read and audit.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use epochstore_client::{ContainerOptions, Pool, PoolFile, ReadPosition};
+use epochstore_local_cluster::{LocalCluster, wait_for_connection};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::audit::{AuditSummary, audit_container};
+use crate::clients::Clients;
+use crate::dataset::Dataset;
+use crate::executor::{Executor, VALUES_OBJECT};
+use crate::faults::{FaultKind, inject_client_faults, inject_server_faults};
+use crate::history::{
+    Action, History, INSPECTOR_CLIENT, Operation, OperationId, Outcome, Promise, Timestamp, Violation,
+};
+use crate::worker::Job;
+
+/// Short, so that aggregation races with the readers throughout.
+const HISTORY_WINDOW: Duration = Duration::from_secs(1);
+/// Upper bound of the audits that are void because the pool changed meanwhile.
+const AUDIT_ATTEMPT_COUNT_MAX: usize = 5;
+
+/// The settings of [`record_history`].
+#[derive(Clone, Debug)]
+pub struct CheckOptions {
+    /// The `epochstore` executable, for the client processes.
+    pub binary: PathBuf,
+    /// Seeds the clients' actions and the fault schedules.
+    pub seed: u64,
+    /// How long the clients run. They also run until the pool has recovered from the last injected fault.
+    pub duration: Duration,
+    /// Count of client processes.
+    pub client_count: usize,
+    /// The faults to inject.
+    pub faults: Vec<FaultKind>,
+}
+
+/// Runs clients in a new container of the pool at `pool_path`, and returns what they observed. Server faults are
+/// injected only into a `cluster`. Without one, they are expected from outside.
+pub async fn record_history(
+    pool_path: &Path,
+    cluster: Option<&LocalCluster>,
+    options: &CheckOptions,
+) -> Result<History> {
+    let CheckOptions { ref binary, seed, duration, client_count, ref faults } = *options;
+    let pool = Pool::connect(pool_path).await?;
+    let mut history = History::new(seed, format!("check-{:016x}", rand::random::<u64>()), cluster.is_none());
+    let container_options = ContainerOptions { history_window: HISTORY_WINDOW, ..ContainerOptions::default() };
+    let container = pool.create_container(&history.container, container_options).await?;
+    let handles = Executor::create_datasets(container).await?.export_handles();
+    let job = Job { pool_path: pool_path.to_owned(), handles, seed, client: INSPECTOR_CLIENT };
+    let mut clients = Clients::start(binary, job, client_count)?;
+
+    let (deadline, mut rng) = (Instant::now() + duration, SmallRng::seed_from_u64(seed));
+    let client_schedule = inject_client_faults(&mut clients, faults, SmallRng::from_rng(&mut rng), deadline);
+    let server_schedule = async {
+        if let Some(cluster) = cluster {
+            inject_server_faults(cluster, &pool, faults, rng, deadline, &mut history).await;
+        }
+        tokio::time::sleep_until(deadline.into()).await;
+    };
+    let (client_faults, ()) = tokio::join!(client_schedule, server_schedule);
+    history.faults.extend(client_faults?);
+    clients.finish(&mut history).await?;
+    Ok(history)
+}
+
+/// Waits up to `timeout` for the pool to settle, audits the fragments, and reads the latest state and every snapshot.
+/// Adds the results to `history`, whose clients must have ended. It can be repeated later, also from another host.
+pub async fn inspect_final_state(pool_path: &Path, history: &mut History, timeout: Duration) -> Result<()> {
+    let pool = wait_for_connection(&PoolFile::load(pool_path)?, timeout).await?;
+    let settle_result = pool.wait_until_settled(timeout, |_, _| {}).await;
+    let mut add_finding = |promise, description| history.findings.push(Violation { promise, description });
+    if let Err(error) = &settle_result {
+        add_finding(Promise::Availability, format!("the pool did not settle: {error}"));
+    }
+    let open_datasets = async { Executor::open_datasets(pool.open_container(&history.container).await?).await };
+    let executor = match open_datasets.await {
+        Ok(executor) => executor,
+        Err(error) => {
+            add_finding(Promise::P1, format!("cannot open container {:?}: {error}", history.container));
+            return Ok(());
+        }
+    };
+    if settle_result.is_ok() {
+        match audit_settled_pool(&executor, timeout).await {
+            Ok(summary) => history.audit = Some(summary),
+            Err(error) => add_finding(Promise::P4, format!("the audit failed: {error:#}")),
+        }
+    }
+    read_final_state(&executor, history).await
+}
+
+/// Deletes the container that [`record_history`] created.
+pub async fn delete_container(pool_path: &Path, history: &History) -> Result<()> {
+    Ok(Pool::connect(pool_path).await?.delete_container(&history.container).await?)
+}
+
+/// A failed audit counts only if no server came or went and no stripe was rewritten meanwhile.
+async fn audit_settled_pool(executor: &Executor, timeout: Duration) -> Result<AuditSummary> {
+    let container = executor.get_container();
+    let wait_for_state = async || {
+        let status = container.get_pool().wait_until_settled(timeout, |_, _| {}).await?;
+        anyhow::Ok((status.map_version, status.rewritten_bytes))
+    };
+    let mut state = wait_for_state().await?;
+    for _ in 1..AUDIT_ATTEMPT_COUNT_MAX {
+        let result = audit_container(container, &[VALUES_OBJECT]).await;
+        let next_state = wait_for_state().await?;
+        if result.is_ok() || std::mem::replace(&mut state, next_state) == next_state {
+            return result;
+        }
+    }
+    audit_container(container, &[VALUES_OBJECT]).await
+}
+
+async fn read_final_state(executor: &Executor, history: &mut History) -> Result<()> {
+    // This host's clock may not be the clients', so these operations get times just after all recorded ones.
+    let times = history.operations.iter().flat_map(|operation| [operation.start_time, operation.end_time]);
+    let mut time = times.filter(|&time| time != Timestamp::MAX).max().unwrap_or(0);
+    let clients = history.operations.iter().map(|operation| operation.id.get_client());
+    let mut sequence = clients.filter(|&client| client == INSPECTOR_CLIENT).count() as u32;
+    let mut execute_action = async |action: Action| {
+        let id = OperationId::new(INSPECTOR_CLIENT, sequence).context("the history has too many final reads")?;
+        let outcome = executor.execute_action(id, &action).await;
+        (sequence, time) = (sequence + 1, time + 2);
+        let (start_time, end_time) = (time - 1, time);
+        history.operations.push(Operation { id, action, outcome: outcome.clone(), start_time, end_time });
+        anyhow::Ok(outcome)
+    };
+    let mut positions = vec![ReadPosition::Latest];
+    if let Outcome::Listed(snapshots) = execute_action(Action::ListSnapshots).await? {
+        positions.extend(snapshots.into_iter().map(|(name, _)| ReadPosition::Snapshot(name)));
+    }
+    for position in positions {
+        for dataset in Dataset::ALL {
+            // Each failed read takes the whole timeout, and one is evidence enough.
+            if let Outcome::Failed(_) = execute_action(Action::Read(dataset.select_all(), position.clone())).await? {
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,59 @@
+//! Sweeps through real time, and compares each operation's epoch with those acknowledged before it started.
+
+use epochstore_client::{Epoch, Error, ReadPosition};
+
+use super::Violations;
+use crate::dataset::{CellTable, Region};
+use crate::history::{Action, Operation, Outcome, Promise};
+
+pub(super) fn verify_order(operations: &[Operation], violations: &mut Violations) {
+    let updates = operations.iter().filter(|operation| !operation.action.get_updated_regions().is_empty());
+    let mut updates: Vec<_> = updates.filter_map(|update| Some((update.get_committed_epoch()?, update))).collect();
+    updates.sort_by_key(|(_, update)| update.end_time);
+    let mut updates = updates.into_iter().peekable();
+    let mut operations: Vec<_> = operations.iter().collect();
+    operations.sort_by_key(|operation| operation.start_time);
+
+    // The highest acknowledged epoch of each cell, and of all cells.
+    let (mut cell_epochs, mut last_epoch) = (CellTable::new(Epoch::ZERO), Epoch::ZERO);
+    for operation in operations {
+        while let Some((epoch, update)) = updates.next_if(|(_, update)| update.end_time < operation.start_time) {
+            last_epoch = last_epoch.max(epoch);
+            for region in update.action.get_updated_regions() {
+                cell_epochs.update_rows(region, |cells| cells.iter_mut().for_each(|cell| *cell = epoch.max(*cell)));
+            }
+        }
+        let find_highest_epoch = |regions: &[Region]| {
+            let rows = regions.iter().flat_map(|region| region.iter_rows().map(|row| (region.dataset, row)));
+            let cells = rows.flat_map(|(dataset, row)| &cell_epochs.get_cells(dataset)[row]);
+            cells.fold(Epoch::ZERO, |highest, &epoch| highest.max(epoch))
+        };
+        let (promise, epoch, acknowledged_epoch) = match (&operation.action, &operation.outcome) {
+            (Action::Write(regions) | Action::Punch(regions), Outcome::Committed(epoch)) => {
+                (Promise::I6, *epoch, find_highest_epoch(regions))
+            }
+            (Action::CreateSnapshot(_), Outcome::Committed(epoch)) => (Promise::I6, *epoch, last_epoch),
+            (Action::Read(region, ReadPosition::Latest), Outcome::Read(epoch, _)) => {
+                (Promise::P3, *epoch, find_highest_epoch(&[*region]))
+            }
+            (Action::Read(_, ReadPosition::Epoch(requested)), outcome) => {
+                match outcome {
+                    Outcome::Read(epoch, _) if epoch != requested => {
+                        violations.add_violation(Promise::P3, format!("{operation} used another epoch"));
+                    }
+                    Outcome::Failed(Error::EpochInFuture { .. }) if *requested <= last_epoch => {
+                        let description = format!("{operation} was refused after epoch {last_epoch} was acknowledged");
+                        violations.add_violation(Promise::P3, description);
+                    }
+                    _ => {}
+                }
+                continue;
+            }
+            _ => continue,
+        };
+        if epoch < acknowledged_epoch {
+            let description = format!("{operation} started after the acknowledgment of epoch {acknowledged_epoch}");
+            violations.add_violation(promise, description);
+        }
+    }
+}
