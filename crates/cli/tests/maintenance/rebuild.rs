@@ -100,3 +100,15 @@ async fn extension_and_drain_move_data_by_copying() {
     test.cluster.kill_servers([6, 7, 19]).unwrap();
     test.verify_contents().await;
 }
+
+#[tokio::test]
+async fn a_paused_leader_that_resumes_collects_the_writes_that_it_missed() {
+    let mut test = TestPool::start_filled(20).await;
+    let group = test.locate_chunk_scope(0).group;
+    let leader = test.pool.get_session().get_placement().get_layout(group).get_leader().unwrap();
+    test.cluster.pause_server(leader.0 as usize).unwrap();
+    test.overwrite_array().await;
+    test.cluster.resume_server(leader.0 as usize).unwrap();
+    test.wait_for_status(|status| status.servers_up == 20).await;
+    assert!(test.settle_and_audit().await.rebuilt_stripe_count > 0);
+}

@@ -1,0 +1,74 @@
+# Rebuild
+
+## Problem
+
+Failure, return, drain, extension and corruption all leave fragments missing or on the wrong server. Rebuild must find
+every such fragment while thousands of writes are in flight, use most of the disk when the pool is idle, and cost a
+running checkpoint little. `epochstore wait` must never return early.
+
+## Design
+
+- **One pure function** (`plan_repair`) decides per stripe: copy, decode, repair in place, rewrite narrower, or wait.
+- **No rebuild state.** A round starts only when the group's logged members equal the map's, so every later commit is
+  already on the right servers and one scan finds the rest. A change of the group's servers cancels the round, which
+  loses only the stripes in flight. The status is computed from the index and the map, not from a task's progress.
+- **Verification per incarnation.** A holder can lack a fragment only after a restart or through corruption. The leader
+  compares each holder instance with the index once, with ids only, and keeps the differences in memory.
+- **Own fetches.** Reading through the session's stripe reader would have been shorter. But it would ask holders that
+  are known to lack the fragment, then report them, and each report costs another read. Rebuild fetches exactly k whole
+  fragments instead: it read 2.15 GiB to write 0.13 GiB.
+- **A repair in place is not logged.** The index already names that holder.
+
+## Yielding to clients
+
+A fixed rate is wrong for every machine but one. Instead, while a server sees client requests, it runs one background
+operation at a time and then pauses for three times its duration. Load lengthens the operations, and so the pauses.
+
+A 4 GiB checkpoint of 2,000 ranks on 36 servers, started 4.8 s after one was killed, so that it coincides with the
+rebuild of an earlier checkpoint. Three alternating runs each, on a machine shared with builds (load average 126 to 224
+on 32 cores):
+
+| variant | checkpoint during rebuild | the healthy checkpoint before it | stripes rebuilt meanwhile, of about 2,000 |
+|---|---|---|---|
+| no yielding | 3.19, 3.10, 2.94 s | 2.93, 2.53, 2.15 s | all |
+| **yielding** | 2.45, 1.91, 2.18 s | 2.43, 2.44, 2.63 s | 228, 121, 194 |
+
+Yielding saves about 0.9 s per checkpoint here, and rebuild still advances. Stripes without redundancy also run one at
+a time under load, but without pauses and before all other work. The pause factors (1 for aggregation, 3 for rebuild, 9
+for scrub) were not tuned.
+
+## Speed on an idle pool
+
+Device bytes read and written per second, from the end of the 5 s grace period to a clean status. The machine was
+shared (load average 50 to 123), so these are lower bounds. `bench/disk_limit.sh` gave 4.3 GiB/s for reads and 2.8 GiB/s
+for new writes directly after the last two rows, and was not run around the others.
+
+| case | stripes | GiB/s |
+|---|---|---|
+| 36 servers, 4 GiB in 64 KiB to 4 MiB pieces, first server killed | 1,908-1,983 | 1.34, 1.49 |
+| the same pools, further servers killed one by one | 2,048-2,242 | 2.28, 2.02, 2.72 |
+| four servers return; their share is copied back | 3,660 | 2.33 |
+| 36 servers, 2 GiB in 64 KiB pieces | 14,431 | 0.44 |
+| 18 servers, one killed: every wide stripe is rewritten as 15+2 | 4,018 | 2.24 |
+
+That is 31% to 63% of the read limit for large pieces, a miss of the 70% target under these conditions. A profile of a
+first rebuild was flat: half in system calls, 15% in page faults for buffers used for the first time, and under 7% in
+checksums and coding. So the three checksum passes over each source byte (fetch, decode, encode again) were kept. The
+64 KiB case made 52,000 reads per second of one 4 KiB fragment each, and a client's restart of the same data made
+71,000. That suggests a limit on read operations, which merging reads of adjacent fragments would lift; it was not tried.
+
+## Wrong guesses
+
+- Comparing only the reachability and incarnation of a group's servers seemed enough to detect a change. But a server
+  can skip map versions, for example while it is paused, and then sees an identical state although other leaders wrote
+  to other members meanwhile. Rebuild now compares whole map entries, and also restarts when the index names a holder
+  that it did not know.
+- A leader's own clock seemed good enough for the generation of a new copy. After a failover from a faster clock it is
+  below the expiry fence, and every relocation would be refused. The clock is now advanced to the fence first.
+
+Both were found by review, before the first run.
+
+## Limits
+
+A server that returns after its fragments were rebuilt elsewhere gets them copied back, although its old copies may
+still exist. Reusing one would need a request that raises a stored copy's generation.
