@@ -7,12 +7,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, StripeId, StripeShape};
+use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, StripeId, StripeShape, compute_crc32c};
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
 use crate::coding::compute_parity;
-use crate::format::{CHECKSUM_BYTES, Checksum, Geometry, HEADER_BYTES, compute_crc};
+use crate::format::{CHECKSUM_BYTES, Checksum, Geometry, HEADER_BYTES};
 
 /// A shorter body is copied, which costs less than one more part in a vectored write.
 const REFERENCED_BYTES_MIN: usize = 1024;
@@ -154,7 +154,7 @@ impl<'a> Encoder<'a> {
             if let Some(offset) = plan.body_offset {
                 plan.source.copy_into(self.payload, &mut buffer[offset..][..length]);
             }
-            body_crc = compute_crc(self.get_body(index, block, buffer));
+            body_crc = compute_crc32c(self.get_body(index, block, buffer));
             *checksum = self.geometry.compute_checksum(self.id, (index, block), body_crc, &[]);
             buffer[plan.prefix_offset..][..CHECKSUM_BYTES].copy_from_slice(checksum);
         }
@@ -180,7 +180,7 @@ impl<'a> Encoder<'a> {
         let data: SmallVec<[&[u8]; DATA_FRAGMENT_COUNT_MAX]> =
             (0..data_count).map(|index| self.get_body(index, block, before_p)).collect();
         compute_parity(&data, p, q);
-        [compute_crc(p), compute_crc(q)]
+        [compute_crc32c(p), compute_crc32c(q)]
     }
 
     /// Returns fragment `index`, with adjacent ranges of the buffer merged into one part.

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use epochstore_protocol::{Error, FRAGMENT_BYTES_MAX, FragmentId, Result, StripeId, StripeShape};
+use epochstore_protocol::{Error, FRAGMENT_BYTES_MAX, FragmentId, Result, StripeId, StripeShape, compute_crc32c};
 
 /// The unit of verification and decoding. A range fetch is rounded out to it.
 pub const BLOCK_BYTES: usize = 16 << 10;
@@ -77,7 +77,7 @@ impl Geometry {
         body_crc: u32,
         data_checksums: &[u8],
     ) -> Checksum {
-        let data_checksums_crc = if data_checksums.is_empty() { 0 } else { compute_crc(data_checksums) };
+        let data_checksums_crc = if data_checksums.is_empty() { 0 } else { compute_crc32c(data_checksums) };
         let mut descriptor = [0; 32];
         descriptor[0..8].copy_from_slice(&stripe.client.to_le_bytes());
         descriptor[8..12].copy_from_slice(&stripe.generation.0.to_le_bytes());
@@ -86,7 +86,7 @@ impl Geometry {
         descriptor[22..24].copy_from_slice(&[index as u8, block as u8]);
         descriptor[24..28].copy_from_slice(&body_crc.to_le_bytes());
         descriptor[28..32].copy_from_slice(&data_checksums_crc.to_le_bytes());
-        compute_crc(&descriptor).to_le_bytes()
+        compute_crc32c(&descriptor).to_le_bytes()
     }
 
     /// Verifies a block that has the length of [`Geometry::get_stored_range`].
@@ -94,16 +94,11 @@ impl Geometry {
         let index = usize::from(id.index);
         let (prefix, body) = stored.split_at(self.get_prefix_bytes(index));
         let (checksum, data_checksums) = prefix.split_at(CHECKSUM_BYTES);
-        if self.compute_checksum(id.stripe, (index, block), compute_crc(body), data_checksums) == checksum {
+        if self.compute_checksum(id.stripe, (index, block), compute_crc32c(body), data_checksums) == checksum {
             return Ok(());
         }
         Err(create_corrupt_error(id, format_args!("checksum mismatch in block {block}")))
     }
-}
-
-/// Returns the CRC-32C of `bytes`, without the per-call algorithm lookup of `crc_fast::checksum`.
-pub(crate) fn compute_crc(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
 }
 
 pub(crate) fn create_corrupt_error(id: FragmentId, reason: std::fmt::Arguments<'_>) -> Error {

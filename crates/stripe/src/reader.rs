@@ -7,13 +7,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, FragmentId, MEMBER_COUNT_MAX, Result, Span, StripeId, StripeShape};
+use epochstore_protocol::{Error, FragmentId, MEMBER_COUNT_MAX, Result, Span, StripeId, StripeShape, compute_crc32c};
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
 use crate::coding::Decoder;
 use crate::encode::{EncodedFragment, encode_stripe};
-use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, compute_crc, create_corrupt_error};
+use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, create_corrupt_error};
 
 /// One request to the holder of a fragment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -213,7 +213,7 @@ impl StripeReader {
         let parity_index = if row[data_count].is_some() { data_count } else { data_count + 1 };
         let (data_checksums, _) = self.fragments[parity_index].blocks[block].as_chunks::<CHECKSUM_BYTES>();
         for (&index, output) in targets.iter().zip(outputs) {
-            if self.geometry.compute_checksum(self.id, (index, block), compute_crc(output), &[])
+            if self.geometry.compute_checksum(self.id, (index, block), compute_crc32c(output), &[])
                 != data_checksums[index]
             {
                 return Err(parity_index);
