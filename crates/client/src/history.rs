@@ -36,10 +36,17 @@ impl Container {
         let old_objects = index_by_object(&old_arrays);
         // The rollback removes the names and data of newer arrays. Tombstones also make their open handles fail.
         let newer_arrays = current_arrays.iter().filter(|array| !old_objects.contains_key(&array.get_object()));
-        let destructions = newer_arrays.flat_map(|array| self.build_destruction(array.get_record()));
+        let mut destructions = newer_arrays.flat_map(|array| self.build_destruction(array.get_record()));
         let rollbacks = self.broadcast_mutation(Mutation::Rollback { object: None, epoch });
-        let operations = rollbacks.chain(destructions.take(TOMBSTONE_COUNT_MAX)).collect();
-        self.commit_operations(operations).await
+        let mut take_tombstones = || Vec::from_iter(destructions.by_ref().take(TOMBSTONE_COUNT_MAX));
+        let mut commits = vec![rollbacks.chain(take_tombstones()).collect()];
+        commits.extend(std::iter::repeat_with(take_tombstones).take_while(|tombstones| !tombstones.is_empty()));
+        // Tombstones beyond one commit's limit follow in further commits, which change nothing that a name reaches.
+        let mut last_epoch = epoch;
+        for operations in commits {
+            last_epoch = self.commit_operations(operations).await?;
+        }
+        Ok(last_epoch)
     }
 
     /// Restores the named arrays as a snapshot has them, in one atomic write. An array that has since been deleted or
