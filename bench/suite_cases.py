@@ -47,7 +47,12 @@ def make_checkpoint_case(
 
 CASES: dict[str, Case] = {
     "standard": Case(
-        rows=(Row("standard", (0,)), Row("standard with readers", (1,)), Row("standard restart", (2,), "read")),
+        rows=(
+            Row("standard", (0,)),
+            Row("standard with readers", (1,)),
+            Row("standard readers", (1,), "read"),
+            Row("standard restart", (2,), "read"),
+        ),
         is_ceph_comparable=True,
     ),
     "steady": Case(
@@ -58,6 +63,11 @@ CASES: dict[str, Case] = {
     "healthy": make_checkpoint_case("healthy"),
     "killed": make_checkpoint_case("killed", replay_arguments="--kill-at 0.4"),
     "paused": make_checkpoint_case("paused", replay_arguments="--pause-at 0.4"),
+    "two-down": Case(
+        rows=(Row("two-down restart", (1,), "read"),),
+        trace_arguments="--checkpoints 1",
+        replay_arguments="--kill-at 0.99 --victims 7,20",
+    ),
     "deep-queue": make_checkpoint_case("deep-queue", replay_arguments="--queue-depth 8"),
     "processes": make_checkpoint_case("processes", replay_arguments="--processes 8000"),
     "one-rank": make_checkpoint_case("one-rank", "--ranks 1", "--queue-depth 256"),

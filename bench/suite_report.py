@@ -27,6 +27,8 @@ class Sample:
     client_cpu_seconds_per_gib: float | None
     server_cpu_seconds_per_gib: float | None
     device_bytes_per_byte: float | None
+    snapshot_ms: float | None
+    syncs_per_gib: float | None
 
     def get_limit_percent(self) -> float | None:
         return 100 * self.gib_per_second / self.limit_gib_per_second if self.limit_gib_per_second else None
@@ -39,6 +41,8 @@ class Sample:
             f"{self.row} [{self.system}] {self.gib_per_second:.2f}/{format_value(self.limit_gib_per_second)} GiB/s"
             f" {self.seconds:.2f} s cpu {format_value(self.client_cpu_seconds_per_gib)}"
             f"+{format_value(self.server_cpu_seconds_per_gib)} device {format_value(self.device_bytes_per_byte)}"
+            f" p99 {self.p99_ms:.0f} snapshot {format_value(self.snapshot_ms, 0)}"
+            f" syncs {format_value(self.syncs_per_gib, 0)}"
         )
 
 
@@ -64,6 +68,8 @@ def compute_sample(row: Row, system: str, phases: list[Phase], disks: list[dict[
         client_cpu_seconds_per_gib=divide_field("client_cpu_seconds", byte_count / GIBIBYTE),
         server_cpu_seconds_per_gib=divide_field("server_cpu_seconds", byte_count / GIBIBYTE),
         device_bytes_per_byte=divide_field(f"device_{operation}_bytes", byte_count),
+        snapshot_ms=divide_field("snapshot_seconds", len(selected) / 1000) or None,
+        syncs_per_gib=divide_field("sync_count", byte_count / GIBIBYTE),
     )
 
 
@@ -87,7 +93,7 @@ def format_distribution(values: list[float | None], digit_count: int) -> str:
 
 def format_table(samples: list[Sample]) -> str:
     headings = ["row", "system", "runs", "GiB/s", "limit GiB/s", "% of limit", "seconds"]
-    headings += ["client CPU s/GiB", "server CPU s/GiB", "device bytes per byte"]
+    headings += ["client CPU s/GiB", "server CPU s/GiB", "device bytes per byte", "p99 ms", "snapshot ms"]
     lines = [f"| {' | '.join(headings)} |", "|---" * len(headings) + "|"]
     for (row, system), group in group_samples(samples).items():
         cells = [
@@ -98,6 +104,8 @@ def format_table(samples: list[Sample]) -> str:
             format_distribution([sample.client_cpu_seconds_per_gib for sample in group], 2),
             format_distribution([sample.server_cpu_seconds_per_gib for sample in group], 2),
             format_distribution([sample.device_bytes_per_byte for sample in group], 2),
+            format_distribution([sample.p99_ms for sample in group], 0),
+            format_distribution([sample.snapshot_ms for sample in group], 0),
         ]
         lines.append(f"| {row} | {system} | {len(group)} | {' | '.join(cells)} |")
     return "\n".join(lines) + "\n"
