@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use crate::names::READER_PREFIX;
+use crate::names::{READER_PREFIX, draw_random_id};
 
 /// A reader that dies delays retention by at most this long.
 const LEASE_LIFETIME: Duration = Duration::from_secs(600);
@@ -18,7 +18,7 @@ pub(crate) struct Lease(Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>);
 
 impl Lease {
     pub(crate) async fn acquire(container: &Container, source: &Snapshot) -> Result<Self> {
-        let name = format!("{READER_PREFIX}{:016x}", rand::random::<u64>());
+        let name = format!("{READER_PREFIX}{:016x}", draw_random_id()?);
         let snapshot = container.copy_snapshot(source, &name, Some(LEASE_LIFETIME)).await?;
         let (stop, stopped) = oneshot::channel();
         Ok(Self(Mutex::new(Some((stop, tokio::spawn(maintain_snapshot(container.clone(), snapshot, stopped)))))))

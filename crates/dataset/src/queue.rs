@@ -12,7 +12,7 @@ use epochstore_client::{Array, Error, Object, ObjectId, Result, Selection};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, watch};
 
-use crate::names::AttemptId;
+use crate::names::{AttemptId, draw_random_id};
 
 /// Upper bound of the bytes that one checkpoint handle holds in copies of put buffers.
 const COPY_BYTES_MAX: usize = 256 << 20;
@@ -82,7 +82,7 @@ impl PutQueue {
             drop(registration);
             let mut guard = self.registration.write().await;
             if guard.current.is_none() {
-                let writer = rand::random();
+                let writer = draw_random_id()?;
                 guard.possible.push(writer);
                 self.object.put(self.attempt.format_writer_dkey(writer).as_bytes(), &writer.to_be_bytes(), "").await?;
                 guard.current = Some(writer);

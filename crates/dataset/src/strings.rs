@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_client::{Error, Object, ReadPosition, Result};
 
-use crate::names::AttemptId;
+use crate::names::{AttemptId, draw_random_id};
 
 /// A reference is a little-endian 64-bit blob id, 32-bit offset and 32-bit length. Blob 0 means unwritten.
 pub(crate) const REFERENCE_BYTES: usize = 16;
@@ -23,7 +23,7 @@ pub(crate) async fn store_strings(object: &Object, attempt: AttemptId, texts: &[
     let mut references = Vec::with_capacity(texts.len() * REFERENCE_BYTES);
     let mut texts = texts.iter().map(|text| text.as_ref().as_bytes()).peekable();
     while texts.peek().is_some() {
-        let (blob_id, mut blob) = (rand::random::<u64>() | 1, Vec::new());
+        let (blob_id, mut blob) = (draw_random_id()? | 1, Vec::new());
         while let Some(text) = texts.next_if(|_| blob.len() < BLOB_BYTES_TARGET) {
             if text.len() > STRING_BYTES_MAX {
                 return Err(Error::InvalidArgument(format!(
