@@ -16,8 +16,8 @@ use epochstore_protocol::{
     ConfigurationId, ConfigurationSwap, GroupConfiguration, GroupId, ReplicaKey, Result, ServerId, ServerInstance,
 };
 
+use crate::adoption::{Adoption, LogEnd, NewestSnapshot};
 use crate::context::Context;
-use crate::entry::LogPosition;
 use crate::message::PeerMessage;
 use crate::replica::Replica;
 use crate::state::GroupState;
@@ -44,7 +44,7 @@ pub(crate) struct Activation {
 }
 
 enum Step {
-    Seal(BTreeMap<ServerId, SealAnswer>),
+    Seal(Adoption),
     Fetch {
         source: ServerInstance,
         buffer: ImageBuffer,
@@ -56,13 +56,6 @@ enum Step {
         pending: BTreeMap<ServerInstance, u64>,
     },
     Record,
-}
-
-#[derive(Clone, Copy)]
-struct SealAnswer {
-    instance: ServerInstance,
-    /// `None` if the replica is missing or corrupt.
-    position: Option<LogPosition>,
 }
 
 impl Activation {
@@ -123,10 +116,10 @@ impl Activation {
     pub fn describe_wait(&self) -> String {
         let servers = format_servers(self.list_awaited_servers());
         match (&self.step, &self.predecessor) {
-            (Step::Seal(_), Some(predecessor)) => format!(
-                "its index is stored on servers [{}]; adoption needs one of them that has not restarted, or two that \
-                 have their data and an answer from all that are up; waiting for servers [{servers}]",
+            (Step::Seal(adoption), Some(predecessor)) => format!(
+                "its index is stored on servers [{}]; {}; waiting for servers [{servers}]",
                 format_servers(predecessor.replicas.iter().map(|replica| replica.server)),
+                adoption.describe_requirement(),
             ),
             (Step::Seal(_), None) | (Step::Record, _) => "waiting for the pool service".to_owned(),
             (Step::Fetch { .. }, _) => format!("copying its index from server {servers}"),
@@ -136,8 +129,8 @@ impl Activation {
 
     fn list_awaited_servers(&self) -> Vec<ServerId> {
         match &self.step {
-            Step::Seal(answers) => {
-                self.iter_old_replicas().map(|old| old.server).filter(|server| !answers.contains_key(server)).collect()
+            Step::Seal(adoption) => {
+                self.iter_old_replicas().map(|old| old.server).filter(|server| !adoption.has_answer(*server)).collect()
             }
             Step::Fetch { source, .. } => vec![source.server],
             Step::Install { pending, .. } => pending.keys().map(|replica| replica.server).collect(),
@@ -166,7 +159,8 @@ impl Activation {
     fn send_requests(&self, is_retry: bool, context: &mut Context) {
         let predecessor = self.get_predecessor_id();
         match &self.step {
-            Step::Seal(_) => {
+            Step::Seal(adoption) => {
+                adoption.repeat_snapshot_request(context);
                 // The known predecessor may have been replaced, and its replicas removed.
                 context.pool.request_lookup(self.group);
                 let message = PeerMessage::Seal { configuration: predecessor, map_version: context.get_map_version() };
@@ -206,9 +200,10 @@ impl Activation {
         if self.predecessor.as_ref().is_some_and(|predecessor| predecessor.replicas.is_empty()) {
             return self.begin_install(GroupState::new(self.group), replicas, context);
         }
-        let instance = context.options.instance;
-        let position = replicas.get(&self.get_predecessor_id()).map(|replica| replica.state.position);
-        self.step = Step::Seal(BTreeMap::from([(instance.server, SealAnswer { instance, position })]));
+        let mut adoption = Adoption::default();
+        adoption
+            .add_answer(context.options.instance, replicas.get(&self.get_predecessor_id()).map(Replica::get_log_end));
+        self.step = Step::Seal(adoption);
         self.try_adoption(replicas, context);
         if matches!(self.step, Step::Seal(_)) {
             self.restart_timer(context);
@@ -220,7 +215,7 @@ impl Activation {
         &mut self,
         sender: ServerInstance,
         configuration: ConfigurationId,
-        position: Option<LogPosition>,
+        end: Option<LogEnd>,
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) {
@@ -228,27 +223,36 @@ impl Activation {
             return;
         }
         match &mut self.step {
-            Step::Seal(answers) => {
-                if answers.get(&sender.server).is_none_or(|answer| answer.instance <= sender) {
-                    answers.insert(sender.server, SealAnswer { instance: sender, position });
-                }
+            Step::Seal(adoption) => {
+                adoption.add_answer(sender, end);
                 self.try_adoption(replicas, context);
             }
             // The source has removed its replica, so a successor is recorded.
-            Step::Fetch { source, .. } if *source == sender && position.is_none() => {
+            Step::Fetch { source, .. } if *source == sender && end.is_none() => {
                 context.pool.request_lookup(self.group);
             }
             _ => {}
         }
     }
 
+    pub fn handle_newest_snapshot(
+        &mut self,
+        snapshot: &NewestSnapshot,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) {
+        if let Step::Seal(adoption) = &mut self.step {
+            adoption.newest_snapshot = Some(snapshot.clone());
+            self.try_adoption(replicas, context);
+        }
+    }
+
     fn try_adoption(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
-        let (Step::Seal(answers), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
-        // A server that restarted after it answered may now have another log.
-        answers.retain(|server, answer| {
-            context.get_reachable_instance(*server).is_none_or(|current| current <= answer.instance)
-        });
-        let Some(source) = choose_source(predecessor, answers, context) else { return };
+        let (Step::Seal(adoption), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
+        let Some(source) = adoption.choose_source(predecessor, context) else { return };
+        if !predecessor.replicas.contains(&source) {
+            context.count_rare_event("log of a restarted replica adopted");
+        }
         match replicas.get(&predecessor.id).filter(|_| source == context.options.instance) {
             Some(replica) => self.begin_install(replica.state.clone(), replicas, context),
             None => self.enter_step(Step::Fetch { source, buffer: ImageBuffer::default(), retry_count: 0 }, context),
@@ -277,6 +281,7 @@ impl Activation {
                 self.send_requests(false, context);
             }
             TransferStep::Complete(image) => {
+                context.count_rare_event("log fetched from another server");
                 let adopted = Replica::decode_image(key, &image, &context.options)?;
                 self.begin_install(adopted.state, replicas, context);
             }
@@ -314,32 +319,6 @@ impl Activation {
             self.send_chunk(replica, &image, received_bytes, context);
         }
     }
-}
-
-/// Returns a replica of `predecessor` whose log contains every committed record, if the answers prove that of one.
-///
-/// A committed record is on every replica, so any replica that has not restarted will do. A restarted one may have an
-/// old disk, so it takes the longest log of at least two, and of all that the map expects to answer.
-fn choose_source(
-    predecessor: &GroupConfiguration,
-    answers: &BTreeMap<ServerId, SealAnswer>,
-    context: &Context,
-) -> Option<ServerInstance> {
-    let logs = || {
-        let answers = predecessor.replicas.iter().filter_map(|replica| answers.get(&replica.server));
-        answers.filter_map(|answer| Some((answer.position?, answer.instance)))
-    };
-    if let Some((_, survivor)) = logs().find(|(_, instance)| predecessor.replicas.contains(instance)) {
-        return Some(survivor);
-    }
-    let is_awaited = |replica: &ServerInstance| {
-        !answers.contains_key(&replica.server) && context.get_reachable_instance(replica.server).is_some()
-    };
-    if logs().count() < 2 || predecessor.replicas.iter().any(is_awaited) {
-        return None;
-    }
-    let longest = logs().max_by_key(|(position, instance)| (*position, *instance == context.options.instance));
-    longest.map(|(_, instance)| instance)
 }
 
 /// Returns a comma-separated list of server ids.

@@ -160,7 +160,7 @@ pub enum Action {
         /// The stripes.
         stripes: Vec<StripeLocation>,
     },
-    /// This host began or stopped serving the group, or its members changed, or aggregation changed its index.
+    /// This host began or stopped serving the group, or its members changed, or its index may have stripes to rewrite.
     GroupChanged(GroupId),
     /// A peer has this map version, so the driver should fetch it.
     RequireMap(MapVersion),

@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub is_under_pressure: bool,
     pub pool: PoolClient,
     pub actions: VecDeque<Action>,
+    /// See [`GroupHost::take_rare_events`](crate::GroupHost::take_rare_events).
+    pub rare_events: BTreeMap<&'static str, u64>,
     placement: Option<Arc<Placement>>,
     /// The version and the time of the last `Action::RequireMap`.
     last_map_request: (MapVersion, Duration),
@@ -64,6 +66,7 @@ impl Context {
             is_under_pressure: false,
             pool: PoolClient::default(),
             actions: VecDeque::new(),
+            rare_events: BTreeMap::new(),
             placement: None,
             last_map_request: (MapVersion(0), Duration::ZERO),
             writes: Vec::new(),
@@ -132,6 +135,10 @@ impl Context {
     pub fn get_container(&self, container: ContainerId) -> Option<&Arc<ContainerRecord>> {
         let records = [self.catalog.containers.get(&container), self.pool.get_container(container)];
         records.into_iter().flatten().max_by_key(|record| record.retention.version)
+    }
+
+    pub fn count_rare_event(&mut self, name: &'static str) {
+        *self.rare_events.entry(name).or_default() += 1;
     }
 
     pub fn get_clock(&self) -> Epoch {

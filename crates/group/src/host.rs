@@ -78,6 +78,11 @@ impl GroupHost {
                         self.update_group(group, |group, context| group.handle_recorded(recorded, context));
                     }
                 }
+                PoolUpdate::NewestSnapshot(snapshot) => {
+                    for group in self.groups.keys().copied().collect::<Vec<_>>() {
+                        self.update_group(group, |group, context| group.handle_newest_snapshot(&snapshot, context));
+                    }
+                }
                 PoolUpdate::Retention => self.schedule_retention_checks(),
                 PoolUpdate::Nothing => {}
             },
@@ -123,6 +128,12 @@ impl GroupHost {
     /// Returns the groups that this host serves, in ascending order.
     pub fn list_served_groups(&self) -> Vec<GroupId> {
         self.groups.iter().filter(|(_, hosted)| hosted.group.get_leader().is_some()).map(|(id, _)| *id).collect()
+    }
+
+    /// Returns how often each rare branch of the protocol was taken since the last call, by name. Tests use it to show
+    /// that they reach those branches.
+    pub fn take_rare_events(&mut self) -> BTreeMap<&'static str, u64> {
+        std::mem::take(&mut self.context.rare_events)
     }
 
     fn is_hosted(&self, group: GroupId) -> bool {

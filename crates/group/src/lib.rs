@@ -9,11 +9,12 @@
 //! | `state` | the deterministic function of a group's log: index, deduplication table, intents |
 //! | `replica` | one durable copy of that log |
 //! | `leader` | everything that a serving leader keeps in memory only |
-//! | `activation` | failover: seal, adopt, install, record |
+//! | `activation`, `adoption` | failover: seal, adopt, install, record |
 //! | `group` | one group on this host: its replicas and its current role |
 //! | `host` | all groups of a target, with shared timers, disk writes and pool service requests |
 
 mod activation;
+mod adoption;
 mod api;
 mod context;
 mod entry;

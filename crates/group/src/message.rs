@@ -6,6 +6,7 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::adoption::LogEnd;
 use crate::entry::{CommitHeader, LogPosition};
 use crate::transfer::ImageChunk;
 
@@ -22,8 +23,8 @@ pub(crate) enum PeerMessage {
     Sealed { minimum_open: ConfigurationId, map_version: MapVersion },
     /// New leader to a replica of the recorded configuration. Answered by `SealReply`.
     Seal { configuration: ConfigurationId, map_version: MapVersion },
-    /// The final length of the sender's log, or `None` if it has no such replica.
-    SealReply { configuration: ConfigurationId, position: Option<LogPosition> },
+    /// The final end of the sender's log, or `None` if it has no such replica.
+    SealReply { configuration: ConfigurationId, end: Option<LogEnd> },
     /// New leader to the sealed replica that it adopts. Answered by `FetchReply`.
     Fetch { configuration: ConfigurationId, offset: u64 },
     /// A part of a sealed replica's image.

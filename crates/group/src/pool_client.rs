@@ -13,12 +13,14 @@ use epochstore_protocol::{
 };
 
 use crate::Action;
+use crate::adoption::NewestSnapshot;
 
 /// A request of which at most one is in flight.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum RequestKind {
     Lookup,
     Swap,
+    Snapshots,
     Horizon(ContainerId),
     Report(ServerInstance),
 }
@@ -49,6 +51,10 @@ impl PoolClient {
 
     pub fn request_swap(&mut self, swap: ConfigurationSwap) {
         self.swaps.insert(swap.group, swap);
+    }
+
+    pub fn request_newest_snapshot(&mut self) {
+        self.submit(RequestKind::Snapshots, |_| PoolRequest::ListContainers);
     }
 
     pub fn report_unreachable(&mut self, instance: ServerInstance) {
@@ -128,6 +134,7 @@ impl PoolClient {
                 }
                 PoolUpdate::Retention
             }
+            Ok(PoolReply::Containers(records)) => PoolUpdate::NewestSnapshot(NewestSnapshot::find_in(&records)),
             Ok(_) => PoolUpdate::Nothing,
             Err(error) => {
                 tracing::debug!(%error, "a pool service request failed");
@@ -140,6 +147,7 @@ impl PoolClient {
 /// The content of a pool service reply.
 pub(crate) enum PoolUpdate {
     Configurations(Vec<(GroupId, GroupConfiguration)>),
+    NewestSnapshot(NewestSnapshot),
     Retention,
     Nothing,
 }

@@ -12,6 +12,7 @@ use epochstore_protocol::{
 };
 
 use crate::HostOptions;
+use crate::adoption::LogEnd;
 use crate::context::Context;
 use crate::entry::{LogPosition, decode_entries, decode_prefix, split_record};
 use crate::message::{BackupProgress, PeerMessage};
@@ -75,6 +76,10 @@ impl Replica {
 
     pub fn get_key(&self) -> ReplicaKey {
         ReplicaKey { group: self.state.group, configuration: self.configuration.id }
+    }
+
+    pub fn get_log_end(&self) -> LogEnd {
+        LogEnd { position: self.state.position, last_epoch: self.state.last_epoch }
     }
 
     /// Encodes the state, with the records that a leader has written but not yet applied.

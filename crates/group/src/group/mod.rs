@@ -18,6 +18,7 @@ use epochstore_protocol::{
 use self::requests::HeldInput;
 use crate::Action;
 use crate::activation::{Activation, ReplicaSet};
+use crate::adoption::NewestSnapshot;
 use crate::context::Context;
 use crate::entry::LogPosition;
 use crate::leader::Leader;
@@ -121,6 +122,12 @@ impl Group {
         self.release_held_inputs(context);
     }
 
+    pub fn handle_newest_snapshot(&mut self, snapshot: &NewestSnapshot, context: &mut Context) {
+        if let Role::Activating(activation) = &mut self.role {
+            activation.handle_newest_snapshot(snapshot, &mut self.replicas, context);
+        }
+    }
+
     pub fn handle_durable(&mut self, configuration: ConfigurationId, position: LogPosition, context: &mut Context) {
         if let Role::Serving(leader) = &mut self.role
             && leader.get_configuration().id == configuration
@@ -158,6 +165,7 @@ impl Group {
             Role::Passive => {}
             Role::Activating(activation) => activation.handle_timeout(&mut self.replicas, context),
             Role::Serving(leader) if leader.is_stalled(context.now.monotonic) => {
+                context.count_rare_event("stalled leader stepped down");
                 // A new attempt answers the waiting requests, and tells later ones which servers it waits for.
                 self.seal_below(get_successor(self.minimum_open), context);
                 self.reconcile(context);
@@ -290,6 +298,9 @@ impl Group {
             tracing::debug!(group = %self.id, ?configuration, "serving");
             context.actions.push_back(Action::GroupChanged(self.id));
             return Role::Serving(Box::new(Leader::new(replica, context)));
+        }
+        if activation.predecessor.is_some() {
+            context.count_rare_event("failover started from a replaced configuration");
         }
         self.seal_below(get_successor(configuration.id), context);
         Role::Passive

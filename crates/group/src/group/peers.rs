@@ -52,8 +52,8 @@ impl Group {
             {
                 leader.handle_acknowledgment(sender, progress, context);
             }
-            (PeerMessage::SealReply { configuration, position }, Role::Activating(activation)) => {
-                activation.handle_seal_reply(sender, configuration, position, &mut self.replicas, context);
+            (PeerMessage::SealReply { configuration, end }, Role::Activating(activation)) => {
+                activation.handle_seal_reply(sender, configuration, end, &mut self.replicas, context);
             }
             (PeerMessage::FetchReply { configuration, chunk }, Role::Activating(activation)) => {
                 activation.handle_fetch_reply(sender, configuration, &chunk, &mut self.replicas, context)?;
@@ -99,8 +99,8 @@ impl Group {
     }
 
     fn send_seal_reply(&self, server: ServerId, configuration: ConfigurationId, context: &mut Context) {
-        let position = self.replicas.get(&configuration).map(|replica| replica.state.position);
-        context.send_message(server, self.id, &PeerMessage::SealReply { configuration, position });
+        let end = self.replicas.get(&configuration).map(Replica::get_log_end);
+        context.send_message(server, self.id, &PeerMessage::SealReply { configuration, end });
     }
 
     fn handle_fetch(&mut self, server: ServerId, configuration: ConfigurationId, offset: u64, context: &mut Context) {

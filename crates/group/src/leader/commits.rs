@@ -73,11 +73,12 @@ impl Leader {
     }
 
     /// Returns the answer to a commit or a `Prepare`.
-    pub(super) fn convert_outcome(&mut self, outcome: Outcome, context: &Context) -> Result<Epoch> {
+    pub(super) fn convert_outcome(&mut self, outcome: Outcome, context: &mut Context) -> Result<Epoch> {
         match outcome {
             Outcome::Epoch(result) => result,
             Outcome::StaleReceipt => Err(Error::StaleMap { current: context.get_map_version() }),
             Outcome::Blocked(intents) => {
+                context.count_rare_event("commit blocked by an intent");
                 self.expedite_intents(&intents, context);
                 let reason = format!("the commit depends on {} undecided cross-group commits", intents.len());
                 Err(Error::GroupNotReady { group: self.group, reason })

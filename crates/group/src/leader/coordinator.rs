@@ -139,6 +139,7 @@ impl Leader {
         };
         preparation.send_prepares(self.group, context);
         if let Some(superseded) = self.coordinator.preparations.insert(id, preparation) {
+            context.count_rare_event("attempt superseded while it waited for votes");
             context.send_reply(superseded.token, Err(build_superseded_error(id)));
         }
         Ok(())
@@ -194,6 +195,7 @@ impl Leader {
 
     pub(super) fn resume_decisions(&mut self, context: &mut Context) {
         for id in self.replica.state.decisions.keys().copied().collect::<Vec<_>>() {
+            context.count_rare_event("decision resumed by a new coordinator");
             self.begin_resolution(id, None, context);
         }
     }
@@ -234,6 +236,7 @@ impl Leader {
             _ => return self.send_verdict(participant, id, context),
         };
         let is_abort = matches!(entry, Entry::Abort { .. });
+        context.count_rare_event(if is_abort { "abort logged for an inquiry" } else { "close logged for an inquiry" });
         self.append(entry, Waiter::Inquiry { participant, id, is_abort }, context);
     }
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochstore_protocol::{ContainerId, CopyId, Epoch, Generation, GroupReply, ServerId};
+use epochstore_protocol::{ContainerId, CopyId, Epoch, Error, Generation, GroupReply, Result, ServerId};
 
 use super::{Leader, Waiter};
 use crate::context::Context;
@@ -88,17 +88,26 @@ impl Leader {
         }
     }
 
-    /// Classifies the copies of `holder`. "Unreferenced and below the fence" holds forever once it holds in committed
-    /// state, so this needs no confirmation of leadership.
-    pub(super) fn find_garbage(
+    /// Classifies the copies of `holder`.
+    ///
+    /// A fragment that moves back to a holder gets a generation above the fence, which protects it from the verdict on
+    /// its earlier copy. But a holder that restarts with an old disk has only the earlier copy again. So a verdict needs
+    /// a state that has every relocation to the holder's earlier processes: the change of members that followed its
+    /// restart is applied, and no successor has taken over.
+    pub(super) fn handle_find_garbage(
         &mut self,
+        token: u64,
         container: ContainerId,
         holder: ServerId,
         mut copies: Vec<CopyId>,
-        context: &Context,
-    ) -> GroupReply {
+        context: &mut Context,
+    ) -> Result<()> {
         if self.check_container(container, context).is_err() {
-            return GroupReply::Garbage { garbage: copies, undecided: Vec::new() };
+            context.send_reply(token, Ok(GroupReply::Garbage { garbage: copies, undecided: Vec::new() }));
+            return Ok(());
+        }
+        if self.pending_member_change_count > 0 {
+            return Err(Error::GroupNotReady { group: self.group, reason: "its members are changing".into() });
         }
         let state = &self.replica.state;
         copies.retain(|copy| !state.index.is_copy_referenced(container, copy.fragment, holder));
@@ -107,6 +116,12 @@ impl Leader {
         if let Some(generation) = undecided.iter().map(|copy| copy.generation).max() {
             self.schedule_expiry(generation, context);
         }
-        GroupReply::Garbage { garbage, undecided }
+        if garbage.is_empty() {
+            context.send_reply(token, Ok(GroupReply::Garbage { garbage, undecided }));
+        } else {
+            let reply = Box::new(GroupReply::Garbage { garbage, undecided });
+            self.log.request_confirmation(Waiter::Reply { token, reply }, context.now.monotonic);
+        }
+        Ok(())
     }
 }

@@ -188,6 +188,7 @@ impl ReplicatedLog {
         let is_lost = |batch: &&Batch| batch.position > progress.received && batch.position <= sent_position;
         let mut sent_bytes = 0;
         for batch in self.batches.iter().filter(is_lost) {
+            context.count_rare_event("lost record sent again");
             context.send_encoded(sender.server, self.group, batch.message.clone());
             sent_bytes += batch.message.len();
             if sent_bytes > RETRANSMISSION_BYTES_MAX {

@@ -52,6 +52,8 @@ pub(crate) struct Leader {
     log: ReplicatedLog,
     /// The members at the end of the log, which may not be applied yet.
     members: Vec<ServerInstance>,
+    /// Count of `Members` entries that are not applied yet. They can end with the members that are applied now.
+    pending_member_change_count: usize,
     coordinator: Coordinator,
     participant: Participant,
     transaction_deadline: Option<Duration>,
@@ -95,6 +97,11 @@ enum Waiter {
         token: u64,
         minimum: Epoch,
     },
+    /// An answer that holds only if this host led the group when it computed it.
+    Reply {
+        token: u64,
+        reply: Box<GroupReply>,
+    },
     Maintenance {
         token: u64,
     },
@@ -113,6 +120,7 @@ impl Leader {
             log: ReplicatedLog::new(&replica),
             members: replica.state.members.clone(),
             replica,
+            pending_member_change_count: 0,
             coordinator: Coordinator::default(),
             participant: Participant::default(),
             transaction_deadline: None,
@@ -137,7 +145,7 @@ impl Leader {
         LeaderView {
             index: &state.index,
             members: &state.members,
-            are_members_current: state.members == self.members,
+            are_members_current: self.pending_member_change_count == 0,
             expiry_fence: state.outcomes.get_fence(),
             last_epoch: state.last_epoch,
         }
@@ -150,9 +158,7 @@ impl Leader {
             GroupRequest::GetLastEpoch => self.handle_close(token, Epoch::ZERO, context),
             GroupRequest::Close(epoch) => self.handle_close(token, epoch, context),
             GroupRequest::FindGarbage { container, holder, copies } => {
-                let reply = self.find_garbage(container, holder.server, copies, context);
-                context.send_reply(token, Ok(reply));
-                Ok(())
+                self.handle_find_garbage(token, container, holder.server, copies, context)
             }
         });
         if let Err(error) = admission {
@@ -272,6 +278,7 @@ impl Leader {
         let members = context.list_members(self.group);
         if members != self.members {
             self.members.clone_from(&members);
+            self.pending_member_change_count += 1;
             self.append(Entry::Members(members), Waiter::Members, context);
         }
     }
@@ -324,6 +331,7 @@ impl Leader {
             Waiter::LastEpoch { token, minimum } => {
                 context.send_reply(token, Ok(GroupReply::Epoch(minimum.max(self.replica.state.last_epoch))));
             }
+            Waiter::Reply { token, reply } => context.send_reply(token, Ok(*reply)),
             Waiter::Maintenance { token } => {
                 let items = if let Outcome::Items(items) = outcome { items } else { Vec::new() };
                 let stale_map = || Err(Error::StaleMap { current: context.get_map_version() });
@@ -332,6 +340,7 @@ impl Leader {
                 self.schedule_retention_check(context.now.monotonic);
             }
             Waiter::Members => {
+                self.pending_member_change_count -= 1;
                 context.actions.push_back(Action::GroupChanged(self.group));
                 self.schedule_retention_check(context.now.monotonic);
             }
@@ -359,7 +368,9 @@ impl Leader {
 /// Answers the client or maintenance request of `waiter`, if it has one.
 fn fail_request(waiter: &Waiter, error: Error, context: &mut Context) {
     match waiter {
-        Waiter::Commit { token, .. } | Waiter::LastEpoch { token, .. } => context.send_reply(*token, Err(error)),
+        Waiter::Commit { token, .. } | Waiter::LastEpoch { token, .. } | Waiter::Reply { token, .. } => {
+            context.send_reply(*token, Err(error))
+        }
         Waiter::Read(read) | Waiter::LatestRead(read) => context.send_reply(read.token, Err(error)),
         Waiter::Maintenance { token } => {
             context.actions.push_back(Action::MaintenanceReply { token: *token, result: Err(error) });

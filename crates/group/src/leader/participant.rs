@@ -165,6 +165,7 @@ impl Leader {
             let reason = format!("{BLOCKED_READ_COUNT_MAX} reads are waiting for cross-group commits");
             context.send_not_ready(read.token, self.group, reason);
         } else {
+            context.count_rare_event("read blocked by an intent");
             let deadline = context.now.monotonic + TRANSACTION_WAIT_TIMEOUT;
             self.participant.blocked_reads.push(BlockedRead { read, intents, deadline });
         }

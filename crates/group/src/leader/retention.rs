@@ -57,6 +57,10 @@ impl Leader {
             let list = ContainerList { version: catalog.version, last_container: catalog.last_container, existing };
             self.append(Entry::DropContainers(list), Waiter::DroppedContainers, context);
         }
+        // A commit or a swap can take the waste over its budget without any retention step.
+        if containers.iter().any(|container| self.replica.state.index.has_rewrite_work(*container)) {
+            context.actions.push_back(Action::GroupChanged(self.group));
+        }
         // A container that the catalog does not have yet is checked when the next catalog arrives.
         for container in containers {
             if let Some(record) = context.get_container(container).cloned() {

@@ -5,15 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_group::Event;
 use epochstore_protocol::{Epoch, Error, Generation, GroupId, GroupRequest, Mutation, PoolRequest, ReadEpoch};
+use epochstore_simulator::{CONTAINER, Cluster};
 use rand::Rng;
 
-use crate::cluster::{CONTAINER, Cluster, GROUP_COUNT};
-use crate::requests::{FIRST, KEY, LATEST, build_read, get_epoch, invalidate_receipt};
+use crate::requests::{FIRST, KEY, LATEST, Requests, build_read, get_epoch, invalidate_receipt};
 
 #[test]
 fn reads_return_the_version_at_their_epoch_and_the_pool_becomes_idle() {
     let mut cluster = Cluster::start(1);
-    assert!((0..GROUP_COUNT).all(|group| cluster.get_view(GroupId(group)).is_some()));
+    assert!(cluster.list_groups().into_iter().all(|group| cluster.get_view(group).is_some()));
     let (first, second) = (cluster.write(&[FIRST], 1), cluster.write(&[FIRST], 2));
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(second)));
     assert_eq!(cluster.read(FIRST, ReadEpoch::Issued(first.0)), Ok(Some(first)));
@@ -148,7 +148,7 @@ fn malformed_requests_and_messages_change_nothing() {
         assert!(matches!(cluster.call(FIRST, GroupRequest::Commit(commit)), Err(Error::InvalidArgument(_))));
     }
     let leader = cluster.get_leader(FIRST);
-    let token = cluster.submit_to(leader, GroupId(GROUP_COUNT), GroupRequest::GetLastEpoch);
+    let token = cluster.submit_to(leader, GroupId(cluster.list_groups().len() as u16), GroupRequest::GetLastEpoch);
     assert!(matches!(cluster.wait_for_reply(token), Err(Error::InvalidArgument(_))));
     for _ in 0..1000 {
         // An unknown variant, or one whose first field is truncated.

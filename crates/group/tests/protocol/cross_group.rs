@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use epochstore_protocol::{Commit, Epoch, Error, GroupId, Mutation, ReadEpoch};
+use epochstore_simulator::Cluster;
 
-use crate::cluster::{Cluster, GROUP_COUNT, list_servers};
-use crate::requests::{FIRST, KEY, LATEST, SECOND, get_epoch, invalidate_receipt};
+use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, get_epoch, invalidate_receipt};
 
 const THIRD: GroupId = GroupId(2);
 
@@ -39,7 +39,7 @@ fn a_commit_to_all_groups_has_one_epoch_above_every_clock() {
     let mut cluster = Cluster::start(1);
     cluster.get_server(cluster.get_leader(SECOND)).clock_skew = Duration::from_secs(3600);
     let earlier = cluster.write(&[SECOND], 1);
-    let groups: Vec<_> = (0..GROUP_COUNT).map(GroupId).collect();
+    let groups = cluster.list_groups();
     let version = cluster.write(&groups, 2);
     assert!(version.0 > earlier.0);
     for group in groups {
@@ -150,7 +150,7 @@ fn a_fenced_writer_gets_no_epoch_while_the_fence_is_prepared() {
 fn a_message_that_is_lost_just_after_a_map_change_is_repeated_early() {
     let mut cluster = Cluster::start(1);
     let leaders = (cluster.get_leader(FIRST), cluster.get_leader(SECOND));
-    let victim = list_servers().into_iter().find(|server| ![leaders.0, leaders.1].contains(server)).unwrap();
+    let victim = cluster.list_servers().into_iter().find(|server| ![leaders.0, leaders.1].contains(server)).unwrap();
     cluster.kill_server(victim);
     cluster.run_for(Duration::from_millis(50));
     let (commit, start) = (cluster.build_commit(&[FIRST, SECOND], 1), cluster.now);

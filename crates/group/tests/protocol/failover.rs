@@ -3,22 +3,22 @@
 use std::time::Duration;
 
 use epochstore_group::Event;
-use epochstore_protocol::{Error, GroupRequest, Mutation, ServerId};
+use epochstore_protocol::{Error, GroupRequest, Mutation, PoolRequest, ServerId};
+use epochstore_simulator::{CONTAINER, Cluster, Disk};
 
-use crate::cluster::{Cluster, Disk, list_servers};
-use crate::requests::{FIRST, KEY, LATEST, SECOND, Version, build_read, get_epoch};
+use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, Version, build_read, get_epoch};
 
 /// Writes twice, and then cuts the power of all servers. Returns each server's disk as it was between the writes.
 fn lose_power_after_two_writes(cluster: &mut Cluster) -> (Vec<Disk>, Version) {
     cluster.write(&[FIRST], 1);
     let old_disks = cluster.servers.iter().map(|server| server.disk.clone()).collect();
     let version = cluster.write(&[FIRST], 2);
-    list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
     (old_disks, version)
 }
 
-fn list_servers_except(excluded: &[ServerId]) -> Vec<ServerId> {
-    list_servers().into_iter().filter(|server| !excluded.contains(server)).collect()
+fn list_servers_except(cluster: &Cluster, excluded: &[ServerId]) -> Vec<ServerId> {
+    cluster.list_servers().into_iter().filter(|server| !excluded.contains(server)).collect()
 }
 
 fn iter_replica_pairs() -> impl Iterator<Item = (usize, usize)> {
@@ -48,7 +48,7 @@ fn a_commit_completes_ten_message_delays_after_any_replica_is_marked_down() {
 #[test]
 fn a_change_of_another_member_is_only_a_log_entry() {
     let mut cluster = Cluster::start(1);
-    let (leader, member) = (cluster.get_leader(FIRST), list_servers_except(&cluster.get_replicas(FIRST))[0]);
+    let (leader, member) = (cluster.get_leader(FIRST), list_servers_except(&cluster, &cluster.get_replicas(FIRST))[0]);
     let key = *cluster.get_server(leader).disk.keys().next().unwrap();
     cluster.kill_server(member);
     cluster.run_until_idle();
@@ -110,7 +110,7 @@ fn power_loss_is_survived_if_any_two_replicas_never_return() {
         let replicas = cluster.get_replicas(FIRST);
         let (_, version) = lose_power_after_two_writes(&mut cluster);
         let lost = [replicas[first], replicas[second]];
-        cluster.start_servers(&list_servers_except(&lost));
+        cluster.start_servers(&list_servers_except(&cluster, &lost));
         cluster.mark_down(&lost);
         assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
         cluster.write(&[FIRST], 3);
@@ -129,7 +129,7 @@ fn power_loss_is_survived_with_one_old_disk_and_one_corrupt_or_empty_disk() {
             disk.clear();
         }
         disk.values_mut().for_each(|replica| replica.checkpoint.truncate(replica.checkpoint.len() / 2));
-        cluster.start_servers(&list_servers());
+        cluster.start_servers(&cluster.list_servers());
         assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
         cluster.run_until_idle();
         cluster.assert_no_obsolete_replicas();
@@ -144,7 +144,7 @@ fn two_old_disks_that_start_first_wait_for_the_replicas_that_are_still_up() {
     for server in &replicas[..2] {
         cluster.get_server(*server).disk = old_disks[server.0 as usize].clone();
     }
-    cluster.start_servers(&list_servers_except(&replicas[2..]));
+    cluster.start_servers(&list_servers_except(&cluster, &replicas[2..]));
     assert_waiting_for(&mut cluster, &replicas[2..]);
     cluster.run_for(Duration::from_secs(60));
     cluster.start_servers(&replicas[2..]);
@@ -157,7 +157,7 @@ fn one_restarted_replica_is_not_trusted_alone() {
     let replicas = cluster.get_replicas(FIRST);
     let (old_disks, version) = lose_power_after_two_writes(&mut cluster);
     cluster.get_server(replicas[0]).disk = old_disks[replicas[0].0 as usize].clone();
-    cluster.start_servers(&list_servers_except(&replicas[1..]));
+    cluster.start_servers(&list_servers_except(&cluster, &replicas[1..]));
     cluster.mark_down(&replicas[1..]);
     assert_waiting_for(&mut cluster, &replicas[1..]);
     cluster.get_server(replicas[1]).disk.clear();
@@ -192,8 +192,8 @@ fn a_replica_that_scrub_found_damaged_is_rewritten_from_memory() {
         cluster.deliver(server, Event::RewriteReplica(key));
     }
     cluster.run_for(Duration::from_millis(10));
-    list_servers().into_iter().for_each(|server| cluster.crash_server(server));
-    cluster.start_servers(&list_servers_except(&replicas[2..]));
+    cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.start_servers(&list_servers_except(&cluster, &replicas[2..]));
     cluster.mark_down(&replicas[2..]);
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
 }
@@ -234,9 +234,9 @@ fn a_leaders_checkpoint_keeps_the_records_that_it_has_not_applied() {
     let key = *cluster.get_server(replicas[0]).disk.keys().next().unwrap();
     cluster.deliver(replicas[0], Event::RewriteReplica(key));
     let epoch = get_epoch(cluster.wait_for_reply(token).unwrap());
-    list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
     cluster.get_server(replicas[1]).disk = old_disk;
-    cluster.start_servers(&list_servers_except(&replicas[2..]));
+    cluster.start_servers(&list_servers_except(&cluster, &replicas[2..]));
     cluster.mark_down(&replicas[2..]);
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some((epoch, 1))));
 }
@@ -260,4 +260,32 @@ fn replaying_every_earlier_message_changes_nothing() {
         cluster.assert_no_obsolete_replicas();
     }
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn two_old_disks_do_not_replace_a_recorded_snapshot_until_it_is_deleted() {
+    for is_snapshot_deleted in [false, true] {
+        let mut cluster = Cluster::start(1);
+        let replicas = cluster.get_replicas(FIRST);
+        let (old_disks, version) = lose_power_after_two_writes(&mut cluster);
+        let (container, name, epoch) = (CONTAINER, "step-2".to_owned(), version.0);
+        let record = PoolRequest::RecordSnapshot { token: 1, container, name: name.clone(), epoch, lifetime: None };
+        cluster.call_pool(&record).unwrap();
+        for server in &replicas[..2] {
+            cluster.get_server(*server).disk = old_disks[server.0 as usize].clone();
+        }
+        cluster.start_servers(&list_servers_except(&cluster, &replicas[2..]));
+        cluster.mark_down(&replicas[2..]);
+        assert_waiting_for(&mut cluster, &replicas[2..]);
+        let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
+        assert!(error.contains(r#"snapshot "step-2" of container "test""#), "{error}");
+        if is_snapshot_deleted {
+            let delete = PoolRequest::DeleteSnapshot { token: 2, container, name, is_expiring_only: false };
+            cluster.call_pool(&delete).unwrap();
+            assert_eq!(cluster.read(FIRST, LATEST).unwrap().unwrap().1, 1);
+        } else {
+            cluster.start_servers(&replicas[3..]);
+            assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+        }
+    }
 }

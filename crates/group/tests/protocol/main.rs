@@ -1,9 +1,7 @@
 //! Tests of several hosts in one process, on a virtual clock, with the real pool service state machine.
 
-mod cluster;
 mod commits;
 mod cross_group;
 mod failover;
 mod maintenance;
-mod random_faults;
 mod requests;

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use epochstore_group::{Event, MaintenanceCommand, Relocation, StripeSwap};
 use epochstore_protocol::{
-    CopyId, Epoch, Error, FragmentId, Generation, Incarnation, PoolRequest, ReadEpoch, ServerInstance, StripeShape,
+    CopyId, Epoch, Error, FragmentId, Generation, GroupReply, GroupRequest, Incarnation, NewStripe, PoolRequest,
+    ReadEpoch, Result, ServerId, ServerInstance, StripeId, StripeShape,
 };
+use epochstore_simulator::{CONTAINER, Cluster};
 
-use crate::cluster::{CONTAINER, Cluster};
-use crate::requests::{FIRST, LATEST};
+use crate::requests::{FIRST, LATEST, Requests};
 
 #[test]
 fn overwritten_stripes_are_freed_after_the_history_window_unless_a_snapshot_pins_them() {
@@ -75,7 +76,8 @@ fn relocations_pass_the_fence_and_receipt_checks_one_by_one() {
         valid,
     ];
     assert_eq!(cluster.classify_copy(FIRST, stripe), (0, 0));
-    let results = cluster.call_maintenance(FIRST, MaintenanceCommand::Relocate { container: CONTAINER, relocations });
+    let results =
+        cluster.call_maintenance(FIRST, MaintenanceCommand::Relocate { container: CONTAINER, relocations }).unwrap();
     assert!(
         matches!(
             results[..],
@@ -99,11 +101,83 @@ fn a_swap_frees_the_old_stripe_and_assigns_no_epoch() {
     let mut swaps = vec![valid.clone(), valid.clone(), valid];
     swaps[0].receipts[0].incarnation.0 += 1;
     swaps[1].receipts.clear();
-    let results = cluster.call_maintenance(FIRST, MaintenanceCommand::Swap { container: CONTAINER, swaps });
+    let results = cluster.call_maintenance(FIRST, MaintenanceCommand::Swap { container: CONTAINER, swaps }).unwrap();
     assert!(
         matches!(results[..], [Err(Error::StaleMap { .. }), Err(Error::InvalidArgument(_)), Ok(())]),
         "{results:?}"
     );
     assert_eq!(cluster.freed_stripes, [old_stripe]);
     assert_eq!(cluster.get_view(FIRST).unwrap().last_epoch, epoch);
+}
+
+/// Returns the command that moves the first fragment of `stripe`.
+fn build_relocation(cluster: &Cluster, stripe: StripeId, old_holder: ServerId, holder: ServerId) -> MaintenanceCommand {
+    let copy = CopyId { fragment: FragmentId { stripe, index: 0 }, generation: cluster.get_generation() };
+    let relocations = vec![Relocation { copy, old_holder, new_holder: cluster.get_instance(holder) }];
+    MaintenanceCommand::Relocate { container: CONTAINER, relocations }
+}
+
+/// Commits a stripe, and moves its first fragment away from a holder that is no index replica. Returns the stripe, the
+/// command that moves the fragment back, and that holder.
+fn prepare_return_of_fragment(cluster: &mut Cluster) -> (NewStripe, MaintenanceCommand, ServerId) {
+    let mut commit = cluster.build_commit(&[FIRST], 1);
+    let members = cluster.placement.get_layout(FIRST).members.clone();
+    commit.parts[0].stripes[0].receipts = members[4..7].iter().map(|member| cluster.get_instance(*member)).collect();
+    cluster.commit(&commit).unwrap();
+    let (stripe, holder, substitute) = (commit.parts[0].stripes[0].clone(), members[4], members[7]);
+    cluster.call_maintenance(FIRST, build_relocation(cluster, stripe.id, holder, substitute)).unwrap();
+    cluster.run_until_idle();
+    let command = build_relocation(cluster, stripe.id, substitute, holder);
+    (stripe, command, holder)
+}
+
+/// Restarts `holder` as if with an old disk, which has the first copy but not the one that moved back, and asks
+/// `leader` about that copy.
+fn sweep_old_disk(cluster: &mut Cluster, stripe: &NewStripe, holder: ServerId, leader: ServerId) -> Result<GroupReply> {
+    cluster.crash_server(holder);
+    cluster.start_servers(&[holder]);
+    cluster.fetch_map(leader);
+    let copy = CopyId { fragment: FragmentId { stripe: stripe.id, index: 0 }, generation: stripe.id.generation };
+    let request =
+        GroupRequest::FindGarbage { container: CONTAINER, holder: cluster.get_instance(holder), copies: vec![copy] };
+    let token = cluster.submit_to(leader, FIRST, request);
+    cluster.wait_for_reply(token)
+}
+
+#[test]
+fn an_old_copy_is_not_garbage_while_the_return_of_its_fragment_is_in_the_log() {
+    let mut cluster = Cluster::start(1);
+    let (stripe, command, holder) = prepare_return_of_fragment(&mut cluster);
+    let leader = cluster.get_leader(FIRST);
+    cluster.submit_command(leader, FIRST, command);
+    let result = sweep_old_disk(&mut cluster, &stripe, holder, leader);
+    assert!(matches!(result, Err(Error::GroupNotReady { .. })), "{result:?}");
+    cluster.run_until_idle();
+    assert_eq!(cluster.classify_copy(FIRST, &stripe), (0, 0));
+}
+
+#[test]
+fn a_deposed_leader_calls_no_copy_garbage() {
+    let mut cluster = Cluster::start(1);
+    let (stripe, command, _) = prepare_return_of_fragment(&mut cluster);
+    let deposed = cluster.get_leader(FIRST);
+    cluster.isolate_server(deposed);
+    cluster.mark_down(&[deposed]);
+    cluster.read(FIRST, LATEST).unwrap();
+    assert_eq!(cluster.call_maintenance(FIRST, command), Ok(vec![Ok(())]));
+    let result = sweep_old_disk(&mut cluster, &stripe, stripe.receipts[0].server, deposed);
+    assert!(matches!(result, Err(Error::GroupNotReady { .. })), "{result:?}");
+}
+
+#[test]
+fn members_are_not_current_while_a_change_and_its_reversal_are_in_the_log() {
+    let mut cluster = Cluster::start(1);
+    let (leader, member) = (cluster.get_leader(FIRST), cluster.placement.get_layout(FIRST).members[7]);
+    cluster.mark_down(&[member]);
+    cluster.fetch_map(leader);
+    cluster.readmit_server(member);
+    cluster.fetch_map(leader);
+    assert!(!cluster.get_view(FIRST).unwrap().are_members_current);
+    cluster.run_until_idle();
+    assert!(cluster.get_view(FIRST).unwrap().are_members_current);
 }

@@ -6,8 +6,7 @@ use epochstore_protocol::{
     GroupReply, GroupRequest, Mutation, NewStripe, ObjectId, Query, QueryResult, ReadEpoch, Result, ServerInstance,
     StripeId, StripeShape, Value, ValueData, ValueKey,
 };
-
-use crate::cluster::{CONTAINER, Cluster};
+use epochstore_simulator::{CONTAINER, Cluster};
 
 pub const KEY: ValueKey =
     ValueKey { object: ObjectId(1), dkey: Bytes::from_static(b"d"), akey: Bytes::from_static(b"a") };
@@ -20,21 +19,39 @@ const SHAPE: StripeShape = StripeShape { payload_bytes: 4096, data_count: 1 };
 /// The epoch and the content of a visible value.
 pub type Version = (Epoch, u32);
 
-impl Cluster {
-    pub fn get_generation(&self) -> Generation {
+/// The requests of a client without fragments.
+pub trait Requests {
+    fn get_generation(&self) -> Generation;
+    /// Returns a stripe with receipts from current members.
+    fn build_stripe(&mut self, group: GroupId, shape: StripeShape) -> NewStripe;
+    /// Returns a commit that writes `content` to `KEY`, and a new stripe to the array, in each of `groups`.
+    fn build_commit(&mut self, groups: &[GroupId], content: u32) -> Commit;
+    /// Returns a commit that applies `mutation` in each of `groups`.
+    fn build_metadata_commit(&mut self, groups: &[GroupId], mutation: &Mutation) -> Commit;
+    fn build_commit_from_parts(&mut self, parts: Vec<CommitPart>) -> Commit;
+    /// Replaces all receipts with those of current members.
+    fn repair_receipts(&self, commit: &mut Commit);
+    fn submit_commit(&mut self, commit: &Commit) -> u64;
+    fn commit(&mut self, commit: &Commit) -> Result<Epoch>;
+    fn write(&mut self, groups: &[GroupId], content: u32) -> Version;
+    fn read(&mut self, group: GroupId, epoch: ReadEpoch) -> Result<Option<Version>>;
+    /// Returns the (garbage, undecided) counts for the first holder's copy of `stripe`.
+    fn classify_copy(&mut self, group: GroupId, stripe: &NewStripe) -> (usize, usize);
+}
+
+impl Requests for Cluster {
+    fn get_generation(&self) -> Generation {
         Epoch::from_unix_time(self.get_unix_time()).to_generation()
     }
 
-    /// Returns a stripe with receipts from current members.
-    pub fn build_stripe(&mut self, group: GroupId, shape: StripeShape) -> NewStripe {
-        self.last_sequence += 1;
-        let id = StripeId { generation: self.get_generation(), client: 1, sequence: self.last_sequence };
+    fn build_stripe(&mut self, group: GroupId, shape: StripeShape) -> NewStripe {
+        let sequence = self.create_token() as u32;
+        let id = StripeId { generation: self.get_generation(), client: 1, sequence };
         let holders = self.placement.get_layout(group).choose_holders(id, shape.get_width());
         NewStripe { id, shape, receipts: holders.map(|holder| self.get_instance(holder)).collect() }
     }
 
-    /// Returns a commit that writes `content` to `KEY`, and a new stripe to the array, in each of `groups`.
-    pub fn build_commit(&mut self, groups: &[GroupId], content: u32) -> Commit {
+    fn build_commit(&mut self, groups: &[GroupId], content: u32) -> Commit {
         let parts = groups.iter().map(|&group| {
             let stripe = self.build_stripe(group, SHAPE);
             let region = ChunkRegion { chunk: 0, bounds: ChunkBox::from_byte_range(0, SHAPE.payload_bytes) };
@@ -50,20 +67,18 @@ impl Cluster {
         self.build_commit_from_parts(parts)
     }
 
-    /// Returns a commit that applies `mutation` in each of `groups`.
-    pub fn build_metadata_commit(&mut self, groups: &[GroupId], mutation: &Mutation) -> Commit {
+    fn build_metadata_commit(&mut self, groups: &[GroupId], mutation: &Mutation) -> Commit {
         let build_part = |&group| CommitPart { group, stripes: Vec::new(), writes: vec![vec![mutation.clone()]] };
         self.build_commit_from_parts(groups.iter().map(build_part).collect())
     }
 
     fn build_commit_from_parts(&mut self, parts: Vec<CommitPart>) -> Commit {
-        self.last_sequence += 1;
-        let id = CommitId { generation: self.get_generation(), client: 1, sequence: self.last_sequence };
+        let sequence = self.create_token() as u32;
+        let id = CommitId { generation: self.get_generation(), client: 1, sequence };
         Commit { id, completed_below: 0, container: CONTAINER, minimum_epoch: Epoch::ZERO, fence_token: None, parts }
     }
 
-    /// Replaces all receipts with those of current members.
-    pub fn repair_receipts(&self, commit: &mut Commit) {
+    fn repair_receipts(&self, commit: &mut Commit) {
         for part in &mut commit.parts {
             for stripe in &mut part.stripes {
                 let holders = self.placement.get_layout(part.group).choose_holders(stripe.id, stripe.shape.get_width());
@@ -72,27 +87,26 @@ impl Cluster {
         }
     }
 
-    pub fn submit_commit(&mut self, commit: &Commit) -> u64 {
+    fn submit_commit(&mut self, commit: &Commit) -> u64 {
         self.submit(commit.parts[0].group, GroupRequest::Commit(commit.clone()))
     }
 
-    pub fn commit(&mut self, commit: &Commit) -> Result<Epoch> {
+    fn commit(&mut self, commit: &Commit) -> Result<Epoch> {
         let token = self.submit_commit(commit);
         self.wait_for_reply(token).map(get_epoch)
     }
 
     #[track_caller]
-    pub fn write(&mut self, groups: &[GroupId], content: u32) -> Version {
+    fn write(&mut self, groups: &[GroupId], content: u32) -> Version {
         let commit = self.build_commit(groups, content);
         (self.commit(&commit).unwrap(), content)
     }
 
-    pub fn read(&mut self, group: GroupId, epoch: ReadEpoch) -> Result<Option<Version>> {
+    fn read(&mut self, group: GroupId, epoch: ReadEpoch) -> Result<Option<Version>> {
         self.call(group, build_read(epoch)).map(|reply| get_version(&reply))
     }
 
-    /// Returns the (garbage, undecided) counts for the first holder's copy of `stripe`.
-    pub fn classify_copy(&mut self, group: GroupId, stripe: &NewStripe) -> (usize, usize) {
+    fn classify_copy(&mut self, group: GroupId, stripe: &NewStripe) -> (usize, usize) {
         let copies =
             vec![CopyId { fragment: FragmentId { stripe: stripe.id, index: 0 }, generation: stripe.id.generation }];
         let holder: ServerInstance = stripe.receipts[0];

@@ -1,0 +1,116 @@
+//! Which sealed replica's log a failover may adopt.
+//!
+//! A committed record is on every replica, so any replica that has not restarted will do. A restarted one may have an
+//! old disk, so it takes the longest log of at least two, and of all that the map expects to answer. Those can all be
+//! old, which is beyond the failure model. But a snapshot is recorded only after every group has logged its epoch, so a
+//! log that ends below the newest snapshot is provably old, and is refused rather than served.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochstore_protocol::{ContainerRecord, Epoch, GroupConfiguration, ServerId, ServerInstance};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::entry::LogPosition;
+
+/// The end of a sealed replica's log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    pub position: LogPosition,
+    pub last_epoch: Epoch,
+}
+
+/// The recorded snapshot with the highest epoch. The default, at epoch zero, stands for none.
+#[derive(Clone, Default)]
+pub(crate) struct NewestSnapshot {
+    epoch: Epoch,
+    description: String,
+}
+
+impl NewestSnapshot {
+    pub fn find_in(records: &[Arc<ContainerRecord>]) -> Self {
+        let snapshots = records.iter().flat_map(|record| record.snapshots.iter().map(move |entry| (record, entry)));
+        snapshots.max_by_key(|(_, snapshot)| snapshot.epoch).map_or_else(Self::default, |(record, snapshot)| Self {
+            epoch: snapshot.epoch,
+            description: format!("snapshot {:?} of container {:?}", snapshot.name, record.name),
+        })
+    }
+}
+
+/// What a new leader has learned about the replicas of the predecessor.
+#[derive(Default)]
+pub(crate) struct Adoption {
+    /// The answering instance, and its log unless that is missing or corrupt.
+    answers: BTreeMap<ServerId, (ServerInstance, Option<LogEnd>)>,
+    /// `None` until the pool service has answered.
+    pub newest_snapshot: Option<NewestSnapshot>,
+    /// The last epoch of the log that is adopted if it reaches the newest snapshot.
+    candidate_epoch: Option<Epoch>,
+}
+
+impl Adoption {
+    pub fn add_answer(&mut self, sender: ServerInstance, end: Option<LogEnd>) {
+        if self.answers.get(&sender.server).is_none_or(|(instance, _)| *instance <= sender) {
+            self.answers.insert(sender.server, (sender, end));
+        }
+    }
+
+    pub fn has_answer(&self, server: ServerId) -> bool {
+        self.answers.contains_key(&server)
+    }
+
+    /// Returns a replica of `predecessor` whose log contains every committed record, if the answers prove that of one.
+    pub fn choose_source(&mut self, predecessor: &GroupConfiguration, context: &mut Context) -> Option<ServerInstance> {
+        // A server that restarted after it answered may now have another log.
+        self.answers.retain(|server, (instance, _)| {
+            context.get_reachable_instance(*server).is_none_or(|current| current <= *instance)
+        });
+        self.candidate_epoch = None;
+        let answers = predecessor.replicas.iter().filter_map(|replica| self.answers.get(&replica.server));
+        let logs: Vec<_> = answers.filter_map(|&(instance, end)| Some((instance, end?))).collect();
+        if let Some((survivor, _)) = logs.iter().find(|(instance, _)| predecessor.replicas.contains(instance)) {
+            return Some(*survivor);
+        }
+        let is_awaited = |replica: &ServerInstance| {
+            !self.has_answer(replica.server) && context.get_reachable_instance(replica.server).is_some()
+        };
+        if logs.len() < 2 || predecessor.replicas.iter().any(is_awaited) {
+            return None;
+        }
+        let own_instance = context.options.instance;
+        let &(longest, end) = logs.iter().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
+        // With every log present there is nothing to wait for, so an ordinary restart does not ask the pool service.
+        if logs.len() == predecessor.replicas.len() {
+            return Some(longest);
+        }
+        self.candidate_epoch = Some(end.last_epoch);
+        if self.newest_snapshot.is_none() {
+            context.pool.request_newest_snapshot();
+        }
+        (self.newest_snapshot.as_ref()?.epoch <= end.last_epoch).then_some(longest)
+    }
+
+    /// Asks again while adoption depends on the answer, because deleting the snapshot accepts the loss.
+    pub fn repeat_snapshot_request(&self, context: &mut Context) {
+        if self.candidate_epoch.is_some() {
+            context.pool.request_newest_snapshot();
+        }
+    }
+
+    /// Returns what adoption still needs, to tell a client.
+    pub fn describe_requirement(&self) -> String {
+        match (self.candidate_epoch, &self.newest_snapshot) {
+            (Some(last_epoch), Some(NewestSnapshot { epoch, description })) => format!(
+                "those that answered have old disks: their logs end at epoch {last_epoch}, below {description} at epoch \
+                 {epoch}; start another of them, or delete the snapshots above {last_epoch} to accept the loss"
+            ),
+            (Some(_), None) => "adoption needs the newest snapshot's epoch from the pool service".to_owned(),
+            (None, _) => {
+                "adoption needs one of them that has not restarted, or two that have their data and an answer \
+                          from all that are up"
+                    .to_owned()
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Checks of the stored state, which no client could make: they see every index and every disk at once.
+
+use epochstore_group::LeaderView;
+use epochstore_index::StripeCursor;
+use epochstore_maintenance::{RepairPlan, plan_repair};
+use epochstore_protocol::{CopyId, FragmentId, GroupId, Query, QueryResult, ServerId, StripeLocation};
+
+use crate::data::get_marker_key;
+use crate::world::World;
+use crate::{CONTAINER, Cluster};
+
+/// Returns all stripes of a group, those of intents included.
+pub(crate) fn list_stripes(view: LeaderView<'_>) -> Vec<StripeLocation> {
+    let (mut stripes, mut cursor) = (Vec::new(), Some(StripeCursor::default()));
+    while let Some(start) = cursor {
+        let page = view.index.list_stripes(CONTAINER, start, 1024, |_| true);
+        stripes.extend(page.stripes);
+        cursor = page.cursor;
+    }
+    stripes
+}
+
+/// Checks that every referenced copy is on its holder's disk, unless `may_be_lost` and a disk fault has removed it.
+fn verify_copies(world: &World, group: GroupId, view: LeaderView<'_>, may_be_lost: bool) -> Result<(), String> {
+    for stripe in list_stripes(view) {
+        for (index, &holder) in (0..).zip(&stripe.holders) {
+            let (store, fragment) = (world.get_store(holder), FragmentId { stripe: stripe.id, index });
+            if store.get_payload(group, fragment).is_none() && !(may_be_lost && store.is_lost(group, fragment)) {
+                return Err(format!("I2, I8: server {holder} lacks {fragment:?}, which group {group} references"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks what must hold at any time.
+pub(crate) fn verify_durability(world: &World) -> Result<(), String> {
+    let cluster = world.get_cluster();
+    cluster.list_groups().into_iter().try_for_each(|group| {
+        cluster.get_recorded_view(group).map_or(Ok(()), |view| verify_copies(world, group, view, true))
+    })
+}
+
+fn get_served_view(cluster: &Cluster, group: GroupId) -> Result<LeaderView<'_>, String> {
+    cluster.get_view(group).filter(|view| view.are_members_current).ok_or(format!("group {group} is not served"))
+}
+
+/// Checks an idle pool without faults: every group serves, with full redundancy on its members and no pending work.
+pub(crate) fn verify_convergence(world: &World) -> Result<(), String> {
+    let cluster = world.get_cluster();
+    let retention = &cluster.get_pool().get_catalog().containers[&CONTAINER].retention;
+    for group in cluster.list_groups() {
+        let view = get_served_view(&cluster, group)?;
+        verify_copies(world, group, view, false).map_err(|message| format!("after rebuild: {message}"))?;
+        let is_misplaced = |stripe: &_| plan_repair(&cluster.placement, group, stripe, &[]) != RepairPlan::Healthy;
+        if let Some(stripe) = list_stripes(view).into_iter().find(is_misplaced) {
+            return Err(format!("{stripe:?} is not on the members of group {group}"));
+        }
+        let usage = view.index.get_usage(CONTAINER, Some(retention));
+        if view.index.has_rewrite_work(CONTAINER) {
+            return Err(format!("group {group} is idle with stripes to rewrite: {usage:?}"));
+        }
+        if usage.pending_aggregation_epoch.is_some() {
+            return Err(format!("group {group} is idle with aggregation work: {usage:?}, {retention:?}"));
+        }
+        let history = world.history.borrow();
+        let mut ids = history.iter_writes().flat_map(|(_, record)| &record.commit_ids);
+        if let Some(id) = ids.find(|id| view.index.get_intent(**id).is_some()) {
+            return Err(format!("group {group} is idle with intent {id}"));
+        }
+    }
+    cluster.assert_no_obsolete_replicas();
+    Ok(())
+}
+
+/// Returns an unreferenced copy on a running server, if there is one.
+pub(crate) fn find_garbage(world: &World) -> Option<(ServerId, CopyId)> {
+    let cluster = world.get_cluster();
+    let mut holders = cluster.servers.iter().filter_map(|server| Some(server.instance?.server));
+    holders.find_map(|holder| {
+        cluster.list_groups().into_iter().find_map(|group| {
+            let index = cluster.get_view(group)?.index;
+            let mut copies = world.get_store(holder).list_copies(group).into_iter();
+            copies.find(|copy| !index.is_copy_referenced(CONTAINER, copy.fragment, holder)).map(|copy| (holder, copy))
+        })
+    })
+}
+
+/// Explains why a pool does not become idle.
+pub(crate) fn describe_pending_work(world: &World) -> String {
+    let (convergence, garbage) = (verify_convergence(world), find_garbage(world));
+    let cluster = world.get_cluster();
+    let servers =
+        cluster.servers.iter().filter_map(|server| Some((server.instance?, server.host.as_ref()?.get_deadline()?)));
+    format!("convergence={convergence:?}, garbage={garbage:?}, deadlines={:?}", servers.collect::<Vec<_>>())
+}
+
+/// Checks the clients' history, with the epochs that the markers of the writes have in the converged indexes.
+pub(crate) fn verify_history(world: &World) -> Result<(), String> {
+    let cluster = world.get_cluster();
+    world.history.borrow().verify_operations(|group, write, id| {
+        let view = cluster.get_view(group).expect("a converged group is served");
+        let query = Query::Values(vec![get_marker_key(write, id.sequence)]);
+        match view.index.run_query(CONTAINER, &query, view.last_epoch) {
+            Ok(QueryResult::Values { values, .. }) => values[0].as_ref().map(|marker| marker.epoch),
+            result => panic!("the marker of write {write} in group {group} read as {result:?}"),
+        }
+    })
+}

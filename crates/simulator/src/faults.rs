@@ -1,0 +1,267 @@
+//! Fault injection within the failure model, and a model of failure detection.
+//!
+//! Any server can crash, pause or be cut off at any time, all at once too. Only the scenario's unreliable servers, at
+//! most two, ever lose data: both can return empty or never, and the first also with an old disk.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochstore_group::Event;
+use epochstore_protocol::{PoolRequest, ServerId, ServerState};
+use futures::future::join_all;
+
+use crate::audit::verify_durability;
+use crate::client::Client;
+use crate::holder::FragmentImage;
+use crate::maintenance::Maintenance;
+use crate::world::World;
+use crate::{Disk, Server};
+
+const CLOCK_SKEW_MAX: Duration = Duration::from_secs(3600);
+const CLIENT_COUNT: usize = 3;
+/// Longer than the lifetime of a provisional pin.
+const PIN_EXPIRY_DELAY: Duration = Duration::from_secs(60);
+
+pub(crate) struct FaultInjector {
+    world: Rc<World>,
+    clients: RefCell<Vec<Rc<Client>>>,
+    /// An earlier state of the first unreliable server.
+    old_disk: RefCell<(Disk, FragmentImage)>,
+    destroyed_servers: RefCell<BTreeSet<ServerId>>,
+    is_draining: Cell<bool>,
+    active_fault_count: Cell<usize>,
+}
+
+impl FaultInjector {
+    /// Runs the workload under faults, then ends every fault that can end.
+    pub async fn run_fault_phase(world: Rc<World>) {
+        let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| Client::new(&world)).collect();
+        clients.iter().for_each(Client::start_workload);
+        let injector = Rc::new(Self {
+            world: world.clone(),
+            clients: RefCell::new(clients),
+            old_disk: RefCell::default(),
+            destroyed_servers: RefCell::default(),
+            is_draining: Cell::new(false),
+            active_fault_count: Cell::new(0),
+        });
+        let end_time = world.get_time() + world.parameters.fault_phase_duration;
+        while world.get_time() < end_time || injector.active_fault_count.get() > 0 {
+            world.sleep_for(world.draw_duration(0..100)).await;
+            if world.get_time() < end_time && world.draw_bool(world.parameters.fault_probability) {
+                injector.active_fault_count.update(|count| count + 1);
+                let injector = injector.clone();
+                world.spawn_task(async move {
+                    injector.inject_fault().await;
+                    injector.active_fault_count.update(|count| count - 1);
+                });
+            }
+            if world.draw_bool(0.3) {
+                injector.update_membership();
+                verify_durability(&world).unwrap_or_else(|message| world.report_violation(message));
+            }
+        }
+        injector.end_faults().await;
+    }
+
+    async fn end_faults(&self) {
+        self.world.is_fault_phase.set(false);
+        self.world.get_cluster().loss_probability = 0.0;
+        self.world.get_cluster().heal_network();
+        // The first round can find automatic exclusion paused by servers that it then readmits.
+        self.update_membership();
+        self.update_membership();
+        // In production, the pool service's leader makes up for a slow clock by timing how long a horizon request waits.
+        self.set_pool_clock_skew(CLOCK_SKEW_MAX);
+        self.world.sleep_for(PIN_EXPIRY_DELAY).await;
+        self.update_membership();
+    }
+
+    /// Does the periodic work of the pool service's leader.
+    fn update_membership(&self) {
+        let mut cluster = self.world.get_cluster();
+        if !cluster.is_pool_available {
+            return;
+        }
+        let (now, reported) = (cluster.now, std::mem::take(&mut cluster.reported_servers));
+        let (failed, healthy): (Vec<_>, Vec<_>) = cluster.list_servers().into_iter().partition(|id| {
+            let Server { instance, is_cut_from_pool, resume_time, .. } = cluster.servers[id.0 as usize];
+            let is_link_cut = reported.contains(id) && cluster.cut_links.iter().any(|link| link.1 == *id);
+            instance.is_none() || is_cut_from_pool || resume_time > now || is_link_cut
+        });
+        for server in healthy {
+            if cluster.placement.get_map().servers[server.0 as usize].state == ServerState::Down {
+                cluster.readmit_server(server);
+            }
+        }
+        cluster.mark_down(&failed);
+        cluster.update_pool(|pool, now| pool.expire_pins(now));
+    }
+
+    fn draw_fault_duration(&self) -> Duration {
+        self.world.draw_duration(match self.world.draw_number(0..40) {
+            0..16 => 0..100,
+            16..39 => 100..1500,
+            _ => 5000..12_000,
+        })
+    }
+
+    fn draw_server(&self) -> ServerId {
+        // Only some servers of a large pool are index replicas, and their faults reach the most code.
+        let groups = self.world.get_cluster().list_groups();
+        let servers = match self.world.draw_item(&groups).filter(|_| self.world.draw_bool(0.5)) {
+            Some(group) => self.world.get_cluster().get_replicas(group),
+            None => self.world.get_cluster().list_servers(),
+        };
+        servers[self.world.draw_number(0..servers.len())]
+    }
+
+    /// Injects one fault, and returns when it has ended.
+    async fn inject_fault(&self) {
+        let (world, server, duration) = (&*self.world, self.draw_server(), self.draw_fault_duration());
+        let unreliable_servers = &world.parameters.unreliable_servers;
+        let name = match world.draw_number(0..100) {
+            0..15 => {
+                self.crash_server(server);
+                self.restart_server(server, duration).await;
+                "fault: crash"
+            }
+            15..19 => {
+                self.cut_power(&[]).await;
+                "fault: power loss"
+            }
+            19 => {
+                self.cut_power(unreliable_servers).await;
+                "fault: power loss with servers that never return"
+            }
+            20..28 => {
+                let disk = world.get_cluster().get_server(unreliable_servers[0]).disk.clone();
+                self.old_disk.replace((disk, world.get_store(unreliable_servers[0]).create_image()));
+                return;
+            }
+            28..38 => {
+                let old_disk = self.old_disk.borrow().clone();
+                self.replace_disk(unreliable_servers[0], old_disk, duration).await;
+                "fault: old disk"
+            }
+            38..42 => {
+                let server = unreliable_servers[world.draw_number(0..unreliable_servers.len())];
+                self.replace_disk(server, Default::default(), duration).await;
+                "fault: empty disk"
+            }
+            42..50 => {
+                let resume_time = world.get_time() + duration;
+                world.get_cluster().get_server(server).resume_time = resume_time;
+                world.sleep_for(duration).await;
+                "fault: server pause"
+            }
+            50..60 => {
+                world.get_cluster().isolate_server(server);
+                self.heal_server(server, duration).await;
+                "fault: partition"
+            }
+            60..65 => {
+                let link = (self.draw_server(), server);
+                world.get_cluster().cut_links.insert(link);
+                self.heal_server(server, duration).await;
+                "fault: one-way partition"
+            }
+            65..70 => {
+                world.get_cluster().get_server(server).is_cut_from_pool = true;
+                self.heal_server(server, duration).await;
+                "fault: server without maps"
+            }
+            70..74 => {
+                world.get_cluster().is_pool_available = false;
+                world.sleep_for(duration).await;
+                world.get_cluster().is_pool_available = true;
+                "fault: pool service outage"
+            }
+            // One drain in a pool of eight leaves four replicas however many servers are marked down.
+            74..78 if world.get_cluster().servers.len() >= 8 && !self.is_draining.replace(true) => {
+                let _ = world.get_cluster().call_pool(&PoolRequest::Drain(vec![server]));
+                world.sleep_for(2 * duration).await;
+                let _ = world.get_cluster().call_pool(&PoolRequest::Reintegrate(vec![server]));
+                self.is_draining.set(false);
+                "fault: drain"
+            }
+            78..84 if world.parameters.has_clock_skew => {
+                let skew = world.draw_number(Duration::ZERO..=CLOCK_SKEW_MAX);
+                match world.draw_bool(0.7) {
+                    true => world.get_cluster().get_server(server).clock_skew = skew,
+                    false => self.set_pool_clock_skew(skew),
+                }
+                "fault: clock step"
+            }
+            74..90 => {
+                let is_under_pressure = world.draw_bool(0.7);
+                world.wait_for_resumption(server).await;
+                world.get_cluster().deliver(server, Event::Pressure(is_under_pressure));
+                "fault: space pressure"
+            }
+            _ => self.interrupt_client(duration),
+        };
+        world.count_event(name);
+    }
+
+    fn interrupt_client(&self, duration: Duration) -> &'static str {
+        let client = &mut self.clients.borrow_mut()[self.world.draw_number(0..CLIENT_COUNT)];
+        if self.world.draw_bool(0.5) {
+            client.session.resume_time.set(self.world.get_time() + 3 * duration);
+            return "fault: client pause";
+        }
+        client.session.resume_time.set(Duration::MAX);
+        *client = Client::new(&self.world);
+        client.start_workload();
+        "fault: client death"
+    }
+
+    fn set_pool_clock_skew(&self, skew: Duration) {
+        let mut cluster = self.world.get_cluster();
+        let new_time = cluster.get_unix_time() + skew;
+        cluster.update_pool(|pool, old_time| pool.rebase_clock(old_time, new_time));
+        cluster.pool_clock_skew = skew;
+    }
+
+    async fn heal_server(&self, server: ServerId, delay: Duration) {
+        self.world.sleep_for(delay).await;
+        let mut cluster = self.world.get_cluster();
+        cluster.cut_links.retain(|link| link.0 != server && link.1 != server);
+        cluster.get_server(server).is_cut_from_pool = false;
+        cluster.publish_pool_state();
+    }
+
+    fn crash_server(&self, server: ServerId) {
+        self.world.get_cluster().crash_server(server);
+        self.world.get_store(server).handle_crash(self.world.draw_bool(0.3));
+    }
+
+    /// Crashes all servers at once, and restarts all but `destroyed_servers` at different times.
+    async fn cut_power(&self, destroyed_servers: &[ServerId]) {
+        let servers = self.world.get_cluster().list_servers();
+        servers.iter().for_each(|server| self.crash_server(*server));
+        self.destroyed_servers.borrow_mut().extend(destroyed_servers);
+        join_all(servers.iter().map(|server| self.restart_server(*server, self.world.draw_duration(0..600)))).await;
+    }
+
+    async fn replace_disk(&self, server: ServerId, (disk, fragments): (Disk, FragmentImage), delay: Duration) {
+        self.crash_server(server);
+        self.world.get_cluster().get_server(server).disk = disk;
+        self.world.get_store(server).restore_image(fragments);
+        self.restart_server(server, delay).await;
+    }
+
+    async fn restart_server(&self, server: ServerId, delay: Duration) {
+        self.world.sleep_for(delay).await;
+        while !self.world.get_cluster().is_pool_available {
+            self.world.sleep_for(self.world.draw_duration(1..200)).await;
+        }
+        let is_running = self.world.get_cluster().get_server(server).instance.is_some();
+        if !is_running && !self.destroyed_servers.borrow().contains(&server) {
+            self.world.get_cluster().start_servers(&[server]);
+            Maintenance::start_tasks(&self.world, server);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! A fixed set of seeds, and the evidence that passing them means something.
+
+use std::rc::Rc;
+
+use epochstore_group::{HostOptions, InjectedFault};
+use epochstore_simulator::{Counters, DeliberateBugs, run_scenario};
+
+const SEED_COUNT: u64 = 60;
+/// The search for a deliberate bug stops at the first seed that detects it, which is normally below 50.
+const DETECTION_SEED_COUNT_MAX: u64 = 500;
+
+/// The rare branches of the protocol, of clients and of background work that the fixed seeds must reach.
+const EXPECTED_EVENTS: &[&str] = &[
+    "abort logged for an inquiry",
+    "aggregation swap",
+    "attempt superseded while it waited for votes",
+    "close logged for an inquiry",
+    "commit blocked by an intent",
+    "commit repeated with a new id",
+    "commit repeated with new stripes",
+    "copy deleted by a push",
+    "copy deleted by a sweep",
+    "cross-group write",
+    "decision resumed by a new coordinator",
+    "degraded read",
+    "error: condition failed",
+    "error: data unreadable",
+    "error: epoch reclaimed",
+    "error: fenced",
+    "error: outcome unknown",
+    "failover started from a replaced configuration",
+    "fault: client death",
+    "fault: clock step",
+    "fault: drain",
+    "fault: old disk",
+    "fault: power loss with servers that never return",
+    "fragment repaired in place",
+    "latest read restarted above the horizon",
+    "log fetched from another server",
+    "log of a restarted replica adopted",
+    "lost record sent again",
+    "packed write",
+    "read blocked by an intent",
+    "read completed by a repeated lookup",
+    "relocation",
+    "repair blocked",
+    "rollback",
+    "snapshot",
+    "stale receipt refused",
+    "stripe encoded again for a narrower group",
+    "stripe rewritten narrower",
+];
+
+#[test]
+fn the_fixed_seeds_pass_and_reach_the_rare_branches() {
+    let mut counters = Counters::new();
+    for seed in 0..SEED_COUNT {
+        let report = run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
+        counters.extend(report.counters);
+    }
+    let missed: Vec<_> = EXPECTED_EVENTS.iter().filter(|name| !counters.contains_key(*name)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn a_seed_determines_the_whole_run() {
+    let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap();
+    let reports = [1, 2, 3].map(run);
+    assert_eq!(reports, [1, 2, 3].map(run));
+    assert_ne!(reports[0], reports[1]);
+}
+
+/// Asserts that some seed reports a violation of `invariant`.
+#[track_caller]
+fn assert_detected(bugs: &DeliberateBugs, invariant: &str) {
+    let mut violations = (0..DETECTION_SEED_COUNT_MAX).filter_map(|seed| run_scenario(seed, bugs).err());
+    let violation = violations.find(|violation| violation.message.contains(invariant));
+    println!("{}", violation.unwrap_or_else(|| panic!("no seed violates {invariant}")));
+}
+
+fn inject_fault(fault: InjectedFault) -> DeliberateBugs {
+    let configure_host = move |options: &mut HostOptions| options.injected_fault = Some(fault);
+    DeliberateBugs { configure_host: Some(Rc::new(configure_host)), ..DeliberateBugs::default() }
+}
+
+#[test]
+fn a_skipped_receipt_check_is_detected() {
+    assert_detected(&inject_fault(InjectedFault::SkipReceiptCheck), "I7");
+}
+
+#[test]
+fn a_skipped_close_is_detected() {
+    assert_detected(&inject_fault(InjectedFault::SkipClose), "I5");
+}
+
+#[test]
+fn skipped_deduplication_is_detected() {
+    assert_detected(&inject_fault(InjectedFault::SkipDeduplication), "I4");
+}
+
+#[test]
+fn a_skipped_sync_of_log_records_is_detected() {
+    assert_detected(&inject_fault(InjectedFault::AcknowledgeBeforePersistence), "I2");
+}
+
+#[test]
+fn a_skipped_sync_of_fragments_is_detected() {
+    assert_detected(&DeliberateBugs { is_fragment_sync_skipped: true, ..DeliberateBugs::default() }, "I2");
+}
