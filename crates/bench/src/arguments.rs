@@ -1,6 +1,7 @@
 //! The command line of `epochstore bench`.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,8 +13,11 @@ use epochstore_server::parse_size;
 use epochstore_transport::raise_open_file_limit;
 use serde::{Deserialize, Serialize};
 
+use crate::Trace;
+use crate::coordinator::replay_on_hosts;
+use crate::hosts::HostOptions;
+use crate::network::{NetworkOptions, measure_network, run_sink};
 use crate::worker::run_worker;
-use crate::{Trace, replay_trace};
 
 /// More processes mean more connections, and fewer messages per system call.
 const DEFAULT_PROCESS_COUNT_MAX: usize = 16;
@@ -37,6 +41,16 @@ enum BenchCommand {
         json: bool,
         #[command(flatten)]
         options: Box<ReplayOptions>,
+        #[command(flatten)]
+        hosts: HostOptions,
+    },
+    /// Measure the plain TCP bandwidth from the client hosts to `bench sink` on every server's host, as JSON
+    Network(NetworkOptions),
+    /// Receive and discard the streams of `bench network`. It has no authentication
+    Sink {
+        /// The address to bind
+        #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7402")]
+        listen: SocketAddr,
     },
     /// Run one client process of a replay
     #[command(hide = true)]
@@ -49,17 +63,17 @@ pub struct ReplayOptions {
     /// Container to use, created if need be [default: "bench", or "bench-N" if the trace's snapshot names are taken]
     #[arg(long, value_name = "NAME")]
     pub container: Option<String>,
-    /// Count of client processes, at most one per rank [default: half the cores, from 2 to 16]
+    /// Count of client processes on each host, at most one per rank [default: half the cores, from 2 to 16]
     #[arg(long, value_name = "N")]
     pub processes: Option<NonZeroU32>,
     /// Upper bound of one rank's outstanding rows [default: 1]
     #[arg(long, value_name = "N")]
     pub queue_depth: Option<NonZeroUsize>,
     /// On a local pool, send SIGKILL to a server at this fraction of the last write phase's bytes
-    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, group = "fault")]
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, group = "fault", conflicts_with = "host_count")]
     pub kill_at: Option<f64>,
     /// Like --kill-at, but send SIGSTOP. The server is resumed when the replay ends
-    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, group = "fault")]
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, group = "fault", conflicts_with = "host_count")]
     pub pause_at: Option<f64>,
     /// The servers to kill or pause [default: the middle one of those that run]
     #[arg(long, value_name = "I,J", value_delimiter = ',', requires = "fault")]
@@ -119,11 +133,19 @@ impl ReplayOptions {
 /// Runs `epochstore bench`. This blocks, and must not be called from an asynchronous task.
 pub fn run_bench(arguments: BenchArguments, pool_path: Option<&Path>) -> Result<()> {
     raise_open_file_limit();
+    let pool_path = pool_path.context("name the pool with --pool FILE or EPOCHSTORE_POOL");
     match arguments.command {
         BenchCommand::Worker { process_index } => run_worker(process_index),
-        BenchCommand::Replay { trace, json, options } => {
-            let pool_path = pool_path.context("name the pool with --pool FILE or EPOCHSTORE_POOL")?;
-            let report = replay_trace(&Trace::load(&trace)?, pool_path, &options)?;
+        BenchCommand::Sink { listen } => run_sink(listen),
+        BenchCommand::Network(options) => match measure_network(pool_path?, &options)? {
+            Some(report) => Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?),
+            None => Ok(()),
+        },
+        BenchCommand::Replay { trace, json, options, hosts } => {
+            let pool_path = pool_path?;
+            let Some(report) = replay_on_hosts(&Trace::load(&trace)?, pool_path, &options, &hosts)? else {
+                return Ok(());
+            };
             let text = if json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
             writeln!(std::io::stdout(), "{text}")?;
             report.check_success()
@@ -137,6 +159,6 @@ fn parse_fraction(text: &str) -> Result<f64> {
     Ok(fraction)
 }
 
-fn parse_seconds(text: &str) -> Result<Duration> {
+pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }

@@ -9,7 +9,9 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::time::ClockId;
 
 use crate::fault::Fault;
+use crate::follower::{follow_replay, import_follower_results, pass_barrier, share_job, wait_for_follower_writes};
 use crate::history::History;
+use crate::hosts::{HostGroup, HostOptions};
 use crate::model::Model;
 use crate::payload::POSITION_COUNT;
 use crate::shared_memory::{Job, SharedMemory, read_clock};
@@ -26,28 +28,40 @@ const DEFAULT_CONTAINER_COUNT_MAX: usize = 10_000;
 /// the report and printed to stderr. Workers are started as `bench worker` of the current executable. This blocks, and
 /// must not be called from an asynchronous task.
 pub fn replay_trace(trace: &Trace, pool_path: &Path, options: &ReplayOptions) -> Result<Report> {
+    replay_on_hosts(trace, pool_path, options, &HostOptions::default())?.context("a single host is host 0")
+}
+
+/// Runs this host's part of a replay. Returns the report on host 0 only.
+pub(crate) fn replay_on_hosts(
+    trace: &Trace,
+    pool_path: &Path,
+    options: &ReplayOptions,
+    host_options: &HostOptions,
+) -> Result<Option<Report>> {
     options.build_array_definition()?;
     let fault = Fault::prepare(trace, pool_path, options)?;
     let pool = Blocking::connect(PoolFile::load(pool_path)?, options.build_session_options())?;
+    let hosts = HostGroup::join(&pool, host_options)?;
+    if !hosts.is_root() {
+        return follow_replay(trace, pool_path, &hosts).map(|()| None);
+    }
     let container = pool.block_on(choose_container(&pool, trace, options.container.as_deref()))?;
     let mut history = pool.block_on(History::load(&container)).context("cannot load the record of earlier replays")?;
 
-    let job = plan_job(trace, pool_path, options, &container, &mut history);
-    let sort_rows = |phase: &Phase| {
-        let mut rows = phase.rows.clone();
-        rows.sort_unstable_by_key(|row| (row.rank % job.process_count, row.rank, row.line));
-        rows
-    };
-    let memory_file = SharedMemory::create_file(&job, trace.phases.values().map(sort_rows))?;
+    let job = plan_job(trace, pool_path, options, hosts.host_count, &container, &mut history);
+    let job = share_job(&hosts, job, trace)?;
+    let memory_file = SharedMemory::create_file(&job, trace)?;
     let memory = SharedMemory::map(&memory_file)?;
-    let progress = create_progress_bar("starting workers".into(), job.process_count.into(), "{pos}/{len}");
+    let progress = create_progress_bar("starting workers".into(), job.host_process_count.into(), "{pos}/{len}");
     let workers = WorkerPool::start(&memory, &memory_file, &progress)?;
     progress.finish_and_clear();
+    hosts.report_ready()?;
 
     let marker_epoch = trace.has_updates().then(|| pool.block_on(history.put_marker(&container))).transpose()?;
     let mut coordinator = Coordinator {
         trace,
         pool: &pool,
+        hosts: &hosts,
         container: &container,
         memory: &memory,
         model: &mut history.model,
@@ -55,9 +69,10 @@ pub fn replay_trace(trace: &Trace, pool_path: &Path, options: &ReplayOptions) ->
         fault,
         meter: UsageMeter::new(pool_path),
         report: Report {
-            container: job.container,
+            container: job.container.clone(),
+            host_count: job.host_count,
             rank_count: trace.get_rank_count(),
-            process_count: job.process_count,
+            process_count: job.get_process_count(),
             queue_depth: options.get_queue_depth(),
             ..Report::default()
         },
@@ -70,7 +85,7 @@ pub fn replay_trace(trace: &Trace, pool_path: &Path, options: &ReplayOptions) ->
     {
         eprintln!("warning: a later replay cannot verify this one's data, because its record was not stored: {error}");
     }
-    Ok(report)
+    Ok(Some(report))
 }
 
 /// Opens the requested container, or else the first default one whose snapshots do not conflict with the trace.
@@ -97,6 +112,7 @@ fn plan_job(
     trace: &Trace,
     pool_path: &Path,
     options: &ReplayOptions,
+    host_count: u32,
     container: &Container,
     history: &mut History,
 ) -> Job {
@@ -118,7 +134,9 @@ fn plan_job(
         pool_path: pool_path.into(),
         container: container.get_name().into(),
         options: options.clone(),
-        process_count: options.choose_process_count(trace.get_rank_count()),
+        host_index: 0,
+        host_count,
+        host_process_count: options.choose_process_count(trace.get_rank_count().div_ceil(host_count as usize)),
         array_names: trace.array_names.names.clone(),
         snapshot_names: trace.snapshot_names.names.clone(),
         phase_rows,
@@ -138,6 +156,7 @@ fn create_progress_bar(message: String, length: u64, counter_template: &str) -> 
 struct Coordinator<'a> {
     trace: &'a Trace,
     pool: &'a Blocking<Pool>,
+    hosts: &'a HostGroup<'a>,
     container: &'a Container,
     memory: &'a SharedMemory,
     model: &'a mut Model,
@@ -149,8 +168,11 @@ struct Coordinator<'a> {
 
 /// A phase between its barrier and its verification.
 struct RunningPhase {
+    index: usize,
     report: PhaseReport,
     barrier_nanoseconds: u64,
+    /// How much earlier than the truth the row times of other hosts can be. Known once all rows are finished.
+    uncertainty_nanoseconds: Option<u64>,
     progress: ProgressBar,
     /// The epoch of each snapshot that was taken, in order.
     snapshot_epochs: Vec<Epoch>,
@@ -177,26 +199,25 @@ impl Coordinator<'_> {
 
     fn run_phase(&mut self, phase_index: usize, number: u64, phase: &Phase) -> Result<RunningPhase> {
         let counters = self.memory.get_counters();
-        let total_bytes = phase.rows.iter().map(|row| u64::from(row.length)).sum();
+        let own_rows = &self.memory.get_rows()[self.memory.find_host_rows(phase_index, self.hosts.host_index)];
+        let total_bytes = own_rows.iter().map(|row| u64::from(row.length)).sum();
         let progress =
             create_progress_bar(format!("phase {number}"), total_bytes, "{bytes}/{total_bytes} {bytes_per_sec} {eta}");
-        let write_count = phase.rows.iter().filter(|row| row.is_write()).count();
-        counters.pending_write_count.store(write_count as u32, Ordering::Relaxed);
-        for counter in [&counters.write_bytes, &counters.read_bytes, &counters.cpu_nanoseconds] {
-            counter.store(0, Ordering::Relaxed);
-        }
-
         let mut running = RunningPhase {
+            index: phase_index,
+            uncertainty_nanoseconds: None,
             report: PhaseReport { phase: number, ..PhaseReport::default() },
             barrier_nanoseconds: read_clock(ClockId::Monotonic),
             progress,
             snapshot_epochs: Vec::new(),
         };
+        pass_barrier(self.hosts, phase_index)?;
         self.workers.release_phase(phase_index)?;
         self.wait_for_workers(&counters.pending_write_count, &mut running)?;
+        wait_for_follower_writes(self.hosts, self.memory, phase_index)?;
         for (line, control) in &phase.controls {
             if !matches!(control, Control::Snapshot(_)) {
-                self.wait_for_workers(&counters.busy_worker_count, &mut running)?;
+                self.wait_for_all_rows(&mut running)?;
             }
             // An incomplete checkpoint gets no snapshot, and the older ones are kept.
             if counters.error_count.load(Ordering::Acquire) > 0 {
@@ -207,10 +228,19 @@ impl Coordinator<'_> {
                 running.progress.suspend(|| eprintln!("error: line {line}: {error}"));
             }
         }
-        self.wait_for_workers(&counters.busy_worker_count, &mut running)?;
+        self.wait_for_all_rows(&mut running)?;
         running.report.client_cpu_seconds = counters.cpu_nanoseconds.load(Ordering::Relaxed) as f64 / 1e9;
         running.progress.finish_and_clear();
         Ok(running)
+    }
+
+    fn wait_for_all_rows(&mut self, running: &mut RunningPhase) -> Result<()> {
+        if running.uncertainty_nanoseconds.is_none() {
+            self.wait_for_workers(&self.memory.get_counters().busy_worker_count, running)?;
+            running.uncertainty_nanoseconds =
+                Some(import_follower_results(self.hosts, self.memory, running.index, running.barrier_nanoseconds)?);
+        }
+        Ok(())
     }
 
     fn wait_for_workers(&mut self, counter: &AtomicU32, running: &mut RunningPhase) -> Result<()> {
@@ -248,6 +278,9 @@ impl Coordinator<'_> {
         let mut completions: Vec<_> = outcomes.clone().filter_map(|(row, result)| result.get_completion(row)).collect();
         running.report.add_completions(&completions, running.barrier_nanoseconds);
 
+        // A read must see a write only if it certainly started after the write's end.
+        let uncertainty_nanoseconds = running.uncertainty_nanoseconds.unwrap_or(0);
+        completions.iter_mut().for_each(|completion| completion.end_nanoseconds += uncertainty_nanoseconds);
         // A failed write may have been applied at any epoch, so the latest state is unknown.
         if outcomes.clone().any(|(row, result)| row.is_write() && result.has_failed()) {
             completions.retain(|completion| completion.row.get_access() != Access::ReadLatest);

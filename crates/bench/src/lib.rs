@@ -4,13 +4,18 @@
 //! as concurrent tasks. Per phase, it releases a barrier and takes the snapshots. Workers record the epoch and times of
 //! every row, and a 64-bit digest of the bytes of every read. After the phase, outside the measured time, the
 //! coordinator applies the writes to a model in epoch order and compares each digest with the model's.
+//!
+//! With several client hosts, the coordinator runs on host 0, and a follower runs the workers of each other host.
 
 mod arguments;
 mod coordinator;
 mod extent_map;
 mod fault;
+mod follower;
 mod history;
+mod hosts;
 mod model;
+mod network;
 mod payload;
 mod report;
 mod shared_memory;

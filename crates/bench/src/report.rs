@@ -17,7 +17,9 @@ pub struct Report {
     pub container: String,
     /// Count of distinct ranks.
     pub rank_count: usize,
-    /// Count of worker processes.
+    /// Count of client hosts.
+    pub host_count: u32,
+    /// Count of worker processes on all hosts.
     pub process_count: u32,
     /// Upper bound of one rank's outstanding rows.
     pub queue_depth: usize,

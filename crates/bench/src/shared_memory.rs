@@ -20,10 +20,10 @@ use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::ReplayOptions;
 use crate::model::Completion;
 use crate::payload::generate_sequence;
 use crate::trace::Row;
+use crate::{ReplayOptions, Trace};
 
 /// Sections start at multiples of this, which every page size divides.
 const SECTION_ALIGNMENT: usize = 64 << 10;
@@ -35,7 +35,10 @@ pub(crate) struct Job {
     pub(crate) pool_path: PathBuf,
     pub(crate) container: String,
     pub(crate) options: ReplayOptions,
-    pub(crate) process_count: u32,
+    pub(crate) host_index: u32,
+    pub(crate) host_count: u32,
+    /// Count of workers on each host. Workers are numbered consecutively over all hosts.
+    pub(crate) host_process_count: u32,
     pub(crate) array_names: Vec<String>,
     pub(crate) snapshot_names: Vec<String>,
     /// The rows of each phase, sorted by process, then rank, then line.
@@ -45,7 +48,18 @@ pub(crate) struct Job {
     pub(crate) sequence_bytes: usize,
 }
 
-/// The state of the running phase.
+impl Job {
+    pub(crate) fn get_process_count(&self) -> u32 {
+        self.host_count * self.host_process_count
+    }
+
+    /// Returns the indexes of a host's workers.
+    pub(crate) fn get_host_processes(&self, host_index: u32) -> Range<u32> {
+        host_index * self.host_process_count..(host_index + 1) * self.host_process_count
+    }
+}
+
+/// The state of the running phase on this host.
 #[repr(C)]
 pub(crate) struct Counters {
     /// One more than the index of the phase that workers may run.
@@ -73,7 +87,35 @@ pub(crate) struct RowResult {
     content: AtomicU64,
 }
 
+/// A [`RowResult`] on its way to another host, with times relative to the barrier.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RowOutcome {
+    times: [Option<u64>; 2],
+    epoch: u64,
+    content: u64,
+}
+
 impl RowResult {
+    pub(crate) fn export(&self, barrier_nanoseconds: u64) -> RowOutcome {
+        let [start, end, epoch, content] = self.load_fields();
+        RowOutcome { times: [start, end].map(|time| time.checked_sub(barrier_nanoseconds)), epoch, content }
+    }
+
+    pub(crate) fn import(&self, outcome: RowOutcome, barrier_nanoseconds: u64) {
+        let [start, end] = outcome.times.map(|time| time.map_or(0, |time| time.saturating_add(barrier_nanoseconds)));
+        for (field, value) in self.get_fields().into_iter().zip([start, end, outcome.epoch, outcome.content]) {
+            field.store(value, Ordering::Relaxed);
+        }
+    }
+
+    fn get_fields(&self) -> [&AtomicU64; 4] {
+        [&self.start_nanoseconds, &self.end_nanoseconds, &self.epoch, &self.content]
+    }
+
+    fn load_fields(&self) -> [u64; 4] {
+        self.get_fields().map(|field| field.load(Ordering::Relaxed))
+    }
+
     pub(crate) fn record_start(&self) {
         self.start_nanoseconds.store(read_clock(ClockId::Monotonic), Ordering::Relaxed);
     }
@@ -89,9 +131,7 @@ impl RowResult {
     }
 
     pub(crate) fn get_completion<'a>(&self, row: &'a Row) -> Option<Completion<'a>> {
-        let [start_nanoseconds, end_nanoseconds, epoch, content] =
-            [&self.start_nanoseconds, &self.end_nanoseconds, &self.epoch, &self.content]
-                .map(|field| field.load(Ordering::Relaxed));
+        let [start_nanoseconds, end_nanoseconds, epoch, content] = self.load_fields();
         (end_nanoseconds > 0).then_some(Completion {
             row,
             start_nanoseconds,
@@ -139,8 +179,8 @@ pub(crate) struct SharedMemory {
 }
 
 impl SharedMemory {
-    /// Creates the file. `phase_rows` yields the rows of each phase.
-    pub(crate) fn create_file(job: &Job, phase_rows: impl Iterator<Item = Vec<Row>>) -> Result<File> {
+    /// Creates the file.
+    pub(crate) fn create_file(job: &Job, trace: &Trace) -> Result<File> {
         let encoded_job = encode(job);
         let sections = Sections::new(job, encoded_job.len());
         let file = File::from(memfd_create("epochstore-bench", MemfdFlags::CLOEXEC)?);
@@ -149,7 +189,9 @@ impl SharedMemory {
         let mut bytes = unsafe { MmapMut::map_mut(&file)? };
         let header = [(encoded_job.len() as u64).as_bytes(), &encoded_job].concat();
         bytes[..header.len()].copy_from_slice(&header);
-        for (range, rows) in job.phase_rows.iter().zip(phase_rows) {
+        for (range, phase) in job.phase_rows.iter().zip(trace.phases.values()) {
+            let mut rows = phase.rows.clone();
+            rows.sort_unstable_by_key(|row| (row.rank % job.get_process_count(), row.rank, row.line));
             let rows = rows.as_bytes();
             bytes[sections.rows.start + range.start * size_of::<Row>()..][..rows.len()].copy_from_slice(rows);
         }
@@ -179,6 +221,20 @@ impl SharedMemory {
     pub(crate) fn get_rows(&self) -> &[Row] {
         <[Row]>::ref_from_bytes(&self.constants[self.sections.rows.clone()])
             .expect("the section is aligned and holds whole rows")
+    }
+
+    /// Returns the indexes of the rows that the workers `processes` run in a phase.
+    pub(crate) fn find_process_rows(&self, phase_index: usize, processes: Range<u32>) -> Range<usize> {
+        let phase_rows = self.job.phase_rows[phase_index].clone();
+        let find_start = |index| {
+            let rows = &self.get_rows()[phase_rows.clone()];
+            phase_rows.start + rows.partition_point(|row| row.rank % self.job.get_process_count() < index)
+        };
+        find_start(processes.start)..find_start(processes.end)
+    }
+
+    pub(crate) fn find_host_rows(&self, phase_index: usize, host_index: u32) -> Range<usize> {
+        self.find_process_rows(phase_index, self.job.get_host_processes(host_index))
     }
 
     pub(crate) fn get_sequence(&self) -> &[u8] {

@@ -150,6 +150,13 @@ impl Trace {
         self.phases.values().flat_map(|phase| &phase.rows)
     }
 
+    /// Returns a checksum of the rows, by which hosts recognize that they have different traces.
+    pub(crate) fn compute_digest(&self) -> u64 {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        self.phases.values().for_each(|phase| digest.update(phase.rows.as_bytes()));
+        digest.finalize()
+    }
+
     /// Returns whether a replay changes the container.
     pub(crate) fn has_updates(&self) -> bool {
         self.phases.values().any(|phase| !phase.controls.is_empty() || phase.rows.iter().any(Row::is_write))

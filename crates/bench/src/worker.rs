@@ -73,12 +73,7 @@ async fn run_phases(memory: &'static SharedMemory, process_index: u32) -> Result
 }
 
 fn find_own_rows(memory: &SharedMemory, phase_index: usize, process_index: u32) -> Range<usize> {
-    let phase_rows = memory.job.phase_rows[phase_index].clone();
-    let find_start = |index| {
-        let rows = &memory.get_rows()[phase_rows.clone()];
-        phase_rows.start + rows.partition_point(|row| row.rank % memory.job.process_count < index)
-    };
-    find_start(process_index)..find_start(process_index + 1)
+    memory.find_process_rows(phase_index, process_index..process_index + 1)
 }
 
 fn locate_payload(memory: &SharedMemory, row_index: usize) -> Range<usize> {

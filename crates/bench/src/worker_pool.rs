@@ -33,13 +33,13 @@ impl<'a> WorkerPool<'a> {
         let barrier = File::from(eventfd(0, EventfdFlags::CLOEXEC)?);
         let mut workers =
             Self { memory, barrier, children: Vec::new(), next_polled_index: 0, last_poll_time: Instant::now() };
-        let (process_count, busy_count) = (memory.job.process_count, &memory.get_counters().busy_worker_count);
+        let (process_count, busy_count) = (memory.job.host_process_count, &memory.get_counters().busy_worker_count);
         busy_count.store(process_count, Ordering::Release);
-        for index in 0..process_count {
+        for index in memory.job.get_host_processes(memory.job.host_index) {
             let mut command = Command::new(&executable);
             command.args(["bench", "worker", &index.to_string()]);
             let child = command.stdin(memory_file.try_clone()?).stdout(workers.barrier.try_clone()?).spawn();
-            workers.children.push(child.with_context(|| format!("cannot start worker {index} of {process_count}"))?);
+            workers.children.push(child.with_context(|| format!("cannot start worker {index}"))?);
             progress.inc(1);
         }
         workers.wait_for_counter(busy_count, || Ok(POLL_INTERVAL))?;
@@ -49,7 +49,12 @@ impl<'a> WorkerPool<'a> {
     /// Lets all workers run the phase with this index.
     pub(crate) fn release_phase(&mut self, phase_index: usize) -> Result<()> {
         let counters = self.memory.get_counters();
-        counters.busy_worker_count.store(self.memory.job.process_count, Ordering::Relaxed);
+        let rows = &self.memory.get_rows()[self.memory.find_host_rows(phase_index, self.memory.job.host_index)];
+        counters.pending_write_count.store(rows.iter().filter(|row| row.is_write()).count() as u32, Ordering::Relaxed);
+        for counter in [&counters.write_bytes, &counters.read_bytes, &counters.cpu_nanoseconds] {
+            counter.store(0, Ordering::Relaxed);
+        }
+        counters.busy_worker_count.store(self.memory.job.host_process_count, Ordering::Relaxed);
         counters.released_phase.store(phase_index as u64 + 1, Ordering::Release);
         Ok(self.barrier.write_all(&1u64.to_ne_bytes())?)
     }

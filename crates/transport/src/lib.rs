@@ -30,4 +30,4 @@ pub use frame::Payload;
 pub use pool_file::{PoolFile, write_private_file};
 pub use responder::Responder;
 pub use server::{Service, serve};
-pub use socket::{bind_listener, raise_open_file_limit};
+pub use socket::{bind_listener, configure_stream, raise_open_file_limit};

@@ -44,7 +44,8 @@ pub(crate) fn get_open_file_limit() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize
 }
 
-pub(crate) fn configure_stream(stream: &TcpStream) -> Result<()> {
+/// Sets the socket options of every connection.
+pub fn configure_stream(stream: &TcpStream) -> Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true).map_err(convert_io_error)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);

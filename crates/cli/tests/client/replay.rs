@@ -1,7 +1,7 @@
 //! `epochstore bench replay` against a real pool.
 
 use std::fmt::Write;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use epochstore_client::{Blocking, PoolFile, ReadPosition};
 use epochstore_local_cluster::LocalCluster;
@@ -94,4 +94,44 @@ fn killed_or_paused_server_causes_no_error() {
         assert_eq!(report["verified_bytes"], 400 * 99_999);
         assert!(report["phases"][0]["fault"].as_str().unwrap().starts_with(expected), "{report}");
     }
+}
+
+/// Runs `bench ARGUMENTS` as each of three hosts, and returns their outputs.
+fn run_on_three_hosts(cluster: &LocalCluster, arguments: &[&str]) -> Vec<Output> {
+    let start_host = |index: usize| {
+        let mut command = Command::new(crate::BINARY);
+        command.env("EPOCHSTORE_POOL", cluster.get_pool_path()).arg("bench").args(arguments);
+        command.args(["--host-count=3", "--job=test", "--host-timeout=20", &format!("--host-index={index}")]);
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    Vec::from_iter((0..3).map(start_host)).into_iter().map(|child| child.wait_with_output().unwrap()).collect()
+}
+
+#[test]
+fn several_hosts_give_one_verified_result() {
+    let cluster = start_cluster(6);
+    let (rows, read_bytes) = generate_overlapping_rows();
+    let trace = cluster.get_directory().join("trace.csv");
+    std::fs::write(&trace, format!("phase,rank,op,array,offset,length,snapshot\n{rows}")).unwrap();
+    let arguments = ["replay", trace.to_str().unwrap(), "--json", "--processes=2", "--queue-depth=4"];
+    let outputs = run_on_three_hosts(&cluster, &arguments);
+    let report = parse_report(&outputs[0], true);
+    let keys = ["host_count", "process_count", "verified_bytes", "mismatch_count", "error_count"];
+    assert_eq!(keys.map(|key| report[key].as_u64().unwrap()), [3, 6, read_bytes, 0, 0]);
+    assert!(outputs[1..].iter().all(|output| output.status.success() && output.stdout.is_empty()), "{outputs:?}");
+}
+
+#[test]
+fn network_measurement_counts_the_streams_of_all_hosts() {
+    let cluster = start_cluster(5);
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut sink = Command::new(crate::BINARY).args(["bench", "sink", &format!("--listen={address}")]).spawn().unwrap();
+    while std::net::TcpStream::connect(address).is_err() && sink.try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    let arguments = ["network", "--streams=2", "--stream-size=1000001", &format!("--port={}", address.port())];
+    let outputs = run_on_three_hosts(&cluster, &arguments);
+    sink.kill().unwrap();
+    sink.wait().unwrap();
+    assert_eq!(parse_report(&outputs[0], true)["received_bytes"], 6_000_006);
 }
