@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     ContainerId, ContainerRecord, Epoch, Error, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest,
-    Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus, VOTER_COUNT,
+    Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus, TargetSpace,
+    VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -197,6 +198,7 @@ fn aggregate_status(
         map_version: map.version.0,
         group_count: map.parameters.group_count.into(),
         slow_servers: find_slow_servers(reports),
+        available_bytes: TargetSpace::sum_available_bytes(reports.iter().flat_map(|report| &report.target_spaces)),
         ..PoolStatus::default()
     };
     let latest_version = service.as_ref().map_or(map.version, |service| service.map_version.max(map.version));
@@ -257,7 +259,6 @@ impl PoolStatus {
     fn add_server_counters(&mut self, report: &ServerStatus) {
         self.stored_bytes += report.storage.stored_bytes;
         self.used_bytes += report.storage.used_bytes;
-        self.available_bytes = self.available_bytes.saturating_add(report.storage.available_bytes);
         self.device_write_bytes += report.storage.device_write_bytes;
         self.device_read_bytes += report.storage.device_read_bytes;
         self.sync_count += report.storage.sync_count;
@@ -344,6 +345,7 @@ mod tests {
             storage: StorageStatus { commit_latency_microseconds: 20_000, ..Default::default() },
             maintenance: MaintenanceStatus::default(),
             metrics_address: Default::default(),
+            target_spaces: Vec::new(),
             groups: vec![GroupStatus { group: GroupId(index), containers: vec![usage], ..Default::default() }],
         });
         (map.clone(), reports.collect())
@@ -374,6 +376,28 @@ mod tests {
         let status = aggregate_with_service(&map, &reports[..5]);
         assert_eq!((status.tolerated_failure_count, status.unserved_group_count), (0, 1));
         assert_eq!(status.unresponsive_servers, [ServerId(5)]);
+    }
+
+    #[test]
+    fn incomplete_voter_set_needs_the_quorum_of_the_full_one() {
+        let (map, reports) = make_pool();
+        for (voter_count, expected_count) in [(3, 0), (4, 1), (5, 2)] {
+            let voters = (0..voter_count).map(ServerId).collect();
+            let service = ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION };
+            assert_eq!(aggregate_status(&map, &reports, Some(service), &[]).tolerated_failure_count, expected_count);
+        }
+    }
+
+    #[test]
+    fn free_space_of_a_shared_file_system_is_counted_once() {
+        let (map, mut reports) = make_pool();
+        // Three servers compete for 100 bytes. Two have a capacity of 10 bytes each on another file system.
+        for (report, (file_system, available_bytes)) in
+            reports.iter_mut().zip([(1, 90), (1, 90), (1, 90), (2, 10), (2, 10), (3, 90)])
+        {
+            report.target_spaces = vec![TargetSpace { file_system, file_system_free_bytes: 100, available_bytes }];
+        }
+        assert_eq!(aggregate_with_service(&map, &reports).available_bytes, 100 + 20 + 90);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, Result};
+use epochstore_protocol::{Epoch, Error, Result, VOTER_COUNT};
 
 use crate::support::RetryTimer;
 use crate::{ContainerSpace, Pool, PoolStatus};
@@ -19,6 +19,19 @@ impl Pool {
                 return Some(format!("{} of {server_count_min} servers are up", status.servers_up));
             }
             find_serving_obstacle(status)
+        })
+        .await
+    }
+
+    /// Returns once the pool serves, no server is `Down`, and the pool service has all its voters.
+    pub async fn wait_until_all_up(&self, timeout: Duration) -> Result<PoolStatus> {
+        self.poll_status(timeout, |status| {
+            find_serving_obstacle(status).or_else(|| {
+                describe_first_count([
+                    (status.servers_down as u64, "servers are down"),
+                    (VOTER_COUNT.saturating_sub(status.service_voters.len()) as u64, "voters are missing"),
+                ])
+            })
         })
         .await
     }

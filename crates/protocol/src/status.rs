@@ -25,6 +25,31 @@ pub struct StorageStatus {
     pub commit_latency_microseconds: u64,
 }
 
+/// The space of one target, which other targets and servers on its file system compete for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetSpace {
+    /// Equal for the targets that share a file system.
+    pub file_system: u64,
+    /// The free bytes of that file system.
+    pub file_system_free_bytes: u64,
+    /// Bytes that this target could still use if it were alone.
+    pub available_bytes: u64,
+}
+
+impl TargetSpace {
+    /// Returns the bytes that `targets` can still use together, counting each file system's free space once.
+    pub fn sum_available_bytes<'a>(targets: impl IntoIterator<Item = &'a Self>) -> u64 {
+        let mut file_systems = std::collections::BTreeMap::<u64, (u64, u64)>::new();
+        for target in targets {
+            let (sum, limit) = file_systems.entry(target.file_system).or_default();
+            *sum = sum.saturating_add(target.available_bytes);
+            // A target's own free segments can take it above the file system's free space.
+            *limit = (*limit).max(target.file_system_free_bytes).max(target.available_bytes);
+        }
+        file_systems.into_values().fold(0, |total, (sum, limit)| total.saturating_add(sum.min(limit)))
+    }
+}
+
 /// One container's share of a group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContainerUsage {
@@ -89,6 +114,8 @@ pub struct ServerStatus {
     pub map_version: MapVersion,
     /// The sum over its targets.
     pub storage: StorageStatus,
+    /// The space of each target.
+    pub target_spaces: Vec<TargetSpace>,
     /// Its background work.
     pub maintenance: MaintenanceStatus,
     /// The groups that it leads and serves under `map_version`.

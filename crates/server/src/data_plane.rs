@@ -6,11 +6,14 @@ use std::sync::Arc;
 use epochstore_group::{GroupHost, HostOptions};
 use epochstore_maintenance::{DEFAULT_SCRUB_INTERVAL, Maintenance, MaintenanceOptions};
 use epochstore_pool::PoolNode;
-use epochstore_protocol::{MapVersion, RecoveredReplica, Result, ServerInstance, ServerStatus, StorageStatus};
+use epochstore_protocol::{
+    MapVersion, RecoveredReplica, Result, ServerInstance, ServerStatus, StorageStatus, TargetSpace,
+};
 use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Credential};
 
+use crate::file_system::FileSystem;
 use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
 use crate::group_hosts::LocalHosts;
 use crate::view::PoolView;
@@ -22,6 +25,7 @@ pub(crate) struct DataPlane {
     pub(crate) targets: Vec<Target>,
     pub(crate) hosts: Arc<LocalHosts>,
     pub(crate) maintenance: Maintenance,
+    file_systems: Vec<FileSystem>,
     metrics_address: SocketAddr,
 }
 
@@ -31,6 +35,7 @@ impl DataPlane {
         node: PoolNode,
         credential: Credential,
         recovered_targets: Vec<(Target, Vec<RecoveredReplica>)>,
+        file_systems: Vec<FileSystem>,
         metrics_address: SocketAddr,
     ) -> Result<Self> {
         let instance = node.wait_for_registration().await?;
@@ -66,16 +71,23 @@ impl DataPlane {
         for ((handle, target), receiver) in hosts.0.iter().zip(&targets).zip(receivers) {
             tokio::spawn(GroupDriver::new(context.clone(), handle.clone(), target.clone()).run(receiver));
         }
-        Ok(Self { instance, view, targets, hosts, maintenance, metrics_address })
+        Ok(Self { instance, view, targets, hosts, maintenance, file_systems, metrics_address })
     }
 
     pub(crate) fn get_status(&self) -> ServerStatus {
+        let statuses: Vec<_> = self.targets.iter().map(Target::get_status).collect();
+        let target_spaces: Vec<_> = std::iter::zip(&self.file_systems, &statuses)
+            .map(|(file_system, status)| file_system.describe_space(status.available_bytes))
+            .collect();
+        let mut storage = statuses.into_iter().fold(StorageStatus::default(), combine_status);
+        storage.available_bytes = TargetSpace::sum_available_bytes(&target_spaces);
         ServerStatus {
             instance: self.instance,
             // Read before the groups, so that their state is at least as new as this version.
             map_version: self.view.get_placement().get_map().version,
             metrics_address: self.metrics_address.to_string(),
-            storage: self.targets.iter().map(Target::get_status).fold(StorageStatus::default(), combine_status),
+            storage,
+            target_spaces,
             maintenance: self.maintenance.get_status(),
             groups: self.maintenance.list_group_statuses(),
         }

@@ -5,6 +5,7 @@
 
 mod config;
 mod data_plane;
+mod file_system;
 mod group_driver;
 mod group_hosts;
 mod holder;

@@ -1,7 +1,8 @@
-//! The Prometheus endpoint. Every value is read from the server's status at scrape time, so the data path pays nothing.
+//! The Prometheus endpoint. Values are read at scrape time, so the data path pays only for counting requests.
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_protocol::{GroupStatus, PoolMap, ServerState, ServerStatus};
@@ -44,7 +45,7 @@ pub(crate) async fn serve_metrics(listener: TcpListener, service: Arc<ServerServ
 fn build_response(path: &str, service: &ServerService) -> Response<String> {
     let (status, body) = if path == "/metrics" {
         let state = service.get_data_plane().ok().map(|plane| (plane.get_status(), plane.view.get_placement()));
-        match encode_metrics(state.as_ref().map(|(status, placement)| (status, &**placement.get_map()))) {
+        match encode_metrics(service, state.as_ref().map(|(status, placement)| (status, &**placement.get_map()))) {
             Ok(text) => (StatusCode::OK, text),
             Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()),
         }
@@ -55,11 +56,16 @@ fn build_response(path: &str, service: &ServerService) -> Response<String> {
     response.expect("the status and the header are constants")
 }
 
-fn encode_metrics(state: Option<(&ServerStatus, &PoolMap)>) -> prometheus::Result<String> {
+fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMap)>) -> prometheus::Result<String> {
     let registry = Registry::new_custom(Some("epochstore".to_owned()), None)?;
     let registered = ("registered", "Whether this process has joined the pool.", f64::from(state.is_some()));
     let metrics = state.map(|(status, map)| list_metrics(status, map)).unwrap_or_default();
-    for (name, help, value) in metrics.into_iter().chain([registered]) {
+    let requests = [
+        ("requests_total", "Requests received from clients and servers.", &service.request_count),
+        ("pool_service_requests_total", "Requests received for the pool service.", &service.pool_request_count),
+    ];
+    let requests = requests.map(|(name, help, count)| (name, help, count.load(Ordering::Relaxed) as f64));
+    for (name, help, value) in metrics.into_iter().chain(requests).chain([registered]) {
         if name.ends_with("_total") {
             let counter = Counter::new(name, help)?;
             counter.inc_by(value);

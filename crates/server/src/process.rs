@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::ServerConfig;
 use crate::data_plane::DataPlane;
+use crate::file_system::FileSystem;
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
 
@@ -92,7 +93,9 @@ async fn serve_until_exit(
     tracing::info!(listen = %config.listen, %metrics_address, target_count = targets.len(), "listening");
 
     let start_data_plane = async {
-        let plane = DataPlane::start(node.clone(), key.credential, recovered_targets, metrics_address).await?;
+        let file_systems = config.directories.iter().map(|path| FileSystem::open(path)).collect::<Result<_>>()?;
+        let plane =
+            DataPlane::start(node.clone(), key.credential, recovered_targets, file_systems, metrics_address).await?;
         tracing::info!(server = %plane.instance.server, incarnation = %plane.instance.incarnation, "registered");
         service.set_data_plane(plane);
         Ok(())

@@ -1,6 +1,7 @@
 //! Dispatches authenticated and authorized requests.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use epochstore_pool::PoolNode;
@@ -21,11 +22,20 @@ pub(crate) struct ServerService {
     node: PoolNode,
     catalogs: watch::Receiver<Arc<Catalog>>,
     data_plane: SetOnce<DataPlane>,
+    pub(crate) request_count: AtomicU64,
+    /// Count of the requests for the pool service, from clients and from peers.
+    pub(crate) pool_request_count: AtomicU64,
 }
 
 impl ServerService {
     pub(crate) fn new(node: PoolNode) -> Self {
-        Self { catalogs: node.watch_catalog(), node, data_plane: SetOnce::new() }
+        Self {
+            catalogs: node.watch_catalog(),
+            node,
+            data_plane: SetOnce::new(),
+            request_count: 0.into(),
+            pool_request_count: 0.into(),
+        }
     }
 
     pub(crate) fn set_data_plane(&self, data_plane: DataPlane) {
@@ -56,6 +66,10 @@ fn respond_later(responder: Responder, work: impl Future<Output = Result<Respons
 
 impl Service for ServerService {
     async fn handle_request(&self, claims: &Claims, request: Request, payload: &[u8], responder: Responder) {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        if matches!(request, Request::Pool(_) | Request::PoolPeer(_)) {
+            self.pool_request_count.fetch_add(1, Ordering::Relaxed);
+        }
         match request {
             Request::Fragment { map_version, scope, request } => {
                 match self.admit_request(map_version, scope.group).await {

@@ -29,6 +29,10 @@ pub enum Command {
         /// A data directory on every server. Repeat it for each target
         #[arg(long = "data-dir", value_name = "DIR", default_value = "/var/lib/epochstore")]
         data_directories: Vec<PathBuf>,
+        /// Serve Prometheus metrics, without authentication, on this port of each server's interface
+        /// [default: a free loopback port]
+        #[arg(long, value_name = "PORT")]
+        metrics_port: Option<u16>,
         /// The servers. The default port is 7400, and the default fault domain is the host
         #[arg(required = true, value_name = "HOST[:PORT][@FAULT_DOMAIN]", value_delimiter = ',')]
         servers: Vec<ServerSpecification>,
@@ -112,8 +116,8 @@ impl ServerSpecification {
 
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
-        Command::Create { output_directory, data_directories, servers } => {
-            create_pool_files(&output_directory, &data_directories, &servers)
+        Command::Create { output_directory, data_directories, metrics_port, servers } => {
+            create_pool_files(&output_directory, &data_directories, metrics_port, &servers)
         }
         Command::Format { servers_file, group_count, timeout } => {
             let default_path = context.get_pool_path()?.with_file_name(SERVER_LIST_FILE_NAME);
@@ -141,7 +145,12 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     }
 }
 
-fn create_pool_files(directory: &Path, data_directories: &[PathBuf], servers: &[ServerSpecification]) -> Result<()> {
+fn create_pool_files(
+    directory: &Path,
+    data_directories: &[PathBuf],
+    metrics_port: Option<u16>,
+    servers: &[ServerSpecification],
+) -> Result<()> {
     ensure!(
         servers.len() >= SERVER_COUNT_MIN,
         "a pool needs at least {SERVER_COUNT_MIN} servers, got {}",
@@ -160,11 +169,16 @@ fn create_pool_files(directory: &Path, data_directories: &[PathBuf], servers: &[
         // Servers on one host cannot share a directory.
         let is_host_shared = servers.iter().filter(|other| other.host == server.host).count() > 1;
         let resolve = |path: &PathBuf| if is_host_shared { path.join(server.port.to_string()) } else { path.clone() };
-        let config = ServerConfig {
+        let mut config = ServerConfig {
             listen: server.get_listen_address(),
             advertise: Some(server.get_address()),
             ..ServerConfig::new(SERVER_KEY_FILE_NAME.into(), data_directories.iter().map(resolve).collect())
         };
+        if let Some(first_port) = metrics_port {
+            // Servers on one host get consecutive ports.
+            let offset = servers[..index].iter().filter(|other| other.host == server.host).count() as u16;
+            config.metrics_listen = SocketAddr::new(config.listen.ip(), first_port.saturating_add(offset));
+        }
         let path = directory.join(format!("server-{index}.toml"));
         config.save(&path)?;
         rows.push([server.get_address(), path.display().to_string()]);
@@ -231,7 +245,7 @@ mod tests {
     #[test]
     fn server_specifications_have_defaults_and_are_validated() {
         for (text, address, fault_domain, listen) in [
-            ("node1", "node1:7400", "node1", "0.0.0.0:7400"),
+            ("store1", "store1:7400", "store1", "0.0.0.0:7400"),
             ("127.0.0.2:9@rack-a", "127.0.0.2:9", "rack-a", "127.0.0.2:9"),
             ("[::1]", "[::1]:7400", "[::1]", "[::1]:7400"),
             ("localhost:9@", "localhost:9", "", "127.0.0.1:9"),

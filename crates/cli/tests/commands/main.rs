@@ -4,5 +4,6 @@ mod access;
 mod checkpoints;
 mod data;
 mod lifecycle;
+mod monitoring;
 mod support;
 mod usage;

@@ -1,0 +1,61 @@
+# Prometheus alert rules. They expect one scrape job per pool, with a name that starts with "epochstore".
+groups:
+  - name: epochstore
+    rules:
+      - alert: EpochstoreGroupsNotServed
+        expr: sum by (job) (epochstore_served_groups) < max by (job) (epochstore_pool_groups)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some groups of {{ $labels.job }} have no leader that Prometheus can scrape. Run `epochstore status`."
+      - alert: EpochstoreNoRedundancyLeft
+        expr: max by (job) (epochstore_missing_fragments_max) >= 2
+        labels: {severity: critical}
+        annotations:
+          summary: "A stripe of {{ $labels.job }} lacks {{ $value }} fragments. Do not stop another server."
+      - alert: EpochstoreServersDown
+        expr: max by (job) (epochstore_servers_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers of {{ $labels.job }} are down. Repair or exclude them."
+      - alert: EpochstoreServerNotScraped
+        expr: up{job=~"epochstore.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve metrics."
+      - alert: EpochstoreServerNotRegistered
+        expr: epochstore_registered == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but has not joined its pool. Read its log."
+      - alert: EpochstoreRebuildStalled
+        expr: >-
+          sum by (job) (epochstore_degraded_stripes) > 0
+          and sum by (job) (rate(epochstore_rebuilt_stripes_total[10m])) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stripes of {{ $labels.job }} are degraded, and none is being rebuilt."
+      - alert: EpochstoreSpaceLow
+        expr: epochstore_available_bytes / (epochstore_available_bytes + epochstore_used_bytes) < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
+      - alert: EpochstoreSlowDisk
+        expr: >-
+          epochstore_commit_latency_seconds > 0.05
+          and epochstore_commit_latency_seconds
+          > on (job) group_left () 5 * quantile by (job) (0.5, epochstore_commit_latency_seconds)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} commits over 5 times more slowly than the median server."
+      - alert: EpochstoreCorruptFragments
+        expr: increase(epochstore_corrupt_fragments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt fragments. Rebuild repairs them; check the disks."
