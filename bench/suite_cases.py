@@ -15,6 +15,8 @@ class Row:
     name: str
     phases: tuple[int, ...]
     limit: Limit = "write_new"
+    # Stored bytes per user byte, which divides a write limit. 16+2 coding stores 18 bytes for every 16.
+    coding_overhead: float = 1.125
 
     def get_operation(self) -> str:
         return "read" if self.limit == "read" else "write"
@@ -45,6 +47,20 @@ def make_checkpoint_case(
     )
 
 
+def make_untidy_case(name: str, trace_arguments: str) -> Case:
+    rows = (Row(name, (0,)), Row(f"{name} restart", (1,), "read"))
+    return Case(rows, trace_arguments, trace_generator="make_untidy_trace.py")
+
+
+def make_target_case(name: str, target_count: int) -> Case:
+    """Return a case on the smallest pool, so that each server gets a large share of the load. It stores 3+2 stripes."""
+    return Case(
+        rows=(Row(name, (0,), coding_overhead=5 / 3),),
+        trace_arguments="--checkpoints 1 --bytes 4GiB",
+        cluster_arguments=f"--servers 5 --targets {target_count}",
+    )
+
+
 CASES: dict[str, Case] = {
     "standard": Case(
         rows=(
@@ -71,6 +87,13 @@ CASES: dict[str, Case] = {
     "deep-queue": make_checkpoint_case("deep-queue", replay_arguments="--queue-depth 8"),
     "processes": make_checkpoint_case("processes", replay_arguments="--processes 8000"),
     "one-rank": make_checkpoint_case("one-rank", "--ranks 1", "--queue-depth 256"),
+    "targets-1": make_target_case("targets-1", 1),
+    "targets-4": make_target_case("targets-4", 4),
+    "mixed-sizes": make_untidy_case("mixed-sizes", "--ranks 500 --min-piece 8 --max-piece 64MiB"),
+    "tiny-pieces": make_untidy_case("tiny-pieces", "--bytes 1GiB --min-piece 8 --max-piece 64KiB"),
+    "uneven-ranks": make_untidy_case("uneven-ranks", "--rank-skew 1"),
+    "many-arrays": make_untidy_case("many-arrays", "--arrays 5000"),
+    "hot-array": make_untidy_case("hot-array", "--arrays 1 --hot-bytes 64MiB"),
     "servers-1000": make_checkpoint_case("servers-1000", cluster_arguments="--servers 1000"),
     "ranks-40000": make_checkpoint_case(
         "ranks-40000", "--ranks 40000 --max-piece 512KiB", cluster_arguments="--servers 512"

@@ -10,9 +10,6 @@ from pathlib import Path
 from suite_cases import Row
 from suite_systems import GIBIBYTE, Phase
 
-# 16+2 coding stores 18 bytes for every 16.
-CODING_OVERHEAD = 1.125
-
 
 @dataclass(frozen=True)
 class Sample:
@@ -57,7 +54,7 @@ def compute_sample(row: Row, system: str, phases: list[Phase], disks: list[dict[
         return sum_field(name) / divisor if name in selected[0] else None
 
     byte_count, seconds = sum_field(f"{operation}_bytes"), sum_field(f"{operation}_seconds")
-    overhead = CODING_OVERHEAD if operation == "write" else 1
+    overhead = row.coding_overhead if operation == "write" else 1
     return Sample(
         row=row.name,
         system=system,

@@ -3,6 +3,7 @@
 //! A server has a data runtime with one thread per target, the pool service's control thread, and each target's disk
 //! threads. Connections, group drivers and background work are tasks of the data runtime.
 
+mod coalescing;
 mod config;
 mod data_plane;
 mod file_system;

@@ -11,6 +11,7 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::ServerConfig;
+use crate::coalescing::coalesce_wakeups;
 use crate::data_plane::DataPlane;
 use crate::file_system::FileSystem;
 use crate::metrics::serve_metrics;
@@ -40,6 +41,8 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
+    let targets: Vec<Target> = recovered_targets.iter().map(|(target, _)| target.clone()).collect();
+    builder.on_thread_park(move || coalesce_wakeups(&targets));
     let runtime = builder.worker_threads(config.directories.len()).max_blocking_threads(1).enable_all().build();
     let runtime = runtime.map_err(|error| Error::Io(format!("cannot start the data runtime: {error}")))?;
     let result = runtime.block_on(serve_until_exit(config, key, recovered_targets));

@@ -55,6 +55,8 @@ pub struct Shared {
     /// Since when the writer has had work without completing any.
     pub busy_since: Mutex<Option<Instant>>,
     pub commit_latency_microseconds: AtomicU64,
+    /// How long the commit in progress is expected to take, or zero unless it has fragments.
+    pub expected_commit_microseconds: AtomicU64,
     pub failure: watch::Sender<Option<Error>>,
     capacity_bytes: Option<u64>,
     file_system: Mutex<(Instant, FileSystemSpace)>,
@@ -82,6 +84,7 @@ impl Shared {
             is_new_segment_requested: AtomicBool::new(false),
             busy_since: Mutex::new(None),
             commit_latency_microseconds: AtomicU64::new(0),
+            expected_commit_microseconds: AtomicU64::new(0),
             failure: watch::Sender::new(None),
             capacity_bytes,
         })

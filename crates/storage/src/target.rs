@@ -269,6 +269,11 @@ impl Target {
         self.shared.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
+    /// Returns the expected duration of the commit in progress, or zero unless fragments are being written.
+    pub fn get_expected_commit_duration(&self) -> Duration {
+        Duration::from_micros(self.shared.expected_commit_microseconds.load(Ordering::Relaxed))
+    }
+
     /// Returns the failed write or `fdatasync` that stopped the target. Reads still work afterwards.
     pub fn get_failure(&self) -> Option<Error> {
         self.shared.failure.borrow().clone()

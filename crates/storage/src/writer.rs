@@ -41,6 +41,7 @@ pub struct Writer {
     /// The permits of the staging budget, available and acquired.
     staging_bytes: usize,
     last_commit_at: Instant,
+    last_commit_microseconds: u64,
 }
 
 impl Writer {
@@ -55,6 +56,7 @@ impl Writer {
             demand: BufferDemand::new(),
             staging_bytes: STAGING_BYTES_MIN,
             last_commit_at: Instant::now(),
+            last_commit_microseconds: 0,
         }
     }
 
@@ -87,6 +89,7 @@ impl Writer {
             let is_closing = self.collect_work();
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             let has_work = self.has_work() || self.shared.is_new_segment_requested.load(Ordering::Relaxed);
+            self.publish_expected_duration();
             let is_blocked = has_work && !self.commit_batch()?;
             let now = Instant::now();
             if is_closing && (is_blocked || !has_work) {
@@ -120,6 +123,13 @@ impl Writer {
             self.backlog.push_back(staged);
         }
         queues.is_closing
+    }
+
+    /// One slow commit does not raise the estimate, and one fast commit lowers it at once.
+    fn publish_expected_duration(&self) {
+        let average = self.shared.commit_latency_microseconds.load(Ordering::Relaxed);
+        let expected = if self.backlog.is_empty() { 0 } else { average.min(self.last_commit_microseconds) };
+        self.shared.expected_commit_microseconds.store(expected, Ordering::Relaxed);
     }
 
     fn has_work(&self) -> bool {
@@ -172,6 +182,8 @@ impl Writer {
         if batch.has_entries() || is_first_batch {
             self.write_batch(&mut batch)?;
         }
+        // Callers must not expect a further wait when they get their callbacks.
+        self.shared.expected_commit_microseconds.store(0, Ordering::Relaxed);
         batch.replica_callbacks.into_iter().for_each(|callback| callback());
         batch.staged_counts.into_iter().for_each(|count| self.complete_fragments(count, &Ok(())));
         self.shared.space_changed.notify_waiters();
@@ -210,6 +222,7 @@ impl Writer {
 
         self.last_commit_at = Instant::now();
         let sample = (self.last_commit_at - started_at).as_micros() as u64;
+        self.last_commit_microseconds = sample;
         let average = match self.shared.commit_latency_microseconds.load(Ordering::Relaxed) {
             0 => sample,
             average => (average * (LATENCY_SAMPLE_COUNT - 1) + sample) / LATENCY_SAMPLE_COUNT,
