@@ -1,0 +1,150 @@
+//! Values of any size with range reads, for the Zarr store.
+//!
+//! A blob is one dkey: a header with its length, and parts of a fixed size as single values. So replacing it is one
+//! atomic commit in one group, a range read fetches only its parts, and the dkeys are the listing.
+
+use std::ops::Range;
+
+use epochstore_client::{Bytes, Error, Object, ReadPosition, Result};
+use epochstore_protocol::{decode, encode};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::buffer::share_bytes;
+use crate::convert::Position;
+use crate::runtime::{ProcessLocal, block_on};
+
+/// The first field of the header. It determines `PART_BYTES`.
+const FORMAT_VERSION: u8 = 1;
+/// `journal/python-binding.md` has the measurements.
+const PART_BYTES: usize = 256 << 10;
+/// The akey of a part is its index, in 8 big-endian bytes.
+const HEADER_AKEY: &[u8] = b"header";
+/// Upper bound of the parts that a read requests before it knows the length.
+const SPECULATIVE_PART_COUNT_MAX: usize = 64;
+/// Upper bound of the lookups of one read, which repeats when a concurrent writer changes the length.
+const LOOKUP_COUNT_MAX: usize = 64;
+
+/// The bounds of a Python slice: a negative `start` counts from the end, and both are clipped to the length.
+#[derive(Clone, Copy)]
+struct Bounds {
+    start: isize,
+    stop: Option<usize>,
+}
+
+impl Bounds {
+    fn resolve(self, length: usize) -> Range<usize> {
+        let start = usize::try_from(self.start).unwrap_or(length.saturating_add_signed(self.start)).min(length);
+        start..self.stop.unwrap_or(length).clamp(start, length)
+    }
+}
+
+fn find_parts(range: &Range<usize>) -> Range<usize> {
+    if range.is_empty() { 0..0 } else { range.start / PART_BYTES..range.end.div_ceil(PART_BYTES) }
+}
+
+fn format_part_akey(index: usize) -> [u8; 8] {
+    (index as u64).to_be_bytes()
+}
+
+#[pyclass(frozen, name = "BlobStore")]
+pub(crate) struct NativeBlobStore(ProcessLocal<Object>);
+
+impl NativeBlobStore {
+    pub(crate) fn new(object: Object) -> Self {
+        Self(object.into())
+    }
+
+    /// Returns the length and the slices within `bounds`. Each lookup reads the header and the parts at one epoch.
+    async fn read_blob(
+        &self,
+        key: &[u8],
+        bounds: Bounds,
+        position: &ReadPosition,
+    ) -> Result<Option<(usize, Vec<Bytes>)>> {
+        let report_malformed =
+            |cause: &str| Error::Malformed(format!("Zarr key {:?} {cause}", String::from_utf8_lossy(key)));
+        let mut parts = if bounds.start < 0 { 0..0 } else { find_parts(&bounds.resolve(isize::MAX as usize)) };
+        parts.end = parts.end.min(parts.start + SPECULATIVE_PART_COUNT_MAX);
+        for _ in 0..LOOKUP_COUNT_MAX {
+            let part_akeys: Vec<_> = parts.clone().map(format_part_akey).collect();
+            let keys: Vec<_> = part_akeys.iter().map(|akey| (key, &akey[..])).chain([(key, HEADER_AKEY)]).collect();
+            let mut values = self.0.get_many(&keys, position).await?.value;
+            let Some(header) = values.pop().flatten() else { return Ok(None) };
+            let (FORMAT_VERSION, length) = decode::<(u8, usize)>(&header.value)? else {
+                return Err(report_malformed("has an unknown format version"));
+            };
+            let range = bounds.resolve(length);
+            let required_parts = find_parts(&range);
+            if !required_parts.is_empty() && (required_parts.start < parts.start || required_parts.end > parts.end) {
+                parts = required_parts;
+                continue;
+            }
+            let slice_part = |index: usize| {
+                let (offset, part) = (index * PART_BYTES, values[index - parts.start].as_ref());
+                let part = part.filter(|part| part.value.len() == PART_BYTES.min(length - offset));
+                let part = part.ok_or_else(|| report_malformed(&format!("lacks part {index} of {length} bytes")))?;
+                Ok(part.value.slice(range.start.saturating_sub(offset)..PART_BYTES.min(range.end - offset)))
+            };
+            return Ok(Some((length, required_parts.map(slice_part).collect::<Result<_>>()?)));
+        }
+        Err(Error::Unavailable(format!(
+            "Zarr key {:?} changes its length during every read",
+            String::from_utf8_lossy(key)
+        )))
+    }
+}
+
+#[pymethods]
+impl NativeBlobStore {
+    fn put(&self, key: &[u8], value: &Bound<'_, PyAny>, is_exclusive: bool) -> PyResult<()> {
+        let bytes = share_bytes(value)?;
+        block_on(value.py(), async || {
+            let object: &Object = &self.0;
+            let mut batch = object.get_container().begin_batch();
+            if is_exclusive {
+                batch.require_value(object, key, HEADER_AKEY, None)?;
+            }
+            batch.punch_dkey(object, key)?.put_value(
+                object,
+                key,
+                HEADER_AKEY,
+                encode(&(FORMAT_VERSION, bytes.len())),
+            )?;
+            for (index, part) in bytes.chunks(PART_BYTES).enumerate() {
+                batch.put_value(object, key, &format_part_akey(index), bytes.slice_ref(part))?;
+            }
+            batch.commit().await.map(drop)
+        })
+    }
+
+    /// Returns the blob's length and its bytes `[start:stop]`.
+    fn get(
+        &self,
+        py: Python<'_>,
+        key: &[u8],
+        start: isize,
+        stop: Option<usize>,
+        position: Position,
+    ) -> PyResult<Option<(usize, Py<PyBytes>)>> {
+        let blob = block_on(py, async || self.read_blob(key, Bounds { start, stop }, &position.into()).await)?;
+        let Some((length, slices)) = blob else { return Ok(None) };
+        let bytes = PyBytes::new_with(py, slices.iter().map(Bytes::len).sum(), |mut buffer| {
+            py.detach(|| {
+                for slice in slices {
+                    buffer.split_off_mut(..slice.len()).expect("the lengths add up").copy_from_slice(&slice);
+                }
+            });
+            Ok(())
+        })?;
+        Ok(Some((length, bytes.unbind())))
+    }
+
+    fn delete(&self, py: Python<'_>, keys: Vec<Vec<u8>>) -> PyResult<()> {
+        block_on(py, async || {
+            let mut batch = self.0.get_container().begin_batch();
+            keys.iter().try_for_each(|key| batch.punch_dkey(&self.0, key).map(drop))?;
+            batch.commit().await.map(drop)
+        })
+    }
+}

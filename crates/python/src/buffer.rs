@@ -1,0 +1,111 @@
+//! Access to the memory of Python objects while the GIL is released.
+//!
+//! An export of the buffer protocol keeps the memory allocated. As with NumPy's own functions, the caller must not
+//! modify a buffer from another thread during a call.
+
+use std::ptr::NonNull;
+
+use epochstore_client::{Bytes, Selection};
+use epochstore_dataset::MemoryLayout;
+use pyo3::buffer::{PyBuffer, PyUntypedBuffer};
+use pyo3::exceptions::PyBufferError;
+use pyo3::prelude::*;
+use pyo3::types::PyMemoryView;
+
+/// The bytes from the lowest to the highest element of an exported buffer.
+pub(crate) struct Memory {
+    /// Holds the export. Any thread can drop it without waiting for the GIL, which is not true of a `PyBuffer`.
+    _view: Py<PyMemoryView>,
+    bytes: NonNull<[u8]>,
+    /// The offset of the element whose indexes are all 0.
+    offset: usize,
+    strides: Vec<isize>,
+    is_contiguous: bool,
+    is_writable: bool,
+}
+
+// SAFETY: `bytes` stays valid in any thread for as long as `_view` exists.
+unsafe impl Send for Memory {}
+// SAFETY: shared references only read.
+unsafe impl Sync for Memory {}
+
+impl Memory {
+    /// Exports a buffer with any strides.
+    pub(crate) fn export_strided(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let view = PyMemoryView::from(object)?;
+        let buffer = PyUntypedBuffer::get(&view)?;
+        if buffer.suboffsets().is_some() {
+            return Err(PyBufferError::new_err("a buffer with suboffsets is not supported"));
+        }
+        let (mut offset, mut byte_count) = (0, buffer.item_size());
+        for (&length, &stride) in buffer.shape().iter().zip(buffer.strides()) {
+            let distance = length.saturating_sub(1) * stride.unsigned_abs();
+            byte_count += distance;
+            offset += if stride < 0 { distance } else { 0 };
+        }
+        let bytes = match NonNull::new(buffer.buf_ptr().cast::<u8>().wrapping_sub(offset)) {
+            Some(start) if buffer.len_bytes() > 0 => NonNull::slice_from_raw_parts(start, byte_count),
+            _ => NonNull::slice_from_raw_parts(NonNull::dangling(), 0),
+        };
+        let (is_contiguous, is_writable) = (buffer.is_c_contiguous(), !buffer.readonly());
+        Ok(Self { _view: view.unbind(), bytes, offset, strides: buffer.strides().to_vec(), is_contiguous, is_writable })
+    }
+
+    /// Exports a buffer that is contiguous in row-major order.
+    pub(crate) fn export_contiguous(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let memory = Self::export_strided(object)?;
+        if memory.is_contiguous { Ok(memory) } else { Err(PyBufferError::new_err("the buffer must be C-contiguous")) }
+    }
+
+    /// Returns the layout of the first `dimension_count` dimensions. A scalar arrives with one dimension of length 1.
+    pub(crate) fn get_layout(&self, dimension_count: usize) -> MemoryLayout {
+        MemoryLayout::Strided {
+            offset: self.offset,
+            strides: self.strides.iter().copied().take(dimension_count).collect(),
+        }
+    }
+
+    pub(crate) fn get_mutable_bytes(&mut self) -> PyResult<&mut [u8]> {
+        if !self.is_writable {
+            return Err(PyBufferError::new_err("the buffer must be writable"));
+        }
+        // SAFETY: the export is writable, and outlives the slice.
+        Ok(unsafe { self.bytes.as_mut() })
+    }
+}
+
+impl AsRef<[u8]> for Memory {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: the export outlives the slice.
+        unsafe { self.bytes.as_ref() }
+    }
+}
+
+/// Returns the bytes of a contiguous buffer without a copy.
+pub(crate) fn share_bytes(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+    Memory::export_contiguous(object).map(Bytes::from_owner)
+}
+
+/// Boxes, from a `uint64` array of shape `(box_count, 2, dimension_count)` that holds each one's start and count.
+pub(crate) struct Boxes {
+    numbers: Vec<u64>,
+    box_count: usize,
+    dimension_count: usize,
+}
+
+impl Boxes {
+    pub(crate) fn import(array: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let buffer = PyBuffer::<u64>::get(array)?;
+        match *buffer.shape() {
+            [box_count, 2, dimension_count] => {
+                Ok(Self { numbers: buffer.to_vec(array.py())?, box_count, dimension_count })
+            }
+            ref shape => Err(PyBufferError::new_err(format!("boxes have shape {shape:?}, not (n, 2, ndim)"))),
+        }
+    }
+
+    pub(crate) fn build_selections(&self) -> Vec<Selection> {
+        let get_row = |index: usize| &self.numbers[index * self.dimension_count..][..self.dimension_count];
+        (0..self.box_count).map(|index| Selection::new(get_row(2 * index), get_row(2 * index + 1))).collect()
+    }
+}

@@ -1,0 +1,35 @@
+//! The extension module `epochstore._native`: blocking calls of the client and dataset crates, with the GIL released.
+//!
+//! It exchanges only tuples, bytes and buffers. The public classes, NumPy indexing and pickling are in
+//! `python/epochstore`, and `_native.pyi` there declares these signatures.
+
+#![cfg(feature = "extension")]
+
+mod array;
+mod blob;
+mod buffer;
+mod container;
+mod convert;
+mod object;
+mod pool;
+mod reader;
+mod runtime;
+mod writer;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        array::NativeArray,
+        blob::NativeBlobStore,
+        container::NativeContainer,
+        object::NativeObject,
+        pool::NativePool,
+        reader::{NativeReader, NativeVariableReader},
+        runtime::NativeTask,
+        writer::{NativeVariableWriter, NativeWriter},
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

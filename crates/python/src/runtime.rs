@@ -1,0 +1,153 @@
+//! Runs asynchronous calls for Python threads, in a way that survives signals and `fork`.
+//!
+//! Each process has one runtime, which is never shut down, so an exit waits for nothing. A forked child starts a runtime
+//! of its own, and neither uses nor drops anything that belongs to its parent's.
+
+use std::mem::ManuallyDrop;
+use std::ops::Deref;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+use std::{process, ptr};
+
+use epochstore_client::{Error, Result};
+use epochstore_dataset::CheckpointInfo;
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+
+use crate::convert::{InfoTuple, convert_error, export_info};
+
+/// Upper bound of the runtime's threads. `journal/python-binding.md` has the measurements.
+const WORKER_COUNT_MAX: usize = 4;
+/// How often a blocked call runs Python's signal handlers.
+const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A value that only the process which created it may use or drop.
+///
+/// In a forked child, a drop could wait for a lock whose holder was not copied, or remove a socket from the epoll
+/// instance that the parent still uses. So the child leaks the value.
+pub(crate) struct ProcessLocal<T> {
+    value: ManuallyDrop<T>,
+    process_id: u32,
+}
+
+impl<T> ProcessLocal<T> {
+    fn is_inherited(&self) -> bool {
+        self.process_id != process::id()
+    }
+}
+
+impl<T> From<T> for ProcessLocal<T> {
+    fn from(value: T) -> Self {
+        Self { value: ManuallyDrop::new(value), process_id: process::id() }
+    }
+}
+
+impl<T> Deref for ProcessLocal<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T> Drop for ProcessLocal<T> {
+    fn drop(&mut self) {
+        if !self.is_inherited() {
+            // SAFETY: the value is not used after this.
+            unsafe { ManuallyDrop::drop(&mut self.value) }
+        }
+    }
+}
+
+/// Returns this process's runtime. The GIL serializes the callers; a lock could be held at the time of a `fork`.
+fn get_runtime(py: Python<'_>) -> PyResult<&'static Runtime> {
+    static RUNTIME: AtomicPtr<ProcessLocal<Runtime>> = AtomicPtr::new(ptr::null_mut());
+    // SAFETY: the pointer is null or comes from the leaked box below.
+    if let Some(runtime) = unsafe { RUNTIME.load(Ordering::Acquire).as_ref() }
+        && !runtime.is_inherited()
+    {
+        return Ok(runtime);
+    }
+    let worker_count = thread::available_parallelism().map_or(1, usize::from).min(WORKER_COUNT_MAX);
+    let runtime =
+        Builder::new_multi_thread().worker_threads(worker_count).thread_name("epochstore").enable_all().build();
+    let runtime = runtime.map_err(|error| convert_error(py, Error::Io(format!("cannot start threads: {error}"))))?;
+    let runtime: &'static ProcessLocal<Runtime> = Box::leak(Box::new(runtime.into()));
+    RUNTIME.store(ptr::from_ref(runtime).cast_mut(), Ordering::Release);
+    Ok(runtime)
+}
+
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+/// Runs `call` on this thread with the GIL released. An exception from a signal handler cancels it.
+pub(crate) fn block_on<T: Send>(py: Python<'_>, call: impl AsyncFnOnce() -> Result<T> + Send) -> PyResult<T> {
+    let runtime = get_runtime(py)?;
+    let result = py.detach(|| -> PyResult<Result<T>> {
+        let _runtime_guard = runtime.enter();
+        let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
+        let (mut future, mut check_time) = (pin!(call()), Instant::now() + SIGNAL_CHECK_INTERVAL);
+        loop {
+            if let Poll::Ready(result) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+                return Ok(result);
+            }
+            thread::park_timeout(check_time.saturating_duration_since(Instant::now()));
+            if Instant::now() >= check_time {
+                // Attaching fails only in a daemon thread while the interpreter exits.
+                Python::try_attach(|py| py.check_signals()).transpose()?;
+                check_time = Instant::now() + SIGNAL_CHECK_INTERVAL;
+            }
+        }
+    });
+    result?.map_err(|error| convert_error(py, error))
+}
+
+type TaskResult = Result<Option<CheckpointInfo>>;
+
+/// A commit, or the release of a reader, that runs in the background.
+#[pyclass(frozen, name = "Task")]
+pub(crate) struct NativeTask(ProcessLocal<watch::Receiver<Option<TaskResult>>>);
+
+impl NativeTask {
+    /// Runs `future` up to its first wait on this thread, so that it takes its locks before the caller's next call.
+    pub(crate) fn spawn(py: Python<'_>, future: impl Future<Output = TaskResult> + Send + 'static) -> PyResult<Self> {
+        let (runtime, (sender, receiver)) = (get_runtime(py)?, watch::channel(None));
+        let mut task = Box::pin(async move { drop(sender.send_replace(Some(future.await))) });
+        let _runtime_guard = runtime.enter();
+        if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            runtime.spawn(task);
+        }
+        Ok(Self(receiver.into()))
+    }
+
+    async fn wait_for_result(&self) -> TaskResult {
+        let mut receiver = watch::Receiver::clone(&self.0);
+        let result = receiver.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
+        result.unwrap_or_else(|| Err(Error::OutcomeUnknown("a background task panicked".into())))
+    }
+}
+
+#[pymethods]
+impl NativeTask {
+    fn is_done(&self) -> bool {
+        self.0.borrow().is_some() || self.0.has_changed().is_err()
+    }
+
+    fn wait(&self, py: Python<'_>, timeout: Duration) -> PyResult<bool> {
+        block_on(py, async || Ok(tokio::time::timeout(timeout, self.wait_for_result()).await.is_ok()))
+    }
+
+    fn get_result(&self, py: Python<'_>) -> PyResult<Option<InfoTuple>> {
+        Ok(block_on(py, async || self.wait_for_result().await)?.map(export_info))
+    }
+}

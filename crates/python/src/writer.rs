@@ -1,0 +1,96 @@
+//! Checkpoints that are being written, and their variables.
+
+use epochstore_client::Result;
+use epochstore_dataset::{CheckpointWriter, VariableWriter};
+use pyo3::prelude::*;
+
+use crate::buffer::{Boxes, Memory, share_bytes};
+use crate::convert::{
+    AttributeTuple, DefinitionTuple, HyperslabTuple, export_definition, import_attribute, import_definition,
+    import_hyperslab,
+};
+use crate::runtime::{NativeTask, ProcessLocal, block_on};
+
+#[pyclass(frozen, name = "Writer")]
+pub(crate) struct NativeWriter(ProcessLocal<CheckpointWriter>);
+
+impl NativeWriter {
+    pub(crate) fn new(writer: CheckpointWriter) -> Self {
+        Self(writer.into())
+    }
+}
+
+#[pymethods]
+impl NativeWriter {
+    fn export_handle(&self) -> Vec<u8> {
+        self.0.export_handle().encode()
+    }
+
+    fn define_variable(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        definition: DefinitionTuple,
+    ) -> PyResult<NativeVariableWriter> {
+        let variable = block_on(py, async || self.0.define_variable(name, import_definition(definition)?).await)?;
+        Ok(NativeVariableWriter(variable.into()))
+    }
+
+    fn open_variable(&self, py: Python<'_>, name: &str) -> PyResult<NativeVariableWriter> {
+        Ok(NativeVariableWriter(block_on(py, async || self.0.open_variable(name).await)?.into()))
+    }
+
+    fn set_attributes(&self, py: Python<'_>, attributes: Vec<AttributeTuple>) -> PyResult<()> {
+        block_on(py, async || {
+            self.0.set_attributes(&attributes.into_iter().map(import_attribute).collect::<Result<Vec<_>>>()?).await
+        })
+    }
+
+    fn flush(&self, py: Python<'_>) -> PyResult<()> {
+        block_on(py, async || self.0.flush().await)
+    }
+
+    fn start_commit(&self, py: Python<'_>) -> PyResult<NativeTask> {
+        let writer = CheckpointWriter::clone(&self.0);
+        NativeTask::spawn(py, async move { writer.commit().await.map(Some) })
+    }
+
+    fn start_abort(&self, py: Python<'_>) -> PyResult<NativeTask> {
+        let writer = CheckpointWriter::clone(&self.0);
+        NativeTask::spawn(py, async move { writer.abort().await.map(|()| None) })
+    }
+}
+
+#[pyclass(frozen, name = "VariableWriter")]
+pub(crate) struct NativeVariableWriter(ProcessLocal<VariableWriter>);
+
+#[pymethods]
+impl NativeVariableWriter {
+    fn get_definition(&self) -> DefinitionTuple {
+        export_definition(self.0.get_definition())
+    }
+
+    fn make_synchronous(&self) -> Self {
+        Self(VariableWriter::clone(&self.0).make_synchronous().into())
+    }
+
+    fn put(&self, hyperslab: HyperslabTuple, values: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (hyperslab, memory) = (import_hyperslab(hyperslab), Memory::export_strided(values)?);
+        let layout = memory.get_layout(hyperslab.count.len());
+        block_on(values.py(), async || self.0.put(&hyperslab, memory.as_ref(), &layout).await)
+    }
+
+    fn put_many(&self, boxes: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (boxes, memory) = (Boxes::import(boxes)?, Memory::export_contiguous(values)?);
+        block_on(values.py(), async || self.0.put_many(&boxes.build_selections(), memory.as_ref()).await)
+    }
+
+    fn put_shared(&self, boxes: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (boxes, data) = (Boxes::import(boxes)?, share_bytes(values)?);
+        block_on(values.py(), async || self.0.put_shared(&boxes.build_selections(), data).await)
+    }
+
+    fn put_strings(&self, py: Python<'_>, hyperslab: HyperslabTuple, texts: Vec<String>) -> PyResult<()> {
+        block_on(py, async || self.0.put_strings(&import_hyperslab(hyperslab), &texts).await)
+    }
+}

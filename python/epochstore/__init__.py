@@ -1,0 +1,81 @@
+"""Checkpoints of named variables in an epoch-versioned object store.
+
+    run = epochstore.connect("pool.toml").container("storm", create=True)
+    with run.begin_checkpoint(step=100) as checkpoint:
+        checkpoint.define("temperature", shape=(64, 128, 128), dtype="f4")[0:8] = block
+    run.open_checkpoint()["temperature"][3, ::2]
+
+The modules `netcdf`, `xarray_backend` and `zarr_store` need their optional dependencies, and are imported separately.
+"""
+
+from epochstore import _native
+from epochstore.container import (
+    ArrayCreated,
+    ArrayDeleted,
+    Container,
+    Difference,
+    RegionChanged,
+    Snapshot,
+    ValueChanged,
+)
+from epochstore.errors import (
+    AlreadyExistsError,
+    ConditionFailedError,
+    DataUnreadableError,
+    EpochInFutureError,
+    EpochReclaimedError,
+    Error,
+    FencedError,
+    InvalidArgumentError,
+    InvalidIndexError,
+    NoSpaceError,
+    NotFoundError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from epochstore.objects import ByteArray, Object, Versioned
+from epochstore.pool import Pool, connect
+from epochstore.reader import Checkpoint, Coverage, Variable
+from epochstore.run import Run
+from epochstore.writer import AttributeWriter, CheckpointInfo, CheckpointWriter, PendingCommit, VariableWriter
+
+__version__ = _native.VERSION
+
+__all__ = [
+    "AlreadyExistsError",
+    "ArrayCreated",
+    "ArrayDeleted",
+    "AttributeWriter",
+    "ByteArray",
+    "Checkpoint",
+    "CheckpointInfo",
+    "CheckpointWriter",
+    "ConditionFailedError",
+    "Container",
+    "Coverage",
+    "DataUnreadableError",
+    "Difference",
+    "EpochInFutureError",
+    "EpochReclaimedError",
+    "Error",
+    "FencedError",
+    "InvalidArgumentError",
+    "InvalidIndexError",
+    "NoSpaceError",
+    "NotFoundError",
+    "Object",
+    "OutcomeUnknownError",
+    "PendingCommit",
+    "PermissionDeniedError",
+    "Pool",
+    "RegionChanged",
+    "Run",
+    "Snapshot",
+    "UnavailableError",
+    "ValueChanged",
+    "Variable",
+    "VariableWriter",
+    "Versioned",
+    "connect",
+]

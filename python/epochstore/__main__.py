@@ -1,0 +1,57 @@
+"""`python -m epochstore`: imports and exports NetCDF files."""
+
+from __future__ import annotations
+
+import argparse
+import sys
+from collections.abc import Sequence
+
+import epochstore
+
+
+def build_parser() -> argparse.ArgumentParser:
+    """Return the parser of the command line."""
+    parser = argparse.ArgumentParser(prog="python -m epochstore", description="Import and export NetCDF files.")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    importer = commands.add_parser("import-netcdf", help="write a file as a checkpoint, and print the checkpoint's id")
+    importer.add_argument("file")
+    importer.add_argument("container", help="created if it is missing; a job that is writing to it is fenced")
+    importer.add_argument("--step", type=int, default=0, help="the checkpoint's step (default: 0)")
+
+    exporter = commands.add_parser("export-netcdf", help="write a checkpoint as a file")
+    exporter.add_argument("container")
+    exporter.add_argument("file")
+    selector = exporter.add_mutually_exclusive_group()
+    selector.add_argument("--step", type=int, help="the checkpoint's step (default: the latest checkpoint)")
+    selector.add_argument("--id", type=int, help="the checkpoint's id")
+    exporter.add_argument("--overwrite", action="store_true", help="replace an existing file")
+
+    for command in (parser, importer, exporter):
+        command.add_argument("--pool", default=argparse.SUPPRESS, help="the pool file (default: $EPOCHSTORE_POOL)")
+    return parser
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    """Run a command, and return the exit status."""
+    arguments = build_parser().parse_args(argv)
+    try:
+        from epochstore.netcdf import export_netcdf, import_netcdf
+
+        pool = epochstore.connect(getattr(arguments, "pool", None))
+        if arguments.command == "import-netcdf":
+            print(import_netcdf(arguments.file, pool.container(arguments.container, create=True), arguments.step).id)
+        else:
+            with pool.container(arguments.container).open_checkpoint(arguments.step, id=arguments.id) as checkpoint:
+                export_netcdf(checkpoint, arguments.file, overwrite=arguments.overwrite)
+    except ModuleNotFoundError as error:
+        print(f"error: {error}; install the package with its extra `netcdf`", file=sys.stderr)
+        return 1
+    except (epochstore.Error, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

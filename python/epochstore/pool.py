@@ -1,0 +1,63 @@
+"""The connection to a pool."""
+
+from __future__ import annotations
+
+import os
+
+from epochstore import _native
+from epochstore._arguments import convert_seconds
+from epochstore._process import Handle, get_process_state
+from epochstore.errors import InvalidArgumentError
+from epochstore.run import Run
+
+POOL_VARIABLE = "EPOCHSTORE_POOL"
+
+
+class Pool(Handle[_native.Pool]):
+    """A pool. All handles of one process share one connection to it, and any number of threads can use them."""
+
+    path: str
+    """The absolute path of the pool file. Pickles contain this path, and not the file's secret."""
+
+    def __init__(self, path: str | os.PathLike[str], timeout: float | None = None) -> None:
+        self.path = os.path.abspath(path)
+        self._timeout = None if timeout is None else convert_seconds("timeout", timeout)
+        self._get_native()
+
+    def container(
+        self, name: str, create: bool = False, *, redundancy: str | None = None, history_window: float | None = None
+    ) -> Run:
+        """Open a container. With `create`, which any number of ranks may pass at once, create it if it is missing.
+
+        A new container takes `redundancy` (`"16+2"` by default, `"K+2"` or `"3x"`), and `history_window`, the seconds
+        for which overwritten versions stay readable by epoch (10 by default).
+        """
+        if not create:
+            return Run(self, name, self._get_native().open_container(name))
+        window = None if history_window is None else convert_seconds("history_window", history_window)
+        return Run(self, name, self._get_native().open_or_create_container(name, redundancy, window))
+
+    def list_containers(self) -> list[str]:
+        """List the names of the containers."""
+        return self._get_native().list_containers()
+
+    def delete_container(self, name: str) -> None:
+        """Delete a container with all its data, checkpoints and snapshots."""
+        self._get_native().delete_container(name)
+
+    def __repr__(self) -> str:
+        return f"<epochstore.Pool {self.path!r}>"
+
+    def _attach_native(self) -> _native.Pool:
+        return get_process_state().get_connection(self.path, self._timeout)
+
+
+def connect(path: str | os.PathLike[str] | None = None, *, timeout: float | None = None) -> Pool:
+    """Connect to the pool of the pool file at `path`, by default `$EPOCHSTORE_POOL`.
+
+    An operation fails after `timeout` seconds without progress (30 by default).
+    """
+    path = os.environ.get(POOL_VARIABLE) if path is None else path
+    if not path:
+        raise InvalidArgumentError(f"give the path of a pool file, or set {POOL_VARIABLE}")
+    return Pool(path, timeout)

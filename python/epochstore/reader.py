@@ -1,0 +1,231 @@
+"""Complete checkpoints, and NumPy indexing of their variables."""
+
+from __future__ import annotations
+
+import functools
+import math
+from collections.abc import Iterator, Mapping
+from typing import TYPE_CHECKING, Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from epochstore import _native
+from epochstore._indexing import (
+    BoxSelection,
+    Hyperslab,
+    SlabSelection,
+    build_boxes,
+    has_ellipsis,
+    iter_hyperslabs,
+    parse_key,
+)
+from epochstore._process import Handle, get_process_state
+from epochstore._types import Definition, VariableProperties, decode_attribute
+from epochstore.errors import InvalidArgumentError, NotFoundError
+
+if TYPE_CHECKING:
+    from epochstore.pool import Pool
+
+# Upper bound of the boxes in one native read, which keeps it below the client's limit of chunk accesses.
+_READ_BOX_COUNT_MAX = 65_536
+# An index array reads its bounding box if that has at most this many bytes per box, and no more than the limit.
+_BOUNDING_BYTES_PER_BOX = 4096
+_BOUNDING_BYTES_MAX = 256 << 20
+# Upper bound of the variables that stay open for unpickled handles, of which Dask makes one per task.
+_ATTACHED_VARIABLE_COUNT_MAX = 1024
+
+
+class Coverage(NamedTuple):
+    """How much of a variable was written."""
+
+    element_count: int
+    unwritten_count: int
+
+
+class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
+    """A complete checkpoint: a mapping from names to variables, in the order of their definition.
+
+    Retention keeps it until it is closed, or collected together with its variables. A copy in another process reads the
+    same epoch, and relies on the original staying open unless it calls `protect`.
+    """
+
+    pool: Pool
+    id: int
+    """Unique in the run, also where steps repeat."""
+    step: int
+    epoch: int
+
+    def __init__(self, pool: Pool, native: _native.Reader) -> None:
+        self.pool = pool
+        self.id, self.step, self.epoch = native.get_identity()
+        self._handle = native.export_handle()
+        self._variable_names: list[str] | None = None
+        self._attributes: dict[str | None, dict[str, Any]] | None = None
+        self._set_native(native)
+        get_process_state().track_reader(self, native)
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        """The attributes, in the order in which they were set."""
+        return self._get_attributes(None)
+
+    def list_variables(self) -> list[Variable]:
+        """Open every variable, with fewer requests than one lookup each."""
+        return [Variable(self, native) for native in self._get_native().list_variables()]
+
+    def protect(self) -> Checkpoint:
+        """Return a handle that keeps this checkpoint from retention by itself."""
+        return Checkpoint(self.pool, self._get_native().protect())
+
+    def close(self) -> None:
+        """End the protection from retention. Later reads succeed for as long as the checkpoint exists."""
+        if self._attachment is not None and (task := get_process_state().release_reader(self._attachment[1])):
+            task.get_result()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def __getitem__(self, name: str) -> Variable:
+        if not isinstance(name, str):
+            raise NotFoundError(f"a variable's name is a str, not {name!r}")
+        return Variable(self, self._get_native().open_variable(name))
+
+    def __iter__(self) -> Iterator[str]:
+        if self._variable_names is None:
+            self._variable_names = [variable.name for variable in self.list_variables()]
+        return iter(self._variable_names)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Checkpoint) and self.__dask_tokenize__() == other.__dask_tokenize__()
+
+    def __hash__(self) -> int:
+        return hash(self.__dask_tokenize__())
+
+    def __dask_tokenize__(self) -> tuple[str, int, int]:
+        return self.pool.path, self.id, self.epoch
+
+    def __getstate__(self) -> dict[str, Any]:
+        return super().__getstate__() | {"_variable_names": None, "_attributes": None}
+
+    def __repr__(self) -> str:
+        return f"<epochstore.Checkpoint step={self.step} id={self.id} epoch={self.epoch}>"
+
+    def _attach_native(self) -> _native.Reader:
+        return self.pool._get_native().attach_reader(self._handle)
+
+    def _get_attributes(self, variable_name: str | None) -> dict[str, Any]:
+        if self._attributes is None:
+            attributes: dict[str | None, dict[str, Any]] = {}
+            for owner, name, value in self._get_native().list_attributes():
+                attributes.setdefault(owner, {})[name] = value
+            self._attributes = attributes
+        return {name: decode_attribute(value) for name, value in self._attributes.get(variable_name, {}).items()}
+
+
+@functools.lru_cache(_ATTACHED_VARIABLE_COUNT_MAX)
+def _attach_variable(pool: _native.Pool, handle: bytes, name: str) -> _native.VariableReader:
+    return pool.attach_reader(handle).open_variable(name)
+
+
+class Variable(VariableProperties, Handle[_native.VariableReader]):
+    """A variable of a complete checkpoint. Indexing reads it, as NumPy would from an array."""
+
+    checkpoint: Checkpoint
+    chunks: tuple[int, ...]
+    """The shape of a stored chunk, which suits parallel readers as a unit of work."""
+
+    def __init__(self, checkpoint: Checkpoint, native: _native.VariableReader) -> None:
+        super().__init__(native.get_name(), Definition(*native.get_definition()))
+        self.checkpoint = checkpoint
+        self.chunks = tuple(native.get_chunk_shape())
+        self._set_native(native)
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        """The attributes, in the order in which they were set."""
+        return self.checkpoint._get_attributes(self.name)
+
+    def __getitem__(self, key: Any) -> Any:
+        selection = parse_key(key, self.shape)
+        if isinstance(selection, BoxSelection):
+            return self._read_box_selection(selection)
+        result = np.empty(selection.shape, self.dtype)
+        self._read_hyperslab(selection.hyperslab, selection.view_hyperslab(result))
+        return result if result.ndim or has_ellipsis(key) else result[()]
+
+    def get_into(self, key: Any, output: NDArray[Any]) -> None:
+        """Read `self[key]` into `output`, which has the result's shape and dtype, and any strides."""
+        selection = parse_key(key, self.shape)
+        if (output.shape, output.dtype, output.flags.writeable) != (selection.shape, self.dtype, True):
+            raise InvalidArgumentError(
+                f"output must be writable with shape={selection.shape} and dtype={self.dtype}, "
+                f"but has shape={output.shape}, dtype={output.dtype} and writeable={output.flags.writeable}"
+            )
+        if isinstance(selection, SlabSelection):
+            self._read_hyperslab(selection.hyperslab, selection.view_hyperslab(np.asarray(output)))
+        else:
+            output[...] = self._read_box_selection(selection)
+
+    def get_many(self, starts: ArrayLike, counts: ArrayLike = 1) -> NDArray[Any]:
+        """Read boxes, and return the concatenation of their row-major elements. See `VariableWriter.put_many`."""
+        return self._read_boxes(build_boxes(starts, counts, self.shape))
+
+    def check_coverage(self) -> Coverage:
+        """Count the elements that no rank wrote, from metadata alone."""
+        return Coverage(*self._get_native().check_coverage())
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise InvalidArgumentError("copy=False is impossible, because the elements are read from the pool")
+        return np.asarray(self[...], dtype)
+
+    def __len__(self) -> int:
+        if not self.shape:
+            raise TypeError(f"variable {self.name!r} has no dimensions, so it has no length")
+        return self.shape[0]
+
+    def __dask_tokenize__(self) -> tuple[object, str]:
+        return self.checkpoint.__dask_tokenize__(), self.name
+
+    def _attach_native(self) -> _native.VariableReader:
+        return _attach_variable(self.checkpoint.pool._get_native(), self.checkpoint._handle, self.name)
+
+    def _read_hyperslab(self, hyperslab: Hyperslab, output: NDArray[Any]) -> None:
+        if self.dtype.kind == "O":
+            output[...] = np.array(self._get_native().get_strings(hyperslab), object).reshape(output.shape)
+        else:
+            self._get_native().get(hyperslab, output)
+
+    def _read_box_selection(self, selection: BoxSelection) -> NDArray[Any]:
+        boxes = selection.boxes
+        if math.prod(selection.shape) == 0:
+            return np.empty(selection.shape, self.dtype)
+        starts, count = boxes[:, 0], boxes[0, 1]
+        bounds_start = starts.min(axis=0)
+        bounds_count = (starts.max(axis=0) + count - bounds_start).tolist()
+        bounds_bytes = math.prod(bounds_count) * self.dtype.itemsize
+        if bounds_bytes > min(len(boxes) * _BOUNDING_BYTES_PER_BOX, _BOUNDING_BYTES_MAX):
+            return selection.view_result(self._read_boxes(boxes))
+        bounds = np.empty(bounds_count, self.dtype)
+        self._read_hyperslab(Hyperslab(bounds_start.tolist(), bounds_count, [1] * self.ndim), bounds)
+        windows = np.lib.stride_tricks.sliding_window_view(bounds, count.tolist())
+        return selection.view_result(windows[tuple((starts - bounds_start).T)])
+
+    def _read_boxes(self, boxes: NDArray[np.uint64]) -> NDArray[Any]:
+        offsets = np.concatenate([[0], boxes[:, 1].prod(axis=1, dtype=np.int64).cumsum()])
+        elements = np.empty(offsets[-1], self.dtype)
+        if self.dtype.kind == "O":
+            for index, hyperslab in enumerate(iter_hyperslabs(boxes)):
+                self._read_hyperslab(hyperslab, elements[offsets[index] : offsets[index + 1]])
+            return elements
+        for first in range(0, len(boxes), _READ_BOX_COUNT_MAX):
+            end = min(first + _READ_BOX_COUNT_MAX, len(boxes))
+            self._get_native().get_many(boxes[first:end], elements[offsets[first] : offsets[end]])
+        return elements

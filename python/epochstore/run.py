@@ -1,0 +1,57 @@
+"""A container as a series of checkpoints."""
+
+from __future__ import annotations
+
+from epochstore._arguments import build_selector, check_integer, check_step
+from epochstore.container import Container
+from epochstore.reader import Checkpoint
+from epochstore.writer import CheckpointInfo, CheckpointWriter
+
+
+class Run(Container):
+    """The checkpoints of one simulation run.
+
+    A method that takes `step` or `id` acts on the latest complete checkpoint with that step, on the one with that id,
+    or by default on the latest complete one. It raises `NotFoundError` if there is none.
+    """
+
+    def begin_checkpoint(
+        self, step: int, *, base_step: int | None = None, base_id: int | None = None
+    ) -> CheckpointWriter:
+        """Begin a checkpoint. Call it in one process, and pickle the result to the others.
+
+        Each `Run` object is one job. Its first checkpoint takes the run over: unfinished attempts of earlier jobs are
+        reclaimed, and their writes raise `FencedError`. Incremental variables continue from the base checkpoint.
+        """
+        step = check_step(step)
+        native = self._get_native().begin_checkpoint(step, build_selector(base_step, base_id))
+        return CheckpointWriter(self.pool, step, native)
+
+    def open_checkpoint(self, step: int | None = None, *, id: int | None = None) -> Checkpoint:
+        """Open a complete checkpoint, and keep it from retention until it is closed."""
+        return Checkpoint(self.pool, self._get_native().open_checkpoint(build_selector(step, id)))
+
+    def list_checkpoints(self) -> list[CheckpointInfo]:
+        """List the complete checkpoints and the incomplete attempts, in the order in which they began."""
+        return [CheckpointInfo(*fields) for fields in self._get_native().list_checkpoints()]
+
+    def delete_checkpoint(self, step: int | None = None, *, id: int | None = None) -> None:
+        """Delete a checkpoint that is not pinned. Its open readers keep working."""
+        self._get_native().delete_checkpoint(build_selector(step, id))
+
+    def pin_checkpoint(self, step: int | None = None, *, id: int | None = None) -> None:
+        """Exempt a checkpoint from retention."""
+        self._get_native().set_pinned(build_selector(step, id), True)
+
+    def unpin_checkpoint(self, step: int | None = None, *, id: int | None = None) -> None:
+        """End the exemption of `pin_checkpoint`."""
+        self._get_native().set_pinned(build_selector(step, id), False)
+
+    def set_retention(self, keep_count: int | None) -> None:
+        """Keep the last `keep_count` checkpoints, the pinned ones and those with open readers. `None` keeps all."""
+        checked = None if keep_count is None else check_integer("keep_count", keep_count, 1, 2**32 - 1)
+        self._get_native().set_retention(checked)
+
+    def get_retention(self) -> int | None:
+        """Return the setting of `set_retention`."""
+        return self._get_native().get_retention()

@@ -1,0 +1,299 @@
+"""Checkpoints that are being written, and NumPy assignment to their variables.
+
+The handle that began an attempt queues its puts. A copy of it, from `pickle` or `fork`, may end without a flush, so its
+puts return only when they are durable, except inside a `with` block. Queued puts are flushed before a copy is made, so
+that none of them can land on top of a later put through the copy.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import math
+import os
+import weakref
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from epochstore import _native
+from epochstore._arguments import check_integer, convert_seconds
+from epochstore._indexing import BoxSelection, broadcast_values, build_boxes, iter_hyperslabs, parse_key
+from epochstore._process import Handle, get_process_state
+from epochstore._types import (
+    Definition,
+    VariableProperties,
+    convert_values,
+    encode_attribute,
+    encode_fill_value,
+    format_type_name,
+    parse_type_name,
+)
+from epochstore.errors import Error, InvalidArgumentError
+
+if TYPE_CHECKING:
+    from epochstore.pool import Pool
+
+# An abort that the exit does not wait for is completed by the run's next attempt.
+_ABORT_TIMEOUT_SECONDS = 3.0
+
+
+class CheckpointInfo(NamedTuple):
+    """One entry of a run's listing."""
+
+    id: int
+    step: int
+    epoch: int | None
+    """`None` for an attempt that is in progress or was abandoned."""
+    is_pinned: bool
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the attempt was committed."""
+        return self.epoch is not None
+
+
+class PendingCommit:
+    """A commit that runs in the background. The interpreter's exit waits for it, but only `wait` reports a failure."""
+
+    def __init__(self, task: _native.Task) -> None:
+        self._task = task
+        self._process_id = os.getpid()
+
+    def is_done(self, timeout: float = 0.0) -> bool:
+        """Return whether the commit has ended, after waiting up to `timeout` seconds for that."""
+        return self._get_task().wait(convert_seconds("timeout", timeout))
+
+    def wait(self) -> CheckpointInfo:
+        """Return the complete checkpoint, or raise the commit's error."""
+        info = self._get_task().get_result()
+        assert info is not None, "a commit returns its checkpoint"
+        return CheckpointInfo(*info)
+
+    def _get_task(self) -> _native.Task:
+        if self._process_id != os.getpid():
+            raise InvalidArgumentError(f"only process {self._process_id}, which started the commit, can wait for it")
+        return self._task
+
+
+class AttributeWriter:
+    """Sets attributes. Any rank may repeat an identical value; another one raises `AlreadyExistsError`."""
+
+    def __init__(self, checkpoint: CheckpointWriter, variable_name: str | None) -> None:
+        self._checkpoint = checkpoint
+        self._variable_name = variable_name
+
+    def update(self, attributes: Mapping[str, Any]) -> None:
+        """Set several attributes with one write."""
+        encoded = [(self._variable_name, name, encode_attribute(name, value)) for name, value in attributes.items()]
+        if encoded:
+            self._checkpoint._get_native().native.set_attributes(encoded)
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self.update({name: value})
+
+
+class _LocalWriter:
+    """What a handle has in one process."""
+
+    def __init__(self, native: _native.Writer, is_owner: bool) -> None:
+        self.native = native
+        self.is_owner = is_owner
+        self.block_depth = 0
+        self.has_ended = False
+        self.process_id = os.getpid()
+        _local_writers.add(weakref.ref(self, _local_writers.discard))
+
+    def flush_before_copy(self) -> None:
+        if self.process_id == os.getpid() and not self.has_ended and (self.is_owner or self.block_depth):
+            # A failed put is permanent, so the next flush or commit reports it.
+            with contextlib.suppress(Error):
+                self.native.flush()
+
+
+# A WeakSet cannot be iterated while another thread adds to it.
+_local_writers: set[weakref.ref[_LocalWriter]] = set()
+
+
+def _flush_before_fork() -> None:
+    for reference in _local_writers.copy():
+        if writer := reference():
+            writer.flush_before_copy()
+
+
+os.register_at_fork(before=_flush_before_fork)
+
+
+class CheckpointWriter(Handle[_LocalWriter]):
+    """An attempt to write a checkpoint.
+
+    As a context manager it commits on exit, and an exception aborts. A copy in another process flushes instead.
+    """
+
+    pool: Pool
+    step: int
+
+    def __init__(self, pool: Pool, step: int, native: _native.Writer) -> None:
+        self.pool = pool
+        self.step = step
+        self._handle = native.export_handle()
+        self._set_native(_LocalWriter(native, is_owner=True))
+
+    @property
+    def attrs(self) -> AttributeWriter:
+        """The checkpoint's attributes, for assignment."""
+        return AttributeWriter(self, None)
+
+    def define(
+        self,
+        name: str,
+        shape: int | Sequence[int],
+        dtype: DTypeLike,
+        *,
+        dims: str | Sequence[str] | None = None,
+        fill_value: Any = None,
+        attrs: Mapping[str, Any] | None = None,
+        incremental: bool = False,
+        chunks: Sequence[int] | None = None,
+    ) -> VariableWriter:
+        """Define a variable. Any rank may repeat an identical definition; another one raises `AlreadyExistsError`.
+
+        `dtype=str` is text of any length. Unwritten elements read as `fill_value`, or, with `incremental`, keep the
+        values of the checkpoint that this one continues. `chunks` overrides the shape of a stored chunk.
+        """
+        type_name = format_type_name(dtype)
+        lengths = shape if isinstance(shape, Iterable) else [shape]
+        definition = Definition(
+            type_name,
+            [check_integer("shape", length, maximum=2**63 - 1) for length in lengths],
+            [dims] if isinstance(dims, str) else list(dims or ()),
+            encode_fill_value(fill_value, parse_type_name(type_name)),
+            bool(incremental),
+            None if chunks is None else [check_integer("chunks", length, 1) for length in chunks],
+        )
+        variable = VariableWriter(self, name, self._get_native().native.define_variable(name, definition))
+        variable.attrs.update(attrs or {})
+        return variable
+
+    def __getitem__(self, name: str) -> VariableWriter:
+        """Open a variable that any rank has defined."""
+        return VariableWriter(self, name, self._get_native().native.open_variable(name))
+
+    def flush(self) -> None:
+        """Return when every earlier put through this handle is durable, or raise the first failure."""
+        self._get_native().native.flush()
+
+    def commit(self) -> CheckpointInfo:
+        """Flush, then complete the checkpoint atomically. Call it once all other ranks have finished their puts."""
+        return self.start_commit().wait()
+
+    def start_commit(self) -> PendingCommit:
+        """Commit in the background. The next checkpoint can begin meanwhile."""
+        local = self._get_native()
+        local.has_ended = local.is_owner
+        return PendingCommit(get_process_state().track_task(local.native.start_commit()))
+
+    def abort(self) -> None:
+        """End the attempt, which stays listed as incomplete, and reclaim its data. After a commit it does nothing."""
+        local = self._get_native()
+        local.has_ended = local.is_owner
+        get_process_state().track_task(local.native.start_abort(), _ABORT_TIMEOUT_SECONDS).get_result()
+
+    def __enter__(self) -> Self:
+        self._get_native().block_depth += 1
+        return self
+
+    def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
+        local = self._get_native()
+        # A forked child leaves a block that only its parent entered.
+        local.block_depth = max(0, local.block_depth - 1)
+        if local.has_ended:
+            return
+        is_outermost = local.is_owner and local.block_depth == 0
+        if exception is None:
+            self.commit() if is_outermost else self.flush()
+        elif is_outermost:
+            try:
+                self.abort()
+            except Error as error:
+                exception.add_note(f"aborting step {self.step} also failed: {error}")
+
+    def __getstate__(self) -> dict[str, Any]:
+        if self._attachment is not None:
+            self._attachment[1].flush_before_copy()
+        return super().__getstate__()
+
+    def __repr__(self) -> str:
+        return f"<epochstore.CheckpointWriter step={self.step}>"
+
+    def _attach_native(self) -> _LocalWriter:
+        return _LocalWriter(self.pool._get_native().attach_writer(self._handle), is_owner=False)
+
+
+class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
+    """A variable of a checkpoint that is being written. Assigning to an index puts, as NumPy would into an array."""
+
+    checkpoint: CheckpointWriter
+
+    def __init__(self, checkpoint: CheckpointWriter, name: str, native: _native.VariableWriter) -> None:
+        super().__init__(name, Definition(*native.get_definition()))
+        self.checkpoint = checkpoint
+        self._set_native(native)
+
+    @property
+    def attrs(self) -> AttributeWriter:
+        """The variable's attributes, for assignment."""
+        return AttributeWriter(self.checkpoint, self.name)
+
+    def __setitem__(self, key: Any, values: ArrayLike) -> None:
+        self.put(key, values)
+
+    def put(self, key: Any, values: ArrayLike, *, zero_copy: bool = False) -> None:
+        """Assign `values` to `self[key]`.
+
+        With `zero_copy`, `values` must stay unchanged until the next flush or commit returns. The copy is then avoided
+        if `values` is a C-contiguous array of the variable's dtype, and `key` is a box without steps.
+        """
+        selection = parse_key(key, self.shape)
+        array = broadcast_values(convert_values(values, self.dtype), selection.shape)
+        if isinstance(selection, BoxSelection):
+            self._write_boxes(selection.boxes, selection.view_boxes(array).ravel(), zero_copy=False)
+            return
+        hyperslab, view = selection.hyperslab, selection.view_hyperslab(array)
+        is_shareable = zero_copy and view.flags.c_contiguous and all(step == 1 for step in hyperslab.steps)
+        if self.dtype.kind == "O":
+            self._get_put_target().put_strings(hyperslab, view.ravel().tolist())
+        elif is_shareable and np.may_share_memory(view, values):
+            self._get_put_target().put_shared(np.array([[hyperslab.starts, hyperslab.counts]], np.uint64), view)
+        else:
+            self._get_put_target().put(hyperslab, view)
+
+    def put_many(self, starts: ArrayLike, counts: ArrayLike, values: ArrayLike, *, zero_copy: bool = False) -> None:
+        """Put many boxes with one call. Where they overlap, the later one wins.
+
+        `starts` has shape `(box_count, ndim)`, or `(box_count,)` for a 1-D variable, and `counts` is broadcast to it.
+        `values` is the concatenation of the boxes' row-major elements. For `zero_copy`, see `put`.
+        """
+        elements = convert_values(values, self.dtype).ravel()
+        zero_copy = zero_copy and np.may_share_memory(elements, values)
+        self._write_boxes(build_boxes(starts, counts, self.shape), elements, zero_copy)
+
+    def _attach_native(self) -> _native.VariableWriter:
+        return self.checkpoint._get_native().native.open_variable(self.name)
+
+    def _get_put_target(self) -> _native.VariableWriter:
+        local, native = self.checkpoint._get_native(), self._get_native()
+        return native if local.is_owner or local.block_depth else native.make_synchronous()
+
+    def _write_boxes(self, boxes: NDArray[np.uint64], elements: NDArray[Any], zero_copy: bool) -> None:
+        target = self._get_put_target()
+        if self.dtype.kind != "O":
+            (target.put_shared if zero_copy else target.put_many)(boxes, elements)
+            return
+        if (selected_count := int(boxes[:, 1].prod(axis=1).sum())) != len(elements):
+            raise InvalidArgumentError(f"{selected_count} elements are selected, but values has {len(elements)}")
+        texts = iter(elements)
+        for hyperslab in iter_hyperslabs(boxes):
+            target.put_strings(hyperslab, list(itertools.islice(texts, math.prod(hyperslab.counts))))

@@ -1,0 +1,29 @@
+"""Each test process has one pool, and each test a container in it."""
+
+from __future__ import annotations
+
+import uuid
+from collections.abc import Iterator
+
+import pytest
+
+import epochstore
+from local_pool import LocalPool, start_local_pool
+
+
+@pytest.fixture(scope="session")
+def local_pool() -> Iterator[LocalPool]:
+    with start_local_pool(server_count=6) as pool:
+        yield pool
+
+
+@pytest.fixture(scope="session")
+def pool(local_pool: LocalPool) -> epochstore.Pool:
+    return epochstore.connect(local_pool.pool_path)
+
+
+@pytest.fixture
+def run(pool: epochstore.Pool) -> Iterator[epochstore.Run]:
+    name = uuid.uuid4().hex
+    yield pool.container(name, create=True)
+    pool.delete_container(name)

@@ -1,0 +1,45 @@
+"""Starts and stops a pool of real server processes with the `epochstore` binary."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+BINARY_PATH = Path(os.environ.get("EPOCHSTORE_BINARY", REPOSITORY_DIRECTORY / "target/release/epochstore"))
+
+
+class LocalPool:
+    """A cluster in `directory`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.pool_path = directory / "pool.toml"
+
+    def run_command(self, *arguments: str | Path) -> bytes:
+        """Run the binary against this pool, and return its standard output."""
+        environment = os.environ | {"EPOCHSTORE_POOL": str(self.pool_path)}
+        result = subprocess.run([BINARY_PATH, *arguments], env=environment, capture_output=True, check=False)
+        assert result.returncode == 0, result.stderr.decode()
+        return result.stdout
+
+    def signal_server(self, server_index: int, signal_number: signal.Signals) -> None:
+        os.kill(int((self.directory / f"server-{server_index}/pid").read_text()), signal_number)
+
+
+@contextlib.contextmanager
+def start_local_pool(server_count: int) -> Iterator[LocalPool]:
+    """Yield a new pool on free loopback ports, then stop and delete it."""
+    assert BINARY_PATH.exists(), f"{BINARY_PATH} is missing; run `cargo build --release` or set EPOCHSTORE_BINARY"
+    with tempfile.TemporaryDirectory(prefix="epochstore-python-") as directory:
+        pool = LocalPool(Path(directory) / "cluster")
+        try:
+            pool.run_command("cluster", "start", "--dir", pool.directory, "--servers", str(server_count))
+            yield pool
+        finally:
+            pool.run_command("cluster", "stop", "--dir", pool.directory)

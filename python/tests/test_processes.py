@@ -1,0 +1,180 @@
+"""Pickling, fork, threads, signals and exit."""
+
+from __future__ import annotations
+
+import concurrent.futures
+import copy
+import multiprocessing
+import os
+import pickle
+import subprocess
+import sys
+import textwrap
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import epochstore
+
+# The tests fork a process that has threads on purpose.
+pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded:DeprecationWarning")
+
+
+def write_row(checkpoint: epochstore.CheckpointWriter, row: int) -> None:
+    checkpoint["numbers"][row] = row
+    checkpoint["texts"][row] = f"row {row}"
+
+
+def write_row_in_block(variable: epochstore.VariableWriter, row: int) -> None:
+    with variable.checkpoint:
+        variable[row] = row
+
+
+def die_in_block(variable: epochstore.VariableWriter) -> None:
+    with variable.checkpoint:
+        variable[0] = 1
+        os._exit(0)
+
+
+def read_row(variable: epochstore.Variable, row: int) -> list[int]:
+    return np.unique(variable[row]).tolist()
+
+
+def list_reader_snapshots(run: epochstore.Run) -> list[str]:
+    return [snapshot.name for snapshot in run.list_snapshots() if snapshot.name.startswith("reader-")]
+
+
+def run_script(run: epochstore.Run, script: str) -> None:
+    prologue = "import os, sys, epochstore\nrun = epochstore.connect(sys.argv[1]).container(sys.argv[2])\n"
+    command = [sys.executable, "-W", "ignore", "-c", prologue + textwrap.dedent(script), run.pool.path, run.name]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_workers_need_no_flush(run: epochstore.Run, start_method: str) -> None:
+    with multiprocessing.get_context(start_method).Pool(3) as workers:
+        with run.begin_checkpoint(0) as checkpoint:
+            numbers = checkpoint.define("numbers", (8, 1 << 16), "i8")
+            checkpoint.define("texts", 8, str)
+            numbers[:] = -1
+            workers.starmap(write_row, [(checkpoint, row) for row in range(6)])
+            workers.starmap(write_row_in_block, [(numbers, 6), (numbers, 7)])
+        latest = run.open_checkpoint()
+        assert workers.starmap(read_row, [(latest["numbers"], row) for row in range(8)]) == [[row] for row in range(8)]
+    assert latest["texts"][:6].tolist() == [f"row {row}" for row in range(6)]
+
+
+def test_inherited_handles_write_after_the_parents_queued_puts(run: epochstore.Run) -> None:
+    with run.begin_checkpoint(0) as checkpoint:
+        checkpoint.define("texts", 4, str)[0] = "parent"
+        checkpoint.define("numbers", (4, 1 << 21), "i8")[:] = -1
+        context = multiprocessing.get_context("fork")
+        workers = [context.Process(target=write_row, args=(checkpoint, row)) for row in range(4)]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join()
+        assert [worker.exitcode for worker in workers] == [0] * 4
+    assert [read_row(run.open_checkpoint()["numbers"], row) for row in range(4)] == [[0], [1], [2], [3]]
+
+
+def test_commit_fails_if_a_worker_dies_with_queued_puts(run: epochstore.Run) -> None:
+    with pytest.raises(epochstore.ConditionFailedError, match="1 ranks"), run.begin_checkpoint(0) as checkpoint:
+        variable = checkpoint.define("v", 1, "i8")
+        worker = multiprocessing.get_context("fork").Process(target=die_in_block, args=(variable,))
+        worker.start()
+        worker.join()
+
+
+def test_pickles_keep_the_epoch_and_hold_no_secret(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    pool_path = Path(run.pool.path)
+    monkeypatch.chdir(pool_path.parent)
+    run = epochstore.connect(pool_path.name).container(run.name)
+    monkeypatch.chdir("/")
+    with run.begin_checkpoint(1) as writer:
+        variable = writer.define("v", (), "i8")
+        variable[()] = 1
+        with pytest.raises(epochstore.InvalidArgumentError, match="only the process that began"):
+            pickle.loads(pickle.dumps(writer)).commit()
+    reader = run.open_checkpoint()
+    data = pickle.dumps([run.pool, run, reader, reader["v"], writer, variable])
+    secret = tomllib.loads(pool_path.read_text())["secret"]
+    assert secret.encode() not in data
+    assert bytes.fromhex(secret) not in data
+    with run.begin_checkpoint(1) as writer:
+        writer.define("v", (), "i8")[()] = 2
+    pool_copy, run_copy, reader_copy, variable_copy, *_ = pickle.loads(data)
+    assert (reader_copy.epoch, reader_copy["v"][()], variable_copy[()]) == (reader.epoch, 1, 1)
+    assert run_copy.open_checkpoint()["v"][()] == 2
+    assert pool_copy._get_native() is run.pool._get_native()
+
+
+def test_threads_share_handles(run: epochstore.Run) -> None:
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        with run.begin_checkpoint(0) as checkpoint:
+            variable = checkpoint.define("v", (64, 1000), "i8")
+            list(threads.map(variable.put, range(64), range(64)))
+        assert list(threads.map(read_row, [run.open_checkpoint()["v"]] * 64, range(64))) == [[n] for n in range(64)]
+
+
+def test_reader_is_released_when_closed_or_collected(run: epochstore.Run) -> None:
+    with run.begin_checkpoint(0) as checkpoint:
+        checkpoint.define("v", 1, "i8")
+    with run.open_checkpoint() as reader:
+        pickle.loads(pickle.dumps(reader)).close()
+        assert len(list_reader_snapshots(run)) == 1
+    assert list_reader_snapshots(run) == []
+    variable = copy.deepcopy(run.open_checkpoint()["v"])
+    assert len(list_reader_snapshots(run)) == 1
+    del variable
+    # The release runs in the background, so this polls until the test's timeout.
+    while list_reader_snapshots(run):
+        pass
+
+
+def test_exit_finishes_commits_and_releases_readers(run: epochstore.Run) -> None:
+    script = """
+        checkpoint = run.begin_checkpoint(5)
+        checkpoint.define("v", 1 << 22, "f8")[:] = 1
+        checkpoint.start_commit()
+    """
+    run_script(run, script)
+    script = """
+        import multiprocessing
+        readers = [run.open_checkpoint(5)]
+        worker = multiprocessing.get_context("fork").Process(target=lambda: readers.append(run.open_checkpoint()))
+        worker.start()
+        worker.join()
+        assert worker.exitcode == 0
+    """
+    run_script(run, script)
+    assert list_reader_snapshots(run) == []
+
+
+def test_forked_children_exit_without_disturbing_the_parent(run: epochstore.Run) -> None:
+    script = """
+        import threading
+        with run.begin_checkpoint(0) as checkpoint:
+            checkpoint.define("v", 100_000, "f8")[:] = 1
+        reader = run.open_checkpoint()
+        variable = reader["v"]
+
+        def read_forever():
+            while True:
+                variable[:]
+
+        threading.Thread(target=read_forever, daemon=True).start()
+        with run.begin_checkpoint(1) as checkpoint:
+            for index in range(10):
+                if (child := os.fork()) == 0:
+                    assert index % 2 or variable[:].sum() == 100_000
+                    reader.close()
+                    sys.exit(0)
+                assert os.waitpid(child, 0)[1] == 0
+        assert sum(snapshot.name.startswith("reader-") for snapshot in run.list_snapshots()) == 1
+        assert run.open_checkpoint().step == 1
+    """
+    run_script(run, script)
