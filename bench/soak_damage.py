@@ -66,10 +66,10 @@ def swap_files(rng: random.Random, paths: list[Path]) -> None:
 
 
 def swap_namesakes(rng: random.Random, paths: list[Path]) -> None:
-    """Exchange files of the same name, whose formats match."""
-    ordered = sorted(paths, key=lambda path: path.name)
-    for _, namesakes in itertools.groupby(ordered, lambda path: path.name):
-        swap_files(rng, list(namesakes))
+    """Exchange files of the same name, whose formats match. With both the superblock and the identity exchanged, a
+    directory would be the other server's, and would be refused."""
+    for name in (rng.choice(["superblock", "identity"]), "raft-log", "segment-00000000"):
+        swap_files(rng, [path for path in paths if path.name == name])
 
 
 DAMAGES: list[Callable[[random.Random, list[Path]], None]] = [

@@ -40,7 +40,7 @@ enum Command {
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one server in the foreground
-    Server(server::Arguments),
+    Server(Box<server::Arguments>),
     /// Create a pool on real hosts, change its servers, or scrub it
     #[command(subcommand)]
     Pool(pool::Command),
@@ -92,7 +92,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
         Command::Bench(arguments) => run_bench(arguments, context.pool.as_deref()),
         Command::Check(arguments) => run_on_runtime(check::run_command(context, arguments)),
         Command::Cluster(command) => cluster::run_command(command),
-        Command::Server(arguments) => server::run_command(arguments),
+        Command::Server(arguments) => server::run_command(*arguments),
         Command::Pool(command) => run_on_runtime(pool::run_command(context, command)),
         Command::Status(arguments) => run_on_runtime(status::run_command(context, arguments)),
         Command::Wait(arguments) => run_on_runtime(wait::run_command(context, arguments)),

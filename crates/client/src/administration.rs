@@ -72,13 +72,18 @@ impl Pool {
     /// Makes every reachable server verify all that it stores, and returns when all have finished. There is no
     /// timeout, because the duration depends on the amount of data. Findings appear in [`Pool::get_status`].
     pub async fn scrub(&self) -> Result<()> {
+        self.call_all_servers(&Request::Scrub, "scrub").await
+    }
+
+    /// Sends a long-running request to every reachable server, and waits for all answers.
+    pub(crate) async fn call_all_servers(&self, request: &Request, operation: &str) -> Result<()> {
         let placement = self.get_session().refresh_map().await?;
         // Separate connections, because the session treats a long silence as a failure of the server.
         let connector = Connector::new(self.shared.credential.clone());
         let reachable = placement.get_map().iter_servers().filter(|(_, entry)| entry.is_reachable());
         let requests = reachable.map(|(server, entry)| {
-            let reply = connector.send_request(&entry.address, &Request::Scrub, Payload::new());
-            async move { reply.await.map_err(|error| add_context(error, &format!("scrub of server {server}"))) }
+            let reply = connector.send_request(&entry.address, request, Payload::new());
+            async move { reply.await.map_err(|error| add_context(error, &format!("{operation} of server {server}"))) }
         });
         run_requests(requests.collect()).await.map(drop)
     }

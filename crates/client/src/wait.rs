@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, Result, VOTER_COUNT};
+use epochstore_protocol::{Epoch, Error, Request, Result, VOTER_COUNT};
+use tokio::time::{Instant, sleep};
 
 use crate::support::RetryTimer;
 use crate::{ContainerSpace, Pool, PoolStatus};
 
 /// A history window up to this long is waited out. Versions that a longer one keeps count as processed.
 const AWAITED_HISTORY_WINDOW_SECONDS_MAX: f64 = 60.0;
+/// Servers are swept if they store more than the stripes' size plus this fraction of it. Checksums take about 1/1000.
+const GARBAGE_DIVISOR: u64 = 100;
+/// A pool counts as idle if no write commits for this long.
+const IDLE_DURATION: Duration = Duration::from_millis(300);
 
 impl Pool {
     /// Returns once at least `server_count_min` servers are `Up`, all `Up` servers answer under the latest map, and
@@ -38,22 +43,34 @@ impl Pool {
 
     /// Returns once the pool serves, every stripe has full redundancy on its computed members, and aggregation has
     /// processed everything written before the call. Until then, `report_progress` gets each status with a description
-    /// of what is outstanding.
+    /// of what is outstanding. On an idle pool, the fragments that failures left behind are deleted too.
     pub async fn wait_until_settled(
         &self,
         timeout: Duration,
         mut report_progress: impl FnMut(&PoolStatus, &str),
     ) -> Result<PoolStatus> {
-        let mut last_awaited_epoch = None;
-        self.poll_status(timeout, |status| {
+        let (start_time, mut last_awaited_epoch) = (Instant::now(), None);
+        let get_remaining_time = || timeout.saturating_sub(start_time.elapsed());
+        let mut find_obstacle = |status: &PoolStatus| {
             let obstacle = find_serving_obstacle(status).or_else(|| {
                 // Only a status that covers every group bounds the epochs of all earlier writes.
                 let last_awaited_epoch = *last_awaited_epoch.get_or_insert(status.last_epoch);
                 find_background_work(status, last_awaited_epoch, self.get_session().get_clock())
             });
             obstacle.inspect(|obstacle| report_progress(status, obstacle))
-        })
-        .await
+        };
+        let status = self.poll_status(timeout, &mut find_obstacle).await?;
+        let referenced_bytes: u64 = status.containers.iter().map(|space| space.stored_bytes).sum();
+        if status.stored_bytes <= referenced_bytes + referenced_bytes / GARBAGE_DIVISOR {
+            return Ok(status);
+        }
+        // While clients write, the surplus is their uncommitted stripes, which a sweep would make them store again.
+        sleep(IDLE_DURATION).await;
+        if self.get_status().await.is_ok_and(|later| later.last_epoch == status.last_epoch) {
+            // A server that fails or is slow sweeps by itself later, and the next status shows a failure.
+            let _ = tokio::time::timeout(get_remaining_time(), self.call_all_servers(&Request::Sweep, "sweep")).await;
+        }
+        self.poll_status(get_remaining_time(), find_obstacle).await
     }
 
     async fn poll_status(

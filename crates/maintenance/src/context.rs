@@ -65,7 +65,7 @@ impl Context {
             deletes: DeleteQueue::default(),
             sweeps: SweepSchedule::default(),
             pressure: PressureMonitor::default(),
-            scrub: ScrubState::new(options.scrub_interval),
+            scrub: ScrubState::new(options.scrub_interval, options.rewrite_pool_files),
             groups: Mutex::default(),
             runtime: Handle::current(),
         }

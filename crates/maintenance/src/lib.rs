@@ -89,7 +89,12 @@ pub struct MaintenanceOptions {
     pub catalogs: watch::Receiver<Arc<Catalog>>,
     /// The time between the starts of two background scrubs. Each spreads its reads over this time.
     pub scrub_interval: Duration,
+    /// Writes the pool service's files again from memory. Every scrub calls it.
+    pub rewrite_pool_files: FileRewriter,
 }
+
+/// Replaces files that are read only at a start, so that damage to them does not accumulate.
+pub type FileRewriter = Box<dyn Fn() -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// The handle of a server's background tasks. The `handle_*` methods do not block and do not call [`GroupHosts`], so
 /// they can be called from any thread, also under a host's lock.
@@ -167,5 +172,10 @@ impl Maintenance {
     /// Verifies everything that this server holds or leads, at full speed. Rebuild repairs the findings afterwards.
     pub async fn run_scrub(&self) -> Result<()> {
         scrub::run_requested_scrub(&self.context).await
+    }
+
+    /// Deletes this server's unreferenced fragments without waiting for the expiry window.
+    pub async fn run_sweep(&self) -> Result<()> {
+        sweep::run_requested_sweep(&self.context).await
     }
 }

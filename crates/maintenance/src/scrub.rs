@@ -1,8 +1,8 @@
 //! Finds corruption before a read needs the data.
 //!
-//! As a holder, a server verifies its index replicas and its fragments' checksums, and reports bad fragments to their
-//! leaders. As a leader, it encodes each stripe again and compares the parity, which finds a writer that stored wrong
-//! parity under a valid checksum. Rebuild repairs what either finds.
+//! As a holder, a server rewrites the pool service's files, verifies its index replicas and its fragments' checksums,
+//! and reports bad fragments to their leaders. As a leader, it encodes each stripe again and compares the parity, which
+//! finds a writer that stored wrong parity under a valid checksum. Rebuild repairs what either finds.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::FileRewriter;
 use crate::context::Context;
 use crate::plan::is_reachable;
 use crate::throttle::WorkClass;
@@ -27,16 +28,20 @@ const START_DELAY: Duration = Duration::from_secs(10 * 60);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// Upper bound of the items that a requested scrub verifies concurrently.
 const CONCURRENT_ITEM_COUNT_MAX: usize = 16;
+/// A requested scrub waits this long for compaction to empty the damaged segments.
+const EVACUATION_TIMEOUT: Duration = Duration::from_secs(60);
+const EVACUATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct ScrubState {
     interval: Duration,
+    rewrite_pool_files: FileRewriter,
     /// Requested scrubs run one after another.
     requested: tokio::sync::Mutex<()>,
 }
 
 impl ScrubState {
-    pub fn new(interval: Duration) -> Self {
-        Self { interval, requested: tokio::sync::Mutex::new(()) }
+    pub fn new(interval: Duration, rewrite_pool_files: FileRewriter) -> Self {
+        Self { interval, rewrite_pool_files, requested: tokio::sync::Mutex::new(()) }
     }
 }
 
@@ -57,7 +62,15 @@ pub(crate) async fn run_background_scrubs(context: Arc<Context>) {
 
 pub(crate) async fn run_requested_scrub(context: &Context) -> Result<()> {
     let _exclusive = context.scrub.requested.lock().await;
-    Scrub { context, pause: None }.verify_all().await
+    let outcome = Scrub { context, pause: None }.verify_all().await;
+    let deadline = Instant::now() + EVACUATION_TIMEOUT;
+    while context.targets.iter().any(Target::has_damaged_segments) {
+        if Instant::now() >= deadline {
+            return Err(Error::Unavailable(format!("damaged segments remain after timeout={EVACUATION_TIMEOUT:?}")));
+        }
+        sleep(EVACUATION_POLL_INTERVAL).await;
+    }
+    outcome
 }
 
 #[derive(Clone, Copy)]
@@ -70,7 +83,7 @@ struct Scrub<'a> {
 impl Scrub<'_> {
     /// Continues after errors, and returns the first.
     async fn verify_all(self) -> Result<()> {
-        let mut outcome = Ok(());
+        let mut outcome = (self.context.scrub.rewrite_pool_files)().await;
         for target in &self.context.targets {
             for replica in target.verify_replicas().await {
                 tracing::warn!(group = %replica.group, "an index replica is corrupt on disk and will be rewritten");

@@ -11,6 +11,7 @@
 //! | a group's leader or replicas changed | queued deletes were lost | all of the group |
 //! | this server is not a member of a group | relocations replaced its copies | all of the group, until none is left |
 //! | [`FULL_SWEEP_INTERVAL`] passed | anything else | all |
+//! | a client waits for an idle pool to settle | any of these | all, with an early expiry fence |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use epochstore_placement::Placement;
 use epochstore_protocol::{CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope};
 use epochstore_storage::Target;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -38,6 +39,9 @@ const BATCH_COUNT_MAX: usize = 2048;
 const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
 /// Upper bound of the scheduled scopes. The full sweep covers those that do not fit.
 const SCOPE_COUNT_MAX: usize = 1 << 20;
+/// A requested sweep repeats at this interval while copies are undecided, for longer than an early fence takes.
+const REQUESTED_REPEAT_DELAY: Duration = Duration::from_millis(250);
+const REQUESTED_ROUND_COUNT_MAX: usize = 24;
 const ALL_GENERATIONS: Generation = Generation(0);
 
 /// A planned sweep of one scope.
@@ -144,11 +148,14 @@ pub(crate) async fn run_sweeps(context: Arc<Context>) {
             sleep(DURABILITY_DELAY).await;
         }
         let sweep_due_scope = async |(scope, sweep): (StripeScope, Sweep)| {
-            let repeated_generation =
-                sweep_scope(&context, scope, sweep.first_generation).await.unwrap_or_else(|error| {
+            let repeated_generation = match sweep_scope(&context, scope, sweep.first_generation).await {
+                Ok(remainder) if remainder.has_misplaced_copies => Some(ALL_GENERATIONS),
+                Ok(remainder) => remainder.first_undecided,
+                Err(error) => {
                     tracing::debug!(group = %scope.group, %error, "a sweep failed and will be retried");
                     Some(sweep.first_generation)
-                });
+                }
+            };
             if let Some(generation) = repeated_generation {
                 schedule.schedule_sweep(scope, generation, REPEAT_DELAY);
             }
@@ -162,37 +169,62 @@ pub(crate) async fn run_sweeps(context: Arc<Context>) {
     }
 }
 
-/// Deletes the garbage among the copies from `first_generation` on. Returns the generation from which the sweep must
-/// be repeated, if any.
-async fn sweep_scope(
-    context: &Context,
-    scope: StripeScope,
-    first_generation: Generation,
-) -> Result<Option<Generation>> {
+/// Sweeps every scope now. The copies that it leaves undecided are those of writes that started meanwhile, or that have
+/// a generation from a faster clock, and the scheduled sweeps cover them.
+pub(crate) async fn run_requested_sweep(context: &Context) -> Result<()> {
+    let scopes: Vec<_> = context.targets.iter().flat_map(Target::list_scopes).collect();
+    let sweeps = stream::iter(scopes).map(Ok);
+    sweeps.try_for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, |scope| sweep_with_early_fence(context, scope)).await
+}
+
+async fn sweep_with_early_fence(context: &Context, scope: StripeScope) -> Result<()> {
+    let mut remainder = sweep_scope(context, scope, ALL_GENERATIONS).await?;
+    let Some(last_undecided) = remainder.last_undecided else { return Ok(()) };
+    for _ in 0..REQUESTED_ROUND_COUNT_MAX {
+        let Some(first_undecided) = remainder.first_undecided.filter(|&first| first <= last_undecided) else { break };
+        context.session.call_group(scope.group, GroupRequest::Expire(last_undecided)).await?;
+        sleep(REQUESTED_REPEAT_DELAY).await;
+        remainder = sweep_scope(context, scope, first_undecided).await?;
+    }
+    Ok(())
+}
+
+/// The copies that a sweep leaves for a later one.
+#[derive(Default)]
+struct Remainder {
+    /// The lowest and highest generation of the unreferenced copies that a commit can still name.
+    first_undecided: Option<Generation>,
+    last_undecided: Option<Generation>,
+    /// Whether this server keeps copies although it is not a member of the group.
+    has_misplaced_copies: bool,
+}
+
+/// Deletes the garbage among the copies from `first_generation` on.
+async fn sweep_scope(context: &Context, scope: StripeScope, first_generation: Generation) -> Result<Remainder> {
+    let mut remainder = Remainder::default();
     if context.get_catalog().is_deleted(scope.container) {
         context.targets.iter().for_each(|target| target.delete_container(scope.container));
-        return Ok(None);
+        return Ok(remainder);
     }
     let placement = context.get_placement();
     let is_known_group = scope.group.0 < placement.get_map().parameters.group_count;
     if !is_known_group {
-        return Ok(None);
+        return Ok(remainder);
     }
     let is_member = placement.get_layout(scope.group).members.contains(&context.instance.server);
-    let mut repeated_generations = Vec::new();
     for target in &context.targets {
         let mut copies = target.list_copies(scope);
         copies.retain(|copy| copy.generation >= first_generation);
         for batch in copies.chunks(BATCH_COUNT_MAX) {
             let (garbage, undecided) = classify_copies(context, scope, batch).await?;
             target.delete_copies(scope, &garbage);
-            repeated_generations.extend(undecided.iter().map(|copy| copy.generation).min());
-            if !is_member && garbage.len() < batch.len() {
-                repeated_generations.push(ALL_GENERATIONS);
-            }
+            let generations = || undecided.iter().map(|copy| copy.generation);
+            remainder.first_undecided = generations().chain(remainder.first_undecided).min();
+            remainder.last_undecided = generations().chain(remainder.last_undecided).max();
+            remainder.has_misplaced_copies |= !is_member && garbage.len() < batch.len();
         }
     }
-    Ok(repeated_generations.into_iter().min())
+    Ok(remainder)
 }
 
 /// Returns the garbage and the undecided ones among `copies`.

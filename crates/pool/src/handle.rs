@@ -32,6 +32,9 @@ pub struct PoolNodeOptions {
     /// Holds the server's identity, its last map and any Raft state. It is created if need be. The caller ensures that
     /// no other process uses it.
     pub directory: PathBuf,
+    /// Identifies the data directory around `directory`. It tells another server's whole directory, which is refused,
+    /// from one misplaced file, which is damage.
+    pub directory_id: u64,
     /// The pool's server credential.
     pub credential: Credential,
     /// The UDP address for probes, with the same port as the TCP listener.
@@ -140,6 +143,17 @@ impl PoolNode {
     /// Answers `Request::PoolPeer`. That can take seconds, so the connection must keep reading requests meanwhile.
     pub async fn handle_peer(&self, message: Bytes) -> Result<Bytes> {
         self.run_task(|node| async move { node.handle_request(decode(&message)?).await }).await
+    }
+
+    /// Writes the identity and any Raft state again from memory, which repairs damage to their files.
+    pub async fn rewrite_files(&self) -> Result<()> {
+        let instance = self.wait_for_registration().await?;
+        self.run_task(move |node| async move {
+            // It goes first because its failure, on a full disk for example, does not stop the server.
+            registration::store_identity(&node, instance.server).await?;
+            node.voter.rewrite_file().await
+        })
+        .await
     }
 
     /// Waits for an error after which the process must exit.

@@ -31,6 +31,8 @@ pub(crate) struct Node {
     pub socket: DatagramSocket,
     pub detector: Detector,
     pub voter: VoterSlot,
+    /// Held while the identity file is replaced.
+    pub identity_file: tokio::sync::Mutex<()>,
     /// The last peer that announced a newer map or catalog.
     pub newer_peer: watch::Sender<(String, Versions)>,
     pub synchronization: Coalescer,
@@ -46,6 +48,7 @@ impl Node {
             socket: DatagramSocket::new(socket),
             detector: Detector::default(),
             voter: VoterSlot::default(),
+            identity_file: tokio::sync::Mutex::default(),
             newer_peer: watch::Sender::default(),
             synchronization: Coalescer::default(),
             horizon_advances: Coalescer::default(),

@@ -28,16 +28,24 @@ struct Identity {
     server: ServerId,
     map: Arc<PoolMap>,
     stamp: MapStamp,
+    directory_id: u64,
 }
 
-/// Returns the stored map, after checking that the directory belongs to this server. A damaged file counts as absent.
+/// Returns the stored map, after checking that the directory belongs to this server. A file that is damaged, or
+/// that was written in another directory of the pool, counts as absent.
 pub(crate) fn load_publication(options: &PoolNodeOptions) -> Result<Publication> {
-    let Some(Identity { server, map, stamp }) = read_records(&options.directory.join(IDENTITY_FILE_NAME))?.pop() else {
+    let Some(Identity { server, map, stamp, directory_id }) =
+        read_records(&options.directory.join(IDENTITY_FILE_NAME))?.pop()
+    else {
         return Ok(Publication::default());
     };
     let stored = (map.parameters.pool, map.get_server(server).map_or("", |entry| &entry.address));
     let expected = (options.credential.claims.pool, options.advertised_address.as_str());
     if stored != expected {
+        if stored.0 == expected.0 && directory_id != options.directory_id {
+            tracing::warn!(%server, "ignoring the identity file of another server");
+            return Ok(Publication::default());
+        }
         return Err(Error::InvalidArgument(format!(
             "{} belongs to server {server} at {} in pool {}, but this server advertises {} in pool {}",
             options.directory.display(),
@@ -89,10 +97,15 @@ async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
     }
 }
 
-async fn store_identity(node: &Node, server: ServerId) -> Result<()> {
+pub(crate) async fn store_identity(node: &Node, server: ServerId) -> Result<()> {
+    let _exclusive = node.identity_file.lock().await;
     let Publication { map: Some(map), stamp, .. } = node.view.get_state().publication.clone() else { return Ok(()) };
     let path = node.options.directory.join(IDENTITY_FILE_NAME);
-    replace_file_in_background(&path, encode_file(&Identity { server, map, stamp })).await
+    replace_file_in_background(
+        &path,
+        encode_file(&Identity { server, map, stamp, directory_id: node.options.directory_id }),
+    )
+    .await
 }
 
 async fn store_maps(node: &Node, server: ServerId, is_current_map_stored: bool) -> Result<()> {

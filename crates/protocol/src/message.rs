@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Commit, ContainerId, CopyId, Epoch, FragmentId, FragmentRequest, GroupId, MapDelta, MapVersion, PoolReply,
-    PoolRequest, Query, QueryResult, ReadEpoch, ServerInstance, ServerStatus, StripeScope,
+    Commit, ContainerId, CopyId, Epoch, FragmentId, FragmentRequest, Generation, GroupId, MapDelta, MapVersion,
+    PoolReply, PoolRequest, Query, QueryResult, ReadEpoch, ServerInstance, ServerStatus, StripeScope,
 };
 
 /// Upper bound of a serialized request or response.
@@ -41,6 +41,9 @@ pub enum GroupRequest {
         /// Its copies.
         copies: Vec<CopyId>,
     },
+    /// Asks the leader to move the expiry fence past a generation as soon as that is a few seconds old, instead of a
+    /// whole expiry window. Answered at once by [`GroupReply::Epoch`], with the group's last applied epoch.
+    Expire(Generation),
 }
 
 /// The answer to a [`GroupRequest`].
@@ -115,6 +118,9 @@ pub enum Request {
     },
     /// Raft and membership traffic, in the format of the `pool` crate. Answered by [`Response::PoolPeer`].
     PoolPeer(Bytes),
+    /// Deletes the server's unreferenced fragments now. A write that has been uncommitted for a few seconds must then
+    /// store its stripes again, so this is for idle pools. Answered by [`Response::Done`] when it ends.
+    Sweep,
 }
 
 /// The answer to a successful [`Request`].

@@ -1,8 +1,11 @@
 //! The settings of one server process.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use epochstore_maintenance::DEFAULT_SCRUB_INTERVAL;
 use epochstore_protocol::{Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -34,6 +37,9 @@ pub struct ServerConfig {
     /// The address of the Prometheus endpoint. The default is a free loopback port, which `status` shows.
     #[serde(default = "get_default_metrics_address")]
     pub metrics_listen: SocketAddr,
+    /// The time between the starts of two background scrubs. The default is one day.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_interval_seconds: Option<NonZeroU32>,
 }
 
 fn get_default_listen_address() -> SocketAddr {
@@ -75,6 +81,7 @@ impl ServerConfig {
             seeds: Vec::new(),
             capacity: None,
             metrics_listen: get_default_metrics_address(),
+            scrub_interval_seconds: None,
         }
     }
 
@@ -102,6 +109,11 @@ impl ServerConfig {
     /// Returns the address under which the pool map lists this server.
     pub fn get_advertised_address(&self) -> String {
         self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
+    }
+
+    /// Returns the time between the starts of two background scrubs.
+    pub fn get_scrub_interval(&self) -> Duration {
+        self.scrub_interval_seconds.map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into()))
     }
 
     /// Checks the relations between the settings.

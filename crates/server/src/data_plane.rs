@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_group::{GroupHost, HostOptions};
-use epochstore_maintenance::{DEFAULT_SCRUB_INTERVAL, Maintenance, MaintenanceOptions};
+use epochstore_maintenance::{Maintenance, MaintenanceOptions};
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
     MapVersion, RecoveredReplica, Result, ServerInstance, ServerStatus, StorageStatus, TargetSpace,
@@ -37,6 +38,7 @@ impl DataPlane {
         recovered_targets: Vec<(Target, Vec<RecoveredReplica>)>,
         file_systems: Vec<FileSystem>,
         metrics_address: SocketAddr,
+        scrub_interval: Duration,
     ) -> Result<Self> {
         let instance = node.wait_for_registration().await?;
         let view = PoolView::start(node.clone(), node.wait_for_map(MapVersion(1)).await?);
@@ -57,7 +59,11 @@ impl DataPlane {
             targets: targets.clone(),
             placements: view.watch_placement(),
             catalogs: node.watch_catalog(),
-            scrub_interval: DEFAULT_SCRUB_INTERVAL,
+            scrub_interval,
+            rewrite_pool_files: Box::new(move || {
+                let node = node.clone();
+                Box::pin(async move { node.rewrite_files().await })
+            }),
         });
         // Log replication has its own connections, so that it never queues behind the fragments of a rebuild.
         let connector = Connector::new(credential);

@@ -82,6 +82,7 @@ async fn serve_until_exit(
     let monitored_targets = targets.clone();
     let node = PoolNode::start(PoolNodeOptions {
         directory: config.directories[0].join("pool"),
+        directory_id: targets[0].get_directory_id(),
         credential: key.credential.clone(),
         bind_address: config.listen,
         advertised_address: config.get_advertised_address(),
@@ -97,8 +98,16 @@ async fn serve_until_exit(
 
     let start_data_plane = async {
         let file_systems = config.directories.iter().map(|path| FileSystem::open(path)).collect::<Result<_>>()?;
-        let plane =
-            DataPlane::start(node.clone(), key.credential, recovered_targets, file_systems, metrics_address).await?;
+        let (credential, scrub_interval) = (key.credential, config.get_scrub_interval());
+        let plane = DataPlane::start(
+            node.clone(),
+            credential,
+            recovered_targets,
+            file_systems,
+            metrics_address,
+            scrub_interval,
+        )
+        .await?;
         tracing::info!(server = %plane.instance.server, incarnation = %plane.instance.incarnation, "registered");
         service.set_data_plane(plane);
         Ok(())

@@ -109,6 +109,10 @@ impl Service for ServerService {
                 let maintenance = self.get_data_plane().map(|plane| plane.maintenance.clone());
                 respond_later(responder, async move { maintenance?.run_scrub().await.map(|()| Response::Done) });
             }
+            Request::Sweep => {
+                let maintenance = self.get_data_plane().map(|plane| plane.maintenance.clone());
+                respond_later(responder, async move { maintenance?.run_sweep().await.map(|()| Response::Done) });
+            }
             Request::Pool(request) => {
                 let node = self.node.clone();
                 respond_later(responder, async move { node.execute(request).await.map(Response::Pool) });

@@ -68,7 +68,6 @@ impl Compactor {
 
     fn plan_pass(&mut self, now: Instant) -> Option<Instant> {
         let pressure = self.shared.get_space().get_pressure();
-        let delay = self.shared.tuning.compaction_delay / pressure.get_delay_divisor();
         let mut inventory = self.shared.inventory.lock();
         let segments = &mut inventory.segments;
         if segments.settled_pressure >= Some(pressure) {
@@ -76,6 +75,8 @@ impl Compactor {
             self.shared.space_changed.notify_waiters();
             return None;
         }
+        let urgency = if segments.damaged_count > 0 { Pressure::Critical } else { pressure };
+        let delay = self.shared.tuning.compaction_delay / urgency.get_delay_divisor();
         if let Some(deadline) = self.marked_at.map(|marked_at| marked_at + delay).filter(|&deadline| deadline > now) {
             return Some(deadline);
         }

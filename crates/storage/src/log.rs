@@ -128,7 +128,8 @@ impl Log {
             return Ok(Some((free.pin, free.segment_bytes, file)));
         }
 
-        let head_bytes = self.head.as_ref().map_or(0, |head| head.segment_bytes);
+        // A head that a scrub ends early is no reason for a larger one.
+        let head_bytes = self.head.as_ref().map_or(0, |head| head.position.offset.next_power_of_two());
         let preferred_bytes =
             self.shared.get_space().choose_segment_bytes(head_bytes, &self.shared.tuning).max(bytes_min);
         for segment_bytes in [preferred_bytes, bytes_min] {
@@ -175,6 +176,16 @@ impl Log {
         head.summary.extend(directory.entries.iter().filter_map(Entry::get_data));
         if let Some((slot, filled_bytes)) = self.former_head.take() {
             self.shared.inventory.lock().segments.seal_segment(slot, filled_bytes);
+        }
+        Ok(())
+    }
+
+    /// Stores the superblock again under its name, in case its file was damaged or replaced.
+    pub fn rewrite_superblock(&mut self) -> Result<()> {
+        match SuperblockFile::create(&self.shared.disk, self.superblock.superblock) {
+            Ok(file) => self.superblock = file,
+            Err(error @ Error::NoSpace(_)) => tracing::warn!(%error, "cannot repair the superblock"),
+            Err(error) => return Err(error),
         }
         Ok(())
     }

@@ -49,10 +49,31 @@ impl Segment {
     fn is_complete(&self) -> bool {
         self.file_bytes >= self.header.segment_bytes.into()
     }
+}
 
-    fn get_suffix(&self, bytes: u32) -> Span {
-        Span::from_bounds(self.header.segment_bytes.saturating_sub(bytes), self.header.segment_bytes)
-    }
+fn get_suffix(header: &SegmentHeader, bytes: u32) -> Span {
+    Span::from_bounds(header.segment_bytes.saturating_sub(bytes), header.segment_bytes)
+}
+
+/// Returns the entries in a segment's summary, given the last bytes of the segment, or `None` if it is damaged.
+async fn read_summary(
+    reader: &Reader,
+    pin: &SegmentPin,
+    header: &SegmentHeader,
+    probe: &[u8],
+) -> Result<Option<Vec<DataEntry>>> {
+    Ok(match get_summary_bytes(probe) {
+        Some(bytes) if (probe.len() + 1..header.segment_bytes as usize).contains(&bytes) => {
+            decode_summary(&read_long_span(reader, pin, get_suffix(header, bytes as u32)).await?, header)
+        }
+        _ => decode_summary(probe, header),
+    })
+}
+
+/// Returns whether recovery would find the records of a sealed segment without a scan.
+pub async fn has_valid_summary(reader: &Reader, pin: &SegmentPin, header: &SegmentHeader) -> Result<bool> {
+    let probe = read_long_span(reader, pin, get_suffix(header, PROBE_BYTES)).await?;
+    Ok(read_summary(reader, pin, header, &probe).await?.is_some())
 }
 
 /// Reads a span of any length. Unreadable pieces become zeros, which no checksum accepts.
@@ -114,7 +135,8 @@ fn create_superblock(
 ) -> Result<Superblock> {
     let mut counts = BTreeMap::<Identity, usize>::new();
     headers.iter().flatten().for_each(|header| *counts.entry(header.identity).or_default() += 1);
-    let most_common = counts.into_iter().max_by_key(|&(identity, count)| (identity.pool == options.pool, count));
+    let most_common =
+        counts.into_iter().max_by_key(|&(identity, count)| (check_identity(identity, options).is_ok(), count));
     let identity = match (most_common, foreign_name) {
         (Some((identity, _)), _) => identity,
         (None, Some(name)) => {
@@ -137,9 +159,12 @@ fn create_superblock(
 /// Formats or recovers the directory. A refused directory is left unchanged.
 pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOptions) -> Result<Recovered> {
     let listing = disk.list_files()?;
-    let stored_superblock = read_superblock(disk)?;
     let files: Vec<_> = listing.segments.iter().map(|&(slot, bytes)| (SegmentPin::new(slot), bytes)).collect();
     let headers = read_headers(reader, &files).await?;
+    // Another target's superblock among this target's segments is a misplaced file, not a misplaced directory.
+    let is_expected = |identity| check_identity(identity, options).is_ok();
+    let has_own_segment = headers.iter().flatten().any(|header| is_expected(header.identity));
+    let stored_superblock = read_superblock(disk)?.filter(|stored| is_expected(stored.identity) || !has_own_segment);
     let superblock =
         stored_superblock.map_or_else(|| create_superblock(options, &headers, listing.foreign_name), Ok)?;
     check_identity(superblock.identity, options)?;
@@ -220,9 +245,10 @@ impl Recovery<'_> {
         let lineages: HashSet<u64> = head_scan.states.values().map(|state| state.lineage).collect();
 
         for segments in older_segments.chunks(PROBE_FILE_COUNT) {
-            let probes = segments.iter().map(|segment| (segment.pin.clone(), segment.get_suffix(PROBE_BYTES)));
+            let probes = segments.iter().map(|segment| (segment.pin.clone(), get_suffix(&segment.header, PROBE_BYTES)));
             for (segment, probe) in segments.iter().zip(self.reader.read_spans(probes).await) {
-                let entries = match self.read_summary(segment, &tolerate_damage(probe)?.unwrap_or_default()).await? {
+                let probe = tolerate_damage(probe)?.unwrap_or_default();
+                let entries = match read_summary(self.reader, &segment.pin, &segment.header, &probe).await? {
                     Some(entries) => entries,
                     None => self.scan_file(segment, 0).await?.entries,
                 };
@@ -231,16 +257,6 @@ impl Recovery<'_> {
         }
         self.add_segment(head, &head_scan.entries, &lineages);
         Ok(head_scan.states)
-    }
-
-    async fn read_summary(&self, segment: &Segment, probe: &[u8]) -> Result<Option<Vec<DataEntry>>> {
-        Ok(match get_summary_bytes(probe) {
-            Some(bytes) if (probe.len() + 1..segment.header.segment_bytes as usize).contains(&bytes) => {
-                let suffix = read_long_span(self.reader, &segment.pin, segment.get_suffix(bytes as u32)).await?;
-                decode_summary(&suffix, &segment.header)
-            }
-            _ => decode_summary(probe, &segment.header),
-        })
     }
 
     /// Scans a segment, and makes what it found durable: a killed process may have written a batch but not synchronized

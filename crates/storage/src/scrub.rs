@@ -1,12 +1,14 @@
-//! Verifies what a restart depends on and fragment reads do not touch: segment headers and replica parts.
+//! Verifies what a restart depends on and fragment reads do not touch: segment headers, summaries and replica parts.
+//!
+//! The superblock and the head's batch directories change under a reader, so they are replaced instead of verified: the
+//! writer stores the superblock again and starts a new head, whose header and the old head's summary come from memory.
 
 use std::sync::atomic::Ordering;
 
 use epochstore_protocol::{ReplicaKey, Result, compute_crc32c};
 
 use crate::disk::tolerate_damage;
-use crate::recovery::read_headers;
-use crate::segments::SegmentPin;
+use crate::recovery::{has_valid_summary, read_headers};
 use crate::shared::Shared;
 
 /// How many parts or headers are read at once, which bounds the memory to 16 MiB.
@@ -17,6 +19,8 @@ pub async fn verify_replicas(shared: &Shared) -> Vec<ReplicaKey> {
     if let Err(error) = verify_headers(shared).await.and(verify_parts(shared).await) {
         tracing::warn!(%error, "cannot verify the whole log");
     }
+    shared.is_renewal_requested.store(true, Ordering::Relaxed);
+    shared.signal_writer(|_| ());
     let inventory = shared.inventory.lock();
     let damaged =
         inventory.lineages.values().filter(|lineage| lineage.parts.iter().any(|part| part.location.is_none()));
@@ -29,17 +33,28 @@ pub async fn verify_replicas(shared: &Shared) -> Vec<ReplicaKey> {
 async fn verify_headers(shared: &Shared) -> Result<()> {
     let slots: Vec<u32> = shared.inventory.lock().segments.used.keys().copied().collect();
     for slots in slots.chunks(CONCURRENT_READ_COUNT) {
-        let (files, salts): (Vec<_>, Vec<_>) = {
+        let (files, states): (Vec<_>, Vec<_>) = {
             let used = &shared.inventory.lock().segments.used;
             // A new head has no records, and possibly no header yet.
             let segments =
                 slots.iter().filter_map(|slot| used.get(slot)).filter(|segment| segment.live_record_count > 0);
-            segments.map(|segment| ((segment.pin.clone(), u64::from(segment.segment_bytes)), segment.salt)).unzip()
+            segments
+                .map(|segment| {
+                    (
+                        (segment.pin.clone(), u64::from(segment.segment_bytes)),
+                        (segment.salt, segment.filled_bytes.is_some()),
+                    )
+                })
+                .unzip()
         };
         let headers = read_headers(&shared.reader, &files).await?;
-        for (((pin, _), salt), header) in files.iter().zip(salts).zip(headers) {
-            if header.is_none_or(|header| header.salt != salt) {
-                evacuate_segment(shared, pin);
+        for (((pin, _), (salt, is_sealed)), header) in files.iter().zip(states).zip(headers) {
+            let is_intact = match header.filter(|header| header.salt == salt) {
+                Some(header) => !is_sealed || has_valid_summary(&shared.reader, pin, &header).await?,
+                None => false,
+            };
+            if !is_intact {
+                shared.inventory.lock().segments.mark_damaged(pin.get_slot());
             }
         }
     }
@@ -56,8 +71,8 @@ async fn verify_parts(shared: &Shared) -> Result<()> {
         let results = shared.reader.read_spans(parts.iter().map(|part| (part.pin.clone(), part.location.span))).await;
         for (part, result) in parts.iter().zip(results) {
             if tolerate_damage(result)?.map(|bytes| compute_crc32c(&bytes)) != part.checksum {
-                evacuate_segment(shared, &part.pin);
                 let mut inventory = shared.inventory.lock();
+                inventory.segments.mark_damaged(part.pin.get_slot());
                 if inventory.is_current(part) {
                     inventory.remove_record(part.record);
                 }
@@ -65,11 +80,4 @@ async fn verify_parts(shared: &Shared) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Makes the writer leave the segment if it is the head, and makes compaction empty it.
-fn evacuate_segment(shared: &Shared, pin: &SegmentPin) {
-    let is_head = shared.inventory.lock().segments.mark_damaged(pin.get_slot());
-    shared.is_new_segment_requested.fetch_or(is_head, Ordering::Relaxed);
-    shared.signal_writer(|_| ());
 }

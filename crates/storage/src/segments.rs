@@ -79,6 +79,8 @@ pub struct SegmentTable {
     pub used: HashMap<u32, UsedSegment>,
     pub used_bytes: u64,
     pub free_bytes: u64,
+    /// The count of segments in use that are marked as damaged.
+    pub damaged_count: usize,
     /// The highest pressure under which compaction found no work, unless a segment has become sparser since.
     pub settled_pressure: Option<Pressure>,
     /// The segments that are not erased, then the erased ones. Each list is in the order of insertion.
@@ -108,13 +110,13 @@ impl SegmentTable {
         self.check_liveness(slot);
     }
 
-    /// Marks a segment for compaction if it is in use, and returns whether it is the head.
-    pub fn mark_damaged(&mut self, slot: u32) -> bool {
+    /// Marks a segment for compaction if it is in use.
+    pub fn mark_damaged(&mut self, slot: u32) {
         self.settled_pressure = None;
-        self.used.get_mut(&slot).is_some_and(|segment| {
+        if let Some(segment) = self.used.get_mut(&slot).filter(|segment| !segment.is_damaged) {
             segment.is_damaged = true;
-            segment.filled_bytes.is_none()
-        })
+            self.damaged_count += 1;
+        }
     }
 
     pub fn pin_segment(&self, slot: u32) -> SegmentPin {
@@ -141,7 +143,9 @@ impl SegmentTable {
     fn check_liveness(&mut self, slot: u32) {
         let segment = &self.used[&slot];
         if segment.live_record_count == 0 && segment.filled_bytes.is_some() {
-            let UsedSegment { pin, segment_bytes, .. } = self.used.remove(&slot).expect("the segment was just found");
+            let UsedSegment { pin, segment_bytes, is_damaged, .. } =
+                self.used.remove(&slot).expect("the segment was just found");
+            self.damaged_count -= usize::from(is_damaged);
             self.used_bytes -= u64::from(segment_bytes);
             self.add_free(FreeSegment { pin, segment_bytes, is_erased: false, freed_at: Instant::now() });
         } else if segment.is_sparse(Pressure::Critical) {

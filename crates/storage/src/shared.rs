@@ -50,8 +50,8 @@ pub struct Shared {
     pub staged_bytes: AtomicU64,
     /// Wakes the stores that wait for compaction.
     pub space_changed: Notify,
-    /// Asks the writer to leave the head segment, because the scrub found damage.
-    pub is_new_segment_requested: AtomicBool,
+    /// Asks the writer to store the superblock again and to leave the head segment. The scrub sets it.
+    pub is_renewal_requested: AtomicBool,
     /// Since when the writer has had work without completing any.
     pub busy_since: Mutex<Option<Instant>>,
     pub commit_latency_microseconds: AtomicU64,
@@ -81,7 +81,7 @@ impl Shared {
             staging_budget: Semaphore::new(STAGING_BYTES_MIN),
             staged_bytes: AtomicU64::new(0),
             space_changed: Notify::new(),
-            is_new_segment_requested: AtomicBool::new(false),
+            is_renewal_requested: AtomicBool::new(false),
             busy_since: Mutex::new(None),
             commit_latency_microseconds: AtomicU64::new(0),
             expected_commit_microseconds: AtomicU64::new(0),

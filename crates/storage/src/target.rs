@@ -39,6 +39,7 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Target {
     pub(crate) shared: Arc<Shared>,
+    directory_id: u64,
     read_budget: Arc<Semaphore>,
     _writer: Arc<WriterHandle>,
 }
@@ -82,6 +83,7 @@ impl Target {
         // `open` may be called inside a tokio task, whose cooperative budget must not suspend recovery.
         let recovered = pollster::block_on(tokio::task::unconstrained(recover_target(&disk, &reader, options)))?;
         let shared = Arc::new(Shared::new(disk, reader, recovered.inventory, options.capacity_bytes, tuning)?);
+        let directory_id = recovered.log.superblock.superblock.identity.directory_id;
         let log = Log::new(Arc::clone(&shared), recovered.log);
         let writer = Writer::new(Arc::clone(&shared), log, ReplicaQueue::new(recovered.states));
         let thread = thread::Builder::new()
@@ -91,6 +93,7 @@ impl Target {
         let target = Self {
             _writer: Arc::new(WriterHandle { shared: Arc::clone(&shared), thread: Some(thread) }),
             read_budget: Arc::new(Semaphore::new(QUEUED_READ_COUNT_MAX)),
+            directory_id,
             shared,
         };
         Ok((target, recovered.replicas))
@@ -237,9 +240,19 @@ impl Target {
     }
 
     /// Reads all replicas, and returns those whose stored bytes are damaged. A new checkpoint repairs one.
-    /// It also moves the records of a segment whose header is damaged.
+    /// It also starts to replace the superblock, the head, and each segment whose header or summary is damaged.
     pub async fn verify_replicas(&self) -> Vec<ReplicaKey> {
         scrub::verify_replicas(&self.shared).await
+    }
+
+    /// Returns whether records still have to be moved out of segments that [`Self::verify_replicas`] found damaged.
+    pub fn has_damaged_segments(&self) -> bool {
+        self.shared.inventory.lock().segments.damaged_count > 0
+    }
+
+    /// Returns the random id that the directory got when it was formatted.
+    pub fn get_directory_id(&self) -> u64 {
+        self.directory_id
     }
 
     /// Returns the space and I/O counters. `available_bytes` is what client fragments may still use.

@@ -88,7 +88,7 @@ impl Writer {
         loop {
             let is_closing = self.collect_work();
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
-            let has_work = self.has_work() || self.shared.is_new_segment_requested.load(Ordering::Relaxed);
+            let has_work = self.has_work() || self.shared.is_renewal_requested.load(Ordering::Relaxed);
             self.publish_expected_duration();
             let is_blocked = has_work && !self.commit_batch()?;
             let now = Instant::now();
@@ -163,7 +163,10 @@ impl Writer {
     /// Commits the next batch. Returns false if it needs a new segment and the file system is full.
     fn commit_batch(&mut self) -> Result<bool> {
         let mut is_blocked = false;
-        let is_requested = self.shared.is_new_segment_requested.swap(false, Ordering::Relaxed);
+        let is_requested = self.shared.is_renewal_requested.swap(false, Ordering::Relaxed);
+        if is_requested {
+            self.log.rewrite_superblock()?;
+        }
         if is_requested && !self.log.is_head_empty() {
             is_blocked = !self.log.start_segment(self.replicas.list_states())?;
         }

@@ -77,6 +77,7 @@ fn classify_request(request: &Request) -> (&'static str, Right) {
         Request::Pool(request) => classify_pool_request(request),
         Request::GetStatus => ("reading a server's status", Right::Administer),
         Request::Scrub => ("starting a scrub", Right::Administer),
+        Request::Sweep => ("starting a sweep", Right::Administer),
         Request::GroupPeer { .. } | Request::PoolPeer(_) => ("a peer message", Right::Serve),
     }
 }
@@ -100,6 +101,7 @@ fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
         GroupRequest::GetLastEpoch => ("reading the last epoch", Right::Connect),
         GroupRequest::Close(_) => ("closing an epoch", Right::Connect),
         GroupRequest::FindGarbage { .. } => ("finding garbage", Right::Serve),
+        GroupRequest::Expire(_) => ("advancing the expiry fence", Right::Serve),
     }
 }
 

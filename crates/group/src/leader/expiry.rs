@@ -16,6 +16,8 @@ use crate::timer::{find_earliest, take_if_due};
 
 /// The fence advances at most this many times per expiry window.
 const ADVANCE_COUNT_PER_WINDOW: u32 = 4;
+/// An early advance stays this many generations, which are seconds, behind the group's clock.
+const EARLY_FENCE_LAG: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct ExpirySchedule {
@@ -62,6 +64,16 @@ impl Leader {
                 let deadline = earliest_deadline + window / ADVANCE_COUNT_PER_WINDOW;
                 self.expiry.advances.push_back(Advance { deadline, fence, position });
             }
+        }
+    }
+
+    /// Moves the fence past `generation` without waiting for the window. Any fence is safe: the window only spares slow
+    /// clients a retry. No recorded result is dropped, so a repeated commit still gets its answer.
+    pub(super) fn expire_early(&mut self, generation: Generation, context: &mut Context) {
+        let fence_max = self.get_current_generation(context).0.saturating_sub(EARLY_FENCE_LAG);
+        let fence = Generation(generation.0.saturating_add(1).min(fence_max));
+        if fence > self.replica.state.outcomes.get_fence() {
+            self.append(Entry::Expire { fence, position: LogPosition(0) }, Waiter::Nothing, context);
         }
     }
 

@@ -160,6 +160,11 @@ impl Leader {
             GroupRequest::FindGarbage { container, holder, copies } => {
                 self.handle_find_garbage(token, container, holder.server, copies, context)
             }
+            GroupRequest::Expire(generation) => {
+                self.expire_early(generation, context);
+                context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));
+                Ok(())
+            }
         });
         if let Err(error) = admission {
             context.send_reply(token, Err(error));

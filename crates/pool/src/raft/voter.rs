@@ -41,6 +41,13 @@ impl VoterSlot {
     pub fn get_voter(&self) -> Option<Arc<Voter>> {
         self.voter.lock().clone()
     }
+
+    /// Writes the state of a running voter again from memory. A restarted voter does that itself before it runs.
+    pub async fn rewrite_file(&self) -> Result<()> {
+        let _transition = self.transition.lock().await;
+        let Some(voter) = self.get_voter().filter(|voter| voter.raft.get().is_some()) else { return Ok(()) };
+        voter.store.rewrite_file(None).await.map_err(convert_store_error)
+    }
 }
 
 pub(crate) struct Voter {
@@ -63,8 +70,14 @@ impl Voter {
     /// Starts the voter whose state is in the directory, if there is one.
     pub fn restore(node: &Arc<Node>) -> Result<()> {
         let store = LogStore::load(&node.options.directory)?;
-        // A voter that has never received a membership has never counted, so the leader recruits it again.
-        if let Some(store) = store.filter(|store| store.get_membership().log_id().is_some()) {
+        // A voter that has never received a membership has never counted, so the leader recruits it again. A voter
+        // with another address is a misplaced file, whose original may still be voting.
+        let is_own_voter = |store: &LogStore| {
+            let membership = store.get_membership();
+            let host = membership.get_node(&store.get_id());
+            membership.log_id().is_some() && host.is_none_or(|host| host.address == node.get_address())
+        };
+        if let Some(store) = store.filter(is_own_voter) {
             Self::start(node, store, StartKind::Restart);
         }
         Ok(())

@@ -114,6 +114,7 @@ impl Cluster {
     pub fn make_options(&self, index: usize, faults: Arc<Faults>) -> PoolNodeOptions {
         PoolNodeOptions {
             directory: self.get_directory(index),
+            directory_id: 0,
             credential: self.credential.clone(),
             bind_address: self.addresses[index],
             advertised_address: self.addresses[index].to_string(),

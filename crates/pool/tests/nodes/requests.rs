@@ -104,4 +104,10 @@ async fn directory_of_another_server_is_refused() {
     cluster.replace_disk(1, Some(&cluster.save_disk(2)));
     let error = PoolNode::start(cluster.make_options(1, Default::default())).err().unwrap();
     assert!(error.to_string().contains("belongs to server 2"), "{error}");
+    // The same files in a data directory that they were not written in are only damage.
+    PoolNode::start(epochstore_pool::PoolNodeOptions {
+        directory_id: 1,
+        ..cluster.make_options(1, Default::default())
+    })
+    .unwrap();
 }

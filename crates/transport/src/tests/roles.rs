@@ -62,6 +62,8 @@ fn list_requests() -> Vec<(Level, Request)> {
         (ReadWrite, group(GroupRequest::Commit(commit))),
         (Administrator, Request::GetStatus),
         (Administrator, Request::Scrub),
+        (Administrator, Request::Sweep),
+        (Server, group(GroupRequest::Expire(epochstore_protocol::Generation(1)))),
         (Server, create_fragment_request(FragmentRequest::Store(rebuilt_copy))),
         (Server, create_fragment_request(FragmentRequest::Delete(vec![]))),
         (Server, create_fragment_request(FragmentRequest::FindMissing(vec![]))),
