@@ -11,6 +11,7 @@ use std::time::Duration;
 use epochstore_client::{Container, Error, KeyRange, Object, ReadPosition, Result, Snapshot};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::names::{ATTEMPTS_DKEY, AttemptId, CHECKPOINT_PREFIX, INCREMENTAL_PREFIX, SETTINGS_DKEY, WRITER_DKEY_COUNT};
 use crate::record::{decode_record, encode_record, open_run_object, read_records};
@@ -51,8 +52,6 @@ pub(crate) struct Ownership {
     run: Run,
     attempt: AttemptId,
     is_exclusive: bool,
-    /// Makes an abort wait for a commit in progress.
-    end_lock: tokio::sync::Mutex<()>,
 }
 
 impl Run {
@@ -81,7 +80,7 @@ impl Run {
         let epoch = open_run_object(&container).put(SETTINGS_DKEY.as_bytes(), b"last_begin", "").await?;
         let attempt = AttemptId { serial: epoch.0, step };
         self.shared.job.lock().open_serials.insert(attempt.serial);
-        let ownership = Ownership { run: self.clone(), attempt, is_exclusive, end_lock: Default::default() };
+        let ownership = Ownership { run: self.clone(), attempt, is_exclusive };
 
         let container = self.get_container().with_fence_token(attempt.serial);
         let object = open_run_object(&container);
@@ -158,10 +157,17 @@ impl Run {
 }
 
 impl Ownership {
+    /// Returns the guard that tells the job's next attempt that a commit is in progress.
+    pub(crate) async fn announce_commit(&self) -> OwnedRwLockReadGuard<()> {
+        self.run.shared.commit_lock.clone().read_owned().await
+    }
+
     /// Commits after `flush`. After a failure the attempt is left for an abort or the next attempt to reclaim.
-    pub(crate) async fn commit_attempt(&self, flush: impl Future<Output = Result<()>>) -> Result<CheckpointInfo> {
-        let _end_guard = self.end_lock.lock().await;
-        let commit_guard = self.run.shared.commit_lock.read().await;
+    pub(crate) async fn commit_attempt(
+        &self,
+        commit_guard: OwnedRwLockReadGuard<()>,
+        flush: impl Future<Output = Result<()>>,
+    ) -> Result<CheckpointInfo> {
         let result = async {
             flush.await?;
             self.record_checkpoint().await
@@ -182,7 +188,6 @@ impl Ownership {
     }
 
     pub(crate) async fn abort_attempt(&self) -> Result<()> {
-        let _end_guard = self.end_lock.lock().await;
         self.release();
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let object = open_run_object(container);

@@ -11,7 +11,7 @@ use crate::names::{AttemptId, validate_name};
 use crate::record::{decode_record, encode_record, read_records};
 
 /// Upper bound of the stored size of one attribute.
-const ATTRIBUTE_BYTES_MAX: usize = 16 << 20;
+pub const ATTRIBUTE_BYTES_MAX: usize = 16 << 20;
 const SHOWN_ELEMENT_COUNT_MAX: usize = 16;
 const AKEY_PREFIX: &str = "attribute/";
 

@@ -46,6 +46,11 @@ impl VariableDefinition {
         Selection::new(&vec![0; self.shape.len()], &self.shape)
     }
 
+    /// Checks the type, the dimension names and the fill value. The error names the variable `name`.
+    pub fn validate(&self, name: &str) -> Result<()> {
+        self.find_defect().map_or(Ok(()), |defect| Err(Error::InvalidArgument(format!("variable {name:?}: {defect}"))))
+    }
+
     pub(crate) fn get_element_bytes(&self) -> usize {
         self.data_type.get_element_bytes() as usize
     }
@@ -66,9 +71,7 @@ impl VariableDefinition {
 
     /// Returns the definition of the array, which carries this one as its metadata. A scalar is an array of length 1.
     pub(crate) fn build_array_definition(&self, name: &str) -> Result<ArrayDefinition> {
-        if let Some(defect) = self.find_defect() {
-            return Err(Error::InvalidArgument(format!("variable {name:?}: {defect}")));
-        }
+        self.validate(name)?;
         let shape = if self.shape.is_empty() { &[1] } else { &self.shape[..] };
         let mut definition = ArrayDefinition::new(shape, self.data_type.get_element_bytes())?;
         if let Some(chunk_shape) = self.chunk_shape.as_ref().filter(|chunk_shape| !chunk_shape.is_empty()) {

@@ -42,7 +42,7 @@ mod variable_reader;
 mod variable_writer;
 mod writer;
 
-pub use attributes::{Attribute, AttributeValue};
+pub use attributes::{ATTRIBUTE_BYTES_MAX, Attribute, AttributeValue};
 pub use data_type::DataType;
 pub use definition::VariableDefinition;
 pub use hyperslab::Hyperslab;

@@ -22,7 +22,7 @@ pub(crate) struct SharedRun {
     pub(crate) job: parking_lot::Mutex<JobState>,
     pub(crate) begin_lock: Mutex<()>,
     /// Each commit in progress holds this for reading.
-    pub(crate) commit_lock: RwLock<()>,
+    pub(crate) commit_lock: Arc<RwLock<()>>,
 }
 
 /// Chooses a complete checkpoint.

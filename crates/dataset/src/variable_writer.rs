@@ -45,6 +45,20 @@ impl VariableWriter {
         self.put_elements(hyperslab, buffer, layout).await
     }
 
+    /// Like [`Self::put`], but without the copy if the elements are one box and contiguous in `buffer`.
+    pub async fn put_zero_copy(&self, hyperslab: &Hyperslab, buffer: Bytes, layout: &MemoryLayout) -> Result<()> {
+        hyperslab.validate(&self.name, &self.definition.shape)?;
+        if hyperslab.get_element_count() > 0 && hyperslab.is_dense() {
+            let strides = layout.resolve(&hyperslab.count, self.definition.get_element_bytes(), buffer.len())?;
+            if let Some(range) = strides.find_contiguous_range(&hyperslab.count) {
+                return self
+                    .put_shared(&[Selection::new(&hyperslab.start, &hyperslab.count)], buffer.slice(range))
+                    .await;
+            }
+        }
+        self.put(hyperslab, &buffer, layout).await
+    }
+
     /// Like [`Self::put`], for any number of boxes. `buffer` is the concatenation of their row-major elements.
     pub async fn put_many(&self, selections: &[Selection], buffer: &[u8]) -> Result<()> {
         let mut rest = buffer;

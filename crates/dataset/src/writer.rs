@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochstore_client::{Container, ContainerHandle, Error, Object, Pool, ReadPosition, Result};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +34,12 @@ pub(crate) struct SharedWriter {
     variables: Mutex<HashMap<String, (Arc<VariableDefinition>, epochstore_client::Array)>>,
     /// Present in the process that began the attempt.
     ownership: Option<Ownership>,
+    /// The commit, once it has started. An abort holds the lock, so the two never overlap.
+    commit: tokio::sync::Mutex<Option<PendingCommit>>,
 }
+
+/// The result of a commit that runs as a task of its own, so that a cancelled caller cannot leave it half done.
+type PendingCommit = Shared<BoxFuture<'static, Result<CheckpointInfo>>>;
 
 /// What another process needs to write to an attempt. It contains no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,10 +75,9 @@ impl CheckpointWriter {
     ) -> Self {
         let object = open_run_object(&container.with_fence_token(attempt.serial));
         let queue = Arc::new(PutQueue::new(object.clone(), attempt));
-        let (is_closed, variables) = Default::default();
-        Self {
-            shared: Arc::new(SharedWriter { attempt, object, queue, is_exclusive, is_closed, variables, ownership }),
-        }
+        let (is_closed, variables, commit) = Default::default();
+        let shared = SharedWriter { attempt, object, queue, is_exclusive, is_closed, variables, ownership, commit };
+        Self { shared: Arc::new(shared) }
     }
 
     /// Returns the handle for [`Self::attach`].
@@ -150,29 +156,68 @@ impl CheckpointWriter {
     }
 
     /// Flushes, then makes the checkpoint complete, atomically over all ranks and variables. It fails if any rank has
-    /// puts that it has not flushed. Only the process that began the attempt can commit. To overlap the commit with
-    /// computation, spawn this call.
+    /// puts that it has not flushed. Only the process that began the attempt can commit. The commit continues if this
+    /// call is cancelled, and every further call returns the same result.
     pub async fn commit(&self) -> Result<CheckpointInfo> {
-        let ownership = self.get_ownership("commit")?;
-        self.close()?;
-        ownership.commit_attempt(self.flush()).await
+        self.spawn_commit().await?.await
     }
 
-    /// Ends the attempt, which stays listed as incomplete, and reclaims its data. It does nothing after a commit.
+    /// Starts [`Self::commit`] in the background. Call that later for the result. The next attempt may begin at once.
+    pub async fn start_commit(&self) -> Result<()> {
+        self.spawn_commit().await.map(drop)
+    }
+
+    /// Ends the attempt, which stays listed as incomplete, and reclaims its data. It waits for a commit in progress, and
+    /// does nothing if that succeeded.
     pub async fn abort(&self) -> Result<()> {
         let ownership = self.get_ownership("abort")?;
+        let commit = self.shared.commit.lock().await;
+        if let Some(commit) = commit.clone()
+            && commit.await.is_ok()
+        {
+            return Ok(());
+        }
         self.shared.is_closed.store(true, Ordering::Relaxed);
         // Zero-copy buffers must be released, whatever becomes of their writes.
         let _ = self.shared.queue.wait_for_writes().await;
         ownership.abort_attempt().await
     }
 
-    pub(crate) fn check_open(&self) -> Result<()> {
-        if self.shared.is_closed.load(Ordering::Relaxed) { Err(self.report_closed()) } else { Ok(()) }
+    /// Ends this process's part. An attached handle flushes. The process that began the attempt waits for the commit
+    /// if it has started, and aborts the attempt unless that succeeded.
+    pub async fn close(&self) -> Result<()> {
+        if self.shared.ownership.is_none() {
+            return self.flush().await;
+        }
+        let abort_result = self.abort().await;
+        let commit = self.shared.commit.lock().await.clone();
+        match commit {
+            Some(commit) => commit.await.map(drop),
+            None => abort_result,
+        }
     }
 
-    fn close(&self) -> Result<()> {
-        if self.shared.is_closed.swap(true, Ordering::Relaxed) { Err(self.report_closed()) } else { Ok(()) }
+    async fn spawn_commit(&self) -> Result<PendingCommit> {
+        let ownership = self.get_ownership("commit")?;
+        let mut commit = self.shared.commit.lock().await;
+        if let Some(commit) = &*commit {
+            return Ok(commit.clone());
+        }
+        let commit_guard = ownership.announce_commit().await;
+        self.check_open()?;
+        self.shared.is_closed.store(true, Ordering::Relaxed);
+        let (writer, step) = (self.clone(), self.get_step());
+        let task =
+            tokio::spawn(
+                async move { writer.get_ownership("commit")?.commit_attempt(commit_guard, writer.flush()).await },
+            );
+        let report_stop =
+            move |error| Err(Error::OutcomeUnknown(format!("the commit of step {step} stopped: {error}")));
+        Ok(commit.insert(task.map(move |result| result.unwrap_or_else(report_stop)).boxed().shared()).clone())
+    }
+
+    pub(crate) fn check_open(&self) -> Result<()> {
+        if self.shared.is_closed.load(Ordering::Relaxed) { Err(self.report_closed()) } else { Ok(()) }
     }
 
     fn report_closed(&self) -> Error {
