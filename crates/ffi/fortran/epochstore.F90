@@ -1,0 +1,67 @@
+! The Fortran 2018 interface of epochstore. Compile this file with the application, and `use epochstore`.
+! docs/c-and-fortran.md is the manual.
+!
+! Indexes start at 1 and the fastest dimension comes first, so t(x,y,z) is (z,y,x) in C and Python. Every subroutine
+! has an optional `status`. Without it, an error prints its message and stops the program.
+
+#include "epochstore_bindings.inc"
+#include "epochstore_support.inc"
+#include "epochstore_checkpoints.inc"
+#include "epochstore_variables.inc"
+#include "epochstore_texts.inc"
+
+! One module per element type, from one template. Their generic interfaces merge in the module below.
+
+#define TYPED_MODULE epochstore_typed_bool
+#define ELEMENT logical(c_bool)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_int8
+#define ELEMENT integer(c_int8_t)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_int16
+#define ELEMENT integer(c_int16_t)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_int32
+#define ELEMENT integer(c_int32_t)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_int64
+#define ELEMENT integer(c_int64_t)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_float32
+#define ELEMENT real(c_float)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_float64
+#define ELEMENT real(c_double)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_complex64
+#define ELEMENT complex(c_float_complex)
+#include "epochstore_typed.inc"
+
+#define TYPED_MODULE epochstore_typed_complex128
+#define ELEMENT complex(c_double_complex)
+#include "epochstore_typed.inc"
+
+module epochstore
+  use epochstore_constants
+  use epochstore_support, only: epochstore_get_error_message
+  use epochstore_checkpoints
+  use epochstore_variables
+  use epochstore_texts
+  use epochstore_typed_bool
+  use epochstore_typed_int8
+  use epochstore_typed_int16
+  use epochstore_typed_int32
+  use epochstore_typed_int64
+  use epochstore_typed_float32
+  use epochstore_typed_float64
+  use epochstore_typed_complex64
+  use epochstore_typed_complex128
+  implicit none
+end module

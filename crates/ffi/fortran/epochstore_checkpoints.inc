@@ -1,0 +1,152 @@
+! Runs and checkpoints. Each subroutine does what the C function of its name does.
+! `step` or `id` selects a checkpoint; with neither, the latest is selected.
+
+module epochstore_checkpoints
+  use epochstore_support
+  implicit none
+  private
+  public :: epochstore_open_run, epochstore_list_checkpoints, epochstore_set_retention, epochstore_set_pinned
+  public :: epochstore_delete_checkpoint, epochstore_begin_checkpoint, epochstore_open_checkpoint, epochstore_get_step
+  public :: epochstore_export_checkpoint, epochstore_attach_checkpoint, epochstore_flush, epochstore_commit
+  public :: epochstore_start_commit, epochstore_abort, epochstore_close
+
+  type, public :: epochstore_checkpoint_entry
+    integer(c_int64_t) :: id, step
+    logical :: is_complete, is_pinned
+  end type
+
+contains
+
+  subroutine epochstore_open_run(name, run, pool_file, create, status)
+    character(*), intent(in) :: name
+    integer(epochstore_handle), intent(out) :: run
+    character(*), intent(in), optional :: pool_file
+    logical, intent(in), optional :: create
+    integer, intent(out), optional :: status
+    type(arena_t) :: arena
+    integer(c_int) :: flags
+    flags = 0
+    if (present(create)) flags = merge(EPOCHSTORE_CREATE, 0, create)
+    call report_status(c_open_run(arena%store_text(pool_file), terminate_text(name), flags, run), status)
+  end subroutine
+
+  subroutine epochstore_list_checkpoints(run, entries, status)
+    integer(epochstore_handle), intent(in) :: run
+    type(epochstore_checkpoint_entry), allocatable, intent(out) :: entries(:)
+    integer, intent(out), optional :: status
+    type(checkpoint_entry_t), allocatable :: listed(:)
+    integer(c_size_t) :: count, index
+    integer(c_int) :: code
+    count = 0
+    do
+      ! The margin covers the checkpoints that are added between two calls.
+      allocate (listed(count + 64))
+      code = c_list_checkpoints(run, listed, size(listed, kind=c_size_t), count)
+      if (count <= size(listed)) exit
+      deallocate (listed)
+    end do
+    entries = [(epochstore_checkpoint_entry(listed(index)%id, listed(index)%step, listed(index)%is_complete /= 0, &
+                                            listed(index)%is_pinned /= 0), index=1, count)]
+    call report_status(code, status)
+  end subroutine
+
+  subroutine epochstore_set_retention(run, keep_count, status)
+    integer(epochstore_handle), intent(in) :: run
+    integer, intent(in) :: keep_count
+    integer, intent(out), optional :: status
+    call report_status(c_set_retention(run, keep_count), status)
+  end subroutine
+
+  subroutine epochstore_set_pinned(run, is_pinned, step, id, status)
+    integer(epochstore_handle), intent(in) :: run
+    logical, intent(in) :: is_pinned
+    class(*), intent(in), optional :: step, id
+    integer, intent(out), optional :: status
+    call report_status(c_set_pinned(run, make_selector(step, id), merge(1, 0, is_pinned)), status)
+  end subroutine
+
+  subroutine epochstore_delete_checkpoint(run, step, id, status)
+    integer(epochstore_handle), intent(in) :: run
+    class(*), intent(in), optional :: step, id
+    integer, intent(out), optional :: status
+    if (present(step) .or. present(id)) then
+      call report_status(c_delete_checkpoint(run, make_selector(step, id)), status)
+    else
+      call report_status(reject_argument('deleting a checkpoint needs its step or id'), status)
+    end if
+  end subroutine
+
+  subroutine epochstore_begin_checkpoint(run, step, checkpoint, base_step, base_id, status)
+    integer(epochstore_handle), intent(in) :: run
+    class(*), intent(in) :: step
+    integer(epochstore_handle), intent(out) :: checkpoint
+    class(*), intent(in), optional :: base_step, base_id
+    integer, intent(out), optional :: status
+    call report_status(c_begin_checkpoint(run, convert_integer(step), make_selector(base_step, base_id), checkpoint), &
+                       status)
+  end subroutine
+
+  subroutine epochstore_open_checkpoint(run, checkpoint, step, id, status)
+    integer(epochstore_handle), intent(in) :: run
+    integer(epochstore_handle), intent(out) :: checkpoint
+    class(*), intent(in), optional :: step, id
+    integer, intent(out), optional :: status
+    call report_status(c_open_checkpoint(run, make_selector(step, id), checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_get_step(checkpoint, step, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer(c_int64_t), intent(out) :: step
+    integer, intent(out), optional :: status
+    call report_status(c_get_step(checkpoint, step), status)
+  end subroutine
+
+  subroutine epochstore_export_checkpoint(checkpoint, bytes, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer(c_int8_t), allocatable, intent(out) :: bytes(:)
+    integer, intent(out), optional :: status
+    integer(c_int8_t), target :: buffer(EPOCHSTORE_EXPORT_BYTES_MAX)
+    integer(c_size_t) :: length
+    call report_status(c_export_checkpoint(checkpoint, c_loc(buffer), c_sizeof(buffer), length), status)
+    bytes = buffer(:length)
+  end subroutine
+
+  subroutine epochstore_attach_checkpoint(run, bytes, checkpoint, status)
+    integer(epochstore_handle), intent(in) :: run
+    integer(c_int8_t), intent(in), contiguous, target :: bytes(:)
+    integer(epochstore_handle), intent(out) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_attach_checkpoint(run, c_loc(bytes), size(bytes, kind=c_size_t), checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_flush(checkpoint, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_flush(checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_commit(checkpoint, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_commit(checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_start_commit(checkpoint, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_start_commit(checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_abort(checkpoint, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_abort(checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_close(handle, status)
+    integer(epochstore_handle), intent(in) :: handle
+    integer, intent(out), optional :: status
+    call report_status(c_close(handle), status)
+  end subroutine
+
+end module

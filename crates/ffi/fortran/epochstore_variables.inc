@@ -1,0 +1,150 @@
+! The definitions of variables, and inquiry about variables and attributes.
+
+module epochstore_variables
+  use epochstore_support
+  implicit none
+  private
+  public :: epochstore_define, epochstore_list_variables, epochstore_inquire_variable, epochstore_check_coverage
+  public :: epochstore_list_attributes, epochstore_inquire_attribute
+
+contains
+
+  ! Without `shape` the variable is a scalar. `fill_value` must have the variable's type.
+  subroutine epochstore_define(checkpoint, name, data_type, shape, dimension_names, fill_value, incremental, &
+                               chunk_shape, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name, data_type
+    class(*), intent(in), optional :: shape(:), fill_value, chunk_shape(:)
+    character(*), intent(in), optional :: dimension_names(:)
+    logical, intent(in), optional :: incremental
+    integer, intent(out), optional :: status
+    type(arena_t) :: arena
+    type(variable_t) :: variable
+    integer(c_int) :: code
+
+    code = EPOCHSTORE_OK
+    variable = variable_t(arena%store_text(name), arena%store_text(data_type))
+    if (present(shape)) then
+      variable%dimension_count = size(shape)
+      variable%shape = arena%store_words(reverse_integers(shape))
+    end if
+    if (present(dimension_names)) then
+      variable%dimension_names = arena%store_texts(dimension_names(size(dimension_names):1:-1))
+      if (size(dimension_names) /= variable%dimension_count) code = reject_argument('dimension_names differs from shape in size')
+    end if
+    if (present(chunk_shape)) then
+      variable%chunk_shape = arena%store_words(reverse_integers(chunk_shape))
+      if (size(chunk_shape) /= variable%dimension_count) code = reject_argument('chunk_shape differs from shape in size')
+    end if
+    if (present(fill_value)) then
+      select type (fill_value)
+      type is (character(*)); variable%fill_value = arena%store_text(fill_value)
+      class default; variable%fill_value = arena%store_words(transfer(fill_value, [0_c_int64_t]))
+      end select
+      if (get_data_type(fill_value) /= data_type) code = reject_argument('fill_value is not of data_type ' // data_type)
+    end if
+    if (present(incremental)) variable%is_incremental = merge(1, 0, incremental)
+    if (code == EPOCHSTORE_OK) code = c_define(checkpoint, variable)
+    call report_status(code, status)
+  end subroutine
+
+  subroutine epochstore_list_variables(checkpoint, names, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), allocatable, intent(out) :: names(:)
+    integer, intent(out), optional :: status
+    type(variable_t), pointer :: variables(:)
+    type(c_ptr) :: list
+    integer(c_size_t) :: count, index
+    integer(c_int) :: code
+    code = c_list_variables(checkpoint, list, count)
+    if (code == EPOCHSTORE_OK) then
+      call c_f_pointer(list, variables, [count])
+      allocate (names(count))
+      code = copy_texts([(variables(index)%name, index=1, count)], names)
+    end if
+    call report_status(code, status)
+  end subroutine
+
+  ! `dimension_names` is empty if the variable has none.
+  subroutine epochstore_inquire_variable(checkpoint, name, data_type, shape, dimension_names, incremental, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    character(:), allocatable, intent(out), optional :: data_type
+    integer(c_int64_t), allocatable, intent(out), optional :: shape(:)
+    character(*), allocatable, intent(out), optional :: dimension_names(:)
+    logical, intent(out), optional :: incremental
+    integer, intent(out), optional :: status
+    type(variable_t) :: variable
+    type(c_ptr), pointer :: addresses(:)
+    integer(c_int) :: code
+    code = c_find_variable(checkpoint, terminate_text(name), variable)
+    if (code == EPOCHSTORE_OK) then
+      if (present(data_type)) data_type = read_text(variable%data_type)
+      if (present(shape)) shape = read_shape(variable%shape, variable%dimension_count)
+      if (present(incremental)) incremental = variable%is_incremental /= 0
+      if (present(dimension_names)) then
+        allocate (dimension_names(merge(variable%dimension_count, 0, c_associated(variable%dimension_names))))
+        if (size(dimension_names) > 0) then
+          call c_f_pointer(variable%dimension_names, addresses, [variable%dimension_count])
+          code = copy_texts(addresses(size(addresses):1:-1), dimension_names)
+        end if
+      end if
+    end if
+    call report_status(code, status)
+  end subroutine
+
+  subroutine epochstore_check_coverage(checkpoint, name, unwritten_count, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    integer(c_int64_t), intent(out) :: unwritten_count
+    integer, intent(out), optional :: status
+    call report_status(c_check_coverage(checkpoint, terminate_text(name), unwritten_count), status)
+  end subroutine
+
+  ! Lists the attributes of `variable`, or those of the checkpoint.
+  subroutine epochstore_list_attributes(checkpoint, names, variable, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), allocatable, intent(out) :: names(:)
+    character(*), intent(in), optional :: variable
+    integer, intent(out), optional :: status
+    type(attribute_t), pointer :: attributes(:)
+    type(c_ptr) :: list
+    type(c_ptr), allocatable :: addresses(:)
+    integer(c_size_t) :: count, index
+    integer(c_int) :: code
+    code = c_list_attributes(checkpoint, list, count)
+    if (code == EPOCHSTORE_OK) then
+      call c_f_pointer(list, attributes, [count])
+      allocate (addresses(0))
+      do index = 1, count
+        if (c_associated(attributes(index)%variable) .neqv. present(variable)) cycle
+        if (present(variable)) then
+          if (read_text(attributes(index)%variable) /= variable) cycle
+        end if
+        addresses = [addresses, attributes(index)%name]
+      end do
+      allocate (names(size(addresses)))
+      code = copy_texts(addresses, names)
+    end if
+    call report_status(code, status)
+  end subroutine
+
+  subroutine epochstore_inquire_attribute(checkpoint, name, data_type, shape, variable, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    character(:), allocatable, intent(out), optional :: data_type
+    integer(c_int64_t), allocatable, intent(out), optional :: shape(:)
+    character(*), intent(in), optional :: variable
+    integer, intent(out), optional :: status
+    type(arena_t) :: arena
+    type(attribute_t) :: attribute
+    integer(c_int) :: code
+    code = c_find_attribute(checkpoint, arena%store_text(variable), terminate_text(name), attribute)
+    if (code == EPOCHSTORE_OK) then
+      if (present(data_type)) data_type = read_text(attribute%data_type)
+      if (present(shape)) shape = read_shape(attribute%shape, attribute%dimension_count)
+    end if
+    call report_status(code, status)
+  end subroutine
+
+end module

@@ -1,0 +1,349 @@
+// The C interface of epochstore: checkpoints of named, typed variables. docs/c-and-fortran.md is the manual.
+// Generated from crates/ffi/src. To update it, run: UPDATE_HEADER=1 cargo test -p epochstore-ffi
+//
+// - A function returns EPOCHSTORE_OK or an error code, and epochstore_get_error_message() has the details.
+// - Every function may be called from any thread. None is collective.
+// - Texts are NUL-terminated UTF-8. Arrays are row-major, with the slowest dimension first, and indexes start at 0.
+// - A pointer is NULL or valid for the length that the other arguments state. NULL is an error unless it is documented.
+// - Handles are never reused. After fork(), every call in the child fails if the parent had opened a run.
+
+#ifndef EPOCHSTORE_H
+#define EPOCHSTORE_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+// The data types. Also "S<n>" (n bytes) and "U<n>" (n UTF-32 code points), such as "S8".
+#define EPOCHSTORE_BOOL "bool"
+#define EPOCHSTORE_INT8 "int8"
+#define EPOCHSTORE_INT16 "int16"
+#define EPOCHSTORE_INT32 "int32"
+#define EPOCHSTORE_INT64 "int64"
+#define EPOCHSTORE_UINT8 "uint8"
+#define EPOCHSTORE_UINT16 "uint16"
+#define EPOCHSTORE_UINT32 "uint32"
+#define EPOCHSTORE_UINT64 "uint64"
+#define EPOCHSTORE_FLOAT16 "float16"
+#define EPOCHSTORE_FLOAT32 "float32"
+#define EPOCHSTORE_FLOAT64 "float64"
+#define EPOCHSTORE_COMPLEX64 "complex64"
+#define EPOCHSTORE_COMPLEX128 "complex128"
+#define EPOCHSTORE_STRING "string"
+
+// Success. The values of the codes never change.
+#define EPOCHSTORE_OK 0
+
+// An argument or a handle is wrong. Nothing was changed.
+#define EPOCHSTORE_ERROR_INVALID_ARGUMENT 1
+
+// The run, checkpoint, variable or attribute does not exist.
+#define EPOCHSTORE_ERROR_NOT_FOUND 2
+
+// A different definition or attribute of that name exists.
+#define EPOCHSTORE_ERROR_ALREADY_EXISTS 3
+
+// The credential is wrong, expired, revoked or insufficient.
+#define EPOCHSTORE_ERROR_PERMISSION_DENIED 4
+
+// The pool is full. Delete checkpoints or extend it.
+#define EPOCHSTORE_ERROR_NO_SPACE 5
+
+// The pool cannot serve the call now. Retry later.
+#define EPOCHSTORE_ERROR_UNAVAILABLE 6
+
+// More servers are down than the redundancy allows.
+#define EPOCHSTORE_ERROR_DATA_UNREADABLE 7
+
+// The call took effect once or not at all. List the checkpoints to find out.
+#define EPOCHSTORE_ERROR_OUTCOME_UNKNOWN 8
+
+// The checkpoint was deleted, and no open handle protected it.
+#define EPOCHSTORE_ERROR_RECLAIMED 9
+
+// The commit was refused, for example because a rank has not flushed.
+#define EPOCHSTORE_ERROR_INCOMPLETE 10
+
+// The attempt has ended, or a newer job has taken the run over. Stop writing.
+#define EPOCHSTORE_ERROR_FENCED 11
+
+// Bytes failed verification or cannot be decoded.
+#define EPOCHSTORE_ERROR_CORRUPT 12
+
+// A local file or resource failed.
+#define EPOCHSTORE_ERROR_IO 13
+
+// The process was forked from one that had opened a run.
+#define EPOCHSTORE_ERROR_FORKED 14
+
+// The library has a bug.
+#define EPOCHSTORE_ERROR_INTERNAL 15
+
+// A flag of epochstore_open_run(): create the run's container, with the default redundancy, if it does not exist.
+#define EPOCHSTORE_CREATE 1
+
+// Selects the complete checkpoint that began last.
+#define EPOCHSTORE_LATEST 0
+
+// Selects the latest complete checkpoint whose step is `value`.
+#define EPOCHSTORE_BY_STEP 1
+
+// Selects the complete checkpoint whose id is `value`.
+#define EPOCHSTORE_BY_ID 2
+
+// A buffer of this size holds any exported handle.
+#define EPOCHSTORE_EXPORT_BYTES_MAX 2048
+
+// A flag of puts: the library need not copy the buffer, which must stay allocated and unchanged until the next
+// epochstore_flush(), epochstore_commit(), epochstore_abort() or epochstore_close() of the checkpoint has returned.
+#define EPOCHSTORE_ZERO_COPY 2
+
+// An open run, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
+typedef int64_t epochstore_handle;
+
+// A complete checkpoint or an incomplete attempt.
+typedef struct epochstore_checkpoint_entry {
+    // Unique in the run.
+    int64_t id;
+    // The step, which may repeat after a restart.
+    int64_t step;
+    // 0 for an attempt that is in progress or was abandoned.
+    int is_complete;
+    // Whether retention keeps it regardless of its age.
+    int is_pinned;
+} epochstore_checkpoint_entry;
+
+// Chooses a complete checkpoint. A NULL selector chooses the latest.
+typedef struct epochstore_selector {
+    // EPOCHSTORE_LATEST, EPOCHSTORE_BY_STEP or EPOCHSTORE_BY_ID.
+    int kind;
+    // The step or the id.
+    int64_t value;
+} epochstore_selector;
+
+// The definition of a variable. Zero-initialize it: only the first four fields are required.
+typedef struct epochstore_variable {
+    // 1 to 512 bytes.
+    const char *name;
+    // Such as EPOCHSTORE_FLOAT64.
+    const char *data_type;
+    // 0, for a scalar, to 8.
+    int dimension_count;
+    // The length of each dimension, which may be 0.
+    const int64_t *shape;
+    // One name per dimension, or NULL.
+    const char *const *dimension_names;
+    // The element that unwritten regions read as, or a text for EPOCHSTORE_STRING. NULL stands for zeros.
+    const void *fill_value;
+    // Whether unwritten regions keep the values of the checkpoint that the attempt continues from.
+    int is_incremental;
+    // The length of each dimension of a chunk, or NULL for the default.
+    const int64_t *chunk_shape;
+} epochstore_variable;
+
+// A hyperslab of a variable, and its position in a buffer. Zero-initialize it: only the first three fields are
+// required. A NULL selection stands for the whole variable.
+typedef struct epochstore_selection {
+    // The variable's dimension count, and the length of the arrays below.
+    int dimension_count;
+    // The first index in each dimension.
+    const int64_t *start;
+    // The count of indexes in each dimension. With a zero, nothing is transferred.
+    const int64_t *count;
+    // The distance between indexes, or NULL for 1.
+    const int64_t *step;
+    // The shape of the buffer, halo cells included, or NULL if it holds exactly the selected elements.
+    const int64_t *memory_shape;
+    // With `memory_shape`, the index in the buffer of the first selected element.
+    const int64_t *memory_start;
+} epochstore_selection;
+
+// A list of boxes of a variable. The buffer is the concatenation of their row-major elements.
+typedef struct epochstore_extents {
+    // The variable's dimension count.
+    int dimension_count;
+    // The count of boxes.
+    size_t extent_count;
+    // The first index of each box, as an array `[extent_count][dimension_count]`.
+    const int64_t *starts;
+    // The size of each box, in the same form, or NULL if every box is one element.
+    const int64_t *counts;
+} epochstore_extents;
+
+// A named scalar or array that describes a checkpoint or a variable.
+typedef struct epochstore_attribute {
+    // The variable's name, or NULL for the checkpoint.
+    const char *variable;
+    // 1 to 512 bytes.
+    const char *name;
+    // Such as EPOCHSTORE_FLOAT64.
+    const char *data_type;
+    // The row-major elements. For EPOCHSTORE_STRING, a scalar is one text, and a list is an array of `const char *`.
+    const void *values;
+    // 0, for a scalar, to 8. At most 1 for EPOCHSTORE_STRING.
+    int dimension_count;
+    // The length of each dimension.
+    const int64_t *shape;
+} epochstore_attribute;
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+// Returns the message of this thread's last failed call. It is never NULL, and valid until the thread's next failure.
+const char *epochstore_get_error_message(void);
+
+// Sets this thread's message and returns `code`, so that a layer above can report another rank's or its own failure.
+int epochstore_set_error(int code, const char *message);
+
+// Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
+// checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
+// started: then this waits for the commit and returns its result.
+int epochstore_close(epochstore_handle handle);
+
+// Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
+// stands for the environment variable EPOCHSTORE_POOL. `flags` is 0 or EPOCHSTORE_CREATE.
+int epochstore_open_run(const char *pool_file, const char *name, int flags, epochstore_handle *run);
+
+// Lists checkpoints and attempts in the order in which they began. Stores their total in `count`, and the first
+// `capacity` of them in `entries`, which may be NULL if `capacity` is 0.
+int epochstore_list_checkpoints(epochstore_handle run,
+                                struct epochstore_checkpoint_entry *entries,
+                                size_t capacity,
+                                size_t *count);
+
+// Keeps only the last `keep_count` complete checkpoints, the pinned ones and those with open readers, now and after
+// each commit. 0, the default, keeps all.
+int epochstore_set_retention(epochstore_handle run, int keep_count);
+
+// Exempts a checkpoint from retention, or ends the exemption if `is_pinned` is 0.
+int epochstore_set_pinned(epochstore_handle run, const struct epochstore_selector *selector, int is_pinned);
+
+// Deletes a checkpoint that is not pinned. Its open readers keep working. `selector` must not be NULL.
+int epochstore_delete_checkpoint(epochstore_handle run, const struct epochstore_selector *selector);
+
+// Begins an attempt to write the checkpoint of `step`. Call it in one process, and attach the others. The first call
+// on a run takes it over from earlier jobs. Incremental variables continue from `base`, or from the latest if NULL.
+int epochstore_begin_checkpoint(epochstore_handle run,
+                                int64_t step,
+                                const struct epochstore_selector *base,
+                                epochstore_handle *checkpoint);
+
+// Opens a complete checkpoint for reading, and keeps it from retention until it is closed. Returns
+// EPOCHSTORE_ERROR_NOT_FOUND if there is none.
+int epochstore_open_checkpoint(epochstore_handle run,
+                               const struct epochstore_selector *selector,
+                               epochstore_handle *checkpoint);
+
+// Returns the step of a checkpoint that is open for writing or for reading.
+int epochstore_get_step(epochstore_handle checkpoint, int64_t *step);
+
+// Stores in `buffer` what another process needs for epochstore_attach_checkpoint(), and its size in `length`. The
+// bytes contain no secret.
+int epochstore_export_checkpoint(epochstore_handle checkpoint, void *buffer, size_t capacity, size_t *length);
+
+// Joins a checkpoint that another process exported, without any request to the pool. An attached reader is safe from
+// retention while the exporting process keeps the checkpoint open.
+int epochstore_attach_checkpoint(epochstore_handle run,
+                                 const void *buffer,
+                                 size_t length,
+                                 epochstore_handle *checkpoint);
+
+// Returns when every earlier put through this handle is durable, or with the first failure. Each process flushes
+// before the commit.
+int epochstore_flush(epochstore_handle checkpoint);
+
+// Flushes, then makes the checkpoint complete, atomically over all processes and variables. Only the process that
+// began it can commit, after all others have flushed. A repeated call returns the same result.
+int epochstore_commit(epochstore_handle checkpoint);
+
+// Starts epochstore_commit() in the background. Call that or epochstore_close() later for the result. The next
+// checkpoint may begin meanwhile.
+int epochstore_start_commit(epochstore_handle checkpoint);
+
+// Ends an attempt that this process began. It stays listed as incomplete, and its data is reclaimed. It does nothing
+// after a successful commit.
+int epochstore_abort(epochstore_handle checkpoint);
+
+// Defines a variable in an attempt. Any process may repeat an identical definition, or put without repeating it.
+int epochstore_define(epochstore_handle checkpoint, const struct epochstore_variable *variable);
+
+// Lists the variables of a complete checkpoint in the order of their definition. The list is valid until the
+// checkpoint is closed.
+int epochstore_list_variables(epochstore_handle checkpoint, const struct epochstore_variable **list, size_t *count);
+
+// Finds the definition of a variable of a complete checkpoint. Its pointers are valid until the checkpoint is closed.
+int epochstore_find_variable(epochstore_handle checkpoint, const char *name, struct epochstore_variable *variable);
+
+// Counts the elements of a variable of a complete checkpoint that no process wrote, from metadata alone.
+int epochstore_check_coverage(epochstore_handle checkpoint, const char *name, int64_t *unwritten_count);
+
+// Copies the selected elements from `buffer` and queues them for writing. `data_type` must be the variable's, and
+// `buffer_bytes` the size of the whole buffer. `flags` is 0 or EPOCHSTORE_ZERO_COPY. A later put, flush or commit
+// reports a failure of the write.
+int epochstore_put(epochstore_handle checkpoint,
+                   const char *name,
+                   const struct epochstore_selection *selection,
+                   const char *data_type,
+                   const void *buffer,
+                   size_t buffer_bytes,
+                   int flags);
+
+// Like epochstore_put(), for any number of boxes. Where they overlap, the later one wins.
+int epochstore_put_extents(epochstore_handle checkpoint,
+                           const char *name,
+                           const struct epochstore_extents *extents,
+                           const char *data_type,
+                           const void *buffer,
+                           size_t buffer_bytes,
+                           int flags);
+
+// Puts `text_count` texts, in row-major order, into a variable of type EPOCHSTORE_STRING.
+int epochstore_put_strings(epochstore_handle checkpoint,
+                           const char *name,
+                           const struct epochstore_selection *selection,
+                           const char *const *texts,
+                           size_t text_count);
+
+// Reads the selected elements of a complete checkpoint into `buffer`. Unwritten elements get the fill value, and halo
+// cells stay as they are. `data_type` must be the variable's, and `buffer_bytes` the size of the whole buffer.
+int epochstore_get(epochstore_handle checkpoint,
+                   const char *name,
+                   const struct epochstore_selection *selection,
+                   const char *data_type,
+                   void *buffer,
+                   size_t buffer_bytes);
+
+// Like epochstore_get(), for any number of boxes.
+int epochstore_get_extents(epochstore_handle checkpoint,
+                           const char *name,
+                           const struct epochstore_extents *extents,
+                           const char *data_type,
+                           void *buffer,
+                           size_t buffer_bytes);
+
+// Reads texts in row-major order. `*texts` gets one pointer per selected element, followed by NULL. Release the
+// pointers and the texts together with one free(*texts).
+int epochstore_get_strings(epochstore_handle checkpoint,
+                           const char *name,
+                           const struct epochstore_selection *selection,
+                           char ***texts);
+
+// Sets `count` attributes of an attempt. Any process may repeat an identical value.
+int epochstore_set_attributes(epochstore_handle checkpoint, const struct epochstore_attribute *list, size_t count);
+
+// Lists the attributes of a complete checkpoint and all its variables, in the order in which they were set. The list
+// is valid until the checkpoint is closed.
+int epochstore_list_attributes(epochstore_handle checkpoint, const struct epochstore_attribute **list, size_t *count);
+
+// Finds an attribute of `variable`, or of the checkpoint if that is NULL. Its pointers are valid until the checkpoint
+// is closed.
+int epochstore_find_attribute(epochstore_handle checkpoint,
+                              const char *variable,
+                              const char *name,
+                              struct epochstore_attribute *attribute);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus
+
+#endif  /* EPOCHSTORE_H */

@@ -1,0 +1,127 @@
+// Collective checkpoint calls for MPI programs: see epochstore_mpi.h.
+
+#include "epochstore_mpi.h"
+
+#include <limits.h>
+#include <stdio.h>
+
+enum { ROOT_RANK = 0, MESSAGE_BYTES_MAX = 2048 };
+
+// Converts the result of an MPI call. It is an error only if the communicator's error handler returns.
+static int check_mpi(int mpi_status) {
+    if (mpi_status == MPI_SUCCESS) return EPOCHSTORE_OK;
+    char message[MPI_MAX_ERROR_STRING] = "an MPI call failed";
+    int length;
+    MPI_Error_string(mpi_status, message, &length);
+    return epochstore_set_error(EPOCHSTORE_ERROR_IO, message);
+}
+
+static int get_rank(MPI_Comm comm) {
+    int rank = -1;
+    MPI_Comm_rank(comm, &rank);
+    return rank;
+}
+
+// Closes `checkpoint` after a failure, and keeps that failure's message.
+static int discard_checkpoint(epochstore_handle checkpoint, int status) {
+    char message[MESSAGE_BYTES_MAX];
+    snprintf(message, sizeof message, "%s", epochstore_get_error_message());
+    epochstore_close(checkpoint);
+    return epochstore_set_error(status, message);
+}
+
+int epochstore_mpi_share_status(MPI_Comm comm, int status) {
+    struct {
+        int status;
+        char message[MESSAGE_BYTES_MAX];
+    } failure = {status, ""};
+    int rank = get_rank(comm), failed_rank = status == EPOCHSTORE_OK ? INT_MAX : rank;
+    int mpi_status = check_mpi(MPI_Allreduce(MPI_IN_PLACE, &failed_rank, 1, MPI_INT, MPI_MIN, comm));
+    if (mpi_status != EPOCHSTORE_OK || failed_rank == INT_MAX) return mpi_status;
+
+    snprintf(failure.message, sizeof failure.message, "rank %d: %s", rank, epochstore_get_error_message());
+    mpi_status = check_mpi(MPI_Bcast(&failure, sizeof failure, MPI_BYTE, failed_rank, comm));
+    return mpi_status != EPOCHSTORE_OK ? mpi_status : epochstore_set_error(failure.status, failure.message);
+}
+
+// Attaches all ranks to the root's `opened`, which it obtained with `status`.
+static int share_checkpoint(MPI_Comm comm, epochstore_handle run, epochstore_handle opened, int status,
+                            epochstore_handle *checkpoint) {
+    struct {
+        size_t length;
+        char bytes[EPOCHSTORE_EXPORT_BYTES_MAX];
+    } exported = {0, ""};
+    int is_root = get_rank(comm) == ROOT_RANK;
+    if (is_root && status == EPOCHSTORE_OK) {
+        status = epochstore_export_checkpoint(opened, exported.bytes, sizeof exported.bytes, &exported.length);
+    }
+    int mpi_status = check_mpi(MPI_Bcast(&exported, sizeof exported, MPI_BYTE, ROOT_RANK, comm));
+    if (mpi_status != EPOCHSTORE_OK) status = mpi_status;
+    // If the root has failed, this fails too, but the root's failure is the one that is shared.
+    if (!is_root && status == EPOCHSTORE_OK) {
+        status = epochstore_attach_checkpoint(run, exported.bytes, exported.length, &opened);
+    }
+    if (!checkpoint) status = epochstore_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, "checkpoint is NULL");
+
+    status = epochstore_mpi_share_status(comm, status);
+    if (checkpoint) *checkpoint = status == EPOCHSTORE_OK ? opened : 0;
+    return status == EPOCHSTORE_OK ? status : discard_checkpoint(opened, status);
+}
+
+int epochstore_mpi_begin_checkpoint(MPI_Comm comm, epochstore_handle run, int64_t step, const epochstore_selector *base,
+                                    epochstore_handle *checkpoint) {
+    epochstore_handle opened = 0;
+    int status = get_rank(comm) == ROOT_RANK ? epochstore_begin_checkpoint(run, step, base, &opened) : EPOCHSTORE_OK;
+    return share_checkpoint(comm, run, opened, status, checkpoint);
+}
+
+int epochstore_mpi_open_checkpoint(MPI_Comm comm, epochstore_handle run, const epochstore_selector *selector,
+                                   epochstore_handle *checkpoint) {
+    epochstore_handle opened = 0;
+    int status = get_rank(comm) == ROOT_RANK ? epochstore_open_checkpoint(run, selector, &opened) : EPOCHSTORE_OK;
+    return share_checkpoint(comm, run, opened, status, checkpoint);
+}
+
+int epochstore_mpi_commit(MPI_Comm comm, epochstore_handle checkpoint, int status) {
+    // The reduction is also the barrier that keeps the commit after every rank's flush.
+    status = epochstore_mpi_share_status(comm, status == EPOCHSTORE_OK ? epochstore_flush(checkpoint) : status);
+    if (status == EPOCHSTORE_OK) {
+        if (get_rank(comm) == ROOT_RANK) status = epochstore_commit(checkpoint);
+        status = epochstore_mpi_share_status(comm, status);
+    }
+    // The outcome is decided, and all puts are flushed or worthless, so the result of closing changes nothing.
+    if (status != EPOCHSTORE_OK) return discard_checkpoint(checkpoint, status);
+    epochstore_close(checkpoint);
+    return EPOCHSTORE_OK;
+}
+
+int epochstore_mpi_close(MPI_Comm comm, epochstore_handle checkpoint) {
+    int is_root = get_rank(comm) == ROOT_RANK;
+    int status = epochstore_mpi_share_status(comm, is_root ? EPOCHSTORE_OK : epochstore_close(checkpoint));
+    if (status != EPOCHSTORE_OK) return is_root ? discard_checkpoint(checkpoint, status) : status;
+    return epochstore_mpi_share_status(comm, is_root ? epochstore_close(checkpoint) : EPOCHSTORE_OK);
+}
+
+// The entry points of epochstore_mpi.f90, which passes a Fortran communicator.
+
+int epochstore_mpi_fortran_share_status(int comm, int status) {
+    return epochstore_mpi_share_status(MPI_Comm_f2c(comm), status);
+}
+
+int epochstore_mpi_fortran_begin_checkpoint(int comm, epochstore_handle run, int64_t step,
+                                            const epochstore_selector *base, epochstore_handle *checkpoint) {
+    return epochstore_mpi_begin_checkpoint(MPI_Comm_f2c(comm), run, step, base, checkpoint);
+}
+
+int epochstore_mpi_fortran_commit(int comm, epochstore_handle checkpoint, int status) {
+    return epochstore_mpi_commit(MPI_Comm_f2c(comm), checkpoint, status);
+}
+
+int epochstore_mpi_fortran_open_checkpoint(int comm, epochstore_handle run, const epochstore_selector *selector,
+                                           epochstore_handle *checkpoint) {
+    return epochstore_mpi_open_checkpoint(MPI_Comm_f2c(comm), run, selector, checkpoint);
+}
+
+int epochstore_mpi_fortran_close(int comm, epochstore_handle checkpoint) {
+    return epochstore_mpi_close(MPI_Comm_f2c(comm), checkpoint);
+}

@@ -1,0 +1,97 @@
+! Collective checkpoint calls for MPI programs, as documented in epochstore_mpi.h. Link with epochstore_mpi.c.
+!
+! `comm` is an integer communicator; with mpi_f08, pass comm%mpi_val.
+module epochstore_mpi
+  use, intrinsic :: iso_c_binding, only: c_int, c_int64_t
+  use epochstore_bindings, only: epochstore_handle, EPOCHSTORE_OK, selector_t
+  use epochstore_support, only: convert_integer, make_selector, report_status
+  implicit none
+  private
+  public :: epochstore_mpi_share_status, epochstore_mpi_begin_checkpoint, epochstore_mpi_commit
+  public :: epochstore_mpi_open_checkpoint, epochstore_mpi_close
+
+  interface
+    integer(c_int) function c_share_status(comm, status) bind(c, name='epochstore_mpi_fortran_share_status')
+      import
+      integer(c_int), value :: comm, status
+    end function
+
+    integer(c_int) function c_begin_checkpoint(comm, run, step, base, checkpoint) &
+        bind(c, name='epochstore_mpi_fortran_begin_checkpoint')
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), value :: run, step
+      type(selector_t), intent(in) :: base
+      integer(c_int64_t), intent(out) :: checkpoint
+    end function
+
+    integer(c_int) function c_commit(comm, checkpoint, status) bind(c, name='epochstore_mpi_fortran_commit')
+      import
+      integer(c_int), value :: comm, status
+      integer(c_int64_t), value :: checkpoint
+    end function
+
+    integer(c_int) function c_open_checkpoint(comm, run, selector, checkpoint) &
+        bind(c, name='epochstore_mpi_fortran_open_checkpoint')
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), value :: run
+      type(selector_t), intent(in) :: selector
+      integer(c_int64_t), intent(out) :: checkpoint
+    end function
+
+    integer(c_int) function c_close(comm, checkpoint) bind(c, name='epochstore_mpi_fortran_close')
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), value :: checkpoint
+    end function
+  end interface
+
+contains
+
+  subroutine epochstore_mpi_share_status(comm, status)
+    integer, intent(in) :: comm
+    integer, intent(inout) :: status
+    status = c_share_status(comm, status)
+  end subroutine
+
+  subroutine epochstore_mpi_begin_checkpoint(comm, run, step, checkpoint, base_step, base_id, status)
+    integer, intent(in) :: comm
+    integer(epochstore_handle), intent(in) :: run
+    class(*), intent(in) :: step
+    integer(epochstore_handle), intent(out) :: checkpoint
+    class(*), intent(in), optional :: base_step, base_id
+    integer, intent(out), optional :: status
+    call report_status(c_begin_checkpoint(comm, run, convert_integer(step), make_selector(base_step, base_id), &
+                                          checkpoint), status)
+  end subroutine
+
+  ! `put_status` is the result of this rank's defines and puts: any error aborts the checkpoint.
+  subroutine epochstore_mpi_commit(comm, checkpoint, put_status, status)
+    integer, intent(in) :: comm
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(in), optional :: put_status
+    integer, intent(out), optional :: status
+    integer(c_int) :: code
+    code = EPOCHSTORE_OK
+    if (present(put_status)) code = put_status
+    call report_status(c_commit(comm, checkpoint, code), status)
+  end subroutine
+
+  subroutine epochstore_mpi_open_checkpoint(comm, run, checkpoint, step, id, status)
+    integer, intent(in) :: comm
+    integer(epochstore_handle), intent(in) :: run
+    integer(epochstore_handle), intent(out) :: checkpoint
+    class(*), intent(in), optional :: step, id
+    integer, intent(out), optional :: status
+    call report_status(c_open_checkpoint(comm, run, make_selector(step, id), checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_mpi_close(comm, checkpoint, status)
+    integer, intent(in) :: comm
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_close(comm, checkpoint), status)
+  end subroutine
+
+end module

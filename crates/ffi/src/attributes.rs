@@ -1,0 +1,142 @@
+//! Attributes of a checkpoint or of its variables.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::mem::MaybeUninit;
+use std::ptr::null;
+
+use epochstore_client::Error;
+use epochstore_dataset::{AttributeValue, DataType};
+
+use crate::arena::{Arena, export_list};
+use crate::arguments::{
+    convert_dimension_count, read_coordinates, read_data_type, read_optional_text, read_slice, read_text, read_texts,
+    reset_output,
+};
+use crate::handles::{Handle, Reader, get_reader, get_writer};
+use crate::status::{Result, reject_argument, run_call};
+
+/// A named scalar or array that describes a checkpoint or a variable.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Attribute {
+    /// The variable's name, or NULL for the checkpoint.
+    pub variable: *const c_char,
+    /// 1 to 512 bytes.
+    pub name: *const c_char,
+    /// Such as EPOCHSTORE_FLOAT64.
+    pub data_type: *const c_char,
+    /// The row-major elements. For EPOCHSTORE_STRING, a scalar is one text, and a list is an array of `const char *`.
+    pub values: *const c_void,
+    /// 0, for a scalar, to 8. At most 1 for EPOCHSTORE_STRING.
+    pub dimension_count: c_int,
+    /// The length of each dimension.
+    pub shape: *const i64,
+}
+
+impl Attribute {
+    /// Requires the crate's contract for the pointers in `self`.
+    unsafe fn read_attribute(&self) -> Result<epochstore_dataset::Attribute> {
+        // SAFETY: the caller's guarantee.
+        unsafe {
+            let shape = read_coordinates("shape", self.shape, convert_dimension_count(self.dimension_count)?)?.to_vec();
+            let value = match (read_data_type(self.data_type)?, &shape[..]) {
+                (DataType::String, []) => AttributeValue::Text(read_text("values", self.values.cast())?.to_owned()),
+                (DataType::String, &[length]) => {
+                    let texts = read_texts("values", self.values.cast(), length as usize)?;
+                    AttributeValue::TextList(texts.into_iter().map(str::to_owned).collect())
+                }
+                (DataType::String, _) => {
+                    return Err(reject_argument(format!("a string attribute cannot have shape={shape:?}")));
+                }
+                (data_type, _) => {
+                    let byte_count =
+                        shape.iter().fold(data_type.get_element_bytes().into(), |product: u64, &length| {
+                            product.saturating_mul(length)
+                        });
+                    if byte_count > epochstore_dataset::ATTRIBUTE_BYTES_MAX as u64 {
+                        return Err(reject_argument(format!(
+                            "a {data_type} attribute of shape={shape:?} is too large"
+                        )));
+                    }
+                    let bytes = read_slice("values", self.values.cast(), byte_count as usize)?.to_vec();
+                    AttributeValue::Array { data_type, shape, bytes }
+                }
+            };
+            let variable = read_optional_text("variable", self.variable)?.map(str::to_owned);
+            Ok(epochstore_dataset::Attribute { variable, name: read_text("name", self.name)?.to_owned(), value })
+        }
+    }
+
+    fn new(attribute: &epochstore_dataset::Attribute, arena: &mut Arena) -> Self {
+        let (data_type, shape, values) = match &attribute.value {
+            AttributeValue::Text(text) => (DataType::String, vec![], arena.store_text(text).cast()),
+            AttributeValue::TextList(texts) => {
+                (DataType::String, vec![texts.len() as u64], arena.store_texts(texts).cast())
+            }
+            AttributeValue::Array { data_type, shape, bytes } => {
+                (*data_type, shape.clone(), arena.store_bytes(bytes).cast())
+            }
+        };
+        Self {
+            variable: attribute.variable.as_ref().map_or(null(), |name| arena.store_text(name)),
+            name: arena.store_text(&attribute.name),
+            data_type: arena.store_text(data_type.to_string()),
+            values,
+            dimension_count: shape.len() as c_int,
+            shape: arena.store_coordinates(&shape),
+        }
+    }
+}
+
+fn load_attributes(reader: &Reader) -> Result<&[Attribute]> {
+    reader.attribute_list.get_or_load(|arena| {
+        let attributes = reader.checkpoint.block_on(reader.checkpoint.list_attributes())?;
+        Ok(attributes.iter().map(|attribute| Attribute::new(attribute, arena)).collect())
+    })
+}
+
+/// Sets `count` attributes of an attempt. Any process may repeat an identical value.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_set_attributes(checkpoint: Handle, list: *const Attribute, count: usize) -> c_int {
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe {
+        let writer = get_writer(checkpoint)?;
+        let attributes = read_slice("list", list, count)?.iter().map(|attribute| attribute.read_attribute());
+        Ok(writer.block_on(writer.set_attributes(&attributes.collect::<Result<Vec<_>>>()?))?)
+    })
+}
+
+/// Lists the attributes of a complete checkpoint and all its variables, in the order in which they were set. The list
+/// is valid until the checkpoint is closed.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_list_attributes(
+    checkpoint: Handle,
+    list: Option<&mut MaybeUninit<*const Attribute>>,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> c_int {
+    run_call(|| export_list(load_attributes(&*get_reader(checkpoint)?)?, list, count))
+}
+
+/// Finds an attribute of `variable`, or of the checkpoint if that is NULL. Its pointers are valid until the checkpoint
+/// is closed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_find_attribute(
+    checkpoint: Handle,
+    variable: *const c_char,
+    name: *const c_char,
+    attribute: Option<&mut MaybeUninit<Attribute>>,
+) -> c_int {
+    // SAFETY: the crate's contract. The listed names are texts in the reader's arena.
+    run_call(|| unsafe {
+        let read_key =
+            |variable, name| -> Result<_> { Ok((read_optional_text("variable", variable)?, read_text("name", name)?)) };
+        let (reader, key) = (get_reader(checkpoint)?, read_key(variable, name)?);
+        let has_key = |listed: &&Attribute| read_key(listed.variable, listed.name).is_ok_and(|other| other == key);
+        let found = load_attributes(&reader)?.iter().find(has_key).ok_or_else(|| {
+            let owner = key.0.map_or(String::new(), |name| format!("variable {name:?} in "));
+            let step = reader.checkpoint.get_step();
+            Error::NotFound(format!("attribute {:?} of {owner}the checkpoint at step {step}", key.1))
+        })?;
+        reset_output("attribute", attribute, *found).map(drop)
+    })
+}

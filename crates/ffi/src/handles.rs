@@ -1,0 +1,129 @@
+//! The table of open runs and checkpoints.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::c_int;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
+
+use epochstore_client::Blocking;
+use epochstore_dataset::{CheckpointReader, CheckpointWriter, Run, VariableReader};
+use parking_lot::{Mutex, RwLock};
+
+use crate::arena::CachedList;
+use crate::attributes::Attribute;
+use crate::status::{EPOCHSTORE_ERROR_FORKED, Failure, Result, reject_argument, run_call};
+use crate::variables::Variable;
+
+/// An open run, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
+pub type Handle = i64;
+
+static TABLE: RwLock<BTreeMap<Handle, Entry>> = RwLock::new(BTreeMap::new());
+static NEXT_HANDLE: AtomicI64 = AtomicI64::new(1);
+/// The process that has the library's threads, or 0 before the first run is opened.
+static OWNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+
+#[derive(Clone)]
+pub(crate) enum Entry {
+    Run(Blocking<Run>),
+    Writer(Blocking<CheckpointWriter>),
+    Reader(Arc<Reader>),
+}
+
+/// A checkpoint that is open for reading, with the results whose addresses the caller may keep.
+pub(crate) struct Reader {
+    pub(crate) checkpoint: Blocking<CheckpointReader>,
+    pub(crate) variable_list: CachedList<Variable>,
+    pub(crate) attribute_list: CachedList<Attribute>,
+    variables: Mutex<HashMap<String, VariableReader>>,
+}
+
+impl Reader {
+    pub(crate) fn new(checkpoint: Blocking<CheckpointReader>) -> Arc<Self> {
+        let (variable_list, attribute_list, variables) = Default::default();
+        Arc::new(Self { checkpoint, variable_list, attribute_list, variables })
+    }
+
+    pub(crate) fn open_variable(&self, name: &str) -> Result<VariableReader> {
+        if let Some(variable) = self.variables.lock().get(name) {
+            return Ok(variable.clone());
+        }
+        let variable = self.checkpoint.block_on(self.checkpoint.open_variable(name))?;
+        self.variables.lock().insert(name.to_owned(), variable.clone());
+        Ok(variable)
+    }
+}
+
+/// Records that this process is about to start threads and take locks, neither of which survives a fork.
+pub(crate) fn claim_process() {
+    OWNER_PROCESS_ID.store(std::process::id(), Ordering::SeqCst);
+}
+
+/// Fails in a forked child. It takes no lock, since a thread that the child lacks may hold any of them.
+pub(crate) fn check_process() -> Result<()> {
+    match OWNER_PROCESS_ID.load(Ordering::SeqCst) {
+        owner if owner == 0 || owner == std::process::id() => Ok(()),
+        owner => Err(Failure {
+            code: EPOCHSTORE_ERROR_FORKED,
+            message: format!("this process was forked from process {owner} after it opened a run; fork first, or exec"),
+        }),
+    }
+}
+
+pub(crate) fn insert_entry(entry: Entry) -> Handle {
+    let handle = NEXT_HANDLE.fetch_add(1, Ordering::Relaxed);
+    TABLE.write().insert(handle, entry);
+    handle
+}
+
+pub(crate) fn get_entry(handle: Handle) -> Result<Entry> {
+    access_table(handle, || TABLE.read().get(&handle).cloned())
+}
+
+/// Leaves the lock alone until the process is claimed, so that no fork can copy it in the locked state unnoticed.
+fn access_table(handle: Handle, access: impl FnOnce() -> Option<Entry>) -> Result<Entry> {
+    let entry = (OWNER_PROCESS_ID.load(Ordering::SeqCst) != 0).then(access).flatten();
+    entry.ok_or_else(|| reject_argument(format!("handle {handle} is not open")))
+}
+
+pub(crate) fn get_run(handle: Handle) -> Result<Blocking<Run>> {
+    match get_entry(handle)? {
+        Entry::Run(run) => Ok(run),
+        _ => Err(reject_kind(handle, "a run")),
+    }
+}
+
+pub(crate) fn get_writer(handle: Handle) -> Result<Blocking<CheckpointWriter>> {
+    match get_entry(handle)? {
+        Entry::Writer(writer) => Ok(writer),
+        _ => Err(reject_kind(handle, "a checkpoint that is open for writing")),
+    }
+}
+
+pub(crate) fn get_reader(handle: Handle) -> Result<Arc<Reader>> {
+    match get_entry(handle)? {
+        Entry::Reader(reader) => Ok(reader),
+        _ => Err(reject_kind(handle, "a checkpoint that is open for reading")),
+    }
+}
+
+pub(crate) fn reject_kind(handle: Handle, expected_kind: &str) -> Failure {
+    reject_argument(format!("handle {handle} is not {expected_kind}"))
+}
+
+/// Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
+/// checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
+/// started: then this waits for the commit and returns its result.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
+    run_call(|| {
+        if handle == 0 {
+            return Ok(());
+        }
+        match access_table(handle, || TABLE.write().remove(&handle))? {
+            Entry::Run(_) => {}
+            Entry::Writer(writer) => writer.block_on(writer.close())?,
+            Entry::Reader(reader) => reader.checkpoint.block_on(reader.checkpoint.close()),
+        }
+        Ok(())
+    })
+}

@@ -1,0 +1,132 @@
+//! Runs: opening, listing and retention.
+
+use std::ffi::{c_char, c_int};
+use std::mem::MaybeUninit;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use epochstore_client::{Blocking, PoolFile, SessionOptions};
+use epochstore_dataset::{CheckpointSelector, Run};
+
+use crate::arguments::{borrow_output, has_flag, read_optional_text, read_text, require_pointer, reset_output};
+use crate::handles::{Entry, Handle, claim_process, get_run, insert_entry};
+use crate::status::{Result, reject_argument, run_call};
+
+/// A flag of epochstore_open_run(): create the run's container, with the default redundancy, if it does not exist.
+pub const EPOCHSTORE_CREATE: c_int = 1;
+/// Selects the complete checkpoint that began last.
+pub const EPOCHSTORE_LATEST: c_int = 0;
+/// Selects the latest complete checkpoint whose step is `value`.
+pub const EPOCHSTORE_BY_STEP: c_int = 1;
+/// Selects the complete checkpoint whose id is `value`.
+pub const EPOCHSTORE_BY_ID: c_int = 2;
+
+/// Chooses a complete checkpoint. A NULL selector chooses the latest.
+#[repr(C)]
+pub struct Selector {
+    /// EPOCHSTORE_LATEST, EPOCHSTORE_BY_STEP or EPOCHSTORE_BY_ID.
+    pub kind: c_int,
+    /// The step or the id.
+    pub value: i64,
+}
+
+/// A complete checkpoint or an incomplete attempt.
+#[repr(C)]
+pub struct CheckpointEntry {
+    /// Unique in the run.
+    pub id: i64,
+    /// The step, which may repeat after a restart.
+    pub step: i64,
+    /// 0 for an attempt that is in progress or was abandoned.
+    pub is_complete: c_int,
+    /// Whether retention keeps it regardless of its age.
+    pub is_pinned: c_int,
+}
+
+pub(crate) fn convert_selector(selector: Option<&Selector>) -> Result<CheckpointSelector> {
+    match selector {
+        None | Some(Selector { kind: EPOCHSTORE_LATEST, .. }) => Ok(CheckpointSelector::Latest),
+        Some(&Selector { kind: EPOCHSTORE_BY_STEP, value }) => Ok(CheckpointSelector::Step(value)),
+        Some(&Selector { kind: EPOCHSTORE_BY_ID, value }) => Ok(CheckpointSelector::Id(value as u64)),
+        Some(Selector { kind, .. }) => Err(reject_argument(format!("the selector has the unknown kind={kind}"))),
+    }
+}
+
+/// Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
+/// stands for the environment variable EPOCHSTORE_POOL. `flags` is 0 or EPOCHSTORE_CREATE.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_open_run(
+    pool_file: *const c_char,
+    name: *const c_char,
+    flags: c_int,
+    run: Option<&mut MaybeUninit<Handle>>,
+) -> c_int {
+    run_call(|| {
+        let run = reset_output("run", run, 0)?;
+        // SAFETY: the crate's contract.
+        let (path, name) = unsafe { (read_optional_text("pool_file", pool_file)?, read_text("name", name)?) };
+        let path = path.map(PathBuf::from).or_else(|| std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from));
+        let path = path.ok_or_else(|| reject_argument("no pool_file is given, and EPOCHSTORE_POOL is not set"))?;
+        let (pool_file, may_create) = (PoolFile::load(&path)?, has_flag(flags, EPOCHSTORE_CREATE)?);
+        claim_process();
+        let opened = Blocking::connect(pool_file, SessionOptions::default())?.open(async |pool| match may_create {
+            true => pool.open_or_create_container(name, Default::default()).await.map(Run::new),
+            false => pool.open_container(name).await.map(Run::new),
+        })?;
+        *run = insert_entry(Entry::Run(opened));
+        Ok(())
+    })
+}
+
+/// Lists checkpoints and attempts in the order in which they began. Stores their total in `count`, and the first
+/// `capacity` of them in `entries`, which may be NULL if `capacity` is 0.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_list_checkpoints(
+    run: Handle,
+    entries: *mut CheckpointEntry,
+    capacity: usize,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> c_int {
+    run_call(|| {
+        let (count, run) = (reset_output("count", count, 0)?, get_run(run)?);
+        // SAFETY: the crate's contract.
+        let entries = unsafe { borrow_output("entries", entries.cast::<MaybeUninit<CheckpointEntry>>(), capacity) }?;
+        let checkpoints = run.block_on(run.list_checkpoints())?;
+        for (entry, info) in entries.iter_mut().zip(&checkpoints) {
+            let (is_complete, is_pinned) = (info.snapshot.is_some().into(), info.is_pinned.into());
+            entry.write(CheckpointEntry { id: info.id as i64, step: info.step, is_complete, is_pinned });
+        }
+        *count = checkpoints.len();
+        Ok(())
+    })
+}
+
+/// Keeps only the last `keep_count` complete checkpoints, the pinned ones and those with open readers, now and after
+/// each commit. 0, the default, keeps all.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_set_retention(run: Handle, keep_count: c_int) -> c_int {
+    run_call(|| {
+        let run = get_run(run)?;
+        let keep_count =
+            u32::try_from(keep_count).map_err(|_| reject_argument(format!("keep_count={keep_count} is negative")))?;
+        Ok(run.block_on(run.set_retention(NonZeroU32::new(keep_count)))?)
+    })
+}
+
+/// Exempts a checkpoint from retention, or ends the exemption if `is_pinned` is 0.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_set_pinned(run: Handle, selector: Option<&Selector>, is_pinned: c_int) -> c_int {
+    run_call(|| {
+        let run = get_run(run)?;
+        Ok(run.block_on(run.set_pinned(convert_selector(selector)?, is_pinned != 0))?)
+    })
+}
+
+/// Deletes a checkpoint that is not pinned. Its open readers keep working. `selector` must not be NULL.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_delete_checkpoint(run: Handle, selector: Option<&Selector>) -> c_int {
+    run_call(|| {
+        let (run, selector) = (get_run(run)?, require_pointer("selector", selector)?);
+        Ok(run.block_on(run.delete_checkpoint(convert_selector(Some(selector))?))?)
+    })
+}

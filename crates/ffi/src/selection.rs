@@ -1,0 +1,92 @@
+//! Which elements a put or get transfers, and where they are in memory.
+
+use std::ffi::c_int;
+
+use epochstore_client::Coordinates;
+use epochstore_dataset::{Hyperslab, MemoryLayout, VariableDefinition};
+
+use crate::arguments::{convert_coordinates, convert_dimension_count, read_coordinates, read_slice};
+use crate::status::{Result, reject_argument};
+
+/// A hyperslab of a variable, and its position in a buffer. Zero-initialize it: only the first three fields are
+/// required. A NULL selection stands for the whole variable.
+#[repr(C)]
+pub struct Selection {
+    /// The variable's dimension count, and the length of the arrays below.
+    pub dimension_count: c_int,
+    /// The first index in each dimension.
+    pub start: *const i64,
+    /// The count of indexes in each dimension. With a zero, nothing is transferred.
+    pub count: *const i64,
+    /// The distance between indexes, or NULL for 1.
+    pub step: *const i64,
+    /// The shape of the buffer, halo cells included, or NULL if it holds exactly the selected elements.
+    pub memory_shape: *const i64,
+    /// With `memory_shape`, the index in the buffer of the first selected element.
+    pub memory_start: *const i64,
+}
+
+/// Requires the crate's contract for the pointers in `selection`.
+pub(crate) unsafe fn read_selection(
+    selection: Option<&Selection>,
+    definition: &VariableDefinition,
+) -> Result<(Hyperslab, MemoryLayout)> {
+    let Some(selection) = selection else { return Ok((definition.select_all().into(), MemoryLayout::Dense)) };
+    let length = convert_dimension_count(selection.dimension_count)?;
+    // SAFETY: the caller's guarantee.
+    let read = |parameter, pointer| unsafe { read_coordinates(parameter, pointer, length) };
+    let step = if selection.step.is_null() { Coordinates::from_elem(1, length) } else { read("step", selection.step)? };
+    let hyperslab = Hyperslab { start: read("start", selection.start)?, count: read("count", selection.count)?, step };
+    if selection.memory_shape.is_null() && selection.memory_start.is_null() {
+        return Ok((hyperslab, MemoryLayout::Dense));
+    }
+    let (shape, start) = (read("memory_shape", selection.memory_shape)?, read("memory_start", selection.memory_start)?);
+    Ok((hyperslab, MemoryLayout::Interior { shape: shape.to_vec(), start: start.to_vec() }))
+}
+
+/// Like [`read_selection`], for the calls whose buffers have no halo cells.
+pub(crate) unsafe fn read_hyperslab(
+    selection: Option<&Selection>,
+    definition: &VariableDefinition,
+) -> Result<Hyperslab> {
+    // SAFETY: the caller's guarantee.
+    match unsafe { read_selection(selection, definition) }? {
+        (hyperslab, MemoryLayout::Dense) => Ok(hyperslab),
+        _ => Err(reject_argument("a selection of strings cannot have a memory_shape")),
+    }
+}
+
+/// A list of boxes of a variable. The buffer is the concatenation of their row-major elements.
+#[repr(C)]
+pub struct Extents {
+    /// The variable's dimension count.
+    pub dimension_count: c_int,
+    /// The count of boxes.
+    pub extent_count: usize,
+    /// The first index of each box, as an array `[extent_count][dimension_count]`.
+    pub starts: *const i64,
+    /// The size of each box, in the same form, or NULL if every box is one element.
+    pub counts: *const i64,
+}
+
+impl Extents {
+    /// Requires the crate's contract for the pointers in `self`.
+    pub(crate) unsafe fn read_boxes(&self) -> Result<Vec<epochstore_client::Selection>> {
+        let length = convert_dimension_count(self.dimension_count)?;
+        if length == 0 {
+            return Err(reject_argument("extents need a dimension_count of at least 1"));
+        }
+        let read = |parameter, pointer| {
+            // SAFETY: the caller's guarantee.
+            unsafe { read_slice(parameter, pointer, self.extent_count.saturating_mul(length)) }
+        };
+        let starts = read("starts", self.starts)?.chunks(length);
+        let mut counts = if self.counts.is_null() { &[] } else { read("counts", self.counts)? }.chunks(length);
+        let convert_box = |start| {
+            let count = counts.next().map(|count| convert_coordinates("counts", count));
+            let count = count.unwrap_or_else(|| Ok(Coordinates::from_elem(1, length)))?;
+            Ok(epochstore_client::Selection { start: convert_coordinates("starts", start)?, count })
+        };
+        starts.map(convert_box).collect()
+    }
+}

@@ -1,0 +1,158 @@
+//! The definitions of variables, and inquiry about them.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::mem::MaybeUninit;
+use std::ptr::null;
+
+use epochstore_dataset::{DataType, VariableDefinition, VariableReader};
+
+use crate::arena::{Arena, export_list};
+use crate::arguments::{
+    convert_dimension_count, read_coordinates, read_data_type, read_slice, read_text, read_texts, require_pointer,
+    reset_output,
+};
+use crate::handles::{Handle, Reader, get_reader, get_writer};
+use crate::status::{Result, run_call};
+
+/// The definition of a variable. Zero-initialize it: only the first four fields are required.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Variable {
+    /// 1 to 512 bytes.
+    pub name: *const c_char,
+    /// Such as EPOCHSTORE_FLOAT64.
+    pub data_type: *const c_char,
+    /// 0, for a scalar, to 8.
+    pub dimension_count: c_int,
+    /// The length of each dimension, which may be 0.
+    pub shape: *const i64,
+    /// One name per dimension, or NULL.
+    pub dimension_names: *const *const c_char,
+    /// The element that unwritten regions read as, or a text for EPOCHSTORE_STRING. NULL stands for zeros.
+    pub fill_value: *const c_void,
+    /// Whether unwritten regions keep the values of the checkpoint that the attempt continues from.
+    pub is_incremental: c_int,
+    /// The length of each dimension of a chunk, or NULL for the default.
+    pub chunk_shape: *const i64,
+}
+
+impl Variable {
+    unsafe fn read_definition(&self, name: &str) -> Result<VariableDefinition> {
+        let dimension_count = convert_dimension_count(self.dimension_count)?;
+        // SAFETY: the crate's contract.
+        unsafe {
+            let data_type = read_data_type(self.data_type)?;
+            let mut definition =
+                VariableDefinition::new(data_type, &read_coordinates("shape", self.shape, dimension_count)?);
+            definition.is_incremental = self.is_incremental != 0;
+            // The element size is checked before a fill value of that size is read.
+            definition.validate(name)?;
+            if !self.dimension_names.is_null() {
+                let names = read_texts("dimension_names", self.dimension_names, dimension_count)?;
+                definition.dimension_names = names.into_iter().map(str::to_owned).collect();
+            }
+            if !self.fill_value.is_null() {
+                definition.fill_value = Some(match data_type {
+                    DataType::String => read_text("fill_value", self.fill_value.cast())?.into(),
+                    _ => {
+                        read_slice("fill_value", self.fill_value.cast(), data_type.get_element_bytes() as usize)?.into()
+                    }
+                });
+            }
+            if !self.chunk_shape.is_null() {
+                definition.chunk_shape =
+                    Some(read_coordinates("chunk_shape", self.chunk_shape, dimension_count)?.to_vec());
+            }
+            Ok(definition)
+        }
+    }
+
+    fn new(variable: &VariableReader, arena: &mut Arena) -> Self {
+        let definition = variable.get_definition();
+        Self {
+            name: arena.store_text(variable.get_name()),
+            data_type: arena.store_text(definition.data_type.to_string()),
+            dimension_count: definition.shape.len() as c_int,
+            shape: arena.store_coordinates(&definition.shape),
+            dimension_names: match &definition.dimension_names[..] {
+                [] => null(),
+                names => arena.store_texts(names),
+            },
+            fill_value: match &definition.fill_value {
+                None => null(),
+                Some(text) if definition.data_type == DataType::String => arena.store_text(text).cast(),
+                Some(bytes) => arena.store_bytes(bytes).cast(),
+            },
+            is_incremental: definition.is_incremental.into(),
+            chunk_shape: definition.chunk_shape.as_ref().map_or(null(), |shape| arena.store_coordinates(shape)),
+        }
+    }
+}
+
+fn load_variables(reader: &Reader) -> Result<&[Variable]> {
+    reader.variable_list.get_or_load(|arena| {
+        let variables = reader.checkpoint.block_on(reader.checkpoint.list_variables())?;
+        Ok(variables.iter().map(|variable| Variable::new(variable, arena)).collect())
+    })
+}
+
+/// Defines a variable in an attempt. Any process may repeat an identical definition, or put without repeating it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_define(checkpoint: Handle, variable: Option<&Variable>) -> c_int {
+    run_call(|| {
+        let (writer, variable) = (get_writer(checkpoint)?, require_pointer("variable", variable)?);
+        // SAFETY: the crate's contract.
+        let name = unsafe { read_text("name", variable.name) }?;
+        // SAFETY: the crate's contract.
+        let definition = unsafe { variable.read_definition(name) }?;
+        Ok(writer.block_on(writer.define_variable(name, definition)).map(drop)?)
+    })
+}
+
+/// Lists the variables of a complete checkpoint in the order of their definition. The list is valid until the
+/// checkpoint is closed.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_list_variables(
+    checkpoint: Handle,
+    list: Option<&mut MaybeUninit<*const Variable>>,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> c_int {
+    run_call(|| export_list(load_variables(&*get_reader(checkpoint)?)?, list, count))
+}
+
+/// Finds the definition of a variable of a complete checkpoint. Its pointers are valid until the checkpoint is closed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_find_variable(
+    checkpoint: Handle,
+    name: *const c_char,
+    variable: Option<&mut MaybeUninit<Variable>>,
+) -> c_int {
+    run_call(|| {
+        // SAFETY: the crate's contract.
+        let (reader, name) = (get_reader(checkpoint)?, unsafe { read_text("name", name) }?);
+        // This reports an unknown name.
+        reader.open_variable(name)?;
+        // SAFETY: the names are texts in the reader's arena.
+        let has_name = |listed: &&Variable| unsafe { read_text("name", listed.name) }.is_ok_and(|text| text == name);
+        let found = load_variables(&reader)?.iter().find(has_name).expect("a variable that opens is listed");
+        reset_output("variable", variable, *found).map(drop)
+    })
+}
+
+/// Counts the elements of a variable of a complete checkpoint that no process wrote, from metadata alone.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_check_coverage(
+    checkpoint: Handle,
+    name: *const c_char,
+    unwritten_count: Option<&mut MaybeUninit<i64>>,
+) -> c_int {
+    run_call(|| {
+        let (unwritten_count, reader) =
+            (reset_output("unwritten_count", unwritten_count, -1)?, get_reader(checkpoint)?);
+        // SAFETY: the crate's contract.
+        let variable = reader.open_variable(unsafe { read_text("name", name) }?)?;
+        let coverage = reader.checkpoint.block_on(variable.check_coverage())?;
+        *unwritten_count = coverage.unwritten_count.try_into().unwrap_or(i64::MAX);
+        Ok(())
+    })
+}

@@ -1,0 +1,36 @@
+// Tests that all of at least three ranks get the same result and message from the MPI helper.
+
+#include <epochstore_mpi.h>
+
+#include "check.h"
+
+int main(int argc, char **argv) {
+    int rank;
+    MPI_Init(&argc, &argv);
+    MPI_Comm comm = MPI_COMM_WORLD;
+    MPI_Comm_rank(comm, &rank);
+    epochstore_handle run, checkpoint;
+    CHECK_OK(epochstore_open_run(NULL, "mpi", EPOCHSTORE_CREATE, &run));
+    CHECK_ERROR(epochstore_mpi_open_checkpoint(comm, run, NULL, &checkpoint), NOT_FOUND, "rank 0: not found");
+    CHECK_ERROR(epochstore_mpi_begin_checkpoint(comm, rank == 1 ? 0 : run, 1, NULL, &checkpoint), INVALID_ARGUMENT,
+                "rank 1: invalid argument: handle 0");
+
+    // Rank 2 puts outside the variable.
+    epochstore_variable variable = {.name = "rank", .data_type = EPOCHSTORE_INT32, .dimension_count = 1, .shape = INDEXES(2)};
+    epochstore_selection selection = {.dimension_count = 1, .start = INDEXES(rank), .count = INDEXES(1)};
+    CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 2, NULL, &checkpoint));
+    CHECK_OK(epochstore_define(checkpoint, &variable));
+    int status = epochstore_put(checkpoint, "rank", &selection, EPOCHSTORE_INT32, &rank, sizeof rank, 0);
+    CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, status), INVALID_ARGUMENT, "rank 2: invalid argument: start=[2]");
+
+    // Another job takes the run over before the commit.
+    CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 3, NULL, &checkpoint));
+    if (rank == 1) {
+        epochstore_handle newer_checkpoint;
+        CHECK(!epochstore_begin_checkpoint(run, 4, NULL, &newer_checkpoint) && !epochstore_close(newer_checkpoint));
+    }
+    CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, EPOCHSTORE_OK), FENCED, "rank 0: ");
+    CHECK_ERROR(epochstore_mpi_open_checkpoint(comm, run, NULL, &checkpoint), NOT_FOUND, "no complete checkpoint");
+    CHECK_OK(epochstore_close(run));
+    return MPI_Finalize();
+}
