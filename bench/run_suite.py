@@ -64,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
         "--variant",
         action="append",
         metavar="'LABEL [FLAGS]'",
-        help="a configuration to alternate with the others: --binary, --groups, --redundancy or flags of bench replay",
+        help="settings to alternate with the others: --binary, --groups, --replicate-below or flags of bench replay",
     )
     parser.add_argument("--ceph", action="store_true", help="also replay on Ceph, which needs 26 GB of disk")
     parser.add_argument("--skip-limit", action="store_true", help="do not measure the disk around each replay")

@@ -54,15 +54,15 @@ class Epochstore:
 
     @classmethod
     def parse(cls, text: str, default_binary: Path) -> Epochstore:
-        """Parse `LABEL [--binary PATH] [--groups N] [--redundancy K+P] [flags of bench replay]`."""
+        """Parse `LABEL [--binary PATH] [--groups N] [--replicate-below SIZE] [flags of bench replay]`."""
         parser = argparse.ArgumentParser(prog="--variant", allow_abbrev=False)
         parser.add_argument("label")
         parser.add_argument("--binary", type=Path, default=default_binary)
         parser.add_argument("--groups")
-        parser.add_argument("--redundancy")
+        parser.add_argument("--replicate-below")
         known, replay_arguments = parser.parse_known_args(shlex.split(text))
         cluster_arguments = ["--groups", known.groups] if known.groups else []
-        container_arguments = ["--redundancy", known.redundancy] if known.redundancy else []
+        container_arguments = ["--replicate-below", known.replicate_below] if known.replicate_below else []
         return cls(known.label, known.binary.resolve(), cluster_arguments, container_arguments, replay_arguments)
 
     def replay_trace(self, case: Case, trace_path: Path, directory: Path) -> list[Phase]:

@@ -21,6 +21,8 @@ use crate::worker::run_worker;
 
 /// More processes mean more connections, and fewer messages per system call.
 const DEFAULT_PROCESS_COUNT_MAX: usize = 16;
+/// More threads gain nothing, because ranks encode their large writes on the main thread.
+const DEFAULT_IO_THREAD_COUNT_MAX: usize = 2;
 const TUNING_HEADING: &str = "Tuning (defaults are those of the client library)";
 
 /// The arguments of `epochstore bench`.
@@ -66,6 +68,9 @@ pub struct ReplayOptions {
     /// Count of client processes on each host, at most one per rank [default: half the cores, from 2 to 16]
     #[arg(long, value_name = "N")]
     pub processes: Option<NonZeroU32>,
+    /// Threads per process that send and receive beside the ranks' thread [default: up to 2 if there are spare cores]
+    #[arg(long, value_name = "N")]
+    pub io_threads: Option<u8>,
     /// Upper bound of one rank's outstanding rows [default: 1]
     #[arg(long, value_name = "N")]
     pub queue_depth: Option<NonZeroUsize>,
@@ -107,10 +112,13 @@ impl ReplayOptions {
     }
 
     pub(crate) fn choose_process_count(&self, rank_count: usize) -> u32 {
-        // The other half of the cores is for the servers of a local pool.
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let default_count = (core_count / 2).clamp(2, DEFAULT_PROCESS_COUNT_MAX) as u32;
+        let default_count = count_client_cores().clamp(2, DEFAULT_PROCESS_COUNT_MAX) as u32;
         self.processes.map_or(default_count, NonZeroU32::get).min(rank_count.max(1) as u32)
+    }
+
+    pub(crate) fn choose_io_thread_count(&self, process_count: u32) -> usize {
+        let spare_core_count = (count_client_cores() / process_count as usize).saturating_sub(1);
+        self.io_threads.map_or(spare_core_count.min(DEFAULT_IO_THREAD_COUNT_MAX), usize::from)
     }
 
     pub(crate) fn build_array_definition(&self) -> epochstore_client::Result<ArrayDefinition> {
@@ -151,6 +159,11 @@ pub fn run_bench(arguments: BenchArguments, pool_path: Option<&Path>) -> Result<
             report.check_success()
         }
     }
+}
+
+/// The other half of the cores is for the servers of a local pool.
+fn count_client_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get) / 2
 }
 
 fn parse_fraction(text: &str) -> Result<f64> {

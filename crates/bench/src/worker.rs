@@ -19,6 +19,7 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use rustix::time::ClockId;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::runtime::Builder;
 use tokio::sync::OnceCell;
 use tokio::task::{JoinSet, LocalSet};
 
@@ -38,7 +39,10 @@ pub(crate) fn run_worker(process_index: u32) -> Result<()> {
     ensure!(Pid::as_raw(getppid()) as u32 == memory.job.coordinator_pid, "the coordinator has exited");
     // Payloads borrow from the mapping for as long as the process lives.
     let memory: &'static SharedMemory = Box::leak(Box::new(memory));
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = match memory.job.options.choose_io_thread_count(memory.job.process_count) {
+        0 => Builder::new_current_thread().enable_all().build()?,
+        thread_count => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
+    };
     LocalSet::new().block_on(&runtime, run_phases(memory, process_index))
 }
 

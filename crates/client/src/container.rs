@@ -94,7 +94,8 @@ impl Container {
     /// Commits `operations` atomically. An empty list changes nothing and returns the highest epoch seen so far.
     pub(crate) async fn commit_operations(&self, operations: Vec<WriteOperation>) -> Result<Epoch> {
         let ContainerHandle { id, options, fence_token, .. } = *self.handle;
-        self.get_session().write(Write { container: id, redundancy: options.redundancy, fence_token, operations }).await
+        let redundancy = options.choose_redundancy(operations.iter().map(WriteOperation::get_data_bytes).sum());
+        self.get_session().write(Write { container: id, redundancy, fence_token, operations }).await
     }
 
     /// Returns the operations that apply `mutation` in every group.

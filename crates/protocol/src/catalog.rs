@@ -20,11 +20,25 @@ pub struct ContainerOptions {
     pub redundancy: Redundancy,
     /// How long overwritten versions stay readable without a snapshot, unless space or memory is short.
     pub history_window: Duration,
+    /// A write with fewer bytes than this is stored as three copies, and aggregation encodes it later, as in DAOS.
+    ///
+    /// A replicated write takes 3 messages instead of 18, and its degraded reads need no decoding. It is off (zero) by
+    /// default because such a write takes three times its size in disk bandwidth, and is then read and written again.
+    /// Turn it on if small writes are limited by processor time rather than by disks, or are soon overwritten.
+    /// `journal/replicate-then-encode.md` has the measurements.
+    pub replicate_below_bytes: u32,
+}
+
+impl ContainerOptions {
+    /// Returns the redundancy with which a client stores a write of `byte_count` bytes.
+    pub fn choose_redundancy(&self, byte_count: usize) -> Redundancy {
+        if byte_count < self.replicate_below_bytes as usize { Redundancy { data_count: 1 } } else { self.redundancy }
+    }
 }
 
 impl Default for ContainerOptions {
     fn default() -> Self {
-        Self { redundancy: Redundancy::default(), history_window: DEFAULT_HISTORY_WINDOW }
+        Self { redundancy: Redundancy::default(), history_window: DEFAULT_HISTORY_WINDOW, replicate_below_bytes: 0 }
     }
 }
 

@@ -69,6 +69,17 @@ pub enum WriteOperation {
     },
 }
 
+impl WriteOperation {
+    /// Returns the length of the extents' or the value's bytes.
+    pub fn get_data_bytes(&self) -> usize {
+        match self {
+            Self::Extents { extents, .. } => extents.iter().map(|(_, data)| data.len()).sum(),
+            Self::Value { bytes, .. } => bytes.len(),
+            Self::Metadata { .. } => 0,
+        }
+    }
+}
+
 impl Session {
     /// Applies `write` exactly once, and returns its epoch. A write without any mutation returns the seen epoch.
     ///

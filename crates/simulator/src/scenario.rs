@@ -130,7 +130,11 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
     let options = ClusterOptions {
         server_count,
         group_count: choose_value(rng, &[2, 3, 4]),
-        container: ContainerOptions { redundancy: Redundancy { data_count: parameters.data_count }, history_window },
+        container: ContainerOptions {
+            redundancy: Redundancy { data_count: parameters.data_count },
+            history_window,
+            ..ContainerOptions::default()
+        },
         configure_host: Rc::new(configure_host),
     };
     let mut cluster = Cluster::new(seed, options);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_client::{Error, PoolStatus, Redundancy, ServerId};
+use epochstore_client::{ContainerOptions, Error, PoolStatus, Redundancy, ServerId};
 use epochstore_local_cluster::ClusterOptions;
 
 use crate::harness::{ARRAY_BYTES, TestPool};
@@ -25,6 +25,21 @@ async fn overwritten_and_small_writes_are_compacted_into_wide_stripes() {
     assert!(status.stored_bytes <= ARRAY_BYTES as u64 * 5 / 4, "{status:?}");
     test.pool.delete_container("storm").await.unwrap();
     test.wait_for_status(|status| status.stored_bytes == 0 && status.containers.is_empty()).await;
+}
+
+#[tokio::test]
+async fn replicated_small_writes_are_encoded_later() {
+    const PIECE_BYTES: usize = 100_000;
+    let mut test = TestPool::start(ClusterOptions { server_count: 18, ..ClusterOptions::default() }).await;
+    let options = ContainerOptions { replicate_below_bytes: 1 << 20, ..test.array.get_container().get_options() };
+    let container = test.pool.create_container("replicated", options).await.unwrap();
+    test.array = container.create_array("field", test.array.get_definition().clone()).await.unwrap();
+    let offsets = (0..ARRAY_BYTES).step_by(PIECE_BYTES);
+    test.write_ranges(offsets.map(|offset| (offset, PIECE_BYTES.min(ARRAY_BYTES - offset)))).await;
+    let status = test.settle_and_audit().await;
+    let written_bytes: u64 = status.servers.iter().filter_map(|server| Some(server.storage?.device_write_bytes)).sum();
+    assert!(written_bytes > 3 * ARRAY_BYTES as u64, "written_bytes={written_bytes}");
+    assert!(status.stored_bytes <= ARRAY_BYTES as u64 * 5 / 4, "{status:?}");
 }
 
 #[tokio::test]
