@@ -48,7 +48,7 @@ def generate_rows(args: argparse.Namespace) -> Iterator[Row]:
         ]
     rng.shuffle(extents)
     ranks = rng.choices(range(args.ranks), cum_weights=rank_weights, k=len(extents))
-    yield from (Row(0, rank, "write", *extent, "") for rank, extent in zip(ranks, extents))
+    yield from (Row(0, rank, "write", *extent, "") for rank, extent in zip(ranks, extents, strict=True))
     yield Row(0, 0, "snapshot", 0, 0, 0, SNAPSHOT_NAME)
 
     for index, extent in enumerate(tile_arrays(rng, sizes, args.read_piece, args.read_piece)):

@@ -39,7 +39,7 @@ pub(crate) fn run_worker(process_index: u32) -> Result<()> {
     ensure!(Pid::as_raw(getppid()) as u32 == memory.job.coordinator_pid, "the coordinator has exited");
     // Payloads borrow from the mapping for as long as the process lives.
     let memory: &'static SharedMemory = Box::leak(Box::new(memory));
-    let runtime = match memory.job.options.choose_io_thread_count(memory.job.process_count) {
+    let runtime = match memory.job.options.choose_io_thread_count(memory.job.host_process_count) {
         0 => Builder::new_current_thread().enable_all().build()?,
         thread_count => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
     };

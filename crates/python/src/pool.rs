@@ -42,6 +42,7 @@ impl NativePool {
             let options = ContainerOptions {
                 redundancy: redundancy.map_or(Ok(defaults.redundancy), str::parse)?,
                 history_window: history_window.unwrap_or(defaults.history_window),
+                ..defaults
             };
             self.0.open_or_create_container(name, options).await
         });
