@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import sys
 from collections.abc import Iterator, Mapping, Sequence
 from ctypes import byref, c_char_p, c_int, c_size_t
 from typing import Any, TypeAlias, TypedDict
@@ -26,7 +27,8 @@ GLOBAL_VARIABLE_ID = -1
 _TYPE_CODES = ["", "i1", "S1", "i2", "i4", "f4", "f8", "u1", "u2", "u4", "i8", "u8", "O"]
 _NC_CHUNKED, _NC_ENDIAN_BIG, _NC_EINDEFINE = 0, 2, -39
 
-_library = ctypes.CDLL(netCDF4._netCDF4.__file__)
+# Symbols are also looked up in the libraries that the extension module links.
+_library = ctypes.CDLL(sys.modules[netCDF4.Dataset.__module__].__file__)
 _library.nc_strerror.restype = c_char_p
 
 

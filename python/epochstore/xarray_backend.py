@@ -34,7 +34,7 @@ class _LazyVariable(BackendArray):
         # With integers in the key, NumPy's rules could move the index array's dimension to the front.
         integer_axes = tuple(axis for axis, part in enumerate(key) if isinstance(part, int | np.integer))
         parts = [slice(part, part + 1 or None) if axis in integer_axes else part for axis, part in enumerate(key)]
-        return np.squeeze(self._variable[(*parts, ...)], integer_axes)
+        return np.asarray(self._variable[(*parts, ...)]).squeeze(integer_axes)
 
 
 def _wrap_variable(variable: Variable) -> xarray.Variable:
@@ -77,7 +77,7 @@ class EpochstoreBackend(BackendEntrypoint):
             variables, attributes = select_group(variables, group or ""), select_group(attributes, group or "")
         dropped_names = {drop_variables} if isinstance(drop_variables, str) else set(drop_variables or ())
         wrapped = {name: _wrap_variable(variable) for name, variable in variables.items() if name not in dropped_names}
-        decoded, attributes, coordinate_names = xarray.conventions.decode_cf_variables(
+        decoded, decoded_attributes, coordinate_names = xarray.conventions.decode_cf_variables(
             wrapped,
             attributes,
             mask_and_scale=mask_and_scale,
@@ -87,7 +87,7 @@ class EpochstoreBackend(BackendEntrypoint):
             concat_characters=concat_characters,
             use_cftime=use_cftime,
         )
-        dataset = xarray.Dataset(decoded, attrs=attributes).set_coords(coordinate_names.intersection(decoded))
+        dataset = xarray.Dataset(decoded, attrs=decoded_attributes).set_coords(coordinate_names.intersection(decoded))
         dataset.encoding.update(step=checkpoint.step, id=checkpoint.id, epoch=checkpoint.epoch)
         dataset.set_close(checkpoint.close)
         return dataset

@@ -11,6 +11,16 @@ import epochstore
 from local_pool import LocalPool, start_local_pool
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Apply the marker `skip_if_param` of xarray's tests, whose own implementation is not in its wheel."""
+    for item in items:
+        for marker in item.iter_markers("skip_if_param"):
+            conditions = dict(marker.kwargs)
+            reason, is_enabled = conditions.pop("reason"), conditions.pop("condition", True)
+            if is_enabled and all(item.callspec.params.get(name) == value for name, value in conditions.items()):
+                item.add_marker(pytest.mark.skip(reason=reason))
+
+
 @pytest.fixture(scope="session")
 def local_pool() -> Iterator[LocalPool]:
     with start_local_pool(server_count=6) as pool:

@@ -1,0 +1,66 @@
+"""Calls while servers are paused or lost. Each test has a pool of its own."""
+
+from __future__ import annotations
+
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+import zarr
+
+import epochstore
+from epochstore.zarr_store import ZarrStore
+from local_pool import LocalPool, start_local_pool
+
+SERVER_COUNT = 6
+
+# The timer thread runs only if the blocked call has released the GIL.
+INTERRUPTED_SCRIPT = """
+import os, signal, sys, threading, epochstore
+signal.signal(signal.SIGINT, signal.default_int_handler)
+run = epochstore.connect(sys.argv[1], timeout=3600).container("run")
+variable, checkpoint = run.open_checkpoint()["v"], run.begin_checkpoint(1)
+print("ready", flush=True)
+input()
+for call in (lambda: variable[:], lambda: checkpoint.define("w", 1, "f4"), run.list_checkpoints):
+    threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
+    try:
+        call()
+    except KeyboardInterrupt:
+        print("interrupted")
+"""
+
+
+@pytest.fixture
+def own_pool() -> Iterator[LocalPool]:
+    with start_local_pool(SERVER_COUNT) as pool:
+        with epochstore.connect(pool.pool_path).container("run", create=True).begin_checkpoint(0) as checkpoint:
+            checkpoint.define("v", 1 << 18, "f8", fill_value=0)[:] = 1
+        yield pool
+
+
+def test_ctrl_c_and_exit_while_the_pool_is_paused(own_pool: LocalPool) -> None:
+    command = [sys.executable, "-c", INTERRUPTED_SCRIPT, own_pool.pool_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "ready\n"
+            for server_index in range(SERVER_COUNT):
+                own_pool.signal_server(server_index, signal.SIGSTOP)
+            assert process.communicate("\n", timeout=60)[0] == "interrupted\n" * 3
+            assert process.returncode == 0
+        finally:
+            process.kill()
+
+
+def test_lost_data_is_an_error_and_not_a_fill_value(own_pool: LocalPool) -> None:
+    run = epochstore.connect(own_pool.pool_path, timeout=3).container("run")
+    variable = run.open_checkpoint()["v"]
+    array = zarr.create_array(ZarrStore(run), data=np.ones(1 << 18), chunks=(1 << 18,), compressors=None)
+    for server_index in range(3):
+        own_pool.signal_server(server_index, signal.SIGKILL)
+    for source in (variable, array):
+        with pytest.raises((epochstore.DataUnreadableError, epochstore.UnavailableError)):
+            source[:]

@@ -1,0 +1,115 @@
+"""The Zarr store: zarr's own conformance tests, and what they do not cover."""
+
+from __future__ import annotations
+
+import concurrent.futures
+from typing import Any
+
+import numpy as np
+import pytest
+import zarr
+from zarr.abc.store import OffsetByteRequest, RangeByteRequest, SuffixByteRequest
+from zarr.core.buffer import Buffer, cpu
+from zarr.testing.store import StoreTests
+
+import epochstore
+from epochstore import zarr_store
+from epochstore.zarr_store import ZarrStore
+
+OBJECT_ID = 2**127 - 2
+PART_BYTES = 256 << 10
+
+
+class TestZarrStore(StoreTests[ZarrStore, cpu.Buffer]):
+    """`set` and `get` bypass the store, so they also pin the stored layout of a value below 128 bytes."""
+
+    store_cls = ZarrStore
+    buffer_cls = cpu.Buffer
+
+    async def set(self, store: ZarrStore, key: str, value: Buffer) -> None:
+        stored = store.container.open_object(OBJECT_ID)
+        stored.put(key, "header", bytes([1, len(value)]))
+        stored.put(key, bytes(8), value.to_bytes())
+
+    async def get(self, store: ZarrStore, key: str) -> Buffer:
+        stored = store.container.open_object(OBJECT_ID)
+        part = stored.get(key, bytes(8)).value
+        data = b"" if part is None else part.value
+        assert stored.get(key, "header").value.value == bytes([1, len(data)])
+        return cpu.Buffer.from_bytes(data)
+
+    @pytest.fixture
+    def store_kwargs(self, run: epochstore.Run) -> dict[str, Any]:
+        return {"container": run}
+
+    def test_store_repr(self, store: ZarrStore) -> None:
+        assert store.container.name in repr(store)
+
+    def test_store_supports_writes(self, store: ZarrStore) -> None:
+        assert store.supports_writes
+
+    def test_store_supports_listing(self, store: ZarrStore) -> None:
+        assert store.supports_listing
+
+
+@pytest.mark.parametrize("length", [PART_BYTES, 70 * PART_BYTES + 5])
+def test_range_reads_of_large_values(run: epochstore.Run, length: int) -> None:
+    store, data = ZarrStore(run), np.random.default_rng(5).bytes(length)
+    store.set_sync("key", cpu.Buffer.from_bytes(data))
+    assert store.get_sync("key").to_bytes() == data
+    bounds = [0, 1, PART_BYTES - 1, PART_BYTES, PART_BYTES + 1, length - 1, length, length + 1, 2**62]
+    for bound in bounds:
+        assert store.get_sync("key", byte_range=OffsetByteRequest(bound)).to_bytes() == data[bound:]
+        assert store.get_sync("key", byte_range=SuffixByteRequest(bound)).to_bytes() == data[max(0, length - bound) :]
+        for count in (0, 2, PART_BYTES + 2):
+            actual = store.get_sync("key", byte_range=RangeByteRequest(bound, bound + count))
+            assert actual.to_bytes() == data[bound : bound + count]
+    store.set_sync("key", cpu.Buffer.from_bytes(b"short"))
+    assert run.open_object(OBJECT_ID).list_keys("key").value == [bytes(8), b"header"]
+
+
+def test_concurrent_replacement_is_atomic(run: epochstore.Run) -> None:
+    store, values = ZarrStore(run), [bytes([index]) * (index * PART_BYTES + 7) for index in range(4)]
+    store.set_sync("key", cpu.Buffer.from_bytes(values[0]))
+    with concurrent.futures.ThreadPoolExecutor(4) as threads:
+        operations = [
+            (threads.submit(store.set_sync, "key", cpu.Buffer.from_bytes(value)), threads.submit(store.get_sync, "key"))
+            for value in values * 10
+        ]
+    for write, read in operations:
+        write.result()
+        assert read.result().to_bytes() in values
+
+
+async def test_listing_across_pages(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(zarr_store, "_PAGE_KEY_COUNT", 2)
+    store = ZarrStore(run)
+    keys = sorted(["g/a", "g/a.b", *(f"g/a/c/{index}" for index in range(7)), "g/a/é", "g/a0", "g/b/c", "h"])
+    for key in keys:
+        await store.set(key, cpu.Buffer.from_bytes(b""))
+    assert [key async for key in store.list()] == keys
+    assert [name async for name in store.list_dir("g")] == ["a", "a.b", "a0", "b"]
+    await store.delete_dir("g")
+    assert [key async for key in store.list()] == ["h"]
+
+
+def test_sharded_array_at_a_snapshot(run: epochstore.Run) -> None:
+    expected = np.random.default_rng(6).random((512, 512))
+    array = zarr.create_array(ZarrStore(run), name="v", data=expected, chunks=(32, 32), shards=(256, 512))
+    run.create_snapshot("first")
+    array[:300] = 0
+    old_store = ZarrStore(run, snapshot="first")
+    np.testing.assert_array_equal(zarr.open_array(old_store, path="v", mode="r")[250:260, 7], expected[250:260, 7])
+    assert not array[:300].any()
+    with pytest.raises(ValueError, match="snapshot"):
+        old_store.with_read_only(False)
+
+
+def test_deleted_container_is_not_a_missing_key(pool: epochstore.Pool) -> None:
+    array = zarr.create_array(ZarrStore(pool.container("deleted", create=True)), data=np.ones(4), fill_value=0)
+    pool.delete_container("deleted")
+    # Servers learn of the deletion asynchronously, and serve the data until then.
+    with pytest.raises(epochstore.Error, match="no longer accessible") as raised:
+        while True:
+            assert array[:].all()
+    assert not isinstance(raised.value, KeyError)
