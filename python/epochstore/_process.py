@@ -29,6 +29,7 @@ class ProcessState:
     """A forked child replaces this object, so it inherits neither a held lock nor its parent's duties."""
 
     def __init__(self) -> None:
+        self.attach_lock = threading.RLock()
         self._connect_lock = threading.Lock()
         self._connections: dict[tuple[str, timedelta | None], tuple[object, _native.Pool]] = {}
         self._open_readers: set[_native.Reader] = set()
@@ -115,11 +116,18 @@ class Handle(ABC, Generic[NativeT]):
     def _set_native(self, native: NativeT) -> None:
         self._attachment = (_state, native)
 
-    def _get_native(self) -> NativeT:
+    def _find_native(self) -> NativeT | None:
         attachment = self._attachment
-        if attachment is None or attachment[0] is not _state:
-            attachment = self._attachment = (_state, self._attach_native())
-        return attachment[1]
+        return attachment[1] if attachment is not None and attachment[0] is _state else None
+
+    def _get_native(self) -> NativeT:
+        while (native := self._find_native()) is None:
+            attached = self._attach_native()
+            # Threads that race here must end up with the same object, since a writer's object holds its queue.
+            with _state.attach_lock:
+                if self._find_native() is None:
+                    self._set_native(attached)
+        return native
 
     def __deepcopy__(self, memo: object) -> Self:
         # A real copy would not keep a reader's checkpoint from retention.

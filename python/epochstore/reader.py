@@ -80,7 +80,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
 
     def close(self) -> None:
         """End the protection from retention. Later reads succeed for as long as the checkpoint exists."""
-        if self._attachment is not None and (task := get_process_state().release_reader(self._attachment[1])):
+        if (native := self._find_native()) and (task := get_process_state().release_reader(native)):
             task.get_result()
 
     def __enter__(self) -> Self:

@@ -129,7 +129,8 @@ os.register_at_fork(before=_flush_before_fork)
 class CheckpointWriter(Handle[_LocalWriter]):
     """An attempt to write a checkpoint.
 
-    As a context manager it commits on exit, and an exception aborts. A copy in another process flushes instead.
+    As a context manager it commits on exit, and an exception aborts. A copy flushes instead, and an exception
+    leaves its puts unflushed, which makes the commit fail.
     """
 
     pool: Pool
@@ -206,14 +207,18 @@ class CheckpointWriter(Handle[_LocalWriter]):
         return self
 
     def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
-        local = self._get_native()
-        # A forked child leaves a block that only its parent entered.
-        local.block_depth = max(0, local.block_depth - 1)
+        local = self._find_native()
+        if local is None or local.block_depth == 0:
+            # A forked child is leaving a block that its parent entered.
+            return
+        local.block_depth -= 1
         if local.has_ended:
             return
         is_outermost = local.is_owner and local.block_depth == 0
-        if exception is None:
-            self.commit() if is_outermost else self.flush()
+        if exception is None and is_outermost:
+            self.commit()
+        elif exception is None:
+            self.flush()
         elif is_outermost:
             try:
                 self.abort()
@@ -221,8 +226,8 @@ class CheckpointWriter(Handle[_LocalWriter]):
                 exception.add_note(f"aborting step {self.step} also failed: {error}")
 
     def __getstate__(self) -> dict[str, Any]:
-        if self._attachment is not None:
-            self._attachment[1].flush_before_copy()
+        if local := self._find_native():
+            local.flush_before_copy()
         return super().__getstate__()
 
     def __repr__(self) -> str:
@@ -261,14 +266,13 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         if isinstance(selection, BoxSelection):
             self._write_boxes(selection.boxes, selection.view_boxes(array).ravel(), zero_copy=False)
             return
-        hyperslab, view = selection.hyperslab, selection.view_hyperslab(array)
-        is_shareable = zero_copy and view.flags.c_contiguous and all(step == 1 for step in hyperslab.steps)
+        target, view = self._get_put_target(), selection.view_hyperslab(array)
         if self.dtype.kind == "O":
-            self._get_put_target().put_strings(hyperslab, view.ravel().tolist())
-        elif is_shareable and np.may_share_memory(view, values):
-            self._get_put_target().put_shared(np.array([[hyperslab.starts, hyperslab.counts]], np.uint64), view)
+            target.put_strings(selection.hyperslab, view.ravel().tolist())
+        elif zero_copy and _is_shared(view, values):
+            target.put_zero_copy(selection.hyperslab, view)
         else:
-            self._get_put_target().put(hyperslab, view)
+            target.put(selection.hyperslab, view)
 
     def put_many(self, starts: ArrayLike, counts: ArrayLike, values: ArrayLike, *, zero_copy: bool = False) -> None:
         """Put many boxes with one call. Where they overlap, the later one wins.
@@ -277,8 +281,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         `values` is the concatenation of the boxes' row-major elements. For `zero_copy`, see `put`.
         """
         elements = convert_values(values, self.dtype).ravel()
-        zero_copy = zero_copy and np.may_share_memory(elements, values)
-        self._write_boxes(build_boxes(starts, counts, self.shape), elements, zero_copy)
+        self._write_boxes(build_boxes(starts, counts, self.shape), elements, zero_copy and _is_shared(elements, values))
 
     def _attach_native(self) -> _native.VariableWriter:
         return self.checkpoint._get_native().native.open_variable(self.name)
@@ -297,3 +300,8 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         texts = iter(elements)
         for hyperslab in iter_hyperslabs(boxes):
             target.put_strings(hyperslab, list(itertools.islice(texts, math.prod(hyperslab.counts))))
+
+
+def _is_shared(converted: NDArray[Any], values: ArrayLike) -> bool:
+    """Return whether the memory is the caller's. A temporary copy must count against the queue's memory bound."""
+    return isinstance(values, np.ndarray) and np.may_share_memory(converted, values)

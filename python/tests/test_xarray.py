@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import dask.array
 import numpy as np
 import pytest
 import xarray
@@ -28,6 +29,11 @@ def write_field(run: epochstore.Run, step: int) -> None:
         checkpoint.define("x", 8, "i4", dims="x")[:] = np.arange(8) * 10
         checkpoint.define("time", (), "i8", attrs={"units": "days since 2000-01-01"})[()] = 1
         checkpoint.define("labels", 2, str)[:] = ["a", "bc"]
+
+
+def open_chunked_dataset(run: epochstore.Run) -> xarray.Dataset:
+    with run.open_checkpoint() as checkpoint:
+        return xarray.open_dataset(checkpoint, engine="epochstore", chunks={})
 
 
 def test_dataset_is_decoded_and_indexed_lazily(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -65,15 +71,22 @@ def test_dataset_is_decoded_and_indexed_lazily(run: epochstore.Run, monkeypatch:
 def test_dask_keeps_checkpoints_of_one_step_apart(run: epochstore.Run, scheduler: str) -> None:
     run.set_retention(1)
     write_field(run, 1)
-    old = xarray.open_dataset(run.open_checkpoint(), engine="epochstore", chunks={})
+    old = open_chunked_dataset(run)
     with run.begin_checkpoint(1) as checkpoint:
         checkpoint.define("temperature", FIELD.shape, "f4", dims=("z", "y", "x"), chunks=(2, 3, 8))[:] = FIELD + 3
-    with old, xarray.open_dataset(run.open_checkpoint(), engine="epochstore", chunks={}) as new:
+    with old, open_chunked_dataset(run) as new:
         assert (old["temperature"].chunks, len(run.list_checkpoints())) == (((2, 2), (3, 3), (8,)), 2)
         difference = (new["temperature"] - old["temperature"]).compute(scheduler=scheduler, num_workers=2)
     assert (difference == 2).all()
     write_field(run, 2)
     assert [info.step for info in run.list_checkpoints()] == [2]
+
+
+def test_dask_processes_store_into_a_variable(run: epochstore.Run) -> None:
+    with run.begin_checkpoint(0) as checkpoint:
+        variable = checkpoint.define("v", FIELD.shape, "f4")
+        dask.array.from_array(FIELD, chunks=3).store(variable, lock=False, scheduler="processes", num_workers=2)
+    np.testing.assert_array_equal(dask.array.from_array(run.open_checkpoint()["v"], chunks=2).compute(), FIELD)
 
 
 def test_a_path_is_refused_with_advice(run: epochstore.Run) -> None:

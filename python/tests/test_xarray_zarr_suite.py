@@ -7,15 +7,22 @@ import uuid
 from collections.abc import Iterator
 
 import pytest
-from xarray.tests import test_backends
+from xarray.tests import conftest, test_backends
 
 import epochstore
 from epochstore.zarr_store import ZarrStore
 
 default_zarr_format = test_backends.default_zarr_format
+time_unit = conftest.time_unit
+use_dask = conftest.use_dask
 
 # The suite provokes warnings about Zarr's specification, which xarray's own configuration ignores.
 pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture
+def tmp_store(run: epochstore.Run) -> ZarrStore:
+    return ZarrStore(run)
 
 
 class PoolTargets:

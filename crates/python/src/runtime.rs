@@ -114,19 +114,14 @@ pub(crate) fn block_on<T: Send>(py: Python<'_>, call: impl AsyncFnOnce() -> Resu
 
 type TaskResult = Result<Option<CheckpointInfo>>;
 
-/// A commit, or the release of a reader, that runs in the background.
+/// A commit, an abort or the release of a reader that runs in the background.
 #[pyclass(frozen, name = "Task")]
 pub(crate) struct NativeTask(ProcessLocal<watch::Receiver<Option<TaskResult>>>);
 
 impl NativeTask {
-    /// Runs `future` up to its first wait on this thread, so that it takes its locks before the caller's next call.
     pub(crate) fn spawn(py: Python<'_>, future: impl Future<Output = TaskResult> + Send + 'static) -> PyResult<Self> {
-        let (runtime, (sender, receiver)) = (get_runtime(py)?, watch::channel(None));
-        let mut task = Box::pin(async move { drop(sender.send_replace(Some(future.await))) });
-        let _runtime_guard = runtime.enter();
-        if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            runtime.spawn(task);
-        }
+        let (sender, receiver) = watch::channel(None);
+        get_runtime(py)?.spawn(async move { sender.send_replace(Some(future.await)) });
         Ok(Self(receiver.into()))
     }
 

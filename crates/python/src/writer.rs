@@ -1,6 +1,6 @@
 //! Checkpoints that are being written, and their variables.
 
-use epochstore_client::Result;
+use epochstore_client::{Bytes, Result};
 use epochstore_dataset::{CheckpointWriter, VariableWriter};
 use pyo3::prelude::*;
 
@@ -52,6 +52,7 @@ impl NativeWriter {
 
     fn start_commit(&self, py: Python<'_>) -> PyResult<NativeTask> {
         let writer = CheckpointWriter::clone(&self.0);
+        block_on(py, async || writer.start_commit().await)?;
         NativeTask::spawn(py, async move { writer.commit().await.map(Some) })
     }
 
@@ -78,6 +79,12 @@ impl NativeVariableWriter {
         let (hyperslab, memory) = (import_hyperslab(hyperslab), Memory::export_strided(values)?);
         let layout = memory.get_layout(hyperslab.count.len());
         block_on(values.py(), async || self.0.put(&hyperslab, memory.as_ref(), &layout).await)
+    }
+
+    fn put_zero_copy(&self, hyperslab: HyperslabTuple, values: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (hyperslab, memory) = (import_hyperslab(hyperslab), Memory::export_strided(values)?);
+        let layout = memory.get_layout(hyperslab.count.len());
+        block_on(values.py(), async || self.0.put_zero_copy(&hyperslab, Bytes::from_owner(memory), &layout).await)
     }
 
     fn put_many(&self, boxes: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<()> {

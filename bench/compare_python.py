@@ -1,0 +1,129 @@
+#!/usr/bin/env python3
+"""Time puts and gets from Python and from Rust on one running pool, alternately, and print a Markdown table.
+
+    cargo build --release -p epochstore-python --example rust_baseline
+    bench/compare_python.py --pool DIR/pool.toml
+
+Each sample is one thread of a new process. The time of puts includes the flush. Gets wait for each piece: `get`
+allocates its result, and `get_into` reuses a buffer. `put_many` is one call with all pieces as separate extents.
+"""
+
+from __future__ import annotations
+
+import argparse
+import multiprocessing
+import statistics
+import subprocess
+import time
+import uuid
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+import epochstore
+
+BASELINE_PATH = Path(__file__).resolve().parents[1] / "target/release/examples/rust_baseline"
+# These two equal the constants of rust_baseline.rs.
+EXTENT_STRIDE = 16
+FILL_BYTE = 7
+
+
+class Case(NamedTuple):
+    operation: str
+    piece_bytes: int
+    piece_count: int
+
+
+CASES = [
+    Case("put", 4 << 20, 128),
+    Case("put_zero_copy", 4 << 20, 128),
+    Case("put", 64 << 10, 4096),
+    Case("put", 1 << 10, 20_000),
+    Case("put_many", 1, 60_000),
+    Case("get", 64 << 20, 8),
+    Case("get", 4 << 20, 128),
+    Case("get_into", 4 << 20, 128),
+    Case("get", 64 << 10, 1000),
+    Case("get", 1 << 10, 1000),
+]
+
+
+def time_puts(run: epochstore.Run, case: Case) -> float:
+    operation, piece_bytes, piece_count = case
+    with run.begin_checkpoint(0) as checkpoint:
+        variable = checkpoint.define("v", piece_bytes * piece_count * EXTENT_STRIDE, "u1")
+        data = np.full(piece_bytes * (piece_count if operation == "put_many" else 1), FILL_BYTE, "u1")
+        start_time = time.perf_counter()
+        if operation == "put_many":
+            variable.put_many(np.arange(piece_count) * piece_bytes * EXTENT_STRIDE, piece_bytes, data)
+        else:
+            for start in range(0, piece_bytes * piece_count, piece_bytes):
+                variable.put(slice(start, start + piece_bytes), data, zero_copy=operation == "put_zero_copy")
+        checkpoint.flush()
+        return time.perf_counter() - start_time
+
+
+def time_gets(run: epochstore.Run, case: Case) -> float:
+    operation, piece_bytes, piece_count = case
+    with run.open_checkpoint() as checkpoint:
+        variable, buffer = checkpoint["v"], np.ones(piece_bytes, "u1")
+        start_time = time.perf_counter()
+        for start in range(0, piece_bytes * piece_count, piece_bytes):
+            if operation == "get":
+                buffer = variable[start : start + piece_bytes]
+            else:
+                variable.get_into(slice(start, start + piece_bytes), buffer)
+        seconds = time.perf_counter() - start_time
+    assert (buffer == FILL_BYTE).all(), "the last piece has the wrong bytes"
+    return seconds
+
+
+def time_python(run: epochstore.Run, case: Case) -> float:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+        return process.submit(time_puts if case.operation.startswith("put") else time_gets, run, case).result()
+
+
+def time_rust(run: epochstore.Run, case: Case) -> float:
+    return float(subprocess.check_output([str(BASELINE_PATH), run.pool.path, run.name, *map(str, case)]))
+
+
+def measure_case(pool: epochstore.Pool, case: Case, repeat_count: int) -> tuple[list[float], list[float]]:
+    """Return the seconds of Rust and of Python. The one that runs first changes with every repetition."""
+    samples: dict[object, list[float]] = {time_rust: [], time_python: []}
+    for index in range(repeat_count):
+        run = pool.container(f"compare-python-{uuid.uuid4().hex}", create=True)
+        try:
+            if case.operation.startswith("get"):
+                time_puts(run, case._replace(operation="put"))
+            for time_case in (time_rust, time_python)[:: -1 if index % 2 else 1]:
+                samples[time_case].append(time_case(run, case))
+        finally:
+            pool.delete_container(run.name)
+    return samples[time_rust], samples[time_python]
+
+
+def format_milliseconds(samples: list[float]) -> str:
+    return f"{statistics.median(samples) * 1000:.0f} ({min(samples) * 1000:.0f}-{max(samples) * 1000:.0f})"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Compare the Python binding with the Rust client.")
+    parser.add_argument("--pool", help="the pool file (default: $EPOCHSTORE_POOL)")
+    parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--operation", action="append", choices=sorted({case.operation for case in CASES}))
+    arguments = parser.parse_args()
+    pool = epochstore.connect(arguments.pool)
+    print("| operation | pieces x bytes | Rust ms, median (range) | Python ms | Python's share of Rust's rate |")
+    print("|---|---|---|---|---|")
+    for case in CASES:
+        if case.operation in (arguments.operation or [case.operation]):
+            rust, python = measure_case(pool, case, arguments.repeats)
+            times = f"{format_milliseconds(rust)} | {format_milliseconds(python)}"
+            share = statistics.median(rust) / statistics.median(python)
+            print(f"| {case.operation} | {case.piece_count} x {case.piece_bytes} | {times} | {share:.0%} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
