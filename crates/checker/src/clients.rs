@@ -1,4 +1,4 @@
-//! Starts, signals and stops the client processes, and collects their operations.
+//! Starts, pauses, kills and stops the client processes, and collects their operations.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -10,43 +10,90 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::history::{History, INSPECTOR_CLIENT, Operation, Outcome, Promise, Timestamp, Violation};
+use crate::FaultKind;
+use crate::history::{Fault, History, INSPECTOR_CLIENT, Operation, Outcome, Promise, Timestamp, Violation, read_clock};
 use crate::worker::{Event, Job};
 
 /// A client's pending calls must return within this time, which is several times the session's timeout.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The running clients. Dropping this kills them.
+/// The client processes, by their numbers. Dropping this kills them.
 pub(crate) struct Clients {
     binary: PathBuf,
     job: Job,
-    running: Vec<Client>,
+    running: BTreeMap<u32, Client>,
     /// The events of every client that was started.
-    event_files: Vec<File>,
+    event_files: BTreeMap<u32, File>,
+    faults: Vec<Fault>,
 }
 
-pub(crate) struct Client {
-    pub(crate) number: u32,
+struct Client {
     child: Child,
+    pause_time: Option<Timestamp>,
 }
 
 impl Clients {
     /// Starts `client_count` clients, each with `job` and a number of its own.
     pub(crate) fn start(binary: &Path, job: Job, client_count: usize) -> Result<Self> {
-        let mut clients = Self { binary: binary.to_owned(), job, running: Vec::new(), event_files: Vec::new() };
+        let (running, event_files, faults) = Default::default();
+        let mut clients = Self { binary: binary.to_owned(), job, running, event_files, faults };
         (0..client_count).try_for_each(|_| clients.spawn_client())?;
         Ok(clients)
     }
 
-    pub(crate) fn list_running(&self) -> &[Client] {
-        &self.running
+    /// Returns the clients that are not paused.
+    pub(crate) fn list_active(&self) -> Vec<u32> {
+        self.running.iter().filter(|(_, client)| client.pause_time.is_none()).map(|(number, _)| *number).collect()
     }
 
-    /// Kills the client at `index` of [`Self::list_running`], and starts a new one.
-    pub(crate) fn replace_client(&mut self, index: usize) -> Result<()> {
-        self.running.swap_remove(index);
+    /// Returns the size of a client's events so far.
+    pub(crate) fn get_event_bytes(&self, number: u32) -> Result<u64> {
+        Ok(self.event_files[&number].metadata()?.len())
+    }
+
+    /// Pauses all active clients but `spared_count`, and returns them.
+    pub(crate) fn pause_clients(&mut self, spared_count: usize) -> Result<Vec<u32>> {
+        let mut numbers = self.list_active();
+        numbers.truncate(numbers.len().saturating_sub(spared_count));
+        numbers.iter().try_for_each(|&number| self.pause_client(number))?;
+        Ok(numbers)
+    }
+
+    /// `number` must be an active client.
+    pub(crate) fn pause_client(&mut self, number: u32) -> Result<()> {
+        let client = self.running.get_mut(&number).context("the client does not run")?;
+        client.pause_time = Some(read_clock());
+        client.send_signal(Signal::STOP)
+    }
+
+    /// Does nothing unless the client is paused.
+    pub(crate) fn resume_client(&mut self, number: u32) -> Result<()> {
+        let Some(start_time) = self.running.get_mut(&number).and_then(|client| client.pause_time.take()) else {
+            return Ok(());
+        };
+        self.record_fault(FaultKind::PauseClient, number, start_time);
+        self.running[&number].send_signal(Signal::CONT)
+    }
+
+    pub(crate) fn resume_clients(&mut self, numbers: Vec<u32>) -> Result<()> {
+        numbers.into_iter().try_for_each(|number| self.resume_client(number))
+    }
+
+    pub(crate) fn resume_all(&mut self) -> Result<()> {
+        self.resume_clients(self.running.keys().copied().collect())
+    }
+
+    /// Kills an active client, and starts a new one.
+    pub(crate) fn replace_client(&mut self, number: u32) -> Result<()> {
+        let start_time = read_clock();
+        self.running.remove(&number);
+        self.record_fault(FaultKind::KillClient, number, start_time);
         self.spawn_client()
+    }
+
+    fn record_fault(&mut self, kind: FaultKind, number: u32, start_time: Timestamp) {
+        self.faults.push(Fault { kind, victims: vec![number as usize], start_time, end_time: read_clock() });
     }
 
     fn spawn_client(&mut self) -> Result<()> {
@@ -55,38 +102,40 @@ impl Clients {
         let mut command = Command::new(&self.binary);
         command.args(["check", "--worker"]).stdin(Stdio::piped()).stdout(event_file.try_clone()?);
         let child = command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;
-        let mut client = Client { number, child };
+        let mut client = Client { child, pause_time: None };
         let job = serde_json::to_string(&Job { client: number, ..self.job.clone() })?;
         writeln!(client.child.stdin.as_mut().context("the client has no stdin")?, "{job}")?;
-        self.running.push(client);
-        self.event_files.push(event_file);
+        self.running.insert(number, client);
+        self.event_files.insert(number, event_file);
         Ok(())
     }
 
-    /// Lets the clients finish their pending calls, and adds all operations to `history`.
+    /// Lets the clients finish their pending calls, and adds all operations and client faults to `history`.
     pub(crate) async fn finish(mut self, history: &mut History) -> Result<()> {
-        self.running.iter_mut().for_each(|client| drop(client.child.stdin.take()));
+        self.resume_all()?;
+        self.running.values_mut().for_each(|client| drop(client.child.stdin.take()));
         let deadline = Instant::now() + EXIT_TIMEOUT;
-        for mut client in self.running.drain(..) {
+        for (number, mut client) in self.running {
             while client.child.try_wait()?.is_none() && Instant::now() < deadline {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let description = match client.child.try_wait()? {
                 Some(status) if status.success() => continue,
-                Some(status) => format!("client {} ended with {status}", client.number),
-                None => format!("a call of client {} did not return within {EXIT_TIMEOUT:?}", client.number),
+                Some(status) => format!("client {number} ended with {status}"),
+                None => format!("a call of client {number} did not return within {EXIT_TIMEOUT:?}"),
             };
             history.findings.push(Violation { promise: Promise::Availability, description });
         }
-        for file in self.event_files {
+        for file in self.event_files.into_values() {
             history.operations.extend(read_operations(file)?);
         }
+        history.faults.extend(self.faults);
         Ok(())
     }
 }
 
 impl Client {
-    pub(crate) fn send_signal(&self, signal: Signal) -> Result<()> {
+    fn send_signal(&self, signal: Signal) -> Result<()> {
         // The child has not been reaped, so its pid cannot have been reused.
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }

@@ -19,19 +19,21 @@ pub(crate) enum Dataset {
     Wide,
     /// A three-dimensional array whose chunks do not divide it.
     Volume,
+    /// A 16 MiB one-dimensional array with tiny writes, most of which stay visible until the final read.
+    Sparse,
     /// An object. A row is a dkey, and a column is an akey.
     Values,
 }
 
 impl Dataset {
-    pub(crate) const ALL: [Self; 5] = [Self::Hot, Self::Line, Self::Wide, Self::Volume, Self::Values];
-    pub(crate) const ARRAYS: [Self; 4] = [Self::Hot, Self::Line, Self::Wide, Self::Volume];
+    pub(crate) const ALL: [Self; 6] = [Self::Hot, Self::Line, Self::Wide, Self::Volume, Self::Sparse, Self::Values];
+    pub(crate) const ARRAYS: [Self; 5] = [Self::Hot, Self::Line, Self::Wide, Self::Volume, Self::Sparse];
 
     pub(crate) fn get_shape(self) -> Triple {
         match self {
             Self::Hot => [1, 1, 1 << 12],
             Self::Line => [1, 1, 1 << 20],
-            Self::Wide => [1, 1, 1 << 21],
+            Self::Wide | Self::Sparse => [1, 1, 1 << 21],
             Self::Volume => [10, 12, 300],
             Self::Values => [1, 12, 3],
         }
@@ -40,7 +42,7 @@ impl Dataset {
     pub(crate) fn get_chunk_shape(self) -> Triple {
         match self {
             Self::Hot => [1, 1, 1 << 9],
-            Self::Line => [1, 1, 1 << 16],
+            Self::Line | Self::Sparse => [1, 1, 1 << 16],
             Self::Wide => [1, 1, 1 << 20],
             Self::Volume => [6, 7, 170],
             Self::Values => [1, 1, 3],

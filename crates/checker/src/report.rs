@@ -21,6 +21,8 @@ pub struct Report {
     pub operation_count: usize,
     /// Count of operations by kind or, for failed ones, by kind of failure.
     pub operation_counts: BTreeMap<&'static str, usize>,
+    /// Count of calls that failed for a cause other than a deleted snapshot or an epoch outside the history.
+    pub error_count: usize,
     /// Count of injected faults by kind.
     pub fault_counts: BTreeMap<FaultKind, usize>,
     /// The longest call of a client that was not paused meanwhile.
@@ -51,6 +53,7 @@ impl Report {
             seed: history.seed,
             operation_count: history.operations.len(),
             operation_counts: count_items(history.operations.iter().map(classify_operation)),
+            error_count: history.operations.iter().filter(|operation| is_error(&operation.outcome)).count(),
             fault_counts: count_items(history.faults.iter().map(|fault| fault.kind)),
             latency_seconds_max: latencies.max().unwrap_or(0) as f64 / NANOSECONDS_PER_SECOND as f64,
             audit: history.audit,
@@ -78,14 +81,17 @@ impl fmt::Display for Report {
     }
 }
 
+fn is_error(outcome: &Outcome) -> bool {
+    let Outcome::Failed(error) = outcome else { return false };
+    !matches!(error, Error::EpochReclaimed { .. } | Error::EpochInFuture { .. } | Error::NotFound(_))
+}
+
 fn classify_operation(operation: &Operation) -> &'static str {
     match (&operation.action, &operation.outcome) {
         _ if operation.is_uncertain_update() => "updates of unknown outcome",
         (_, Outcome::Interrupted) => "interrupted",
-        (_, Outcome::Failed(Error::EpochReclaimed { .. } | Error::EpochInFuture { .. } | Error::NotFound(_))) => {
-            "refused"
-        }
-        (_, Outcome::Failed(_)) => "errors",
+        (_, outcome) if is_error(outcome) => "errors",
+        (_, Outcome::Failed(_)) => "refused",
         (Action::Write(_), _) => "writes",
         (Action::Punch(_), _) => "punches",
         (Action::Read(_, ReadPosition::Latest), _) => "latest reads",

@@ -18,6 +18,7 @@ const SNAPSHOT_COUNT_TARGET: usize = 6;
 const RECENT_EPOCH_COUNT_MAX: usize = 1024;
 /// A read this far ahead of the servers' clocks is repeatable only if its epoch is closed.
 const CLOCK_LEAD_MAX: Duration = Duration::from_millis(20);
+const SPARSE_LENGTH_MAX: u32 = 256;
 const DELAY_MAX: Duration = Duration::from_millis(8);
 /// Bounds the disk space and bandwidth that one task uses.
 const WRITE_BYTES_PER_SECOND_MAX: f64 = 2e6;
@@ -107,15 +108,17 @@ impl Workload {
     }
 
     fn draw_region(&mut self, kind: TaskKind, skew: i32) -> Region {
-        let dataset = match (kind, self.rng.random_range(0..4)) {
+        let dataset = match (kind, self.rng.random_range(0..5)) {
             (TaskKind::Small, 0) => Dataset::Volume,
             (TaskKind::Small, 1) => Dataset::Values,
+            (TaskKind::Small, 2) => Dataset::Sparse,
             (TaskKind::Small, _) => Dataset::Hot,
             (TaskKind::Bulk, 0) => Dataset::Wide,
             (TaskKind::Bulk, _) => Dataset::Line,
         };
         let shape = dataset.get_shape();
-        let count = shape.map(|length| self.draw_length(length, skew));
+        let length_max = if dataset == Dataset::Sparse { SPARSE_LENGTH_MAX } else { u32::MAX };
+        let count = shape.map(|length| self.draw_length(length.min(length_max), skew));
         let start = std::array::from_fn(|axis| self.rng.random_range(0..=shape[axis] - count[axis]));
         Region { dataset, start, count }
     }

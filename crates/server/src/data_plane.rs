@@ -45,7 +45,10 @@ impl DataPlane {
         let target_count = recovered_targets.len() as u16;
         let (mut targets, mut handles, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
         for (target_index, (target, replicas)) in (0..).zip(recovered_targets) {
-            let host = GroupHost::new(HostOptions::new(instance, target_index, target_count), replicas);
+            let options = HostOptions::new(instance, target_index, target_count);
+            #[cfg(feature = "fault-injection")]
+            let options = crate::injection::inject_faults(options, &target)?;
+            let host = GroupHost::new(options, replicas);
             let (handle, receiver) = DriverHandle::new(host);
             targets.push(target);
             handles.push(Arc::new(handle));

@@ -10,6 +10,8 @@ mod file_system;
 mod group_driver;
 mod group_hosts;
 mod holder;
+#[cfg(feature = "fault-injection")]
+mod injection;
 mod metrics;
 mod process;
 mod service;

@@ -16,6 +16,8 @@ mod budget;
 mod call;
 mod clock;
 mod ids;
+#[cfg(feature = "fault-injection")]
+mod injection;
 mod maps;
 mod options;
 mod read;
@@ -25,6 +27,8 @@ mod session;
 mod watchdog;
 mod write;
 
+#[cfg(feature = "fault-injection")]
+pub use injection::{INJECTED_BUG_VARIABLE, SKIP_RECEIPT_CHECK};
 pub use options::SessionOptions;
 pub use session::Session;
 pub use write::{ExtentData, Write, WriteOperation};

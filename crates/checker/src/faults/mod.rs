@@ -3,19 +3,18 @@
 mod disk;
 mod servers;
 
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
-use rustix::process::Signal;
+use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 pub(crate) use self::servers::inject_server_faults;
 use crate::clients::Clients;
-use crate::history::{Fault, read_clock};
 
 const CLIENT_FAULT_INTERVAL_MAX: Duration = Duration::from_secs(2);
 const CLIENT_PAUSE_MAX: Duration = Duration::from_secs(8);
@@ -41,6 +40,8 @@ pub enum FaultKind {
     OldDisk,
     /// A return with flipped bits, zeroed blocks, and truncated, swapped or deleted files
     CorruptFiles,
+    /// SIGSTOP of all clients but one, while four servers return with empty disks, two at a time
+    StaleClients,
     /// SIGSTOP of a client, and SIGCONT up to several seconds later
     PauseClient,
     /// SIGKILL of a client, which a new one replaces
@@ -52,6 +53,17 @@ impl FaultKind {
     pub fn is_client_fault(self) -> bool {
         matches!(self, Self::PauseClient | Self::KillClient)
     }
+}
+
+/// The settings of both schedules.
+#[derive(Clone, Debug)]
+pub struct FaultSchedule {
+    /// The faults to inject.
+    pub kinds: Vec<FaultKind>,
+    /// No fault starts after this long.
+    pub duration: Duration,
+    /// A pool that takes longer to recover from a server fault breaks a promise.
+    pub recovery_timeout: Duration,
 }
 
 /// Draws each kind once before it draws any again, so that a short run has as many kinds as fit.
@@ -75,32 +87,27 @@ impl KindSequence {
     }
 }
 
-/// Injects the client faults among `kinds` until `deadline`.
+/// Injects the client faults of `schedule`.
 pub(crate) async fn inject_client_faults(
-    clients: &mut Clients,
-    kinds: &[FaultKind],
+    clients: &RefCell<Clients>,
+    schedule: &FaultSchedule,
     mut rng: SmallRng,
-    deadline: Instant,
-) -> Result<Vec<Fault>> {
-    let (mut sequence, mut faults) = (KindSequence::new(kinds, true), Vec::new());
+) -> Result<()> {
+    let (mut sequence, deadline) = (KindSequence::new(&schedule.kinds, true), Instant::now() + schedule.duration);
     let get_remaining_time = || deadline.saturating_duration_since(Instant::now());
     while let Some(kind) = sequence.draw_kind(&mut rng) {
         sleep(rng.random_range(Duration::ZERO..CLIENT_FAULT_INTERVAL_MAX).min(get_remaining_time())).await;
         if get_remaining_time().is_zero() {
             break;
         }
-        let index = rng.random_range(0..clients.list_running().len());
-        let (client, start_time) = (&clients.list_running()[index], read_clock());
-        let victims = vec![client.number as usize];
+        let Some(&victim) = clients.borrow().list_active().choose(&mut rng) else { continue };
         if kind == FaultKind::PauseClient {
-            client.send_signal(Signal::STOP)?;
+            clients.borrow_mut().pause_client(victim)?;
             sleep(rng.random_range(Duration::ZERO..CLIENT_PAUSE_MAX).min(get_remaining_time())).await;
-            faults.push(Fault { kind, victims, start_time, end_time: read_clock() });
-            client.send_signal(Signal::CONT)?;
+            clients.borrow_mut().resume_client(victim)?;
         } else {
-            clients.replace_client(index)?;
-            faults.push(Fault { kind, victims, start_time, end_time: read_clock() });
+            clients.borrow_mut().replace_client(victim)?;
         }
     }
-    Ok(faults)
+    Ok(())
 }

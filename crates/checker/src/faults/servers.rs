@@ -4,6 +4,7 @@
 //! that damages disks starts from full redundancy, and the next one waits for it again: otherwise three lost fragments
 //! of one stripe would be the schedule's doing.
 
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -12,11 +13,12 @@ use epochstore_local_cluster::LocalCluster;
 use epochstore_protocol::PARITY_FRAGMENT_COUNT;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{SliceRandom, index};
+use rand::seq::index;
 use tokio::time::sleep;
 
 use super::disk::{copy_directory, corrupt_files};
-use super::{FaultKind, KindSequence};
+use super::{FaultKind, FaultSchedule, KindSequence};
+use crate::clients::Clients;
 use crate::history::{Fault, History, Promise, Violation, read_clock};
 
 const FAULT_INTERVAL_MAX: Duration = Duration::from_millis(1000);
@@ -24,26 +26,28 @@ const FAULT_INTERVAL_MAX: Duration = Duration::from_millis(1000);
 const OUTAGE_MAX: Duration = Duration::from_secs(6);
 const START_INTERVAL_MAX: Duration = Duration::from_millis(150);
 const DISK_AGE_MAX: Duration = Duration::from_secs(2);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Injector<'a> {
     cluster: &'a LocalCluster,
     pool: &'a Pool,
+    clients: &'a RefCell<Clients>,
+    recovery_timeout: Duration,
     rng: SmallRng,
 }
 
-/// Injects the server faults among `kinds` until `deadline`, and records them. A pool that fails to recover from one
+/// Injects the server faults of `schedule`, and records them. A pool that fails to recover from one
 /// is a finding, and ends the schedule.
 pub(crate) async fn inject_server_faults(
     cluster: &LocalCluster,
     pool: &Pool,
-    kinds: &[FaultKind],
+    clients: &RefCell<Clients>,
+    schedule: &FaultSchedule,
     rng: SmallRng,
-    deadline: Instant,
     history: &mut History,
 ) {
-    let (mut sequence, mut injector) = (KindSequence::new(kinds, false), Injector { cluster, pool, rng });
+    let (mut sequence, deadline) = (KindSequence::new(&schedule.kinds, false), Instant::now() + schedule.duration);
+    let mut injector = Injector { cluster, pool, clients, recovery_timeout: schedule.recovery_timeout, rng };
     while let Some(kind) = sequence.draw_kind(&mut injector.rng) {
         injector.sleep_up_to(FAULT_INTERVAL_MAX).await;
         if Instant::now() >= deadline {
@@ -91,6 +95,14 @@ impl Injector<'_> {
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::CorruptFiles => {
                 return self.damage_disks(fault.kind, victims).await;
             }
+            FaultKind::StaleClients => {
+                // Their pending writes lose more fragments than a stripe tolerates, and must store them again.
+                let paused_clients = self.clients.borrow_mut().pause_clients(1)?;
+                for pair in victims.chunks(PARITY_FRAGMENT_COUNT) {
+                    self.damage_disks(FaultKind::EmptyDisk, pair).await?;
+                }
+                self.clients.borrow_mut().resume_clients(paused_clients)?;
+            }
             FaultKind::PauseClient | FaultKind::KillClient => unreachable!("the sequence has only server faults"),
         }
         if self.rng.random() {
@@ -100,20 +112,17 @@ impl Injector<'_> {
     }
 
     async fn choose_victims(&mut self, kind: FaultKind) -> Result<Vec<usize>> {
-        let (server_count, victim_count) =
-            (self.cluster.get_server_count(), self.rng.random_range(1..=PARITY_FRAGMENT_COUNT));
+        let server_count = self.cluster.get_server_count();
+        let victim_count = match kind {
+            FaultKind::KillAll => server_count,
+            FaultKind::StaleClients => 2 * PARITY_FRAGMENT_COUNT,
+            _ => self.rng.random_range(1..=PARITY_FRAGMENT_COUNT),
+        };
         let mut victims = index::sample(&mut self.rng, server_count, victim_count).into_vec();
-        match kind {
-            FaultKind::KillAll => {
-                victims = (0..server_count).collect();
-                victims.shuffle(&mut self.rng);
-            }
-            FaultKind::KillLeader | FaultKind::PauseLeader => {
-                let status = self.wait_for_status("every group is served", is_serving).await?;
-                victims[0] = status.service_leader.context("the pool service has no leader")?.0 as usize;
-                victims.dedup();
-            }
-            _ => {}
+        if matches!(kind, FaultKind::KillLeader | FaultKind::PauseLeader) {
+            let status = self.wait_for_status("every group is served", is_serving).await?;
+            victims[0] = status.service_leader.context("the pool service has no leader")?.0 as usize;
+            victims.dedup();
         }
         Ok(victims)
     }
@@ -147,7 +156,10 @@ impl Injector<'_> {
         let incarnations: Vec<_> = victims.iter().map(|&victim| (victim, status.servers[victim].incarnation)).collect();
         self.wait_for_full_redundancy(&incarnations).await?;
         if kind == FaultKind::CorruptFiles {
+            // A scrub yields to clients, and would take minutes beside them.
+            let paused_clients = self.clients.borrow_mut().pause_clients(0)?;
             self.pool.scrub().await?;
+            self.clients.borrow_mut().resume_clients(paused_clients)?;
             self.wait_for_full_redundancy(&[]).await?;
         }
         Ok(())
@@ -165,7 +177,7 @@ impl Injector<'_> {
     }
 
     async fn wait_for_status(&self, condition: &str, is_reached: impl Fn(&PoolStatus) -> bool) -> Result<PoolStatus> {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let deadline = Instant::now() + self.recovery_timeout;
         loop {
             for server in 0..self.cluster.get_server_count() {
                 if self.cluster.find_pid(server)?.is_none() {
@@ -176,7 +188,7 @@ impl Injector<'_> {
                 Ok(status) if is_reached(&status) => return Ok(status),
                 status if Instant::now() >= deadline => {
                     let status = status.map(|status| PoolStatus { servers: Vec::new(), ..status });
-                    bail!("timeout={RECOVERY_TIMEOUT:?} expired before {condition}: {status:?}");
+                    bail!("timeout={:?} expired before {condition}: {status:?}", self.recovery_timeout);
                 }
                 _ => sleep(POLL_INTERVAL).await,
             }

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use epochstore_client::{Epoch, ReadPosition};
 
-use super::Violations;
 use super::uncertain::{Observation, UncertainUpdates};
+use super::{Violations, list_acknowledged_updates};
 use crate::dataset::{CellTable, Region};
 use crate::history::{Action, Content, INSPECTOR_CLIENT, Operation, OperationId, Outcome, Promise, Run};
 
@@ -22,9 +22,12 @@ struct Replay<'a> {
     uncertain: UncertainUpdates<'a>,
 }
 
-pub(super) fn verify_contents(operations: &[Operation], violations: &mut Violations) {
-    let updates = operations.iter().filter(|operation| !operation.action.get_updated_regions().is_empty());
-    let mut updates: Vec<_> = updates.filter_map(|update| Some((update.get_committed_epoch()?, update))).collect();
+pub(super) fn verify_contents<'a>(
+    operations: &'a [Operation],
+    uncertain: UncertainUpdates<'a>,
+    violations: &mut Violations,
+) {
+    let mut updates = list_acknowledged_updates(operations);
     updates.sort_by_key(|&(epoch, _)| epoch);
     for pair in updates.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
         violations.add_violation(Promise::I6, format!("{} and {} share an epoch", pair[0].1, pair[1].1));
@@ -41,7 +44,7 @@ pub(super) fn verify_contents(operations: &[Operation], violations: &mut Violati
         updates,
         applied_count: 0,
         model: CellTable::new(NO_UPDATE),
-        uncertain: UncertainUpdates::new(operations),
+        uncertain,
     };
     for (epoch, read, region, runs) in reads {
         replay.apply_updates_through(epoch);

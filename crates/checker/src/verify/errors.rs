@@ -8,6 +8,8 @@ use crate::history::{Action, History, INSPECTOR_CLIENT, NANOSECONDS_PER_SECOND, 
 
 /// A call that is pending for this long while another client is paused, and until that one resumes, has waited for it.
 const BLOCKED_DURATION_MIN: Timestamp = 4 * NANOSECONDS_PER_SECOND;
+/// A group keeps a commit's result for this long, so a client that was paused for longer may not learn it.
+const RESULT_RETENTION_MIN: Timestamp = 60 * NANOSECONDS_PER_SECOND;
 /// A server fault that ended this recently may still be the cause of a delay.
 const RECOVERY_DURATION_MAX: Timestamp = 30 * NANOSECONDS_PER_SECOND;
 
@@ -22,6 +24,12 @@ pub(super) fn verify_errors(history: &History, violations: &mut Violations) {
             | (Action::Read(_, ReadPosition::Snapshot(_)) | Action::DeleteSnapshot(_), Error::NotFound(_)) => continue,
             (_, Error::Unavailable(_) | Error::DataUnreadable(_) | Error::OutcomeUnknown(_) | Error::NoSpace(_))
                 if history.has_external_faults =>
+            {
+                continue;
+            }
+            (_, Error::OutcomeUnknown(_))
+                if history.was_client_paused(operation)
+                    && operation.end_time.saturating_sub(operation.start_time) >= RESULT_RETENTION_MIN =>
             {
                 continue;
             }

@@ -12,17 +12,26 @@ mod snapshots;
 mod tests;
 mod uncertain;
 
-use crate::history::{History, Promise, Violation};
+use epochstore_client::Epoch;
+
+use self::uncertain::UncertainUpdates;
+use crate::history::{History, Operation, Promise, Violation};
 
 /// Returns every violation in `history`, those observed while it was recorded included.
 pub fn verify_history(history: &History) -> Vec<Violation> {
     let mut violations = Violations(history.findings.clone());
-    contents::verify_contents(&history.operations, &mut violations);
-    order::verify_order(&history.operations, &mut violations);
+    let uncertain_updates = order::verify_order(&history.operations, &mut violations);
+    contents::verify_contents(&history.operations, UncertainUpdates::new(uncertain_updates), &mut violations);
     snapshots::verify_snapshots(&history.operations, &mut violations);
     errors::verify_errors(history, &mut violations);
     errors::verify_independence(history, &mut violations);
     violations.0
+}
+
+/// Returns the acknowledged writes and punches with their epochs.
+fn list_acknowledged_updates(operations: &[Operation]) -> Vec<(Epoch, &Operation)> {
+    let updates = operations.iter().filter(|operation| !operation.action.get_updated_regions().is_empty());
+    updates.filter_map(|update| Some((update.get_committed_epoch()?, update))).collect()
 }
 
 struct Violations(Vec<Violation>);

@@ -2,13 +2,16 @@
 
 use epochstore_client::{Epoch, Error, ReadPosition};
 
-use super::Violations;
+use super::{Violations, list_acknowledged_updates};
 use crate::dataset::{CellTable, Region};
 use crate::history::{Action, Operation, Outcome, Promise};
 
-pub(super) fn verify_order(operations: &[Operation], violations: &mut Violations) {
-    let updates = operations.iter().filter(|operation| !operation.action.get_updated_regions().is_empty());
-    let mut updates: Vec<_> = updates.filter_map(|update| Some((update.get_committed_epoch()?, update))).collect();
+/// Returns each update of unknown outcome with the epoch that it must exceed if it was applied.
+pub(super) fn verify_order<'a>(
+    operations: &'a [Operation],
+    violations: &mut Violations,
+) -> Vec<(&'a Operation, Epoch)> {
+    let mut updates = list_acknowledged_updates(operations);
     updates.sort_by_key(|(_, update)| update.end_time);
     let mut updates = updates.into_iter().peekable();
     let mut operations: Vec<_> = operations.iter().collect();
@@ -16,6 +19,7 @@ pub(super) fn verify_order(operations: &[Operation], violations: &mut Violations
 
     // The highest acknowledged epoch of each cell, and of all cells.
     let (mut cell_epochs, mut last_epoch) = (CellTable::new(Epoch::ZERO), Epoch::ZERO);
+    let mut uncertain_updates = Vec::new();
     for operation in operations {
         while let Some((epoch, update)) = updates.next_if(|(_, update)| update.end_time < operation.start_time) {
             last_epoch = last_epoch.max(epoch);
@@ -28,6 +32,9 @@ pub(super) fn verify_order(operations: &[Operation], violations: &mut Violations
             let cells = rows.flat_map(|(dataset, row)| &cell_epochs.get_cells(dataset)[row]);
             cells.fold(Epoch::ZERO, |highest, &epoch| highest.max(epoch))
         };
+        if operation.is_uncertain_update() {
+            uncertain_updates.push((operation, find_highest_epoch(operation.action.get_updated_regions())));
+        }
         let (promise, epoch, acknowledged_epoch) = match (&operation.action, &operation.outcome) {
             (Action::Write(regions) | Action::Punch(regions), Outcome::Committed(epoch)) => {
                 (Promise::I6, *epoch, find_highest_epoch(regions))
@@ -56,4 +63,5 @@ pub(super) fn verify_order(operations: &[Operation], violations: &mut Violations
             violations.add_violation(promise, description);
         }
     }
+    uncertain_updates
 }

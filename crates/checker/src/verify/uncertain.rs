@@ -55,9 +55,10 @@ pub(super) struct UncertainUpdates<'a> {
 }
 
 impl<'a> UncertainUpdates<'a> {
-    pub(super) fn new(operations: &'a [Operation]) -> Self {
-        let updates = operations.iter().filter(|operation| operation.is_uncertain_update()).map(|operation| {
-            let possible_epochs = std::iter::once(0..EPOCH_END).collect();
+    /// Takes each update with an epoch that it must exceed.
+    pub(super) fn new(updates: Vec<(&'a Operation, Epoch)>) -> Self {
+        let updates = updates.into_iter().map(|(operation, epoch)| {
+            let possible_epochs = std::iter::once(epoch.0.saturating_add(1).min(EPOCH_END - 1)..EPOCH_END).collect();
             UncertainUpdate { operation, possible_epochs, contradiction: None }
         });
         Self { updates: updates.collect(), deferred: Vec::new(), orders: BTreeMap::new(), has_changed: false }

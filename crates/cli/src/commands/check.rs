@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use clap::ValueEnum;
 use epochstore_checker::{
-    CheckOptions, FaultKind, History, Report, delete_container, inspect_final_state, record_history, run_worker,
+    FaultKind, FaultSchedule, History, Recording, Report, delete_container, inspect_final_state, run_worker,
 };
 use epochstore_local_cluster::{ClusterOptions, DEFAULT_SERVER_COUNT, LocalCluster, StartOptions, TemporaryCluster};
 
@@ -41,7 +41,7 @@ pub struct Arguments {
     /// Verify a saved history instead of recording one. With --pool, first repeat the final read and the audit
     #[arg(long = "verify", value_name = "FILE", conflicts_with_all = ["seed", "duration", "faults", "history_path"])]
     verified_path: Option<PathBuf>,
-    /// How long the pool may take to recover before the final read
+    /// How long the pool may take to recover from a fault, and to settle before the final read
     #[arg(long, value_name = "SECONDS", value_parser = parse_duration, default_value = "180")]
     settle_timeout: Duration,
     /// Print the report as JSON
@@ -115,21 +115,21 @@ async fn record_and_inspect(
     cluster: Option<&LocalCluster>,
     arguments: &Arguments,
 ) -> Result<History> {
-    let options = CheckOptions {
-        binary: std::env::current_exe()?,
-        seed: arguments.seed.unwrap_or_else(|| rand::random::<u32>().into()),
-        duration: arguments.duration,
-        client_count: arguments.client_count.into(),
-        faults: arguments.faults.clone().unwrap_or_else(|| FaultKind::value_variants().into()),
-    };
+    let Arguments { duration, client_count, .. } = *arguments;
+    let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
     if let Some(path) = &arguments.history_path {
         // A path that cannot be written must not cost a whole run.
-        std::fs::File::create(path).map_err(|error| anyhow::anyhow!("cannot create {}: {error}", path.display()))?;
+        std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
     }
     let save_history = |history: &History| arguments.history_path.iter().try_for_each(|path| history.save(path));
-    eprintln!("Running {} clients for {:?} with seed {}", options.client_count, options.duration, options.seed);
+    eprintln!("Running {client_count} clients for {duration:?} with seed {seed}");
     let spinner = start_spinner("Recording");
-    let mut history = record_history(pool_path, cluster, &options).await?;
+    let mut recording = Recording::start(&std::env::current_exe()?, pool_path, seed, client_count.into()).await?;
+    let kinds = arguments.faults.as_deref().unwrap_or(FaultKind::value_variants()).into();
+    recording
+        .inject_faults(cluster, &FaultSchedule { kinds, duration, recovery_timeout: arguments.settle_timeout })
+        .await?;
+    let mut history = recording.finish().await?;
     // Saved before the final read too, because the pool may be unreachable now.
     save_history(&history)?;
     spinner.set_message("Reading every snapshot and auditing the fragments");

@@ -33,6 +33,10 @@ impl ReceiptTable {
         if map.version == self.map_version {
             return true;
         }
+        #[cfg(feature = "fault-injection")]
+        if self.is_complete() && crate::injection::is_receipt_check_skipped() {
+            return true;
+        }
         for index in 0..self.holders.len() {
             let mut server = self.holders[index].server;
             if !layout.members.contains(&server) {

@@ -1,73 +1,21 @@
-//! The phases of a check that use a pool: the recording, and the final read and audit.
+//! The phase of a check after the clients have ended: the audit and the final read.
 
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use epochstore_client::{ContainerOptions, Pool, PoolFile, ReadPosition};
-use epochstore_local_cluster::{LocalCluster, wait_for_connection};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use epochstore_client::{Pool, PoolFile, ReadPosition};
+use epochstore_local_cluster::wait_for_connection;
 
 use crate::audit::{AuditSummary, audit_container};
-use crate::clients::Clients;
 use crate::dataset::Dataset;
 use crate::executor::{Executor, VALUES_OBJECT};
-use crate::faults::{FaultKind, inject_client_faults, inject_server_faults};
 use crate::history::{
     Action, History, INSPECTOR_CLIENT, Operation, OperationId, Outcome, Promise, Timestamp, Violation,
 };
-use crate::worker::Job;
 
-/// Short, so that aggregation races with the readers throughout.
-const HISTORY_WINDOW: Duration = Duration::from_secs(1);
 /// Upper bound of the audits that are void because the pool changed meanwhile.
 const AUDIT_ATTEMPT_COUNT_MAX: usize = 5;
-
-/// The settings of [`record_history`].
-#[derive(Clone, Debug)]
-pub struct CheckOptions {
-    /// The `epochstore` executable, for the client processes.
-    pub binary: PathBuf,
-    /// Seeds the clients' actions and the fault schedules.
-    pub seed: u64,
-    /// How long the clients run. They also run until the pool has recovered from the last injected fault.
-    pub duration: Duration,
-    /// Count of client processes.
-    pub client_count: usize,
-    /// The faults to inject.
-    pub faults: Vec<FaultKind>,
-}
-
-/// Runs clients in a new container of the pool at `pool_path`, and returns what they observed. Server faults are
-/// injected only into a `cluster`. Without one, they are expected from outside.
-pub async fn record_history(
-    pool_path: &Path,
-    cluster: Option<&LocalCluster>,
-    options: &CheckOptions,
-) -> Result<History> {
-    let CheckOptions { ref binary, seed, duration, client_count, ref faults } = *options;
-    let pool = Pool::connect(pool_path).await?;
-    let mut history = History::new(seed, format!("check-{:016x}", rand::random::<u64>()), cluster.is_none());
-    let container_options = ContainerOptions { history_window: HISTORY_WINDOW, ..ContainerOptions::default() };
-    let container = pool.create_container(&history.container, container_options).await?;
-    let handles = Executor::create_datasets(container).await?.export_handles();
-    let job = Job { pool_path: pool_path.to_owned(), handles, seed, client: INSPECTOR_CLIENT };
-    let mut clients = Clients::start(binary, job, client_count)?;
-
-    let (deadline, mut rng) = (Instant::now() + duration, SmallRng::seed_from_u64(seed));
-    let client_schedule = inject_client_faults(&mut clients, faults, SmallRng::from_rng(&mut rng), deadline);
-    let server_schedule = async {
-        if let Some(cluster) = cluster {
-            inject_server_faults(cluster, &pool, faults, rng, deadline, &mut history).await;
-        }
-        tokio::time::sleep_until(deadline.into()).await;
-    };
-    let (client_faults, ()) = tokio::join!(client_schedule, server_schedule);
-    history.faults.extend(client_faults?);
-    clients.finish(&mut history).await?;
-    Ok(history)
-}
 
 /// Waits up to `timeout` for the pool to settle, audits the fragments, and reads the latest state and every snapshot.
 /// Adds the results to `history`, whose clients must have ended. It can be repeated later, also from another host.
@@ -95,7 +43,7 @@ pub async fn inspect_final_state(pool_path: &Path, history: &mut History, timeou
     read_final_state(&executor, history).await
 }
 
-/// Deletes the container that [`record_history`] created.
+/// Deletes the container in which `history` was recorded.
 pub async fn delete_container(pool_path: &Path, history: &History) -> Result<()> {
     Ok(Pool::connect(pool_path).await?.delete_container(&history.container).await?)
 }

@@ -1,0 +1,60 @@
+//! Deliberate bugs and a hung disk, with which tests show that `epochstore check` and failure detection work.
+//!
+//! This exists only with the `fault-injection` feature, which is off because it can lose data. Turn it on for
+//! `crates/cli/tests/faults` alone. `journal/history-checker.md` has the results.
+//!
+//! `EPOCHSTORE_INJECTED_BUG` selects a bug. SIGUSR1 stalls all writes of the server's targets, and SIGUSR2 ends that.
+
+use std::time::Duration;
+
+use epochstore_group::{HostOptions, InjectedFault};
+use epochstore_protocol::{Error, Result};
+use epochstore_session::{INJECTED_BUG_VARIABLE, SKIP_RECEIPT_CHECK};
+use epochstore_storage::Target;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+
+/// SIGKILL, unlike a power loss, keeps unsynced writes. So the bug that skips `fdatasync` also holds writes back in
+/// this process for this long, as a page cache would.
+const WRITE_BACK_DELAY: Duration = Duration::from_millis(40);
+const WRITE_BACK_DURATION: Duration = Duration::from_millis(10);
+
+fn read_injected_fault() -> Result<Option<InjectedFault>> {
+    let Some(name) = std::env::var_os(INJECTED_BUG_VARIABLE) else { return Ok(None) };
+    match name.to_str() {
+        Some("skip-sync") => Ok(Some(InjectedFault::AcknowledgeBeforePersistence)),
+        Some(SKIP_RECEIPT_CHECK) => Ok(Some(InjectedFault::SkipReceiptCheck)),
+        Some("skip-close") => Ok(Some(InjectedFault::SkipClose)),
+        Some("skip-deduplication") => Ok(Some(InjectedFault::SkipDeduplication)),
+        _ => Err(Error::InvalidArgument(format!("{INJECTED_BUG_VARIABLE}={name:?} names no bug"))),
+    }
+}
+
+/// Applies the selected bug to one target and to the options of its group host, and installs the signal handlers.
+pub(crate) fn inject_faults(options: HostOptions, target: &Target) -> Result<HostOptions> {
+    let injected_fault = read_injected_fault()?;
+    tracing::warn!(?injected_fault, "this build has fault injection, and must not store real data");
+    for (kind, is_stalled) in [(SignalKind::user_defined1(), true), (SignalKind::user_defined2(), false)] {
+        let mut signals = signal(kind).map_err(|error| Error::Io(format!("cannot handle {kind:?}: {error}")))?;
+        let target = target.clone();
+        tokio::spawn(async move {
+            while signals.recv().await.is_some() {
+                target.set_stalled(is_stalled);
+            }
+        });
+    }
+    if injected_fault == Some(InjectedFault::AcknowledgeBeforePersistence) {
+        target.set_sync_skipped(true);
+        tokio::spawn(delay_writes(target.clone()));
+    }
+    Ok(HostOptions { injected_fault, ..options })
+}
+
+async fn delay_writes(target: Target) {
+    loop {
+        target.set_stalled(true);
+        sleep(WRITE_BACK_DELAY).await;
+        target.set_stalled(false);
+        sleep(WRITE_BACK_DURATION).await;
+    }
+}
