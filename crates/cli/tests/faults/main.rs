@@ -1,0 +1,11 @@
+//! Failures under load, on real processes. `docs/guarantees.md` maps these tests to the promises.
+
+mod check_command;
+mod checkpoint;
+mod clients;
+mod harness;
+#[cfg(feature = "fault-injection")]
+mod injection;
+mod partitions;
+mod redundancy;
+mod resumption;
