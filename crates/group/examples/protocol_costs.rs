@@ -1,9 +1,10 @@
 //! Measures the CPU time, messages and disk bytes of the group protocol, summed over all hosts, without any I/O.
 //!
-//! Run it with `cargo run --release -p epochstore-group --example protocol_costs`.
+//! Run it with `cargo run --release -p epochstore-group --example protocol_costs`. An optional argument divides
+//! the commit counts, for a shorter run.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochstore_group::{Action, Event, GroupHost, HostOptions, Now};
 use epochstore_placement::{Placement, choose_group_count};
@@ -13,6 +14,7 @@ use epochstore_protocol::{
     Incarnation, Mutation, NewServer, NewStripe, ObjectId, PoolId, PoolRequest, ReplicaWrite, ServerId, ServerInstance,
     StripeId, StripeShape,
 };
+use rustix::time::{ClockId, clock_gettime};
 
 const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 /// The virtual time of one round, so that timers such as the one that drops finished decisions run.
@@ -40,6 +42,11 @@ struct Pool {
     costs: Costs,
     commit_count: u32,
     now: Now,
+}
+
+/// Unlike wall time, this excludes the time that other processes take on a busy machine.
+fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 fn make_instance(server: u32, incarnation: u32) -> ServerInstance {
@@ -83,10 +90,10 @@ impl Pool {
             let mut slowest_time = Duration::ZERO;
             for (index, events) in inboxes.into_iter().enumerate().filter(|(_, events)| !events.is_empty()) {
                 let Some(host) = &mut self.hosts[index] else { continue };
-                let start = Instant::now();
+                let start = get_cpu_time();
                 events.into_iter().for_each(|event| host.handle_event(self.now, event));
                 host.flush(self.now);
-                let elapsed = start.elapsed();
+                let elapsed = get_cpu_time() - start;
                 self.costs.host_time += elapsed;
                 slowest_time = slowest_time.max(elapsed);
                 let actions: Vec<_> = std::iter::from_fn(|| host.poll_action()).collect();
@@ -166,6 +173,7 @@ impl Pool {
 }
 
 fn main() {
+    let divisor: usize = std::env::args().nth(1).map_or(1, |text| text.parse().expect("the divisor is an integer"));
     println!(
         "{:<44}{:>12}{:>14}{:>10}{:>12}{:>8}{:>8}",
         "operation", "CPU us", "critical us", "messages", "disk bytes", "rounds", "pool"
@@ -174,6 +182,7 @@ fn main() {
     for (part_count, concurrency, commit_count) in
         [(1, 100, 200_000), (1, 8000, 1_600_000), (2, 100, 100_000), (2, 8000, 200_000)]
     {
+        let commit_count = (commit_count / divisor.max(1)).next_multiple_of(concurrency);
         let mut pool = Pool::start(36);
         pool.costs = Costs::default();
         for _ in 0..commit_count / concurrency {

@@ -96,14 +96,3 @@ pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u
 pub(crate) fn split_record(record: &[u8]) -> Result<(LogPosition, &[u8])> {
     decode_prefix(record)
 }
-
-/// Decodes the entries that [`split_record`] returned.
-pub(crate) fn decode_entries(mut bytes: &[u8]) -> Result<Vec<Entry>> {
-    let mut entries = Vec::new();
-    while !bytes.is_empty() {
-        let (entry, rest) = decode_prefix(bytes)?;
-        entries.push(entry);
-        bytes = rest;
-    }
-    Ok(entries)
-}

@@ -14,7 +14,7 @@ use epochstore_protocol::{
 use crate::HostOptions;
 use crate::adoption::LogEnd;
 use crate::context::Context;
-use crate::entry::{LogPosition, decode_entries, decode_prefix, split_record};
+use crate::entry::{LogPosition, decode_prefix, split_record};
 use crate::message::{BackupProgress, PeerMessage};
 use crate::state::{FreedStripes, GroupState};
 
@@ -117,16 +117,19 @@ impl Replica {
         self.log_bytes > options.checkpoint_log_bytes_min.max(2 * self.image_bytes)
     }
 
-    /// Applies the next record, or changes nothing if it is malformed.
+    /// Applies the next record. After an error the state may have part of it, so the replica must be discarded.
+    ///
+    /// Each entry is dropped before the next is decoded, which lets the allocator reuse its memory while that is cached.
     fn apply_record(&mut self, record: &[u8], options: &HostOptions) -> Result<()> {
-        let (position, entries) = split_record(record)?;
+        let (position, mut entries) = split_record(record)?;
         let expected = self.state.position.get_next();
         if position != expected {
             return Err(Error::Malformed(format!("a log record has {position:?}, expected {expected:?}")));
         }
-        let entries = decode_entries(entries)?;
         self.state.position = position;
-        for entry in entries {
+        while !entries.is_empty() {
+            let (entry, rest) = decode_prefix(entries)?;
+            entries = rest;
             self.state.apply_entry(entry, options, &mut FreedStripes::default());
         }
         Ok(())
@@ -139,6 +142,7 @@ impl Replica {
         self.configuration.replicas.first().copied()
     }
 
+    /// After an error the replica must be discarded.
     pub fn handle_append(&mut self, record: Bytes, context: &mut Context) -> Result<()> {
         let (position, _) = split_record(&record)?;
         if position > self.state.position.get_next() {

@@ -33,6 +33,7 @@ pub enum GroupRequest {
     /// by [`GroupReply::Epoch`], with the group's last epoch, which is at least the closed one.
     Close(Epoch),
     /// Answered by [`GroupReply::Garbage`], with those of the holder's copies that are unreferenced for good.
+    /// It is refused with `GroupNotReady` while the group's members are changing.
     FindGarbage {
         /// The container.
         container: ContainerId,

@@ -24,7 +24,9 @@ impl Group {
         match (message, &mut self.role) {
             (PeerMessage::Append(configuration), _) => {
                 if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
-                    replica.handle_append(trailer, context)?;
+                    replica
+                        .handle_append(trailer, context)
+                        .inspect_err(|_| self.discard_replica(sender, configuration, context))?;
                 }
             }
             (PeerMessage::Probe { configuration, round }, _) => {
@@ -83,6 +85,14 @@ impl Group {
         // Without the replica, this process is a successor of the instance that `sender` means. Its silence gets it
         // reported, and the next map ends the configuration.
         self.replicas.get_mut(&configuration).filter(|replica| replica.get_leader() == Some(sender))
+    }
+
+    /// Treats a replica whose record was malformed as empty, and makes `leader` install a new configuration.
+    fn discard_replica(&mut self, leader: ServerInstance, configuration: ConfigurationId, context: &mut Context) {
+        self.replicas.remove(&configuration);
+        self.undecodable_replicas.push(configuration);
+        self.seal_below(get_successor(configuration), context);
+        self.send_sealed(leader.server, context);
     }
 
     fn handle_seal(&mut self, minimum_open: ConfigurationId, map_version: MapVersion, context: &mut Context) {

@@ -3,9 +3,8 @@
 //! A result is dropped when its client reports that it has finished with it, or when the expiry fence has passed it
 //! and it is a full expiry window old. Either way its id is refused from then on, so it is never applied twice.
 
-use std::collections::BTreeMap;
-
 use epochstore_protocol::{CommitId, Epoch, Error, Generation, Result};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -14,7 +13,8 @@ use crate::entry::LogPosition;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct OutcomeTable {
     fence: Generation,
-    clients: BTreeMap<u64, ClientRecord>,
+    /// No result depends on its order of iteration.
+    clients: HashMap<u64, ClientRecord>,
     result_count: usize,
 }
 
@@ -100,6 +100,7 @@ impl OutcomeTable {
             client.results.shrink_to_fit();
             client.generation_max >= fence || !client.results.is_empty()
         });
+        self.clients.shrink_to(2 * self.clients.len());
         self.result_count = self.clients.values().map(|client| client.results.len()).sum();
     }
 }

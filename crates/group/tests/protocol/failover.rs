@@ -289,3 +289,24 @@ fn two_old_disks_do_not_replace_a_recorded_snapshot_until_it_is_deleted() {
         }
     }
 }
+
+#[test]
+fn a_backup_that_applied_part_of_a_malformed_record_is_installed_again() {
+    let mut cluster = Cluster::start(1);
+    let version = cluster.write(&[FIRST], 1);
+    let commit = cluster.build_commit(&[FIRST], 2);
+    cluster.message_log = Some(Vec::new());
+    let token = cluster.submit_commit(&commit);
+    let Some((backup, Event::Peer { sender, group, message })) = cluster.message_log.take().unwrap().pop() else {
+        panic!("the leader sent no record");
+    };
+    cluster.deliver(backup, Event::Peer { sender, group, message: [&message[..], &[0x7f]].concat().into() });
+    assert!(matches!(cluster.wait_for_reply(token), Err(Error::OutcomeUnknown(_))));
+    cluster.run_until_idle();
+    cluster.assert_no_obsolete_replicas();
+    let mut others = cluster.get_replicas(FIRST);
+    others.retain(|server| *server != backup);
+    others.iter().for_each(|server| cluster.crash_server(*server));
+    cluster.mark_down(&others);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
