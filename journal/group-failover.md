@@ -42,6 +42,7 @@ All were found by reasoning while the code was written. `group-log.md` lists whi
 
 Not fixed: two old disks that return while both other replicas are down and marked so. That is four failures in one group,
 and it cannot be told from a power loss in which two servers never return, which must recover by itself.
+It is now detected wherever a snapshot would be lost; see `simulator.md`.
 
 ## Costs
 
@@ -59,3 +60,6 @@ failover, return and first activation, and no replica ever truncates a log. The 
 path per stripe in a group, so by extrapolation it alone reaches 0.5 s near 120,000 stripes per group. One retained 120 TB
 checkpoint of 1 MiB pieces on 512 groups is about twice that. The remedy is to let a survivor continue its stored state
 under the new id and receive only the missing records, which needs a way to link stored replicas. It is not built.
+
+Linking alone would not shorten a failover, because the replacement backup has nothing and the swap waits for it. The
+group would have to serve on its three survivors and add the fourth in the background.

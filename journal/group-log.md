@@ -81,3 +81,30 @@ was removed in turn.
 The three misses were faults of the tests. Simulated disks were as fast as the network, so an early acknowledgment never
 overtook its write; two seeds in five now have 30 ms disks. The deposed-leader test passed for the wrong reason: its backups
 had already removed the old replica, so the seal was never needed.
+
+The history check of this table has since been replaced by the simulator (`simulator.md`).
+
+## Cutting the cost of a commit
+
+`protocol_costs 8` (an eighth of the commits), now by thread CPU time, because wall time doubled on a machine with a load
+average above 100. Versions ran side by side. Microseconds per commit over four replicas, 8,000 in flight, three runs:
+
+| change, cumulative | one group | two groups | kept |
+|---|---|---|---|
+| none | 17.7-22.3 | 55.1-65.8 | |
+| deduplication table as a hash table | 17.5-18.9 | 53.9-60.2 | yes; the ranges overlap |
+| holder lists in a hash table | 18.1-20.3 | 53.2-58.4 | no: no gain, although the lookup was 5% of the profile |
+| backups apply each entry as they decode it | 14.2-15.6 | 45.7-57.7 | yes |
+
+Five later runs of the first and the final code, at a load average near 200: 23.4-25.1 against 17.4-19.7 for one group,
+and 71.1-77.2 against 66.4-73.4 for two. With 100 in flight, where a record has one entry, no change exceeded the noise.
+
+Decoding a whole record first kept hundreds of small vectors alive, which overflows glibc's per-thread cache. The price
+of not doing so is that a malformed record leaves a backup half applied, so the backup now discards its replica and the
+leader installs it again.
+
+## Reads from backups, not built
+
+A backup that has applied a recorded snapshot's `Close` seems able to answer reads at it. It is not: backups apply
+uncommitted records, and a deposed participant can send them an abort of a write that its successor committed (hole 2 in
+`cross-group-commit.md`). Backups would first have to learn the committed position.
