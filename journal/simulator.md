@@ -83,3 +83,6 @@ from restarted replicas to the simulator.
 
 With the four fixes, a development build passed all 10,000 seeds in 549 s on a shared machine: 1.35 million commits,
 3.77 million reads and 83,369 snapshots. In 216 seeds some garbage was left for the hourly sweep.
+
+After the CPU changes in `group-log.md`, the release build passed them too, in 595 s at low priority on a machine with a
+load average near 180. All its counters equal those of the first run, so those changes altered no counted behaviour.
