@@ -25,7 +25,8 @@ class Sample:
     server_cpu_seconds_per_gib: float | None
     device_bytes_per_byte: float | None
     snapshot_ms: float | None
-    syncs_per_gib: float | None
+    # Calls of fdatasync for a write row, and device requests for a read row.
+    device_operations_per_gib: float | None
 
     def get_limit_percent(self) -> float | None:
         return 100 * self.gib_per_second / self.limit_gib_per_second if self.limit_gib_per_second else None
@@ -39,7 +40,7 @@ class Sample:
             f" {self.seconds:.2f} s cpu {format_value(self.client_cpu_seconds_per_gib)}"
             f"+{format_value(self.server_cpu_seconds_per_gib)} device {format_value(self.device_bytes_per_byte)}"
             f" p99 {self.p99_ms:.0f} snapshot {format_value(self.snapshot_ms, 0)}"
-            f" syncs {format_value(self.syncs_per_gib, 0)}"
+            f" ops {format_value(self.device_operations_per_gib, 0)}"
         )
 
 
@@ -66,7 +67,9 @@ def compute_sample(row: Row, system: str, phases: list[Phase], disks: list[dict[
         server_cpu_seconds_per_gib=divide_field("server_cpu_seconds", byte_count / GIBIBYTE),
         device_bytes_per_byte=divide_field(f"device_{operation}_bytes", byte_count),
         snapshot_ms=divide_field("snapshot_seconds", len(selected) / 1000) or None,
-        syncs_per_gib=divide_field("sync_count", byte_count / GIBIBYTE),
+        device_operations_per_gib=divide_field(
+            "sync_count" if operation == "write" else "device_read_count", byte_count / GIBIBYTE
+        ),
     )
 
 

@@ -16,6 +16,8 @@ pub struct ServerUsage {
     pub device_write_bytes: Option<u64>,
     /// Bytes read from the devices.
     pub device_read_bytes: Option<u64>,
+    /// Count of the requests in which they were read.
+    pub device_read_count: Option<u64>,
     /// Count of `fdatasync` calls.
     pub sync_count: Option<u64>,
 }
@@ -26,8 +28,8 @@ pub(crate) struct UsageMeter {
 
 /// Cumulative counters, by process lifetime.
 pub(crate) struct UsageSample {
-    /// Bytes written, bytes read and syncs, by server and incarnation.
-    devices: BTreeMap<(ServerId, u32), [u64; 3]>,
+    /// Bytes written, bytes read, reads and syncs, by server and incarnation.
+    devices: BTreeMap<(ServerId, u32), [u64; 4]>,
     /// Clock ticks by process id.
     cpu_ticks: BTreeMap<u32, u64>,
 }
@@ -42,9 +44,9 @@ impl UsageMeter {
         let cpu_ticks = pids.filter_map(|pid| Some((pid, read_cpu_ticks(pid)?))).collect();
         let servers = pool.block_on(pool.get_status()).map(|status| status.servers).unwrap_or_default();
         let devices = servers.into_iter().filter_map(|server| {
-            let counters = server
-                .storage
-                .map(|storage| [storage.device_write_bytes, storage.device_read_bytes, storage.sync_count]);
+            let counters = server.storage.map(|storage| {
+                [storage.device_write_bytes, storage.device_read_bytes, storage.device_read_count, storage.sync_count]
+            });
             Some(((server.id, server.incarnation), counters?))
         });
         UsageSample { devices: devices.collect(), cpu_ticks }
@@ -53,11 +55,11 @@ impl UsageMeter {
 
 impl UsageSample {
     pub(crate) fn subtract(&self, earlier: &Self) -> ServerUsage {
-        let [device_write_bytes, device_read_bytes, sync_count] =
-            [0, 1, 2].map(|index| sum_increases(&earlier.devices, &self.devices, |counters| counters[index]));
+        let [device_write_bytes, device_read_bytes, device_read_count, sync_count] =
+            [0, 1, 2, 3].map(|index| sum_increases(&earlier.devices, &self.devices, |counters| counters[index]));
         let tick_count = sum_increases(&earlier.cpu_ticks, &self.cpu_ticks, |&ticks| ticks);
         let server_cpu_seconds = tick_count.map(|ticks| ticks as f64 / rustix::param::clock_ticks_per_second() as f64);
-        ServerUsage { server_cpu_seconds, device_write_bytes, device_read_bytes, sync_count }
+        ServerUsage { server_cpu_seconds, device_write_bytes, device_read_bytes, device_read_count, sync_count }
     }
 }
 

@@ -19,6 +19,8 @@ pub struct StorageStatus {
     pub device_write_bytes: u64,
     /// Bytes read from the device since the process started.
     pub device_read_bytes: u64,
+    /// Count of the requests in which they were read.
+    pub device_read_count: u64,
     /// Count of `fdatasync` calls since the process started.
     pub sync_count: u64,
     /// Moving average of the duration of one group commit.

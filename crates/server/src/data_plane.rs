@@ -111,6 +111,7 @@ fn combine_status(left: StorageStatus, right: StorageStatus) -> StorageStatus {
         available_bytes: left.available_bytes + right.available_bytes,
         device_write_bytes: left.device_write_bytes + right.device_write_bytes,
         device_read_bytes: left.device_read_bytes + right.device_read_bytes,
+        device_read_count: left.device_read_count + right.device_read_count,
         sync_count: left.sync_count + right.sync_count,
         commit_latency_microseconds: left.commit_latency_microseconds.max(right.commit_latency_microseconds),
     }

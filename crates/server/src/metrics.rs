@@ -104,6 +104,7 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
         ("available_bytes", "Bytes that can still be used.", storage.available_bytes),
         ("device_written_bytes_total", "Bytes written to the device.", storage.device_write_bytes),
         ("device_read_bytes_total", "Bytes read from the device.", storage.device_read_bytes),
+        ("device_reads_total", "Read requests to the device.", storage.device_read_count),
         ("device_syncs_total", "Calls of fdatasync.", storage.sync_count),
         ("rebuilt_stripes_total", "Stripes that rebuild repaired or moved.", maintenance.rebuilt_stripe_count),
         ("rewritten_bytes_total", "Payload bytes that aggregation rewrote.", maintenance.rewritten_bytes),

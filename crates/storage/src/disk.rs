@@ -69,6 +69,7 @@ pub struct FileSystemSpace {
 pub struct DiskCounters {
     pub write_bytes: AtomicU64,
     pub read_bytes: AtomicU64,
+    pub read_count: AtomicU64,
     pub sync_count: AtomicU64,
 }
 

@@ -17,6 +17,7 @@ mod fragment_index;
 mod inventory;
 mod log;
 mod options;
+mod read_scheduler;
 mod reader;
 mod recovery;
 mod replica_queue;

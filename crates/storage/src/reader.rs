@@ -1,11 +1,8 @@
-//! The reader thread: merges adjacent reads and keeps many in flight with io_uring.
+//! The reader thread: keeps many merged reads in flight with io_uring.
 //!
-//! It works in rounds. A round takes the whole queue, sorts it by location and merges neighbours, so a longer queue gives
-//! fewer and larger device requests, and no read waits for more than one round. It shares nothing with the writer thread,
-//! so reads do not queue behind `fdatasync`. After an idle period it exits, which releases its buffers and its ring.
-//! Where io_uring is denied, the same thread calls `pread`.
+//! It shares nothing with the writer thread, so reads do not queue behind `fdatasync`. After an idle period it exits,
+//! which releases its buffers and its ring. Where io_uring is denied, the same thread calls `pread`.
 
-use std::collections::VecDeque;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::{Arc, atomic::Ordering};
@@ -21,13 +18,12 @@ use tokio::sync::oneshot;
 
 use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
 use crate::disk::{Disk, DiskFile, FileId};
-use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
+use crate::format::STORED_FRAGMENT_BYTES_MAX;
+use crate::read_scheduler::{MergedRead, ReadScheduler};
 use crate::segments::SegmentPin;
 
 /// Upper bound of the distance from a request's first byte to its last.
 pub const READ_BYTES_MAX: u32 = STORED_FRAGMENT_BYTES_MAX as u32;
-/// Reading a gap of this size costs the device less than another request.
-pub const MERGE_GAP_BYTES_MAX: u32 = 16 << 10;
 const QUEUE_DEPTH: usize = 64;
 const BUFFER_COUNT_MAX: usize = 4;
 
@@ -41,7 +37,7 @@ pub struct ReadRequest {
 }
 
 impl ReadRequest {
-    fn get_bounds(&self) -> Span {
+    pub fn get_bounds(&self) -> Span {
         Span::from_bounds(self.spans[0].start, self.spans[self.spans.len() - 1].get_end())
     }
 
@@ -131,43 +127,6 @@ impl Reader {
     }
 }
 
-/// One device request.
-struct MergedRead {
-    slot: u32,
-    bounds: Span,
-    requests: SmallVec<[ReadRequest; 1]>,
-}
-
-impl MergedRead {
-    fn get_offset(&self) -> usize {
-        align_down(self.bounds.start as usize)
-    }
-
-    fn get_length(&self) -> usize {
-        align_up(self.bounds.get_end() as usize) - self.get_offset()
-    }
-}
-
-fn merge_reads(mut requests: Vec<ReadRequest>) -> VecDeque<MergedRead> {
-    requests.sort_by_key(|request| (request.pin.get_slot(), request.spans[0].start));
-    let mut reads = VecDeque::<MergedRead>::new();
-    for request in requests {
-        let (slot, bounds) = (request.pin.get_slot(), request.get_bounds());
-        match reads.back_mut() {
-            Some(last)
-                if last.slot == slot
-                    && bounds.start <= last.bounds.get_end().saturating_add(MERGE_GAP_BYTES_MAX)
-                    && bounds.get_end() - last.bounds.start <= READ_BYTES_MAX =>
-            {
-                last.bounds = Span::from_bounds(last.bounds.start, last.bounds.get_end().max(bounds.get_end()));
-                last.requests.push(request);
-            }
-            _ => reads.push_back(MergedRead { slot, bounds, requests: smallvec![request] }),
-        }
-    }
-    reads
-}
-
 /// A range of a huge page that only its holder, or the kernel on its behalf, accesses.
 struct BufferLease {
     buffer: Rc<IoBuffer>,
@@ -255,7 +214,9 @@ struct ReaderThread {
     state: Arc<ReaderState>,
     ring: Option<IoUring>,
     arena: BufferArena,
-    round: VecDeque<MergedRead>,
+    scheduler: ReadScheduler,
+    /// The next read, while it waits for a buffer.
+    blocked_read: Option<MergedRead>,
     /// Indexed by the ring's user data.
     in_flight: Vec<Option<StartedRead>>,
     unused_indexes: Vec<usize>,
@@ -267,7 +228,8 @@ impl ReaderThread {
             ring: state.is_io_uring_enabled.then(create_ring).flatten(),
             state,
             arena: BufferArena::new(),
-            round: VecDeque::new(),
+            scheduler: ReadScheduler::default(),
+            blocked_read: None,
             in_flight: (0..QUEUE_DEPTH).map(|_| None).collect(),
             unused_indexes: (0..QUEUE_DEPTH).collect(),
         }
@@ -276,17 +238,15 @@ impl ReaderThread {
     fn run(mut self) {
         let mut has_timed_out = false;
         loop {
-            if self.round.is_empty() {
-                let mut queue = self.state.queue.lock();
-                let requests = mem::take(&mut queue.requests);
-                queue.needs_wakeup = requests.is_empty();
-                if has_timed_out && requests.is_empty() && self.unused_indexes.len() == QUEUE_DEPTH {
-                    queue.is_thread_running = false;
-                    return;
-                }
-                drop(queue);
-                self.round = merge_reads(requests);
+            let mut queue = self.state.queue.lock();
+            let requests = mem::take(&mut queue.requests);
+            queue.needs_wakeup = requests.is_empty() && self.scheduler.is_empty() && self.blocked_read.is_none();
+            if has_timed_out && queue.needs_wakeup && self.unused_indexes.len() == QUEUE_DEPTH {
+                queue.is_thread_running = false;
+                return;
             }
+            drop(queue);
+            requests.into_iter().for_each(|request| self.scheduler.add_request(request));
             let has_progressed = self.start_reads() | self.finish_reads();
             has_timed_out = !has_progressed && !self.wait_for_event();
         }
@@ -294,18 +254,23 @@ impl ReaderThread {
 
     /// Starts reads until the ring or the buffers are exhausted, and returns whether it started any.
     fn start_reads(&mut self) -> bool {
-        let round_length = self.round.len();
+        let mut has_started = false;
         while !self.unused_indexes.is_empty()
-            && let Some(lease) = self.round.front().and_then(|read| self.arena.lease_range(read.get_length()))
-            && let Some(read) = self.round.pop_front()
+            && let Some(read) = self.blocked_read.take().or_else(|| self.scheduler.take_read())
         {
+            let Some(lease) = self.arena.lease_range(read.get_length()) else {
+                self.blocked_read = Some(read);
+                break;
+            };
+            has_started = true;
+            self.state.disk.counters.read_count.fetch_add(1, Ordering::Relaxed);
             // Opening costs little beside a read, and needs no cache of descriptors that would keep deleted files alive.
             match self.state.disk.open_for_reading(FileId::Segment(read.slot)) {
                 Ok(file) => self.start_read(StartedRead { read, file, lease }),
                 Err(error) => read.requests.into_iter().for_each(|request| request.complete(Err(error.clone()))),
             }
         }
-        self.round.len() < round_length
+        has_started
     }
 
     fn start_read(&mut self, started: StartedRead) {

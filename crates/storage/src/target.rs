@@ -18,7 +18,8 @@ use crate::disk::Disk;
 use crate::format::{Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
 use crate::log::Log;
 use crate::options::{Priority, TargetOptions, Tuning};
-use crate::reader::{MERGE_GAP_BYTES_MAX, PendingRead, Reader};
+use crate::read_scheduler::MERGE_GAP_BYTES_MAX;
+use crate::reader::{PendingRead, Reader};
 use crate::recovery::recover_target;
 use crate::replica_queue::{ReplicaQueue, ReplicaRequest};
 use crate::scrub;
@@ -267,6 +268,7 @@ impl Target {
             available_bytes,
             device_write_bytes: counters.write_bytes.load(Ordering::Relaxed),
             device_read_bytes: counters.read_bytes.load(Ordering::Relaxed),
+            device_read_count: counters.read_count.load(Ordering::Relaxed),
             sync_count: counters.sync_count.load(Ordering::Relaxed),
             commit_latency_microseconds: self.shared.commit_latency_microseconds.load(Ordering::Relaxed),
         }
