@@ -3,6 +3,8 @@
 //! A server has a data runtime with one thread per target, the pool service's control thread, and each target's disk
 //! threads. Connections, group drivers and background work are tasks of the data runtime.
 
+#[cfg(target_env = "gnu")]
+mod allocator;
 mod coalescing;
 mod config;
 mod data_plane;

@@ -94,6 +94,8 @@ async fn serve_until_exit(
     let service = Arc::new(ServerService::new(node.clone()));
     tokio::spawn(serve(listener, key.credential.clone(), service.clone()));
     tokio::spawn(serve_metrics(metrics_listener, service.clone()));
+    #[cfg(target_env = "gnu")]
+    tokio::spawn(crate::allocator::manage_free_memory());
     tracing::info!(listen = %config.listen, %metrics_address, target_count = targets.len(), "listening");
 
     let start_data_plane = async {
