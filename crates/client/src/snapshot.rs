@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochstore_protocol::{Epoch, Error, GroupRequest, PoolReply, PoolRequest, RequestToken, Result, Snapshot};
+use futures::future::try_join;
 
 use crate::Container;
 use crate::pool::ContainerKey;
@@ -60,14 +61,19 @@ impl Container {
     async fn take_snapshot(&self, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
         validate_name("snapshot", name)?;
         let (pool, session, token) = (self.get_pool(), self.get_session(), draw_token()?);
-        let horizon = match session.call_pool(PoolRequest::BeginSnapshot { token, container: self.get_id() }).await? {
-            PoolReply::Horizon(horizon) => horizon,
-            other => return Err(reject_reply(other)),
+        let freeze_horizon = async {
+            match session.call_pool(PoolRequest::BeginSnapshot { token, container: self.get_id() }).await? {
+                PoolReply::Horizon(horizon) => Ok(horizon),
+                other => Err(reject_reply(other)),
+            }
         };
-        // The clock is normally above every group's last epoch, so that one round both learns and closes the maximum.
-        let proposal = session.get_clock().max(session.get_seen_epoch()).max(horizon);
+        // The clock is normally above the horizon and every group's last epoch, so that one round both learns and closes
+        // the maximum. The order of the two steps is irrelevant: the epoch is chosen after both, while the pin holds.
+        let proposal = session.get_clock().max(session.get_seen_epoch());
         let groups = pool.list_groups();
-        let epoch = pool.find_highest_epoch(&groups, GroupRequest::Close(proposal)).await?.max(proposal);
+        let close_groups = pool.find_highest_epoch(&groups, GroupRequest::Close(proposal));
+        let (horizon, last_epoch) = try_join(freeze_horizon, close_groups).await?;
+        let epoch = proposal.max(horizon).max(last_epoch);
         if epoch > proposal {
             pool.find_highest_epoch(&groups, GroupRequest::Close(epoch)).await?;
         }

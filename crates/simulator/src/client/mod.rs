@@ -139,10 +139,12 @@ impl Client {
         }
         let acknowledged_epoch = self.world.history.borrow().get_acknowledged_epoch(groups);
         let token = self.world.get_cluster().create_token();
-        let reply = self.session.call_pool(PoolRequest::BeginSnapshot { token, container }).await?;
+        let proposal = self.session.get_clock().max(self.session.seen_epoch.get());
+        let freeze_horizon = self.session.call_pool(PoolRequest::BeginSnapshot { token, container });
+        let close_groups = self.find_highest_epoch(groups, GroupRequest::Close(proposal));
+        let (reply, last_epoch) = futures::future::try_join(freeze_horizon, close_groups).await?;
         let PoolReply::Horizon(horizon) = reply else { panic!("BeginSnapshot was answered with {reply:?}") };
-        let proposal = self.session.get_clock().max(self.session.seen_epoch.get()).max(horizon);
-        let epoch = self.find_highest_epoch(groups, GroupRequest::Close(proposal)).await?;
+        let epoch = last_epoch.max(horizon);
         if epoch > proposal {
             self.find_highest_epoch(groups, GroupRequest::Close(epoch)).await?;
         }
