@@ -131,7 +131,9 @@ impl ReplayOptions {
         options.timeout = self.timeout.unwrap_or(options.timeout);
         options.fragment_bytes_min = self.min_fragment_size.map_or(options.fragment_bytes_min, saturate);
         options.pack_bytes_max = self.pack_size.map_or(options.pack_bytes_max, saturate);
-        options.in_flight_bytes_max = self.in_flight_size.map_or(options.in_flight_bytes_max, |size| size as usize);
+        if let Some(size) = self.in_flight_size {
+            (options.in_flight_bytes_max, options.in_flight_bytes_per_server) = (size as usize, usize::MAX);
+        }
         options.memory_bytes_max = self.memory_size.map_or(options.memory_bytes_max, |size| size as usize);
         options.hedge_delay = self.hedge_delay.or(options.hedge_delay).filter(|delay| !delay.is_zero());
         options

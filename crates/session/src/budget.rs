@@ -7,6 +7,7 @@
 //! that has the last of these waits only for servers, and a request above a budget's capacity is reduced to it.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::{Error, Result};
@@ -32,7 +33,7 @@ impl Budgets {
         Self {
             write_queue: Mutex::new(()),
             parity: ByteBudget::new(options.memory_bytes_max / 2),
-            in_flight: ByteBudget::new(options.in_flight_bytes_max),
+            in_flight: ByteBudget::new(options.compute_in_flight_bytes(0)),
             read_queue: Mutex::new(()),
             fetch: ByteBudget::new(options.memory_bytes_max / 4),
             decode: ByteBudget::new(options.memory_bytes_max / 4),
@@ -41,19 +42,28 @@ impl Budgets {
 }
 
 pub(crate) struct ByteBudget {
-    capacity: u32,
+    capacity: AtomicU32,
     semaphore: Semaphore,
 }
 
 impl ByteBudget {
     fn new(capacity: usize) -> Self {
-        let capacity = capacity.clamp(1, Semaphore::MAX_PERMITS.min(u32::MAX as usize));
-        Self { capacity: capacity as u32, semaphore: Semaphore::new(capacity) }
+        let budget = Self { capacity: AtomicU32::new(0), semaphore: Semaphore::new(0) };
+        budget.raise_capacity(capacity);
+        budget
+    }
+
+    /// Does nothing if the capacity is higher already.
+    pub fn raise_capacity(&self, capacity: usize) {
+        let capacity = capacity.clamp(1, Semaphore::MAX_PERMITS.min(u32::MAX as usize)) as u32;
+        let old_capacity = self.capacity.fetch_max(capacity, Ordering::Relaxed);
+        self.semaphore.add_permits(capacity.saturating_sub(old_capacity) as usize);
     }
 
     /// Waits without a timeout. The current holders have timeouts of their own.
     pub async fn acquire_bytes(&self, byte_count: u32) -> SemaphorePermit<'_> {
-        self.semaphore.acquire_many(byte_count.min(self.capacity)).await.expect("the semaphore is never closed")
+        let permit_count = byte_count.min(self.capacity.load(Ordering::Relaxed));
+        self.semaphore.acquire_many(permit_count).await.expect("the semaphore is never closed")
     }
 }
 

@@ -19,6 +19,9 @@ pub struct SessionOptions {
     pub memory_bytes_max: usize,
     /// Upper bound of the stripe bytes that wait for receipts from responsive servers. Further writes are queued.
     pub in_flight_bytes_max: usize,
+    /// The same per server, with a small pool counted as 32 servers. The lower of the two bounds applies. A large pool
+    /// needs more in flight, so that each server's group commits stay large. See `journal/large-pools.md`.
+    pub in_flight_bytes_per_server: usize,
     /// A stripe is narrower than the container's redundancy if its fragments would otherwise be smaller than this.
     /// Values above 256 KiB act as 256 KiB.
     pub fragment_bytes_min: u32,
@@ -34,10 +37,19 @@ impl Default for SessionOptions {
         Self {
             timeout: Duration::from_secs(30),
             memory_bytes_max: 512 << 20,
-            in_flight_bytes_max: 64 << 20,
+            in_flight_bytes_max: 256 << 20,
+            in_flight_bytes_per_server: 2 << 20,
             fragment_bytes_min: 4 << 10,
             pack_bytes_max: 1 << 20,
             hedge_delay: Some(Duration::from_millis(50)),
         }
+    }
+}
+
+impl SessionOptions {
+    /// Returns the in-flight bound in a pool of `server_count` servers.
+    pub(crate) fn compute_in_flight_bytes(&self, server_count: usize) -> usize {
+        const SERVER_COUNT_MIN: usize = 32;
+        self.in_flight_bytes_per_server.saturating_mul(server_count.max(SERVER_COUNT_MIN)).min(self.in_flight_bytes_max)
     }
 }

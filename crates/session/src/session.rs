@@ -50,6 +50,9 @@ impl Session {
     pub async fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
         let session = Self::new(pool_file.credential, pool_file.servers, options);
         session.fetch_first_map().await?;
+        let Shared { options, budgets, .. } = &*session.shared;
+        let server_count = session.get_placement().get_map().servers.len();
+        budgets.in_flight.raise_capacity(options.compute_in_flight_bytes(server_count));
         Ok(session)
     }
 
