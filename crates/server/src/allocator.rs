@@ -19,13 +19,21 @@ const TRIM_COUNT: u32 = 3;
 /// Light work frees memory too, so trimming starts again after this much CPU time.
 const UNTRIMMED_CPU_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// Configures the allocator, and trims it whenever the process has become idle. It never returns.
-pub(crate) async fn manage_free_memory() {
+/// Call this before the process starts any thread.
+pub(crate) fn configure_allocator(target_count: usize) {
     // SAFETY: these calls take no pointers, and are thread-safe. A refusal only costs speed.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES);
         libc::mallopt(libc::M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES);
+        // `malloc_trim` shortens only the main heap. A small server has too few threads to need others.
+        if target_count == 1 {
+            libc::mallopt(libc::M_ARENA_MAX, 1);
+        }
     }
+}
+
+/// Returns free memory to the kernel whenever the process has become idle. It never returns.
+pub(crate) async fn trim_memory_when_idle() {
     let (mut remaining_trim_count, mut cpu_time_at_trim) = (TRIM_COUNT, Duration::ZERO);
     loop {
         let start_cpu_time = get_cpu_time();
@@ -36,7 +44,7 @@ pub(crate) async fn manage_free_memory() {
         } else if remaining_trim_count > 0 || cpu_time - cpu_time_at_trim >= UNTRIMMED_CPU_TIME_MAX {
             remaining_trim_count = remaining_trim_count.saturating_sub(1);
             epochstore_stripe::release_buffers();
-            // SAFETY: as above.
+            // SAFETY: the call takes no pointers, and is thread-safe.
             unsafe { libc::malloc_trim(0) };
             cpu_time_at_trim = get_cpu_time();
         }

@@ -23,6 +23,8 @@ use crate::service::ServerService;
 /// process: peers then treat it as a crash, rather than waiting for a task that no longer exists.
 pub fn run_server(config: ServerConfig) -> Result<()> {
     config.validate()?;
+    #[cfg(target_env = "gnu")]
+    crate::allocator::configure_allocator(config.directories.len());
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |info| {
         report_panic(info);
@@ -95,7 +97,7 @@ async fn serve_until_exit(
     tokio::spawn(serve(listener, key.credential.clone(), service.clone()));
     tokio::spawn(serve_metrics(metrics_listener, service.clone()));
     #[cfg(target_env = "gnu")]
-    tokio::spawn(crate::allocator::manage_free_memory());
+    tokio::spawn(crate::allocator::trim_memory_when_idle());
     tracing::info!(listen = %config.listen, %metrics_address, target_count = targets.len(), "listening");
 
     let start_data_plane = async {
