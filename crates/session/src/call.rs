@@ -30,7 +30,7 @@ impl From<TimedOut> for Error {
     }
 }
 
-/// An outstanding request on the data connector. The operation that owns it must keep the watchdog ticking.
+/// An outstanding request on a data connection. The operation that owns it must keep the watchdog ticking.
 pub(crate) struct Call {
     pub instance: ServerInstance,
     send_time: Duration,
@@ -52,11 +52,13 @@ impl Call {
             session.request_map(MapVersion(0));
             return Err(Error::Unavailable(format!("server {server} is not in map_version={}", map.version)));
         };
+        let is_writing = || session.shared.budgets.in_flight.is_in_use();
+        let connector = session.shared.data_connections.choose_connector(request, is_writing);
         Ok(Self {
             instance: ServerInstance { server, incarnation: entry.incarnation },
             send_time: session.shared.watchdog.get_active_time(),
             is_transfer: matches!(request, Request::Fragment { .. }),
-            reply: session.shared.data_connector.send_request(&entry.address, request, payload),
+            reply: connector.send_request(&entry.address, request, payload),
         })
     }
 
@@ -242,7 +244,7 @@ impl Session {
     /// Returns for how long `server` has not answered any outstanding request.
     pub(crate) fn get_silence(&self, placement: &Placement, server: ServerId) -> Duration {
         let entry = placement.get_map().get_server(server);
-        entry.and_then(|entry| self.shared.data_connector.get_silence(&entry.address)).unwrap_or_default()
+        entry.and_then(|entry| self.shared.data_connections.get_silence(&entry.address)).unwrap_or_default()
     }
 
     async fn call_contact(&self, address: &str, request: &Request) -> Result<Result<Reply>, TimedOut> {

@@ -15,6 +15,7 @@
 mod budget;
 mod call;
 mod clock;
+mod connections;
 mod ids;
 #[cfg(feature = "fault-injection")]
 mod injection;

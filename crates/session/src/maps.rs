@@ -170,7 +170,7 @@ impl Session {
 
     /// Caches `map` if it is newer, and fails the requests to servers that have stopped or restarted.
     pub(crate) fn install_map(&self, map: Arc<PoolMap>) {
-        let Shared { maps, data_connector, control_connector, events, .. } = &*self.shared;
+        let Shared { maps, data_connections, control_connector, events, .. } = &*self.shared;
         let mut placement = maps.placement.write();
         if map.version <= placement.get_map().version {
             return;
@@ -178,7 +178,7 @@ impl Session {
         for (old, new) in placement.get_map().servers.iter().zip(&map.servers) {
             if old.is_reachable() && (!new.is_reachable() || new.incarnation != old.incarnation) {
                 maps.abandon_contact(&old.address);
-                data_connector.close_connection(&old.address);
+                data_connections.close_connections(&old.address);
                 control_connector.close_connection(&old.address);
             }
         }

@@ -76,7 +76,7 @@ impl Session {
             && self.shared.report_limits.bad_fragments.lock().admit_key(Instant::now(), fragment)
         {
             let request = Request::ReportBadFragment { scope, fragment };
-            self.shared.data_connector.send_notification(&entry.address, &request);
+            self.shared.data_connections.main.send_notification(&entry.address, &request);
         }
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 use crate::SessionOptions;
 use crate::budget::Budgets;
 use crate::clock::ServerClock;
+use crate::connections::DataConnections;
 use crate::ids::IdAllocator;
 use crate::maps::MapCache;
 use crate::read::ReadLatency;
@@ -29,8 +30,7 @@ pub struct Session {
 pub(crate) struct Shared {
     pub options: SessionOptions,
     pub runtime: Handle,
-    /// Carries requests to holders and leaders.
-    pub data_connector: Connector,
+    pub data_connections: DataConnections,
     /// Carries map and pool service requests, which must not wait behind fragments in a socket buffer.
     pub control_connector: Connector,
     /// Notifies all waiters on each watchdog tick and each new map.
@@ -79,7 +79,7 @@ impl Session {
             runtime: Handle::current(),
             events: Notify::new(),
             maps: MapCache::new(credential.claims.pool, seeds),
-            data_connector: Connector::new(credential.clone()),
+            data_connections: DataConnections::new(&credential),
             control_connector: Connector::new(credential),
             watchdog: Watchdog::default(),
             report_limits: ReportLimits::new(),

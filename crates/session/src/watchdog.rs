@@ -114,14 +114,14 @@ impl Session {
         let mut lagging_servers = Vec::new();
         let mut suspects = Vec::new();
         for (server, entry) in map.iter_servers() {
-            let silence = self.shared.data_connector.get_silence(&entry.address).unwrap_or_default();
+            let silence = self.shared.data_connections.get_silence(&entry.address).unwrap_or_default();
             if silence >= LAGGING_SILENCE {
                 lagging_servers.push(server);
             }
             if silence >= SUSPECT_SILENCE && entry.is_reachable() {
                 suspects.extend(map.get_instance(server));
             } else if silence >= SUSPECT_SILENCE {
-                self.shared.data_connector.close_connection(&entry.address);
+                self.shared.data_connections.close_connections(&entry.address);
             }
         }
         *self.shared.watchdog.lagging_servers.write() = lagging_servers.into();

@@ -40,6 +40,23 @@ impl StoredStripe {
 }
 
 #[tokio::test]
+async fn a_read_does_not_wait_behind_the_stores_of_its_session() {
+    let stripe = StoredStripe::store(SessionOptions::default()).await;
+    stripe.pool.lock_state().store_delay = std::time::Duration::from_secs(3600);
+    let blocked_store = stripe.session.store_stripe(SCOPE, Redundancy::default(), vec![stripe.data.clone()]);
+    let read_twice = async {
+        // The first fetches could overtake the stores in the send queue.
+        stripe.verify_range(0, PAYLOAD_BYTES).await?;
+        stripe.verify_range(0, PAYLOAD_BYTES).await
+    };
+    tokio::select! {
+        biased;
+        result = blocked_store => panic!("the store ended first, with {result:?}"),
+        result = read_twice => result.unwrap(),
+    }
+}
+
+#[tokio::test]
 async fn a_small_read_fetches_one_fragment() {
     let stripe = StoredStripe::store(SessionOptions { hedge_delay: None, ..Default::default() }).await;
     stripe.verify_range(100_000, 10).await.unwrap();
