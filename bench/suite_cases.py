@@ -79,6 +79,11 @@ CASES: dict[str, Case] = {
     "healthy": make_checkpoint_case("healthy"),
     "killed": make_checkpoint_case("killed", replay_arguments="--kill-at 0.4"),
     "paused": make_checkpoint_case("paused", replay_arguments="--pause-at 0.4"),
+    # Both checkpoints together stay within the write cache of a virtual disk, so that the two can be compared.
+    "readers": Case(
+        rows=(Row("without readers", (0,)), Row("with readers", (1,)), Row("readers", (1,), "read")),
+        trace_arguments="--bytes 4GiB",
+    ),
     "two-down": Case(
         rows=(Row("two-down restart", (1,), "read"),),
         trace_arguments="--checkpoints 1",
