@@ -30,6 +30,7 @@ class Case:
     trace_arguments: str = ""
     trace_generator: str = "make_trace.py"
     cluster_arguments: str = "--servers 36"
+    container_arguments: str = ""
     replay_arguments: str = ""
     is_ceph_comparable: bool = False
 
@@ -71,8 +72,11 @@ CASES: dict[str, Case] = {
         ),
         is_ceph_comparable=True,
     ),
+    # Real checkpoints are further apart than the history window, so a deleted snapshot's space is free by the next.
     "steady": Case(
-        rows=(Row("steady", (5, 6, 7), "write_reused"),), trace_arguments="--checkpoints 8 --keep 1 --readers 0"
+        rows=(Row("steady", (6, 7, 8, 9), "write_reused"),),
+        trace_arguments="--bytes 3GiB --checkpoints 10 --keep 1 --readers 0",
+        container_arguments="--history-window 0",
     ),
     "aligned": make_checkpoint_case("aligned", "--bytes 4GiB --max-piece 64KiB"),
     "unaligned": make_checkpoint_case("unaligned", "--bytes 4GiB --min-piece 65544 --max-piece 65544"),

@@ -70,10 +70,11 @@ class Epochstore:
         cluster_directory = directory / "epochstore"
         environment = {"EPOCHSTORE_POOL": str(cluster_directory / "pool.toml")}
         start = ["cluster", "start", "--dir", str(cluster_directory), *shlex.split(case.cluster_arguments)]
+        create = ["container", "create", "bench", *shlex.split(case.container_arguments)]
         replay = ["bench", "replay", str(trace_path), "--json", *shlex.split(case.replay_arguments)]
         try:
             run_command([self.binary, *start, *self.cluster_arguments])
-            run_command([self.binary, "container", "create", "bench", *self.container_arguments], environment)
+            run_command([self.binary, *create, *self.container_arguments], environment)
             report = json.loads(run_command([self.binary, *replay, *self.replay_arguments], environment))
         finally:
             if cluster_directory.exists():

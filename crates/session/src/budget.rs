@@ -13,6 +13,7 @@ use std::time::Duration;
 use epochstore_protocol::{Error, Result};
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
+use crate::write::StoreRate;
 use crate::{Session, SessionOptions};
 
 pub(crate) struct Budgets {
@@ -21,6 +22,8 @@ pub(crate) struct Budgets {
     pub parity: ByteBudget,
     /// Held while a stripe waits for responsive servers. It limits the queues in the network and on the servers.
     pub in_flight: ByteBudget,
+    /// Scales the charges in `in_flight`.
+    pub store_rate: StoreRate,
     pub read_queue: Mutex<()>,
     /// Held for the fetches that a read plans at its start.
     pub fetch: ByteBudget,
@@ -34,6 +37,7 @@ impl Budgets {
             write_queue: Mutex::new(()),
             parity: ByteBudget::new(options.memory_bytes_max / 2),
             in_flight: ByteBudget::new(options.compute_in_flight_bytes(0)),
+            store_rate: StoreRate::new(),
             read_queue: Mutex::new(()),
             fetch: ByteBudget::new(options.memory_bytes_max / 4),
             decode: ByteBudget::new(options.memory_bytes_max / 4),
@@ -51,6 +55,10 @@ impl ByteBudget {
         let budget = Self { capacity: AtomicU32::new(0), semaphore: Semaphore::new(0) };
         budget.raise_capacity(capacity);
         budget
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.capacity.load(Ordering::Relaxed) as usize
     }
 
     /// Does nothing if the capacity is higher already.

@@ -19,8 +19,8 @@ pub struct SessionOptions {
     pub memory_bytes_max: usize,
     /// Upper bound of the stripe bytes that wait for receipts from responsive servers. Further writes are queued.
     pub in_flight_bytes_max: usize,
-    /// The same per server, with a small pool counted as 32 servers. The lower of the two bounds applies. A large pool
-    /// needs more in flight, so that each server's group commits stay large. See `journal/large-pools.md`.
+    /// The bound is lower unless the session's rate needs all of it: this much per server, with a small pool counted as
+    /// 32 servers. A large pool needs more, so that each server's group commits stay large. See `journal/large-pools.md`.
     pub in_flight_bytes_per_server: usize,
     /// A stripe is narrower than the container's redundancy if its fragments would otherwise be smaller than this.
     /// Values above 256 KiB act as 256 KiB.

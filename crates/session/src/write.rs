@@ -8,6 +8,7 @@ mod pack;
 mod plan;
 mod receipts;
 mod store;
+mod window;
 
 use bytes::Bytes;
 use epochstore_protocol::{
@@ -21,6 +22,7 @@ pub use self::commit::{AttemptHistory, NextStep};
 pub(crate) use self::pack::OpenPacks;
 pub use self::receipts::ReceiptTable;
 use self::store::{Admission, PendingStripe, StoreError};
+pub(crate) use self::window::StoreRate;
 use crate::Session;
 
 /// The dense, row-major bytes of a box.

@@ -55,7 +55,7 @@ pub struct Shared {
     /// Since when the writer has had work without completing any.
     pub busy_since: Mutex<Option<Instant>>,
     pub commit_latency_microseconds: AtomicU64,
-    /// How long the commit in progress is expected to take, or zero unless it has fragments.
+    /// How long the commit in progress is expected to take, or zero if there are few callers.
     pub expected_commit_microseconds: AtomicU64,
     pub failure: watch::Sender<Option<Error>>,
     capacity_bytes: Option<u64>,

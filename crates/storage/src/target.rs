@@ -284,7 +284,7 @@ impl Target {
         self.shared.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// Returns the expected duration of the commit in progress, or zero unless fragments are being written.
+    /// Returns the expected duration of the commit in progress, or zero unless many callers share the commits.
     pub fn get_expected_commit_duration(&self) -> Duration {
         Duration::from_micros(self.shared.expected_commit_microseconds.load(Ordering::Relaxed))
     }

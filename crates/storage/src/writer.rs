@@ -28,11 +28,13 @@ const ALLOCATION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SMALL_PREFIX_BYTES: usize = 160 << 10;
 /// With this many staged bytes, the fixed cost of a commit is too small to be worth a delay.
 const DELAYED_BATCH_BYTES_MAX: u64 = 1 << 20;
-/// A small batch waits for the duration of the last commit divided by this.
+/// A small batch waits for the expected duration of a commit divided by this.
 const COMMIT_DELAY_DIVISOR: u32 = 4;
 /// A shorter delay is skipped, so that a lone commit on a solid-state disk never waits.
 const COMMIT_DELAY_MIN: Duration = Duration::from_micros(300);
 const COMMIT_DELAY_MAX: Duration = Duration::from_millis(25);
+/// Fewer callers per batch are limited by latency, so nothing is delayed to share work among them.
+const CONCURRENT_CALLER_COUNT_MIN: usize = 3;
 /// The commit latency is averaged over about this many batches.
 const LATENCY_SAMPLE_COUNT: u64 = 8;
 
@@ -49,8 +51,8 @@ pub struct Writer {
     /// The permits of the staging budget, available and acquired.
     staging_bytes: usize,
     last_commit_at: Instant,
-    last_commit_duration: Duration,
-    last_commit_microseconds: u64,
+    /// The expected duration of a commit that follows the last one, or zero if that one had few callers.
+    expected_commit_duration: Duration,
 }
 
 impl Writer {
@@ -65,8 +67,7 @@ impl Writer {
             demand: BufferDemand::new(),
             staging_bytes: STAGING_BYTES_MIN,
             last_commit_at: Instant::now(),
-            last_commit_duration: Duration::ZERO,
-            last_commit_microseconds: 0,
+            expected_commit_duration: Duration::ZERO,
         }
     }
 
@@ -96,12 +97,16 @@ impl Writer {
 
     fn run_until_closed(&mut self) -> Result<()> {
         loop {
+            if self.last_commit_at.elapsed() > self.expected_commit_duration {
+                self.expected_commit_duration = Duration::ZERO;
+            }
+            self.publish_expected_duration(self.expected_commit_duration);
             self.delay_small_batch();
             let is_closing = self.collect_work();
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             let has_work = self.has_work() || self.shared.is_renewal_requested.load(Ordering::Relaxed);
-            self.publish_expected_duration();
             let is_blocked = has_work && !self.commit_batch()?;
+            self.publish_expected_duration(Duration::ZERO);
             let now = Instant::now();
             if is_closing && (is_blocked || !has_work) {
                 self.log.advance_watermark()?;
@@ -121,7 +126,7 @@ impl Writer {
     /// Lets a small batch grow if the last commit was slow. Where many targets share a disk, that duration is mostly the
     /// wait for the others' commits, so fewer commits make all of them faster. See `journal/large-pools.md`.
     fn delay_small_batch(&self) {
-        let delay = (self.last_commit_duration / COMMIT_DELAY_DIVISOR).min(COMMIT_DELAY_MAX);
+        let delay = (self.expected_commit_duration / COMMIT_DELAY_DIVISOR).min(COMMIT_DELAY_MAX);
         let staged_bytes = self.shared.staged_bytes.load(Ordering::Relaxed);
         if delay >= COMMIT_DELAY_MIN
             && staged_bytes < DELAYED_BATCH_BYTES_MAX
@@ -149,11 +154,8 @@ impl Writer {
         queues.is_closing
     }
 
-    /// One slow commit does not raise the estimate, and one fast commit lowers it at once.
-    fn publish_expected_duration(&self) {
-        let average = self.shared.commit_latency_microseconds.load(Ordering::Relaxed);
-        let expected = if self.backlog.is_empty() { 0 } else { average.min(self.last_commit_microseconds) };
-        self.shared.expected_commit_microseconds.store(expected, Ordering::Relaxed);
+    fn publish_expected_duration(&self, duration: Duration) {
+        self.shared.expected_commit_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
     }
 
     fn has_work(&self) -> bool {
@@ -209,8 +211,6 @@ impl Writer {
         if batch.has_entries() || is_first_batch {
             self.write_batch(&mut batch)?;
         }
-        // Callers must not expect a further wait when they get their callbacks.
-        self.shared.expected_commit_microseconds.store(0, Ordering::Relaxed);
         batch.replica_callbacks.into_iter().for_each(|callback| callback());
         batch.staged_counts.into_iter().for_each(|count| self.complete_fragments(count, &Ok(())));
         self.shared.space_changed.notify_waiters();
@@ -248,14 +248,16 @@ impl Writer {
         }
 
         self.last_commit_at = Instant::now();
-        self.last_commit_duration = self.last_commit_at - started_at;
-        let sample = self.last_commit_duration.as_micros() as u64;
-        self.last_commit_microseconds = sample;
+        let sample = (self.last_commit_at - started_at).as_micros() as u64;
         let average = match self.shared.commit_latency_microseconds.load(Ordering::Relaxed) {
             0 => sample,
             average => (average * (LATENCY_SAMPLE_COUNT - 1) + sample) / LATENCY_SAMPLE_COUNT,
         };
         self.shared.commit_latency_microseconds.store(average, Ordering::Relaxed);
+        // One slow commit does not raise the estimate, and one fast commit lowers it at once.
+        let caller_count = batch.replica_callbacks.len() + batch.staged_counts.iter().sum::<usize>();
+        let is_concurrent = caller_count >= CONCURRENT_CALLER_COUNT_MIN;
+        self.expected_commit_duration = Duration::from_micros(if is_concurrent { average.min(sample) } else { 0 });
         Ok(())
     }
 

@@ -24,9 +24,6 @@ use crate::options::FRAGMENT_BYTES_TARGET;
 use crate::retry::Retrier;
 use crate::watchdog::LaggingServers;
 
-/// Each fragment counts as this many extra bytes in flight, because its message costs as much processor time as that
-/// many bytes do. Small stripes therefore queue, and can be packed, before they saturate the servers.
-const FRAGMENT_IN_FLIGHT_BYTES: u32 = 16 << 10;
 /// An estimate of the memory of a fragment's header, request and table entries.
 const FRAGMENT_MEMORY_BYTES: u32 = 1 << 10;
 
@@ -157,7 +154,8 @@ impl Session {
         // The encoder copies each block that straddles two parts of the payload.
         let copied_bytes = (stripe.payload.len() * BLOCK_BYTES).min(shape.payload_bytes as usize) as u32;
         let memory_bytes = parity_bytes + copied_bytes + fragment_count * FRAGMENT_MEMORY_BYTES;
-        let in_flight_bytes = shape.payload_bytes + parity_bytes + fragment_count * FRAGMENT_IN_FLIGHT_BYTES;
+        let in_flight_bytes =
+            budgets.store_rate.compute_charge(shape, budgets.in_flight.get_capacity(), &self.shared.options);
         Ok(match queue_head {
             Some(queue_head) => Permits {
                 _parity: queue_head.acquire_bytes(&budgets.parity, memory_bytes).await?,
@@ -178,6 +176,10 @@ impl Session {
             let placement = self.get_placement();
             let map_version = placement.get_map().version;
             if stripe.apply_placement(&placement) {
+                stripe
+                    .receipts
+                    .iter()
+                    .for_each(|receipts| self.shared.budgets.store_rate.record_stripe(receipts.shape));
                 return Ok(());
             }
             if stripe.receipts.is_none() {
