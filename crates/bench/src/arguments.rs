@@ -104,6 +104,9 @@ pub struct ReplayOptions {
     /// Decode around a server that has been silent for this long; 0 disables hedged reads
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, help_heading = TUNING_HEADING)]
     pub hedge_delay: Option<Duration>,
+    /// Wait for a slow server instead of writing narrower stripes around it
+    #[arg(long, help_heading = TUNING_HEADING)]
+    pub wait_for_slow_servers: bool,
 }
 
 impl ReplayOptions {
@@ -136,6 +139,7 @@ impl ReplayOptions {
         }
         options.memory_bytes_max = self.memory_size.map_or(options.memory_bytes_max, |size| size as usize);
         options.hedge_delay = self.hedge_delay.or(options.hedge_delay).filter(|delay| !delay.is_zero());
+        options.is_slow_member_avoided = !self.wait_for_slow_servers;
         options
     }
 }

@@ -25,6 +25,7 @@ mod read;
 mod report;
 mod retry;
 mod session;
+mod slow_members;
 mod watchdog;
 mod write;
 

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use epochstore_placement::Placement;
 use epochstore_protocol::{Epoch, Generation, PoolMap, Result};
 use epochstore_transport::{Connector, Credential, PoolFile};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
@@ -18,6 +19,7 @@ use crate::ids::IdAllocator;
 use crate::maps::MapCache;
 use crate::read::ReadLatency;
 use crate::report::ReportLimits;
+use crate::slow_members::SlowMembers;
 use crate::watchdog::Watchdog;
 use crate::write::OpenPacks;
 
@@ -37,6 +39,7 @@ pub(crate) struct Shared {
     pub events: Notify,
     pub maps: MapCache,
     pub watchdog: Watchdog,
+    pub slow_members: Mutex<SlowMembers>,
     pub report_limits: ReportLimits,
     pub clock: ServerClock,
     pub ids: IdAllocator,
@@ -65,6 +68,8 @@ impl Session {
         options: SessionOptions,
         mut maps: watch::Receiver<Option<Arc<PoolMap>>>,
     ) -> Self {
+        // Aggregation exists to produce full-width stripes, and no checkpoint waits for it.
+        let options = SessionOptions { is_slow_member_avoided: false, ..options };
         let session = Self::new(credential, Vec::new(), options);
         session.shared.clock.observe_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         if let Some(map) = maps.borrow_and_update().clone() {
@@ -82,6 +87,7 @@ impl Session {
             data_connections: DataConnections::new(&credential),
             control_connector: Connector::new(credential),
             watchdog: Watchdog::default(),
+            slow_members: Mutex::default(),
             report_limits: ReportLimits::new(),
             clock: ServerClock::new(),
             ids: IdAllocator::new(),

@@ -94,6 +94,14 @@ impl PendingStripe {
         self.receipts.as_ref().is_some_and(ReceiptTable::is_complete)
     }
 
+    fn discard_if_waiting_for_slow_member(&mut self, session: &Session, placement: &Placement) {
+        self.receipts.take_if(|receipts| {
+            let layout = placement.get_layout(self.scope.group);
+            let layout = session.shared.slow_members.lock().filter_layout(layout, self.redundancy);
+            receipts.iter_missing_indexes().any(|index| !layout.members.contains(&receipts.get_holder(index).server))
+        });
+    }
+
     fn choose_shape(&self, session: &Session, layout: &GroupLayout) -> StripeShape {
         let fragment_bytes_min = session.shared.options.fragment_bytes_min.min(FRAGMENT_BYTES_TARGET);
         choose_shape(self.payload_bytes, get_data_count_max(self.redundancy, layout), fragment_bytes_min)
@@ -182,6 +190,7 @@ impl Session {
                     .for_each(|receipts| self.shared.budgets.store_rate.record_stripe(receipts.shape));
                 return Ok(());
             }
+            stripe.discard_if_waiting_for_slow_member(self, &placement);
             if stripe.receipts.is_none() {
                 calls.calls.clear();
                 fragments.clear();
@@ -222,6 +231,7 @@ impl Session {
         placement: &Placement,
     ) -> Result<Option<ReceiptTable>, StoreError> {
         let layout = placement.get_layout(stripe.scope.group);
+        let layout = &self.shared.slow_members.lock().filter_layout(layout, stripe.redundancy);
         let shape = stripe.choose_shape(self, layout);
         if shape.get_width() > layout.members.len() {
             return Ok(None);
@@ -296,6 +306,10 @@ impl FragmentCalls<'_> {
             if is_finished.await {
                 return Ok(());
             }
+            if shared.options.is_slow_member_avoided {
+                let holders = self.calls.iter().map(|(_, call)| call.instance.server);
+                shared.slow_members.lock().record_waiting_stripe(holders);
+            }
             self.calls.iter().try_for_each(|(_, call)| call.check_timeout(self.session))?;
         }
     }
@@ -330,6 +344,8 @@ impl FragmentCalls<'_> {
             Ok(Reply { response: Response::Receipt(receipt), .. }) => {
                 if receipts.record_receipt(index, receipt) {
                     self.has_new_receipt = true;
+                    let fragment_bytes = receipts.shape.get_fragment_bytes();
+                    self.session.shared.slow_members.lock().record_receipt(receipt.server, fragment_bytes);
                     return Poll::Ready(());
                 }
                 self.session.request_map(MapVersion(0));

@@ -41,6 +41,8 @@ pub struct PoolState {
     pub store_error: Option<Error>,
     /// Each connection takes this long per fragment.
     pub store_delay: Duration,
+    /// This server takes that long per fragment instead.
+    pub slow_server: Option<(ServerId, Duration)>,
     pub fetch_count: usize,
     pub commit_faults: VecDeque<CommitFault>,
     pub commit_attempts: Vec<Commit>,
@@ -190,7 +192,8 @@ struct MockServer {
 impl Service for MockServer {
     async fn handle_request(&self, _: &Claims, request: Request, payload: &[u8], responder: Responder) {
         let _ = self.is_paused.clone().wait_for(|is_paused| !is_paused).await;
-        let store_delay = self.state.lock().store_delay;
+        let slow_server = self.state.lock().slow_server.filter(|(server, _)| *server == self.server);
+        let store_delay = slow_server.map_or_else(|| self.state.lock().store_delay, |(_, delay)| delay);
         if !payload.is_empty() && !store_delay.is_zero() {
             tokio::time::sleep(store_delay).await;
         }
@@ -243,6 +246,7 @@ impl MockPool {
             store_count: 0,
             store_error: None,
             store_delay: Duration::ZERO,
+            slow_server: None,
             fetch_count: 0,
             commit_faults: VecDeque::new(),
             commit_attempts: Vec::new(),
