@@ -62,7 +62,56 @@ impl Staging {
         }
         let last = self.buffers.back_mut().expect("a buffer was just added");
         let range = last.get_end()..last.get_end() + bytes.len();
-        last.buffer[range.clone()].copy_from_slice(bytes);
+        copy_uncached(&mut last.buffer[range.clone()], bytes);
         last.fragments.push_back((write, range));
+    }
+}
+
+/// Copies with non-temporal stores. Only the device reads `destination` next, and an ordinary store would first load each
+/// of its cache lines from memory.
+#[cfg(target_arch = "x86_64")]
+fn copy_uncached(destination: &mut [u8], source: &[u8]) {
+    use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+
+    /// Whole cache lines, because a partial one defeats write combining.
+    #[repr(C, align(64))]
+    struct CacheLine([__m128i; 4]);
+
+    // SAFETY: every bit pattern is a valid `CacheLine`.
+    let (head, lines, tail) = unsafe { destination.align_to_mut::<CacheLine>() };
+    let (source_head, rest) = source.split_at(head.len());
+    let (source_lines, source_tail) = rest.split_at(size_of_val(lines));
+    head.copy_from_slice(source_head);
+    tail.copy_from_slice(source_tail);
+    // SAFETY: x86-64 has SSE2. Each load reads one 16-byte chunk, and each store writes one aligned vector. The fence
+    // orders the stores before any other access to `destination`.
+    unsafe {
+        for (line, source_line) in lines.iter_mut().zip(source_lines.chunks_exact(size_of::<CacheLine>())) {
+            for (vector, chunk) in line.0.iter_mut().zip(source_line.chunks_exact(size_of::<__m128i>())) {
+                _mm_stream_si128(vector, _mm_loadu_si128(chunk.as_ptr().cast()));
+            }
+        }
+        _mm_sfence();
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn copy_uncached(destination: &mut [u8], source: &[u8]) {
+    destination.copy_from_slice(source);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_uncached_copy_is_exact_at_every_alignment() {
+        let source: Vec<u8> = (1..=255).collect();
+        for (start, length) in (0..64).flat_map(|start| [0, 1, 63, 64, 65, 200].map(|length| (start, length))) {
+            let (mut actual, mut expected) = (vec![0; 300], vec![0; 300]);
+            copy_uncached(&mut actual[start..][..length], &source[3..][..length]);
+            expected[start..][..length].copy_from_slice(&source[3..][..length]);
+            assert_eq!(actual, expected, "start={start} length={length}");
+        }
     }
 }
