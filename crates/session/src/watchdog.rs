@@ -116,7 +116,7 @@ impl Session {
         let slow_servers = self.shared.slow_members.lock().finish_tick(self.shared.watchdog.get_active_time());
         let placement = self.get_placement();
         for entry in slow_servers.into_iter().filter_map(|server| placement.get_map().get_server(server)) {
-            self.shared.data_connector.close_connection(&entry.address);
+            self.shared.data_connections.close_connections(&entry.address);
         }
     }
 
