@@ -15,6 +15,8 @@ use crate::LocalCluster;
 use crate::files::{Manifest, lock_directory};
 
 const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(60);
+/// The last connection attempt gets this long, so that it can report why it fails.
+const ATTEMPT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// An error quotes this much of the end of a server's log.
@@ -150,7 +152,13 @@ impl LocalCluster {
 pub async fn wait_for_connection(pool_file: &PoolFile, timeout: Duration) -> Result<Pool> {
     let start_time = Instant::now();
     loop {
-        match Pool::connect_with(pool_file.clone(), SessionOptions::default()).await {
+        // Servers that wait for the pool service accept connections, so one attempt can take the session's timeout.
+        let attempt_timeout = timeout.saturating_sub(start_time.elapsed()).max(ATTEMPT_TIMEOUT_MIN);
+        let attempt = Pool::connect_with(pool_file.clone(), SessionOptions::default());
+        let result = tokio::time::timeout(attempt_timeout, attempt).await.unwrap_or_else(|_| {
+            Err(Error::Unavailable(format!("no server supplied the pool map within timeout={timeout:.1?}")))
+        });
+        match result {
             Err(Error::Unavailable(_)) if start_time.elapsed() < timeout => sleep(STATUS_POLL_INTERVAL).await,
             result => return result,
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use epochstore_client::{
     Array, Bytes, ContainerOptions, Error, Pool, PoolFile, ReadPosition, Redundancy, ServerId, SessionOptions,
 };
+use epochstore_local_cluster::StartOptions;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -74,6 +75,23 @@ async fn three_deaths_fail_only_the_affected_reads_until_the_servers_return() {
     test.start_servers();
     test.verify_recording(recording).await;
     assert_contents(&wide_array, &wide_data).await;
+}
+
+#[tokio::test]
+async fn staggered_restart_without_two_servers_loses_nothing() {
+    let test = TestPool::start(7).await;
+    let mut recording = test.start_recording(2).await;
+    let voters = test.pool.get_status().await.unwrap().service_voters;
+    let voters: Vec<_> = voters.iter().map(|voter| voter.0 as usize).collect();
+    test.cluster.kill_servers(0..7).unwrap();
+    // Two of five voters cannot serve, and the start gives up after its own timeout rather than the session's.
+    let options = StartOptions { skipped_indexes: voters[..3].into(), timeout: Duration::from_secs(2) };
+    let message = test.cluster.start(&options).unwrap_err().to_string();
+    assert!(message.contains("no server supplied the pool map"), "{message}");
+    test.cluster.start_server(voters[2]).unwrap();
+    wait_for_down_servers(&test.pool, &voters[..2]).await;
+    recording.wait_for_progress().await.unwrap();
+    test.verify_recording(recording).await;
 }
 
 #[tokio::test]
