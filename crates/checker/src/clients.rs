@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -101,6 +102,8 @@ impl Clients {
         let event_file = tempfile::tempfile().context("cannot create a temporary file")?;
         let mut command = Command::new(&self.binary);
         command.args(["check", "--worker"]).stdin(Stdio::piped()).stdout(event_file.try_clone()?);
+        // A paused process in this one's group would get SIGHUP when the shell that started a background check exits.
+        command.process_group(0);
         let child = command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;
         let mut client = Client { child, pause_time: None };
         let job = serde_json::to_string(&Job { client: number, ..self.job.clone() })?;

@@ -42,6 +42,10 @@ impl OperationId {
         (sequence >> SEQUENCE_BITS == 0 && id < Self::LIMIT).then_some(Self(id))
     }
 
+    pub(crate) fn get_sequence(self) -> u32 {
+        (self.0 % (1 << SEQUENCE_BITS)) as u32
+    }
+
     pub(crate) fn get_client(self) -> u32 {
         (self.0 >> SEQUENCE_BITS) as u32
     }
@@ -191,16 +195,29 @@ pub struct History {
     pub(crate) has_external_faults: bool,
     pub(crate) operations: Vec<Operation>,
     pub(crate) faults: Vec<Fault>,
-    /// Violations that the fault schedule or the audit observed directly.
+    /// Violations that were observed directly while the clients ran.
     pub(crate) findings: Vec<Violation>,
+    /// Those of the last inspection of the final state.
+    #[serde(default)]
+    pub(crate) final_findings: Vec<Violation>,
     pub(crate) audit: Option<AuditSummary>,
 }
 
 impl History {
     pub(crate) fn new(seed: u64, container: String, has_external_faults: bool) -> Self {
-        let (operations, faults, findings) = Default::default();
+        let (operations, faults, findings, final_findings) = Default::default();
         let format_version = FORMAT_VERSION;
-        Self { format_version, seed, container, has_external_faults, operations, faults, findings, audit: None }
+        Self {
+            format_version,
+            seed,
+            container,
+            has_external_faults,
+            operations,
+            faults,
+            findings,
+            final_findings,
+            audit: None,
+        }
     }
 
     /// Returns whether the client of `operation` was paused at some time during it.

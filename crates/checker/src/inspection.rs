@@ -19,10 +19,15 @@ const AUDIT_ATTEMPT_COUNT_MAX: usize = 5;
 
 /// Waits up to `timeout` for the pool to settle, audits the fragments, and reads the latest state and every snapshot.
 /// Adds the results to `history`, whose clients must have ended. It can be repeated later, also from another host.
+/// A repetition replaces the earlier audit and the reads that failed, since servers may have returned meanwhile.
 pub async fn inspect_final_state(pool_path: &Path, history: &mut History, timeout: Duration) -> Result<()> {
     let pool = wait_for_connection(&PoolFile::load(pool_path)?, timeout).await?;
+    (history.audit, history.final_findings) = (None, Vec::new());
+    history.operations.retain(|operation| {
+        operation.id.get_client() != INSPECTOR_CLIENT || !matches!(operation.outcome, Outcome::Failed(_))
+    });
     let settle_result = pool.wait_until_settled(timeout, |_, _| {}).await;
-    let mut add_finding = |promise, description| history.findings.push(Violation { promise, description });
+    let mut add_finding = |promise, description| history.final_findings.push(Violation { promise, description });
     if let Err(error) = &settle_result {
         add_finding(Promise::Availability, format!("the pool did not settle: {error}"));
     }
@@ -70,8 +75,8 @@ async fn read_final_state(executor: &Executor, history: &mut History) -> Result<
     // This host's clock may not be the clients', so these operations get times just after all recorded ones.
     let times = history.operations.iter().flat_map(|operation| [operation.start_time, operation.end_time]);
     let mut time = times.filter(|&time| time != Timestamp::MAX).max().unwrap_or(0);
-    let clients = history.operations.iter().map(|operation| operation.id.get_client());
-    let mut sequence = clients.filter(|&client| client == INSPECTOR_CLIENT).count() as u32;
+    let ids = history.operations.iter().map(|operation| operation.id).filter(|id| id.get_client() == INSPECTOR_CLIENT);
+    let mut sequence = ids.map(|id| id.get_sequence() + 1).max().unwrap_or(0);
     let mut execute_action = async |action: Action| {
         let id = OperationId::new(INSPECTOR_CLIENT, sequence).context("the history has too many final reads")?;
         let outcome = executor.execute_action(id, &action).await;

@@ -19,7 +19,7 @@ use crate::history::{History, Operation, Promise, Violation};
 
 /// Returns every violation in `history`, those observed while it was recorded included.
 pub fn verify_history(history: &History) -> Vec<Violation> {
-    let mut violations = Violations(history.findings.clone());
+    let mut violations = Violations([&history.findings[..], &history.final_findings].concat());
     let uncertain_updates = order::verify_order(&history.operations, &mut violations);
     contents::verify_contents(&history.operations, UncertainUpdates::new(uncertain_updates), &mut violations);
     snapshots::verify_snapshots(&history.operations, &mut violations);

@@ -7,17 +7,25 @@ use crate::harness::{TestPool, Victim, choose_victim, wait_for_down_servers};
 const RUN_COUNT: usize = 5;
 
 #[tokio::test]
-#[ignore = "a measurement; run it on an idle machine with --nocapture"]
-async fn measure_resumption_after_a_crash_and_a_pause() {
-    for victim in [Victim::NonVoter, Victim::ServiceLeader] {
-        for is_pause in [false, true] {
-            let mut seconds = Vec::new();
-            for _ in 0..RUN_COUNT {
-                seconds.push(measure_longest_call(victim, is_pause).await);
-            }
-            seconds.sort_by(f64::total_cmp);
-            println!("{} of {victim:?}: {seconds:.2?} s", if is_pause { "SIGSTOP" } else { "SIGKILL" });
+#[ignore = "a measurement; run it alone on an idle machine, with --nocapture"]
+async fn measure_resumption_after_a_crash() {
+    print_longest_calls(false).await;
+}
+
+#[tokio::test]
+#[ignore = "a measurement; run it alone on an idle machine, with --nocapture"]
+async fn measure_resumption_after_a_pause() {
+    print_longest_calls(true).await;
+}
+
+async fn print_longest_calls(is_pause: bool) {
+    for victim in [Victim::ServiceLeader, Victim::NonVoter] {
+        let mut seconds = Vec::new();
+        for _ in 0..RUN_COUNT {
+            seconds.push(measure_longest_call(victim, is_pause).await);
         }
+        seconds.sort_by(f64::total_cmp);
+        println!("{} of {victim:?}: {seconds:.2?} s", if is_pause { "SIGSTOP" } else { "SIGKILL" });
     }
 }
 

@@ -1,10 +1,10 @@
 //! A local cluster with one byte array, a model of its contents, and an audit of its fragments.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochstore_checker::audit_container;
 use epochstore_client::{
     Array, ArrayDefinition, ContainerOptions, Pool, PoolFile, PoolStatus, ReadPosition, Selection, SessionOptions,
 };
@@ -14,7 +14,6 @@ use epochstore_protocol::{
     ChunkBox, ChunkRegion, Epoch, FragmentId, FragmentRequest, GroupReply, GroupRequest, Query, QueryResult, ReadEpoch,
     Result, StripeLocation, StripeScope,
 };
-use epochstore_stripe::verify_fragment;
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -126,17 +125,7 @@ impl TestPool {
     /// that the array has the expected contents.
     pub async fn settle_and_audit(&self) -> PoolStatus {
         let status = self.pool.wait_until_settled(TIMEOUT, |_, _| {}).await.unwrap();
-        let placement = self.pool.get_session().refresh_map().await.unwrap();
-        for (scope, stripe) in self.list_stripes().await {
-            let members = &placement.get_layout(scope.group).members;
-            assert!(stripe.holders.iter().all(|holder| members.contains(holder)), "{stripe:?} is not on {members:?}");
-            assert_eq!(stripe.holders.iter().collect::<BTreeSet<_>>().len(), stripe.shape.get_width());
-            let indexes = 0..stripe.holders.len() as u8;
-            let fragments = try_join_all(indexes.map(|index| self.fetch_fragment(scope, &stripe, index))).await;
-            for (index, stored) in (0..).zip(fragments.unwrap_or_else(|error| panic!("{stripe:?}: {error}"))) {
-                assert_eq!(verify_fragment(FragmentId { stripe: stripe.id, index }, &stored), Ok(stripe.shape));
-            }
-        }
+        audit_container(self.array.get_container(), &[]).await.unwrap();
         self.verify_contents().await;
         status
     }
