@@ -5,7 +5,8 @@
     bench/compare_python.py --pool DIR/pool.toml
 
 Each sample is one thread of a new process. The time of puts includes the flush. Gets wait for each piece: `get`
-allocates its result, and `get_into` reuses a buffer. `put_many` is one call with all pieces as separate extents.
+allocates its result, and `get_into` reuses a buffer. `put_many` is one call with all pieces as separate extents. CPU
+time is that of all the client's threads, and depends less on a busy host than elapsed time does.
 """
 
 from __future__ import annotations
@@ -16,6 +17,7 @@ import statistics
 import subprocess
 import time
 import uuid
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -36,6 +38,16 @@ class Case(NamedTuple):
     piece_count: int
 
 
+class Sample(NamedTuple):
+    elapsed_seconds: float
+    cpu_seconds: float
+
+
+def read_clocks(start: Sample | None = None) -> Sample:
+    elapsed_seconds, cpu_seconds = start or (0.0, 0.0)
+    return Sample(time.perf_counter() - elapsed_seconds, time.process_time() - cpu_seconds)
+
+
 CASES = [
     Case("put", 4 << 20, 128),
     Case("put_zero_copy", 4 << 20, 128),
@@ -50,48 +62,49 @@ CASES = [
 ]
 
 
-def time_puts(run: epochstore.Run, case: Case) -> float:
+def time_puts(run: epochstore.Run, case: Case) -> Sample:
     operation, piece_bytes, piece_count = case
     with run.begin_checkpoint(0) as checkpoint:
         variable = checkpoint.define("v", piece_bytes * piece_count * EXTENT_STRIDE, "u1")
         data = np.full(piece_bytes * (piece_count if operation == "put_many" else 1), FILL_BYTE, "u1")
-        start_time = time.perf_counter()
+        start_clocks = read_clocks()
         if operation == "put_many":
             variable.put_many(np.arange(piece_count) * piece_bytes * EXTENT_STRIDE, piece_bytes, data)
         else:
             for start in range(0, piece_bytes * piece_count, piece_bytes):
                 variable.put(slice(start, start + piece_bytes), data, zero_copy=operation == "put_zero_copy")
         checkpoint.flush()
-        return time.perf_counter() - start_time
+        return read_clocks(start_clocks)
 
 
-def time_gets(run: epochstore.Run, case: Case) -> float:
+def time_gets(run: epochstore.Run, case: Case) -> Sample:
     operation, piece_bytes, piece_count = case
     with run.open_checkpoint() as checkpoint:
         variable, buffer = checkpoint["v"], np.ones(piece_bytes, "u1")
-        start_time = time.perf_counter()
+        start_clocks = read_clocks()
         for start in range(0, piece_bytes * piece_count, piece_bytes):
             if operation == "get":
                 buffer = variable[start : start + piece_bytes]
             else:
                 variable.get_into(slice(start, start + piece_bytes), buffer)
-        seconds = time.perf_counter() - start_time
+        sample = read_clocks(start_clocks)
     assert (buffer == FILL_BYTE).all(), "the last piece has the wrong bytes"
-    return seconds
+    return sample
 
 
-def time_python(run: epochstore.Run, case: Case) -> float:
+def time_python(run: epochstore.Run, case: Case) -> Sample:
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
         return process.submit(time_puts if case.operation.startswith("put") else time_gets, run, case).result()
 
 
-def time_rust(run: epochstore.Run, case: Case) -> float:
-    return float(subprocess.check_output([str(BASELINE_PATH), run.pool.path, run.name, *map(str, case)]))
+def time_rust(run: epochstore.Run, case: Case) -> Sample:
+    output = subprocess.check_output([str(BASELINE_PATH), run.pool.path, run.name, *map(str, case)])
+    return Sample(*map(float, output.split()))
 
 
-def measure_case(pool: epochstore.Pool, case: Case, repeat_count: int) -> tuple[list[float], list[float]]:
-    """Return the seconds of Rust and of Python. The one that runs first changes with every repetition."""
-    samples: dict[object, list[float]] = {time_rust: [], time_python: []}
+def measure_case(pool: epochstore.Pool, case: Case, repeat_count: int) -> tuple[list[Sample], list[Sample]]:
+    """Return the samples of Rust and of Python. The one that runs first changes with every repetition."""
+    samples: dict[object, list[Sample]] = {time_rust: [], time_python: []}
     for index in range(repeat_count):
         run = pool.container(f"compare-python-{uuid.uuid4().hex}", create=True)
         try:
@@ -104,8 +117,14 @@ def measure_case(pool: epochstore.Pool, case: Case, repeat_count: int) -> tuple[
     return samples[time_rust], samples[time_python]
 
 
-def format_milliseconds(samples: list[float]) -> str:
+def format_milliseconds(samples: Sequence[float]) -> str:
     return f"{statistics.median(samples) * 1000:.0f} ({min(samples) * 1000:.0f}-{max(samples) * 1000:.0f})"
+
+
+def format_comparison(rust: Sequence[float], python: Sequence[float]) -> str:
+    """Return the median and the range of both, and Python's rate as a share of Rust's."""
+    ratio = statistics.median(rust) / statistics.median(python)
+    return f"{format_milliseconds(rust)} | {format_milliseconds(python)} | {ratio:.0%}"
 
 
 def main() -> None:
@@ -115,14 +134,13 @@ def main() -> None:
     parser.add_argument("--operation", action="append", choices=sorted({case.operation for case in CASES}))
     arguments = parser.parse_args()
     pool = epochstore.connect(arguments.pool)
-    print("| operation | pieces x bytes | Rust ms, median (range) | Python ms | Python's share of Rust's rate |")
-    print("|---|---|---|---|---|")
+    print("| operation | pieces x bytes | Rust ms | Python ms | ratio | Rust CPU ms | Python CPU ms | ratio |")
+    print("|---" * 8 + "|")
     for case in CASES:
         if case.operation in (arguments.operation or [case.operation]):
             rust, python = measure_case(pool, case, arguments.repeats)
-            times = f"{format_milliseconds(rust)} | {format_milliseconds(python)}"
-            share = statistics.median(rust) / statistics.median(python)
-            print(f"| {case.operation} | {case.piece_count} x {case.piece_bytes} | {times} | {share:.0%} |", flush=True)
+            columns = map(format_comparison, zip(*rust, strict=True), zip(*python, strict=True))
+            print(f"| {case.operation} | {case.piece_count} x {case.piece_bytes} | {' | '.join(columns)} |", flush=True)
 
 
 if __name__ == "__main__":

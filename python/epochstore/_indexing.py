@@ -5,45 +5,56 @@ No elements are copied here. A selection maps the array that the user sees to a 
 
 from __future__ import annotations
 
+import itertools
 import math
 import operator
 from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from epochstore.errors import InvalidArgumentError, InvalidIndexError
 
-_REVERSED = slice(None, None, -1)
-_WHOLE = slice(None)
+_BASIC_TYPES = frozenset([int, slice])
 
-
-class Hyperslab(NamedTuple):
-    """In each dimension, the first index, the count of indexes, and the positive distance between them."""
-
-    starts: Sequence[int]
-    counts: Sequence[int]
-    steps: Sequence[int]
+Hyperslab: TypeAlias = tuple[Sequence[int], Sequence[int], Sequence[int]]
+"""In each dimension, the first index, the count of indexes, and the positive distance between them."""
 
 
 class SlabSelection:
     """An index of integers, slices, `...` and `None`."""
 
     def __init__(self, items: list[Any]) -> None:
-        self.shape = tuple(1 if item is None else len(item) for item in items if not isinstance(item, int))
-        ranges = [range(item, item + 1) if isinstance(item, int) else item for item in items if item is not None]
-        self.hyperslab = Hyperslab(
-            [min(indexes[0], indexes[-1]) if indexes else 0 for indexes in ranges],
-            [len(indexes) for indexes in ranges],
-            [abs(indexes.step) if len(indexes) > 1 else 1 for indexes in ranges],
-        )
-        self._directions = tuple(_REVERSED if indexes.step < 0 else _WHOLE for indexes in ranges)
+        # This runs for every small put and get, so it makes one pass.
+        starts: list[int] = []
+        shape, counts, steps = [], [], []
+        self._reversed_axes: tuple[int, ...] = ()
+        for item in items:
+            if item is None:
+                shape.append(1)
+                continue
+            if isinstance(item, int):
+                start, count, step = item, 1, 1
+            else:
+                start, count, step = item.start, len(item), item.step
+                shape.append(count)
+                if count <= 1:
+                    start, step = start * count, 1
+                elif step < 0:
+                    start, step = item[-1], -step
+                    self._reversed_axes += (len(starts),)
+            starts.append(start)
+            counts.append(count)
+            steps.append(step)
+        self.shape = tuple(shape)
+        self.hyperslab: Hyperslab = (starts, counts, steps)
 
     def view_hyperslab(self, array: NDArray[Any]) -> NDArray[Any]:
         """Return a view of `array`, which has `self.shape`, in the hyperslab's order and with at least 1 dimension."""
         # Adding or removing dimensions of length 1 never copies.
-        return array.reshape(self.hyperslab.counts or 1)[self._directions]
+        view = array.reshape(self.hyperslab[1] or 1)
+        return np.flip(view, self._reversed_axes) if self._reversed_axes else view
 
 
 class BoxSelection:
@@ -97,7 +108,14 @@ class BoxSelection:
 
 def parse_key(key: Any, shape: tuple[int, ...]) -> SlabSelection | BoxSelection:
     """Check `key` against `shape`, with NumPy's rules."""
-    parts = [_convert_part(part) for part in (key if isinstance(key, tuple) else (key,))]
+    parts = key if isinstance(key, tuple) else (key,)
+    if len(parts) > len(shape) or not _BASIC_TYPES.issuperset(map(type, parts)):
+        return _parse_general_key([_convert_part(part) for part in parts], shape)
+    # Most keys need none of the general rules. See journal/python-binding.md.
+    return SlabSelection([*map(_resolve_basic_part, parts, itertools.count(), shape), *map(range, shape[len(parts) :])])
+
+
+def _parse_general_key(parts: list[Any], shape: tuple[int, ...]) -> SlabSelection | BoxSelection:
     indexed_count = sum(_count_dimensions(part) for part in parts)
     ellipsis_count = sum(part is Ellipsis for part in parts)
     if indexed_count > len(shape):
@@ -155,7 +173,7 @@ def build_boxes(starts: ArrayLike, counts: ArrayLike, shape: tuple[int, ...]) ->
 
 def iter_hyperslabs(boxes: NDArray[np.uint64]) -> Iterator[Hyperslab]:
     """Yield each of `boxes` as a hyperslab."""
-    return (Hyperslab(start, count, [1] * len(start)) for start, count in boxes.tolist())
+    return ((start, count, [1] * len(start)) for start, count in boxes.tolist())
 
 
 def _convert_part(part: Any) -> Any:
@@ -187,14 +205,8 @@ def _resolve_part(part: Any, dimension: int, lengths: tuple[int, ...]) -> list[A
         return [None]
     if part is Ellipsis:
         return [range(length) for length in lengths]
-    if isinstance(part, slice):
-        try:
-            return [range(*part.indices(lengths[0]))]
-        except (TypeError, ValueError) as error:
-            raise InvalidIndexError(f"{part} in dimension {dimension}: {error}") from error
-    if isinstance(part, int):
-        _check_bounds(part, dimension, lengths[0])
-        return [part % lengths[0]]
+    if isinstance(part, int | slice):
+        return [_resolve_basic_part(part, dimension, lengths[0])]
     if part.dtype.kind == "b":
         if part.shape != lengths:
             raise InvalidIndexError(f"the mask at dimension {dimension} has shape {part.shape}, not {lengths}")
@@ -204,6 +216,16 @@ def _resolve_part(part: Any, dimension: int, lengths: tuple[int, ...]) -> list[A
         _check_bounds(int(part.max()), dimension, lengths[0])
     indexes = part.astype(np.int64)
     return [np.where(indexes < 0, indexes + lengths[0], indexes)]
+
+
+def _resolve_basic_part(part: int | slice, dimension: int, length: int) -> int | range:
+    if isinstance(part, int):
+        _check_bounds(part, dimension, length)
+        return part % length
+    try:
+        return range(*part.indices(length))
+    except (TypeError, ValueError) as error:
+        raise InvalidIndexError(f"{part} in dimension {dimension}: {error}") from error
 
 
 def _check_bounds(index: int, dimension: int, length: int) -> None:

@@ -214,7 +214,7 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
         if bounds_bytes > min(len(boxes) * _BOUNDING_BYTES_PER_BOX, _BOUNDING_BYTES_MAX):
             return selection.view_result(self._read_boxes(boxes))
         bounds = np.empty(bounds_count, self.dtype)
-        self._read_hyperslab(Hyperslab(bounds_start.tolist(), bounds_count, [1] * self.ndim), bounds)
+        self._read_hyperslab((bounds_start.tolist(), bounds_count, [1] * self.ndim), bounds)
         windows = np.lib.stride_tricks.sliding_window_view(bounds, count.tolist())
         return selection.view_result(windows[tuple((starts - bounds_start).T)])
 

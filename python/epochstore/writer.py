@@ -299,7 +299,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
             raise InvalidArgumentError(f"{selected_count} elements are selected, but values has {len(elements)}")
         texts = iter(elements)
         for hyperslab in iter_hyperslabs(boxes):
-            target.put_strings(hyperslab, list(itertools.islice(texts, math.prod(hyperslab.counts))))
+            target.put_strings(hyperslab, list(itertools.islice(texts, math.prod(hyperslab[1]))))
 
 
 def _is_shared(converted: NDArray[Any], values: ArrayLike) -> bool:

@@ -16,7 +16,7 @@ use crate::runtime::{ProcessLocal, block_on};
 
 /// The first field of the header. It determines `PART_BYTES`.
 const FORMAT_VERSION: u8 = 1;
-/// `journal/python-binding.md` has the measurements.
+/// The unit of a range read. Each part costs an index entry. See `journal/python-binding.md`.
 const PART_BYTES: usize = 256 << 10;
 /// The akey of a part is its index, in 8 big-endian bytes.
 const HEADER_AKEY: &[u8] = b"header";

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 use crate::convert::{InfoTuple, convert_error, export_info};
 
-/// Upper bound of the runtime's threads. `journal/python-binding.md` has the measurements.
+/// Upper bound of the runtime's threads. A host often runs one Python process per core, so each must stay small.
 const WORKER_COUNT_MAX: usize = 4;
 /// How often a blocked call runs Python's signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
