@@ -12,6 +12,7 @@ use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::{Credential, PoolFile};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::array::SharedFetches;
 use crate::coalescer::Coalescer;
 use crate::directory::DirectoryLookups;
 use crate::support::{RetryTimer, draw_token, reject_reply, run_requests, validate_name};
@@ -31,6 +32,7 @@ pub(crate) struct SharedPool {
     pub(crate) credential: Credential,
     pub(crate) group_count: u16,
     pub(crate) directory_lookups: DirectoryLookups,
+    pub(crate) fetches: SharedFetches,
     container_lookups: Coalescer<ContainerKey, Arc<ContainerRecord>>,
     gather_budget: Semaphore,
 }
@@ -57,6 +59,7 @@ impl Pool {
             credential,
             group_count,
             directory_lookups: DirectoryLookups::default(),
+            fetches: SharedFetches::default(),
             container_lookups: Coalescer::default(),
             gather_budget: Semaphore::new(GATHER_BYTES_MAX as usize),
         };

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{Result, Span};
+use epochstore_protocol::{Result, Span, StripeLocation, StripeScope};
+use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
 
 use super::lookup::{StoredPiece, StripeRead};
@@ -23,14 +24,18 @@ pub(super) trait Sink {
 }
 
 /// Verified bytes of a stripe's payload with their offsets, in ascending order.
+#[derive(Clone)]
 pub(super) struct Fetched(Vec<(u64, Bytes)>);
 
 impl StripeRead {
     pub(super) async fn fetch(&self, container: &Container) -> Result<Fetched> {
         let ranges = plan_ranges(&self.parts);
-        let results =
-            container.get_session().read_stripe(container.get_scope(self.group), &self.location, &ranges).await?;
-        Fetched::new(&ranges, results)
+        let (session, scope) = (container.get_session(), container.get_scope(self.group));
+        // Neighbours in one dimension share at most one block, which is not worth the bookkeeping.
+        if self.parts[0].piece.region.bounds.0.len() == 1 {
+            return Fetched::load(session, scope, &self.location, &ranges).await;
+        }
+        container.get_pool().shared.fetches.fetch_ranges(session, scope, &self.location, &ranges).await
     }
 }
 
@@ -58,6 +63,23 @@ fn append_range(ranges: &mut Vec<Span>, next: Span) {
 }
 
 impl Fetched {
+    /// Reads ascending, disjoint `ranges`.
+    pub(super) async fn load(
+        session: &Session,
+        scope: StripeScope,
+        location: &StripeLocation,
+        ranges: &[Span],
+    ) -> Result<Self> {
+        Self::new(ranges, session.read_stripe(scope, location, ranges).await?)
+    }
+
+    /// Combines fetches of disjoint ranges of one stripe.
+    pub(super) fn merge(parts: Vec<Self>) -> Self {
+        let mut located: Vec<_> = parts.into_iter().flat_map(|part| part.0).collect();
+        located.sort_by_key(|(offset, _)| *offset);
+        Self(located)
+    }
+
     fn new(ranges: &[Span], results: Vec<Vec<Bytes>>) -> Result<Self> {
         let lengths = results.iter().map(|buffers| buffers.iter().map(Bytes::len).sum::<usize>());
         if !lengths.eq(ranges.iter().map(|range| range.length as usize)) {

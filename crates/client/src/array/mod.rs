@@ -9,6 +9,7 @@ mod lookup;
 mod pieces;
 mod read;
 mod selection;
+mod sharing;
 mod write;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ pub use self::definition::{ArrayDefinition, DEFAULT_CHUNK_BYTES};
 use self::pieces::{Piece, cut_selections};
 pub use self::read::{ReadSummary, Segment};
 pub use self::selection::{Coordinates, Selection};
+pub(crate) use self::sharing::SharedFetches;
 pub(crate) use self::write::ArrayWrite;
 use crate::directory::{ArrayRecord, DirectoryEntry};
 use crate::{Container, Versioned};
