@@ -8,17 +8,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochstore_client::{Container, Error, KeyRange, Object, ReadPosition, Result, Snapshot};
+use epochstore_client::{Container, Epoch, Error, KeyRange, Object, ReadPosition, Result, Snapshot};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockReadGuard;
 
-use crate::names::{ATTEMPTS_DKEY, AttemptId, CHECKPOINT_PREFIX, INCREMENTAL_PREFIX, SETTINGS_DKEY, WRITER_DKEY_COUNT};
+use crate::names::{
+    ATTEMPTS_DKEY, AttemptId, CHECKPOINT_PREFIX, INCREMENTAL_PREFIX, SETTINGS_DKEY, WRITER_DKEY_COUNT, draw_random_id,
+};
 use crate::record::{decode_record, encode_record, open_run_object, read_records};
+use crate::run::index_checkpoints;
 use crate::{CheckpointInfo, CheckpointSelector, CheckpointWriter, Run};
 
 /// The lifetime of the snapshot that a commit verifies before it gives it a permanent name.
 const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
+/// Holds the id of the job that began an attempt last. Its epoch is that attempt's serial number.
+const LAST_BEGIN_AKEY: &[u8] = b"last_begin";
 /// This many of the latest abandoned attempts stay listed.
 const ABANDONED_COUNT_MAX: usize = 64;
 
@@ -34,11 +39,23 @@ enum AttemptStatus {
     Open,
     Abandoned,
     Reclaimed,
+    /// Open, and begun while another attempt was open. The incremental arrays in its snapshot belong to that one.
+    OpenOverlapping,
+    /// Complete, but late writes may have to be removed. Its snapshot lists it for as long as that exists.
+    Committed,
+}
+
+impl AttemptRecord {
+    pub(crate) fn is_committed(&self) -> bool {
+        self.status == AttemptStatus::Committed
+    }
 }
 
 /// What a [`Run`] knows about the attempts that it began.
 #[derive(Default)]
 pub(crate) struct JobState {
+    /// The random id that this job stores with each beginning, and the epoch at which it last did.
+    last_begin: Option<(u64, Epoch)>,
     /// The write fence that this job has raised. `None` before its first attempt.
     fence: Option<u64>,
     /// The serial numbers of the attempts that can still commit.
@@ -61,6 +78,10 @@ impl Run {
     /// their writes fail with [`Error::Fenced`]. A step may repeat. Incremental variables continue from `base`.
     pub async fn begin_checkpoint(&self, step: i64, base: CheckpointSelector) -> Result<CheckpointWriter> {
         let _begin_guard = self.shared.begin_lock.lock().await;
+        if base != CheckpointSelector::Latest {
+            // A mistyped base must not fence the job that is running.
+            self.find_checkpoint(base).await?;
+        }
         let has_incremental = !self.list_array_names(INCREMENTAL_PREFIX, &ReadPosition::Latest).await?.is_empty();
         if has_incremental {
             // Two attempts cannot share the incremental arrays, so commits in progress end first.
@@ -75,10 +96,7 @@ impl Run {
                 "step {step} cannot begin: the run has incremental variables, so commit or abort the open checkpoint"
             )));
         }
-        let container =
-            fence.map_or_else(|| self.get_container().clone(), |token| self.get_container().with_fence_token(token));
-        let epoch = open_run_object(&container).put(SETTINGS_DKEY.as_bytes(), b"last_begin", "").await?;
-        let attempt = AttemptId { serial: epoch.0, step };
+        let attempt = AttemptId { serial: self.draw_serial().await?, step };
         self.shared.job.lock().open_serials.insert(attempt.serial);
         let ownership = Ownership { run: self.clone(), attempt, is_exclusive };
 
@@ -93,8 +111,45 @@ impl Run {
         if is_exclusive {
             self.restore_incremental_arrays(&container, base).await?;
         }
-        store_record(&object, attempt, AttemptStatus::Open).await?;
+        let status = if is_exclusive { AttemptStatus::Open } else { AttemptStatus::OpenOverlapping };
+        store_record(&object, attempt, status).await?;
         Ok(CheckpointWriter::new(self.get_container(), attempt, is_exclusive, Some(ownership)))
+    }
+
+    /// Returns a new serial number, unless another job has drawn one since this job took the run over.
+    ///
+    /// The fence alone is not enough: between a new job's draw and its raising of the fence, an old job would draw a
+    /// higher number, and both would write to the incremental arrays.
+    async fn draw_serial(&self) -> Result<u64> {
+        let (object, dkey) = (open_run_object(self.get_container()), SETTINGS_DKEY.as_bytes());
+        let (fence, last_begin) = {
+            let job = self.shared.job.lock();
+            (job.fence, job.last_begin)
+        };
+        let job_id = last_begin.map_or_else(draw_random_id, |(job_id, _)| Ok(job_id))?;
+        let value = job_id.to_le_bytes().to_vec();
+        let epoch = match fence.zip(last_begin) {
+            None => object.put(dkey, LAST_BEGIN_AKEY, value).await?,
+            // A condition fails only after another job's draw or a rollback, which the next read sees.
+            Some((token, (_, own_epoch))) => loop {
+                let stored = object.get(dkey, LAST_BEGIN_AKEY, &ReadPosition::Latest).await?.value;
+                if let Some(stored) = stored.as_ref().filter(|stored| stored.value != value) {
+                    return Err(Error::Fenced { token, fence: stored.epoch.0 });
+                }
+                let stored_epoch = stored.map(|stored| stored.epoch);
+                if stored_epoch != Some(own_epoch) {
+                    // A rollback may have changed the incremental arrays.
+                    self.shared.job.lock().incremental_base = None;
+                }
+                let fenced_object = open_run_object(&self.get_container().with_fence_token(token));
+                match fenced_object.put_if(dkey, LAST_BEGIN_AKEY, stored_epoch, value.clone()).await {
+                    Err(Error::ConditionFailed(_)) => {}
+                    result => break result?,
+                }
+            },
+        };
+        self.shared.job.lock().last_begin = Some((job_id, epoch));
+        Ok(epoch.0)
     }
 
     fn is_leftover(&self, record: &AttemptRecord) -> bool {
@@ -118,15 +173,39 @@ impl Run {
 
     async fn reclaim_leftovers(&self, object: &Object) -> Result<()> {
         let records = load_attempt_records(object).await?;
-        for record in records.iter().filter(|record| self.is_leftover(record)) {
-            abandon_attempt(object, record.attempt).await?;
+        let leftovers: Vec<_> = records.iter().filter(|record| self.is_leftover(record)).collect();
+        // Listed after the choice of leftovers, so that it includes those of this job that committed meanwhile.
+        let complete = index_checkpoints(&self.get_container().list_snapshots().await?);
+        for record in leftovers {
+            self.remove_attempt(
+                object,
+                record.attempt,
+                record.is_committed() || complete.contains_key(&record.attempt),
+            )
+            .await?;
         }
         for record in
             records.iter().rev().skip(ABANDONED_COUNT_MAX).filter(|old| old.status == AttemptStatus::Reclaimed)
         {
-            object.punch_akey(ATTEMPTS_DKEY.as_bytes(), record.attempt.format_key().as_bytes()).await?;
+            remove_record(object, record.attempt).await?;
         }
         Ok(())
+    }
+
+    /// Removes an attempt's data from the latest state. While an older open attempt keeps the fence from refusing late
+    /// writes, the attempt stays a leftover, so that a later beginning removes those too.
+    async fn remove_attempt(&self, object: &Object, attempt: AttemptId, is_complete: bool) -> Result<()> {
+        let is_fenced = self.shared.job.lock().fence.is_none_or(|fence| fence > attempt.serial);
+        if !is_complete {
+            store_record(object, attempt, AttemptStatus::Abandoned).await?;
+        }
+        remove_attempt_data(object, attempt).await?;
+        match (is_fenced, is_complete) {
+            (false, false) => Ok(()),
+            (false, true) => store_record(object, attempt, AttemptStatus::Committed).await,
+            (true, false) => store_record(object, attempt, AttemptStatus::Reclaimed).await,
+            (true, true) => remove_record(object, attempt).await,
+        }
     }
 
     /// Makes the incremental arrays equal to those of `base`, or removes them if the run has no checkpoint.
@@ -140,8 +219,11 @@ impl Run {
             return Ok(());
         }
         let mut base_names = Vec::new();
-        if let Some((_, snapshot)) = &base {
-            base_names = self.list_array_names(INCREMENTAL_PREFIX, &ReadPosition::Epoch(snapshot.epoch)).await?;
+        if let Some((attempt, snapshot)) = &base {
+            let position = ReadPosition::Epoch(snapshot.epoch);
+            if load_status(&open_run_object(container), *attempt, &position).await? == Some(AttemptStatus::Open) {
+                base_names = self.list_array_names(INCREMENTAL_PREFIX, &position).await?;
+            }
             if !base_names.is_empty() {
                 container.roll_back_arrays(&snapshot.name, &base_names).await?;
             }
@@ -191,13 +273,12 @@ impl Ownership {
         self.release();
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let object = open_run_object(container);
-        let key = self.attempt.format_key();
-        if object.get(ATTEMPTS_DKEY.as_bytes(), key.as_bytes(), &ReadPosition::Latest).await?.value.is_none() {
+        if load_status(&object, self.attempt, &ReadPosition::Latest).await?.is_none() {
             return Ok(());
         }
         match self.run.advance_fence(serial, serial + 1).await {
             // A later attempt or job has raised the fence further.
-            Ok(()) | Err(Error::Fenced { .. }) => abandon_attempt(&object, self.attempt).await,
+            Ok(()) | Err(Error::Fenced { .. }) => self.run.remove_attempt(&object, self.attempt, false).await,
             Err(error) => Err(error),
         }
     }
@@ -221,15 +302,14 @@ impl Ownership {
     /// Checks that, at `position`, the attempt is open and no rank has unflushed puts.
     async fn verify_candidate(&self, position: &ReadPosition) -> Result<()> {
         let (object, step) = (open_run_object(self.run.get_container()), self.attempt.step);
-        let (key, range) = (self.attempt.format_key(), KeyRange::default());
+        let range = KeyRange::default();
         let list_writers =
             async |index| object.list_akeys(self.attempt.format_writer_dkey(index).as_bytes(), &range, position).await;
-        let (record, pages) = tokio::try_join!(
-            object.get(ATTEMPTS_DKEY.as_bytes(), key.as_bytes(), position),
+        let (status, pages) = tokio::try_join!(
+            load_status(&object, self.attempt, position),
             try_join_all((0..WRITER_DKEY_COUNT).map(list_writers)),
         )?;
-        let record = record.value.map(|stored| decode_record::<AttemptRecord>(&stored.value)).transpose()?;
-        if record.is_none_or(|record| record.status != AttemptStatus::Open) {
+        if !matches!(status, Some(AttemptStatus::Open | AttemptStatus::OpenOverlapping)) {
             return Err(Error::ConditionFailed(format!(
                 "step {step} cannot commit: a newer job or a rollback ended it"
             )));
@@ -243,9 +323,7 @@ impl Ownership {
     }
 
     async fn clean_up(&self) -> Result<()> {
-        let object = open_run_object(self.run.get_container());
-        remove_attempt_data(&object, self.attempt).await?;
-        object.punch_akey(ATTEMPTS_DKEY.as_bytes(), self.attempt.format_key().as_bytes()).await?;
+        self.run.remove_attempt(&open_run_object(self.run.get_container()), self.attempt, true).await?;
         self.run.apply_retention().await
     }
 
@@ -271,11 +349,13 @@ async fn store_record(object: &Object, attempt: AttemptId, status: AttemptStatus
     object.put(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), record).await.map(drop)
 }
 
-/// Removes an attempt's data from the latest state. If it did commit, its snapshot keeps the data and lists it.
-async fn abandon_attempt(object: &Object, attempt: AttemptId) -> Result<()> {
-    store_record(object, attempt, AttemptStatus::Abandoned).await?;
-    remove_attempt_data(object, attempt).await?;
-    store_record(object, attempt, AttemptStatus::Reclaimed).await
+async fn load_status(object: &Object, attempt: AttemptId, position: &ReadPosition) -> Result<Option<AttemptStatus>> {
+    let stored = object.get(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), position).await?.value;
+    stored.map(|stored| Ok(decode_record::<AttemptRecord>(&stored.value)?.status)).transpose()
+}
+
+async fn remove_record(object: &Object, attempt: AttemptId) -> Result<()> {
+    object.punch_akey(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes()).await.map(drop)
 }
 
 async fn remove_attempt_data(object: &Object, attempt: AttemptId) -> Result<()> {

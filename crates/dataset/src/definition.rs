@@ -1,6 +1,6 @@
 //! The immutable properties of a variable.
 
-use epochstore_client::{ArrayDefinition, Error, Result, Selection};
+use epochstore_client::{ArrayDefinition, DEFAULT_CHUNK_BYTES, Error, Result, Selection};
 use serde::{Deserialize, Serialize};
 
 use crate::DataType;
@@ -8,6 +8,8 @@ use crate::record::{decode_record, encode_record};
 
 /// Upper bound of an element's size, which keeps the fill value and every slab small.
 const ELEMENT_BYTES_MAX: u32 = 1 << 20;
+/// Upper bound of a default chunk of several dimensions, which is also a parallel reader's unit of work.
+const LARGE_CHUNK_BYTES: u64 = 128 << 20;
 
 /// The immutable properties of a variable. Every rank that defines it must give the same ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,19 +72,26 @@ impl VariableDefinition {
     }
 
     /// Returns the definition of the array, which carries this one as its metadata. A scalar is an array of length 1.
-    pub(crate) fn build_array_definition(&self, name: &str) -> Result<ArrayDefinition> {
+    ///
+    /// A block of several dimensions costs a stripe and a commit part in each chunk that it touches. So default chunks
+    /// grow for as long as there is one for each of `server_count` servers. See `journal/block-checkpoints.md`.
+    pub(crate) fn build_array_definition(&self, name: &str, server_count: usize) -> Result<ArrayDefinition> {
         self.validate(name)?;
         let shape = if self.shape.is_empty() { &[1] } else { &self.shape[..] };
         let mut definition = ArrayDefinition::new(shape, self.data_type.get_element_bytes())?;
         if let Some(chunk_shape) = self.chunk_shape.as_ref().filter(|chunk_shape| !chunk_shape.is_empty()) {
             definition = definition.with_chunk_shape(chunk_shape)?;
+        } else if shape.len() > 1 {
+            let byte_count = self.select_all().get_element_count().saturating_mul(self.get_element_bytes() as u64);
+            let server_share = byte_count / server_count.max(1) as u64;
+            definition = definition.with_chunk_bytes(server_share.clamp(DEFAULT_CHUNK_BYTES, LARGE_CHUNK_BYTES))?;
         }
         Ok(definition.with_metadata(encode_record(self)))
     }
 
     pub(crate) fn from_array_definition(name: &str, array_definition: &ArrayDefinition) -> Result<Self> {
         let definition: Self = decode_record(array_definition.get_metadata())?;
-        let expected = definition.build_array_definition(name)?;
+        let expected = definition.build_array_definition(name, 1)?;
         let layout = |array: &ArrayDefinition| (array.get_shape().to_vec(), array.get_element_bytes());
         if layout(&expected) != layout(array_definition) {
             return Err(Error::Malformed(format!(

@@ -4,6 +4,8 @@ use epochstore_client::{Coordinates, Error, Result, Selection};
 
 /// Upper bound of the bytes that one put or get copies at once.
 pub(crate) const SLAB_BYTES_MAX: u64 = 32 << 20;
+/// Upper bound of the boxes that one write or lookup has after cutting at chunks, which keeps it within the message limit.
+pub(crate) const PIECE_COUNT_MAX: u64 = 65_536;
 
 /// In each dimension, `count` indexes from `start`, `step` apart. A scalar's hyperslab has no dimensions.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,7 +24,7 @@ impl From<Selection> for Hyperslab {
     }
 }
 
-/// A part of a hyperslab whose elements are consecutive in the hyperslab's row-major order.
+/// A part of a hyperslab.
 #[derive(Clone, Debug)]
 pub(crate) struct Slab {
     /// The position of the part's first element in the whole hyperslab.
@@ -72,17 +74,49 @@ impl Hyperslab {
             while let Some(dimension) = slab.part.count.iter().position(|&count| count > 1)
                 && !is_accepted(&slab.part)
             {
-                let first_count = slab.part.count[dimension] / 2;
-                let mut second = slab.clone();
-                second.origin[dimension] += first_count;
-                second.part.start[dimension] += first_count * slab.part.step[dimension];
-                second.part.count[dimension] -= first_count;
-                stack.push(second);
-                slab.part.count[dimension] = first_count;
+                stack.push(slab.split_off(dimension, slab.part.count[dimension] / 2));
             }
             Some(slab)
         })
     }
+}
+
+impl Slab {
+    /// Cuts this dense slab at the chunk boundaries.
+    pub(crate) fn split_at_chunks(self, chunk_shape: &[u64]) -> Vec<Self> {
+        let dimension_count = self.origin.len();
+        let (mut slabs, mut index) = (vec![self], 0);
+        while index < slabs.len() {
+            for (dimension, chunk_length) in chunk_shape[..dimension_count].iter().enumerate() {
+                let slab = &mut slabs[index];
+                let first_count = chunk_length - slab.part.start[dimension] % chunk_length;
+                if first_count < slab.part.count[dimension] {
+                    let second = slab.split_off(dimension, first_count);
+                    slabs.push(second);
+                }
+            }
+            index += 1;
+        }
+        slabs
+    }
+
+    /// Keeps `first_count` indexes of `dimension`, and returns the slab of the others.
+    fn split_off(&mut self, dimension: usize, first_count: u64) -> Self {
+        let mut second = self.clone();
+        second.origin[dimension] += first_count;
+        second.part.start[dimension] += first_count * self.part.step[dimension];
+        second.part.count[dimension] -= first_count;
+        self.part.count[dimension] = first_count;
+        second
+    }
+}
+
+/// Returns how many chunks a valid, non-empty box touches.
+pub(crate) fn count_chunks(Selection { start, count }: &Selection, chunk_shape: &[u64]) -> u64 {
+    let dimensions = start.iter().zip(count).zip(chunk_shape);
+    dimensions
+        .map(|((start, count), length)| (start + count - 1) / length - start / length + 1)
+        .fold(1, u64::saturating_mul)
 }
 
 /// Maps the selection of a scalar to the only element of its array, and leaves others as they are.

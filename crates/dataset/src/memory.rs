@@ -86,9 +86,12 @@ impl Strides {
         (outer_count == 0).then(|| self.offset..self.offset + run_bytes)
     }
 
-    /// Appends `count` elements of `buffer` to `output`, in row-major order.
-    pub(crate) fn gather(&self, count: &[u64], buffer: &[u8], output: &mut Vec<u8>) {
-        self.visit_runs(count, |offset, length| output.extend_from_slice(&buffer[offset..][..length]));
+    /// Stores `count` elements of `buffer` at the start of `output`, in row-major order, and advances `output`.
+    pub(crate) fn gather(&self, count: &[u64], buffer: &[u8], output: &mut &mut [u8]) {
+        self.visit_runs(count, |offset, length| {
+            let run = output.split_off_mut(..length).expect("the output has room for all elements");
+            run.copy_from_slice(&buffer[offset..][..length]);
+        });
     }
 
     /// Stores `count` row-major elements of `input` in `buffer`.
@@ -146,8 +149,10 @@ mod tests {
     use super::*;
 
     fn gather(layout: MemoryLayout, count: &[u64]) -> Result<Vec<u8>> {
-        let (buffer, mut output) = (Vec::from_iter(0..12), Vec::new());
-        layout.resolve(count, 1, buffer.len())?.gather(count, &buffer, &mut output);
+        let buffer = Vec::from_iter(0..12);
+        let strides = layout.resolve(count, 1, buffer.len())?;
+        let mut output = vec![0; count.iter().product::<u64>() as usize];
+        strides.gather(count, &buffer, &mut &mut output[..]);
         Ok(output)
     }
 

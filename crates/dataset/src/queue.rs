@@ -2,15 +2,17 @@
 //!
 //! A put returns once its bytes are queued. To keep a process that then dies from leaving holes in a complete
 //! checkpoint, the queue is registered in the pool from its first put to its next successful flush, and a commit is
-//! refused while any registration exists.
+//! refused while any registration exists. A put that fails or is cancelled after its arguments were accepted may be
+//! missing in part, so it fails every later flush.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use epochstore_client::{Array, Error, Object, ObjectId, Result, Selection};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, RwLock, RwLockReadGuard, Semaphore, oneshot, watch};
 
 use crate::names::{AttemptId, draw_random_id};
 
@@ -23,8 +25,9 @@ pub(crate) struct PutQueue {
     object: Object,
     attempt: AttemptId,
     budget: Arc<Semaphore>,
-    /// A put holds this for reading while it enters the queue, so that a flush cannot unregister in between.
+    /// A put holds this for reading until all its parts are queued, so that a flush sees all of them or none.
     registration: RwLock<Registration>,
+    is_closed: AtomicBool,
     state: Mutex<QueueState>,
 }
 
@@ -52,6 +55,15 @@ struct PendingPut {
     completion: watch::Receiver<()>,
 }
 
+/// Makes the queue fail if it is dropped without a result, by a cancellation or a panic.
+struct FailureGuard(Option<Arc<PutQueue>>);
+
+/// Data that tells when its last reference has been dropped.
+struct TrackedData {
+    data: Bytes,
+    _on_release: oneshot::Sender<()>,
+}
+
 impl PutQueue {
     pub(crate) fn new(object: Object, attempt: AttemptId) -> Self {
         Self {
@@ -59,6 +71,7 @@ impl PutQueue {
             attempt,
             budget: Arc::new(Semaphore::new(COPY_BYTES_MAX)),
             registration: RwLock::default(),
+            is_closed: AtomicBool::new(false),
             state: Mutex::default(),
         }
     }
@@ -69,19 +82,46 @@ impl PutQueue {
         self.budget.clone().acquire_many_owned(permit_count).await.expect("the budget is never closed")
     }
 
-    /// Registers the queue if need be, and starts a write of non-empty `selections`.
-    pub(crate) async fn enqueue_put(
+    /// Refuses puts from now on. Those in progress continue.
+    pub(crate) fn close(&self) {
+        self.is_closed.store(true, Ordering::SeqCst);
+    }
+
+    pub(crate) fn check_open(&self) -> Result<()> {
+        match self.is_closed.load(Ordering::SeqCst) {
+            false => Ok(()),
+            true => Err(Error::InvalidArgument(format!(
+                "the attempt at step {} was already committed or aborted",
+                self.attempt.step
+            ))),
+        }
+    }
+
+    /// Runs `start_writes`, which queues the parts of one put. A synchronous put then waits for them, and so needs no
+    /// registration.
+    pub(crate) async fn run_put(
         self: &Arc<Self>,
-        array: &Array,
-        selections: Vec<Selection>,
-        data: Bytes,
-        permit: OwnedSemaphorePermit,
+        is_synchronous: bool,
+        start_writes: impl Future<Output = Result<()>>,
     ) -> Result<()> {
+        let guard = FailureGuard(Some(self.clone()));
+        let (registration, result) = match self.lock_registration(!is_synchronous).await {
+            Ok(None) => return guard.record_result(Ok(())).and(self.check_open()),
+            Ok(registration) => (registration, start_writes.await),
+            Err(error) => (None, Err(error)),
+        };
+        guard.record_result(result)?;
+        drop(registration);
+        if is_synchronous { self.wait_for_writes().await } else { Ok(()) }
+    }
+
+    /// Returns `None` if the queue is closed. That is checked under the lock, so the flush of a commit misses no put.
+    async fn lock_registration(&self, must_register: bool) -> Result<Option<RwLockReadGuard<'_, Registration>>> {
         let mut registration = self.registration.read().await;
-        if registration.current.is_none() {
+        if must_register && registration.current.is_none() {
             drop(registration);
             let mut guard = self.registration.write().await;
-            if guard.current.is_none() {
+            if guard.current.is_none() && self.check_open().is_ok() {
                 let writer = draw_random_id()?;
                 guard.possible.push(writer);
                 self.object.put(self.attempt.format_writer_dkey(writer).as_bytes(), &writer.to_be_bytes(), "").await?;
@@ -89,12 +129,10 @@ impl PutQueue {
             }
             registration = guard.downgrade();
         }
-        let result = self.start_write(array, selections, data, permit);
-        drop(registration);
-        result
+        Ok(self.check_open().is_ok().then_some(registration))
     }
 
-    /// Starts a write that runs after the overlapping ones before it.
+    /// Starts a write of non-empty `selections` that runs after the overlapping ones before it.
     pub(crate) fn start_write(
         self: &Arc<Self>,
         array: &Array,
@@ -113,39 +151,73 @@ impl PutQueue {
         state.pending.insert(sequence, put);
         drop(state);
 
-        let (queue, array) = (self.clone(), array.clone());
+        let (queue, array, guard) = (self.clone(), array.clone(), FailureGuard(Some(self.clone())));
+        // Owned by the task in this order, so that a failure is recorded before the completion is signalled.
+        let signals = (guard, done);
         tokio::spawn(async move {
+            let signals = signals;
             wait_for_all(predecessors).await;
-            let result = array.write_many(&selections, data).await;
-            let mut state = queue.state.lock();
-            state.pending.remove(&sequence);
-            state.error = state.error.take().or(result.err());
-            drop((state, permit, done));
+            let (_on_release, released) = oneshot::channel();
+            let result = array.write_many(&selections, Bytes::from_owner(TrackedData { data, _on_release })).await;
+            // A connection to a silent server can hold a partly sent frame until it is closed. After the timeout that
+            // frame is worthless: only the kernel reads it, and its checksum refuses changed bytes.
+            let timeout = array.get_container().get_pool().get_session().get_options().timeout;
+            let _ = tokio::time::timeout(timeout, released).await;
+            let _ = signals.0.record_result(result.map(drop));
+            queue.state.lock().pending.remove(&sequence);
+            drop(permit);
         });
         Ok(())
     }
 
-    /// Waits for every earlier write, and returns the first failure.
-    pub(crate) async fn wait_for_writes(&self) -> Result<()> {
-        let completions = self.state.lock().pending.values().map(|put| put.completion.clone()).collect();
-        wait_for_all(completions).await;
-        self.state.lock().error.clone().map_or(Ok(()), Err)
+    /// Waits for every earlier put, also one that another task is still queuing, and returns the first failure.
+    pub(crate) async fn wait_for_puts(&self) -> Result<()> {
+        drop(self.registration.write().await);
+        self.wait_for_writes().await
     }
 
-    /// Waits for every earlier put, and unregisters the queue unless later ones have arrived.
+    /// Waits for every earlier put, and unregisters the queue.
     pub(crate) async fn flush(&self) -> Result<()> {
-        self.wait_for_writes().await?;
+        // Most of the waiting is done without the lock, so that it does not delay the puts of other tasks.
+        let _ = self.wait_for_writes().await;
         let mut registration = self.registration.write().await;
-        let is_clean = {
-            let state = self.state.lock();
-            state.pending.is_empty() && state.error.is_none()
-        };
-        while is_clean && let Some(&writer) = registration.possible.last() {
+        self.wait_for_writes().await?;
+        while let Some(&writer) = registration.possible.last() {
             registration.current = None;
             self.object.punch_akey(self.attempt.format_writer_dkey(writer).as_bytes(), &writer.to_be_bytes()).await?;
             registration.possible.pop();
         }
         Ok(())
+    }
+
+    async fn wait_for_writes(&self) -> Result<()> {
+        let completions = self.state.lock().pending.values().map(|put| put.completion.clone()).collect();
+        wait_for_all(completions).await;
+        self.state.lock().error.clone().map_or(Ok(()), Err)
+    }
+}
+
+impl FailureGuard {
+    fn record_result(mut self, result: Result<()>) -> Result<()> {
+        if let (Some(queue), Err(error)) = (self.0.take(), &result) {
+            queue.state.lock().error.get_or_insert_with(|| error.clone());
+        }
+        result
+    }
+}
+
+impl Drop for FailureGuard {
+    fn drop(&mut self) {
+        if let Some(queue) = self.0.take() {
+            let message = format!("a put of step {} was interrupted; abort the attempt", queue.attempt.step);
+            queue.state.lock().error.get_or_insert(Error::OutcomeUnknown(message));
+        }
+    }
+}
+
+impl AsRef<[u8]> for TrackedData {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
     }
 }
 

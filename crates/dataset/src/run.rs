@@ -83,7 +83,8 @@ impl Run {
     pub async fn list_checkpoints(&self) -> Result<Vec<CheckpointInfo>> {
         // A commit creates the snapshot before it removes the record, so this order misses no attempt.
         let records = load_attempt_records(&open_run_object(self.get_container())).await?;
-        let mut entries: BTreeMap<_, _> = records.iter().map(|record| (record.attempt, None)).collect();
+        let incomplete = records.iter().filter(|record| !record.is_committed());
+        let mut entries: BTreeMap<_, _> = incomplete.map(|record| (record.attempt, None)).collect();
         let complete = index_checkpoints(&self.get_container().list_snapshots().await?);
         entries.extend(complete.into_iter().map(|(attempt, snapshot)| (attempt, Some(snapshot))));
         Ok(entries.into_iter().map(|(attempt, snapshot)| CheckpointInfo::new(attempt, snapshot)).collect())

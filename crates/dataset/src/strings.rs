@@ -17,7 +17,14 @@ fn format_blob_akey(blob: u64) -> String {
     format!("strings/{blob:016x}")
 }
 
-/// Stores `texts` and returns their concatenated references.
+pub(crate) fn validate_strings(texts: &[impl AsRef<str>]) -> Result<()> {
+    match texts.iter().map(|text| text.as_ref().len()).find(|&length| length > STRING_BYTES_MAX) {
+        Some(length) => Err(Error::InvalidArgument(format!("a string of {length} bytes exceeds {STRING_BYTES_MAX}"))),
+        None => Ok(()),
+    }
+}
+
+/// Stores valid `texts` and returns their concatenated references.
 pub(crate) async fn store_strings(object: &Object, attempt: AttemptId, texts: &[impl AsRef<str>]) -> Result<Vec<u8>> {
     let dkey = attempt.format_values_dkey();
     let mut references = Vec::with_capacity(texts.len() * REFERENCE_BYTES);
@@ -25,12 +32,6 @@ pub(crate) async fn store_strings(object: &Object, attempt: AttemptId, texts: &[
     while texts.peek().is_some() {
         let (blob_id, mut blob) = (draw_random_id()? | 1, Vec::new());
         while let Some(text) = texts.next_if(|_| blob.len() < BLOB_BYTES_TARGET) {
-            if text.len() > STRING_BYTES_MAX {
-                return Err(Error::InvalidArgument(format!(
-                    "a string of {} bytes exceeds {STRING_BYTES_MAX}",
-                    text.len()
-                )));
-            }
             let reference = u128::from(blob_id) | (blob.len() as u128) << 64 | (text.len() as u128) << 96;
             references.extend(reference.to_le_bytes());
             blob.extend(text);

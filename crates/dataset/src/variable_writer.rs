@@ -4,13 +4,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochstore_client::{Array, Error, Result, Selection};
+use epochstore_stripe::Buffer;
 
-use crate::hyperslab::{SLAB_BYTES_MAX, convert_scalar_selection};
-use crate::strings::store_strings;
+use crate::hyperslab::{PIECE_COUNT_MAX, SLAB_BYTES_MAX, Slab, convert_scalar_selection, count_chunks};
+use crate::memory::Strides;
+use crate::strings::{store_strings, validate_strings};
 use crate::{CheckpointWriter, Hyperslab, MemoryLayout, VariableDefinition};
 
-/// Upper bound of the boxes in one write, which keeps its commit within the message limit.
-const SELECTION_COUNT_MAX: usize = 65_536;
+/// Consecutive boxes of a put that are written together.
+#[derive(Default)]
+struct WritePlan {
+    selections: Vec<Selection>,
+    byte_count: u64,
+    piece_count: u64,
+}
 
 /// A variable of a checkpoint that is being written. Where puts through one handle overlap, the later one wins.
 #[derive(Clone)]
@@ -42,7 +49,12 @@ impl VariableWriter {
     /// fill the memory bound. A later put, flush or commit reports a failure.
     pub async fn put(&self, hyperslab: &Hyperslab, buffer: &[u8], layout: &MemoryLayout) -> Result<()> {
         self.definition.check_call(&self.name, false)?;
-        self.put_elements(hyperslab, buffer, layout).await
+        hyperslab.validate(&self.name, &self.definition.shape)?;
+        if hyperslab.get_element_count() == 0 {
+            return Ok(());
+        }
+        let strides = layout.resolve(&hyperslab.count, self.definition.get_element_bytes(), buffer.len())?;
+        self.run_put(self.queue_elements(hyperslab, buffer, &strides)).await
     }
 
     /// Like [`Self::put`], but without the copy if the elements are one box and contiguous in `buffer`.
@@ -62,24 +74,16 @@ impl VariableWriter {
     /// Like [`Self::put`], for any number of boxes. `buffer` is the concatenation of their row-major elements.
     pub async fn put_many(&self, selections: &[Selection], buffer: &[u8]) -> Result<()> {
         let mut rest = buffer;
-        for (selections, byte_count) in self.split_selections(selections, buffer.len())? {
+        let copy_part = |byte_count| {
             let part = rest.split_off(..byte_count).expect("the sizes were checked");
-            if byte_count as u64 > SLAB_BYTES_MAX {
-                // Only a single box can be this large.
-                self.put_elements(&selections[0].clone().into(), part, &MemoryLayout::Dense).await?;
-            } else {
-                self.submit_write(selections, byte_count, || Bytes::copy_from_slice(part)).await?;
-            }
-        }
-        self.finish_put().await
+            create_copy(byte_count, |output| output.copy_from_slice(part))
+        };
+        self.put_boxes(selections, buffer.len(), true, copy_part).await
     }
 
     /// Like [`Self::put_many`], without the copy. `data` is released by the time the next flush returns.
     pub async fn put_shared(&self, selections: &[Selection], mut data: Bytes) -> Result<()> {
-        for (selections, byte_count) in self.split_selections(selections, data.len())? {
-            self.submit_write(selections, 0, || data.split_to(byte_count)).await?;
-        }
-        self.finish_put().await
+        self.put_boxes(selections, data.len(), false, |byte_count| data.split_to(byte_count)).await
     }
 
     /// Puts a hyperslab of a string variable, from `texts` in row-major order.
@@ -94,57 +98,80 @@ impl VariableWriter {
                 texts.len()
             )));
         }
-        let shared = &self.checkpoint.shared;
-        let references = store_strings(&shared.object, shared.attempt, texts).await?;
-        self.put_elements(hyperslab, &references, &MemoryLayout::Dense).await
-    }
-
-    async fn put_elements(&self, hyperslab: &Hyperslab, buffer: &[u8], layout: &MemoryLayout) -> Result<()> {
-        hyperslab.validate(&self.name, &self.definition.shape)?;
-        if hyperslab.get_element_count() == 0 {
+        validate_strings(texts)?;
+        if texts.is_empty() {
             return Ok(());
         }
-        let element_bytes = self.definition.get_element_bytes();
-        let strides = layout.resolve(&hyperslab.count, element_bytes, buffer.len())?;
-        let is_small = |part: &Hyperslab| {
-            part.get_element_count() <= SLAB_BYTES_MAX / element_bytes as u64
-                && part.iter_slabs(Hyperslab::is_dense).nth(SELECTION_COUNT_MAX).is_none()
-        };
-        for slab in hyperslab.iter_slabs(is_small) {
-            let selections = slab.part.iter_slabs(Hyperslab::is_dense).map(|dense| dense.part.get_bounds()).collect();
-            let byte_count = slab.part.get_element_count() as usize * element_bytes;
-            let gather = || {
-                let mut data = Vec::with_capacity(byte_count);
-                strides.move_to(&slab.origin).gather(&slab.part.count, buffer, &mut data);
-                data.into()
-            };
-            self.submit_write(selections, byte_count, gather).await?;
-        }
-        self.finish_put().await
+        self.run_put(async {
+            let shared = &self.checkpoint.shared;
+            let references = store_strings(&shared.object, shared.attempt, texts).await?;
+            let strides = Strides::new_dense(&hyperslab.count, self.definition.get_element_bytes());
+            self.queue_elements(hyperslab, &references, &strides).await
+        })
+        .await
     }
 
-    /// Checks `selections`, and groups the non-empty ones into writes of bounded size, each with its byte count.
-    fn split_selections(&self, selections: &[Selection], buffer_bytes: usize) -> Result<Vec<(Vec<Selection>, usize)>> {
+    async fn run_put(&self, start_writes: impl Future<Output = Result<()>>) -> Result<()> {
+        self.checkpoint.shared.queue.run_put(self.is_synchronous, start_writes).await
+    }
+
+    /// Copies the elements chunk by chunk, so that the client has nothing to copy again.
+    async fn queue_elements(&self, hyperslab: &Hyperslab, buffer: &[u8], strides: &Strides) -> Result<()> {
+        let queue = &self.checkpoint.shared.queue;
+        for slab in hyperslab.iter_slabs(|part| self.fits_one_write(part)) {
+            let byte_count = slab.part.get_element_count() as usize * self.definition.get_element_bytes();
+            let permit = queue.reserve_bytes(byte_count).await;
+            let dense_parts = slab.part.iter_slabs(Hyperslab::is_dense);
+            let pieces: Vec<Slab> =
+                dense_parts.flat_map(|dense| dense.split_at_chunks(self.get_chunk_shape())).collect();
+            let strides = strides.move_to(&slab.origin);
+            let data = create_copy(byte_count, |mut output| {
+                for Slab { origin, part } in &pieces {
+                    strides.move_to(origin).gather(&part.count, buffer, &mut output);
+                }
+            });
+            queue.start_write(
+                &self.array,
+                pieces.iter().map(|piece| piece.part.get_bounds()).collect(),
+                data,
+                permit,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// `take_data` returns the next bytes of the buffer.
+    async fn put_boxes(
+        &self,
+        selections: &[Selection],
+        buffer_bytes: usize,
+        is_copied: bool,
+        mut take_data: impl FnMut(usize) -> Bytes,
+    ) -> Result<()> {
+        self.validate_boxes(selections, buffer_bytes)?;
+        if buffer_bytes == 0 {
+            return Ok(());
+        }
+        self.run_put(async {
+            let queue = &self.checkpoint.shared.queue;
+            for WritePlan { selections, byte_count, .. } in self.plan_writes(selections) {
+                let permit = queue.reserve_bytes(if is_copied { byte_count as usize } else { 0 }).await;
+                queue.start_write(&self.array, selections, take_data(byte_count as usize), permit)?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    fn validate_boxes(&self, selections: &[Selection], buffer_bytes: usize) -> Result<()> {
         self.definition.check_call(&self.name, false)?;
-        let mut writes: Vec<(Vec<Selection>, usize)> = Vec::new();
+        let mut element_count = 0u64;
         for selection in selections {
             Hyperslab::from(selection.clone()).validate(&self.name, &self.definition.shape)?;
-            let byte_count =
-                (selection.get_element_count() as usize).saturating_mul(self.definition.get_element_bytes());
-            let selection = convert_scalar_selection(selection.clone());
-            match writes.last_mut() {
-                _ if byte_count == 0 => {}
-                Some((boxes, sum))
-                    if boxes.len() < SELECTION_COUNT_MAX && sum.saturating_add(byte_count) as u64 <= SLAB_BYTES_MAX =>
-                {
-                    boxes.push(selection);
-                    *sum += byte_count;
-                }
-                _ => writes.push((vec![selection], byte_count)),
-            }
+            element_count = element_count.saturating_add(selection.get_element_count());
         }
-        match writes.iter().fold(0usize, |sum, write| sum.saturating_add(write.1)) {
-            selected_bytes if selected_bytes == buffer_bytes => Ok(writes),
+        match element_count.saturating_mul(self.definition.get_element_bytes() as u64) {
+            selected_bytes if selected_bytes == buffer_bytes as u64 => Ok(()),
             selected_bytes => Err(Error::InvalidArgument(format!(
                 "variable {:?}: {selected_bytes} bytes are selected, but the buffer has {buffer_bytes}",
                 self.name
@@ -152,22 +179,59 @@ impl VariableWriter {
         }
     }
 
-    async fn submit_write(
-        &self,
-        selections: Vec<Selection>,
-        copy_bytes: usize,
-        get_data: impl FnOnce() -> Bytes,
-    ) -> Result<()> {
-        self.checkpoint.check_open()?;
-        let queue = &self.checkpoint.shared.queue;
-        let permit = queue.reserve_bytes(copy_bytes).await;
-        match self.is_synchronous {
-            true => queue.start_write(&self.array, selections, get_data(), permit),
-            false => queue.enqueue_put(&self.array, selections, get_data(), permit).await,
+    /// Groups small boxes and cuts large ones into writes of bounded size, which keeps the order of their bytes.
+    fn plan_writes(&self, selections: &[Selection]) -> Vec<WritePlan> {
+        let measure_box = |selection: &Selection| {
+            let byte_count = selection.get_element_count() * self.definition.get_element_bytes() as u64;
+            (byte_count, count_chunks(selection, self.get_chunk_shape()))
+        };
+        let mut writes: Vec<WritePlan> = Vec::new();
+        let mut add_box = |selection: Selection| {
+            let (byte_count, piece_count) = measure_box(&selection);
+            if !writes
+                .last()
+                .is_some_and(|last| is_bounded((last.byte_count + byte_count, last.piece_count + piece_count)))
+            {
+                writes.push(WritePlan::default());
+            }
+            let write = writes.last_mut().expect("a write was just added if there was none");
+            write.selections.push(selection);
+            write.byte_count += byte_count;
+            write.piece_count += piece_count;
+        };
+        for selection in selections.iter().filter(|selection| selection.get_element_count() > 0) {
+            let selection = convert_scalar_selection(selection.clone());
+            if is_bounded(measure_box(&selection)) {
+                add_box(selection);
+            } else {
+                let slabs = Hyperslab::from(selection).iter_slabs(|part| self.fits_one_write(part)).collect::<Vec<_>>();
+                slabs.iter().for_each(|slab| add_box(slab.part.get_bounds()));
+            }
         }
+        writes
     }
 
-    async fn finish_put(&self) -> Result<()> {
-        if self.is_synchronous { self.checkpoint.shared.queue.wait_for_writes().await } else { Ok(()) }
+    fn fits_one_write(&self, hyperslab: &Hyperslab) -> bool {
+        let byte_count = hyperslab.get_element_count().saturating_mul(self.definition.get_element_bytes() as u64);
+        let mut piece_count = 0u64;
+        hyperslab.iter_slabs(Hyperslab::is_dense).all(|dense| {
+            piece_count = piece_count.saturating_add(count_chunks(&dense.part.get_bounds(), self.get_chunk_shape()));
+            is_bounded((byte_count, piece_count))
+        })
     }
+
+    fn get_chunk_shape(&self) -> &[u64] {
+        self.array.get_definition().get_chunk_shape()
+    }
+}
+
+fn is_bounded((byte_count, piece_count): (u64, u64)) -> bool {
+    byte_count <= SLAB_BYTES_MAX && piece_count <= PIECE_COUNT_MAX
+}
+
+/// Returns `byte_count` bytes that `fill` has written. The buffer is pooled, since page faults cost more than the copy.
+fn create_copy(byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Bytes {
+    let mut buffer = Buffer::allocate(byte_count);
+    fill(&mut buffer.as_mut()[..byte_count]);
+    buffer.freeze().slice(..byte_count)
 }

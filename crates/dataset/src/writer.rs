@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochstore_client::{Container, ContainerHandle, Error, Object, Pool, ReadPosition, Result};
 use futures::FutureExt;
@@ -30,7 +29,6 @@ pub(crate) struct SharedWriter {
     pub(crate) queue: Arc<PutQueue>,
     /// Whether no other attempt was open at the beginning, so that this one may use the incremental arrays.
     is_exclusive: bool,
-    is_closed: AtomicBool,
     variables: Mutex<HashMap<String, (Arc<VariableDefinition>, epochstore_client::Array)>>,
     /// Present in the process that began the attempt.
     ownership: Option<Ownership>,
@@ -75,8 +73,8 @@ impl CheckpointWriter {
     ) -> Self {
         let object = open_run_object(&container.with_fence_token(attempt.serial));
         let queue = Arc::new(PutQueue::new(object.clone(), attempt));
-        let (is_closed, variables, commit) = Default::default();
-        let shared = SharedWriter { attempt, object, queue, is_exclusive, is_closed, variables, ownership, commit };
+        let (variables, commit) = Default::default();
+        let shared = SharedWriter { attempt, object, queue, is_exclusive, variables, ownership, commit };
         Self { shared: Arc::new(shared) }
     }
 
@@ -95,8 +93,9 @@ impl CheckpointWriter {
     /// [`Error::AlreadyExists`].
     pub async fn define_variable(&self, name: &str, definition: VariableDefinition) -> Result<VariableWriter> {
         validate_name("variable", name)?;
-        self.check_open()?;
-        let array_definition = definition.build_array_definition(name)?;
+        self.shared.queue.check_open()?;
+        let server_count = self.get_container().get_pool().get_session().get_placement().get_map().servers.len();
+        let array_definition = definition.build_array_definition(name, server_count)?;
         if let Some(variable) = self.find_cached_variable(name) {
             return check_repetition(name, &variable.definition, &definition, "this checkpoint").map(|()| variable);
         }
@@ -145,7 +144,7 @@ impl CheckpointWriter {
     /// Sets attributes of the checkpoint or its variables. Any rank may repeat an identical value; another one fails
     /// with [`Error::AlreadyExists`].
     pub async fn set_attributes(&self, attributes: &[Attribute]) -> Result<()> {
-        self.check_open()?;
+        self.shared.queue.check_open()?;
         store_attributes(&self.shared.object, self.shared.attempt, attributes).await
     }
 
@@ -177,9 +176,9 @@ impl CheckpointWriter {
         {
             return Ok(());
         }
-        self.shared.is_closed.store(true, Ordering::Relaxed);
+        self.shared.queue.close();
         // Zero-copy buffers must be released, whatever becomes of their writes.
-        let _ = self.shared.queue.wait_for_writes().await;
+        let _ = self.shared.queue.wait_for_puts().await;
         ownership.abort_attempt().await
     }
 
@@ -204,8 +203,8 @@ impl CheckpointWriter {
             return Ok(commit.clone());
         }
         let commit_guard = ownership.announce_commit().await;
-        self.check_open()?;
-        self.shared.is_closed.store(true, Ordering::Relaxed);
+        self.shared.queue.check_open()?;
+        self.shared.queue.close();
         let (writer, step) = (self.clone(), self.get_step());
         let task =
             tokio::spawn(
@@ -214,14 +213,6 @@ impl CheckpointWriter {
         let report_stop =
             move |error| Err(Error::OutcomeUnknown(format!("the commit of step {step} stopped: {error}")));
         Ok(commit.insert(task.map(move |result| result.unwrap_or_else(report_stop)).boxed().shared()).clone())
-    }
-
-    pub(crate) fn check_open(&self) -> Result<()> {
-        if self.shared.is_closed.load(Ordering::Relaxed) { Err(self.report_closed()) } else { Ok(()) }
-    }
-
-    fn report_closed(&self) -> Error {
-        Error::InvalidArgument(format!("the attempt at step {} was already committed or aborted", self.get_step()))
     }
 
     fn get_container(&self) -> &Container {

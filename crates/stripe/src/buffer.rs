@@ -1,4 +1,4 @@
-//! A bounded, process-wide pool of buffers for parity and decoded blocks.
+//! A bounded, process-wide pool of buffers for parity, decoded blocks and copies of application data.
 //!
 //! The allocator returns large freed blocks to the kernel, which then faults in and zeroes every page again. A reused
 //! buffer costs neither.
@@ -56,11 +56,11 @@ pub fn release_buffers() {
 }
 
 /// A buffer with arbitrary initial contents. The caller overwrites every byte that it publishes.
-pub(crate) struct Buffer(Vec<u8>);
+pub struct Buffer(Vec<u8>);
 
 impl Buffer {
     /// Returns a buffer of at least `length` bytes.
-    pub(crate) fn allocate(length: usize) -> Self {
+    pub fn allocate(length: usize) -> Self {
         if length < POOLED_BYTES_MIN {
             return Self(vec![0; length]);
         }
@@ -70,7 +70,7 @@ impl Buffer {
     }
 
     /// Returns the buffer as `Bytes`. It goes back to the pool when the last slice is dropped.
-    pub(crate) fn freeze(self) -> Bytes {
+    pub fn freeze(self) -> Bytes {
         Bytes::from_owner(self)
     }
 }

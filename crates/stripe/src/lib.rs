@@ -11,7 +11,7 @@ mod reader;
 
 use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, FRAGMENT_BYTES_MAX, StripeShape};
 
-pub use crate::buffer::release_buffers;
+pub use crate::buffer::{Buffer, release_buffers};
 pub use crate::encode::{EncodedFragment, encode_stripe};
 pub use crate::format::{BLOCK_BYTES, get_stored_bytes, verify_fragment};
 pub use crate::reader::{FetchPlan, StripeReader, decode_payload, rebuild_fragments};

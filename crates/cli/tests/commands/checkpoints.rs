@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use epochstore_client::{Error, Pool, Selection};
+use epochstore_client::{Error, ObjectId, Pool, ReadPosition, Selection};
 use epochstore_dataset::CheckpointSelector::{Latest, Step};
 use epochstore_dataset::MemoryLayout::{Dense, Interior, Strided};
 use epochstore_dataset::{
@@ -10,6 +10,7 @@ use epochstore_dataset::{
     VariableWriter, WriterHandle,
 };
 use epochstore_local_cluster::TemporaryCluster;
+use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -232,6 +233,120 @@ async fn retention_spares_pinned_and_open_checkpoints_and_commits_overlap() {
     shell.get_text("checkpoint unpin storm --step 1");
     shell.get_text("checkpoint keep storm 1");
     assert_eq!(shell.get_text("checkpoint list storm").lines().count(), 2);
+}
+
+#[tokio::test]
+async fn cancelled_put_fails_the_commit_and_a_cancelled_commit_completes() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+    let row = define_row(&checkpoint, "row", false).await;
+    assert!(put_element(&row, 0, 1).now_or_never().is_none());
+    assert!(checkpoint.commit().await.unwrap_err().to_string().contains("interrupted"));
+
+    let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
+    put_element(&define_row(&checkpoint, "row", true).await, 0, 2).await.unwrap();
+    assert!(checkpoint.commit().now_or_never().is_none());
+    run.begin_checkpoint(3, Latest).await.unwrap();
+    checkpoint.abort().await.unwrap();
+    assert_eq!(list_steps(&run).await, [(1, false), (2, true), (3, false)]);
+}
+
+#[tokio::test]
+async fn put_that_is_in_progress_when_the_commit_starts_is_included() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+    let labels = checkpoint.define_variable("labels", VariableDefinition::new(DataType::String, &[2])).await.unwrap();
+    let [first, second] = [0..1, 1..2].map(|range| Hyperslab::from(Selection::from(range)));
+    labels.put_strings(&first, &["first"]).await.unwrap();
+    // The put of a text waits for a request before it queues its write.
+    let (put, commit) = futures::join!(labels.put_strings(&second, &["second"]), checkpoint.commit());
+    put.and(commit).unwrap();
+    let labels = run.open_checkpoint(Latest).await.unwrap().open_variable("labels").await.unwrap();
+    assert_eq!(labels.get_strings(&Selection::from(0..2).into()).await.unwrap(), ["first", "second"]);
+}
+
+#[tokio::test]
+async fn overlapping_checkpoint_passes_on_no_aborted_data_and_keeps_no_late_array() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let older = run.begin_checkpoint(1, Latest).await.unwrap();
+    let newer = run.begin_checkpoint(2, Latest).await.unwrap();
+    put_element(&define_row(&older, "row", true).await, 0, 1).await.unwrap();
+    older.flush().await.unwrap();
+    newer.commit().await.unwrap();
+    // The older attempt keeps the fence from refusing this.
+    define_row(&attach_rank(&cluster, &newer).await, "late", false).await;
+    older.abort().await.unwrap();
+
+    let checkpoint = run.begin_checkpoint(3, Latest).await.unwrap();
+    define_row(&checkpoint, "row", true).await;
+    checkpoint.commit().await.unwrap();
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [FILL; 4]);
+    assert!(run.get_container().list_arrays("attempt/", &ReadPosition::Latest).await.unwrap().value.is_empty());
+    run.set_retention(NonZeroU32::new(1)).await.unwrap();
+    assert_eq!(list_steps(&run).await, [(1, false), (3, true)]);
+}
+
+#[tokio::test]
+async fn old_job_cannot_begin_once_a_new_job_has_drawn_its_id_but_a_wrong_base_fences_nobody() {
+    let cluster = start_cluster(5);
+    let (old_job, new_job) = (start_job(&cluster).await, start_job(&cluster).await);
+    let checkpoint = old_job.begin_checkpoint(1, Latest).await.unwrap();
+    assert!(matches!(new_job.begin_checkpoint(2, Step(7)).await, Err(Error::NotFound(_))));
+    checkpoint.commit().await.unwrap();
+
+    // The first write of a new job, which has not yet raised the fence.
+    let run_object = new_job.get_container().open_object(ObjectId((1 << 127) - 1)).unwrap();
+    run_object.put(b"settings", b"last_begin", "new job").await.unwrap();
+    assert!(matches!(old_job.begin_checkpoint(2, Latest).await, Err(Error::Fenced { .. })));
+    new_job.begin_checkpoint(2, Latest).await.unwrap().commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn incremental_variable_continues_from_the_latest_checkpoint_after_a_rollback() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for step in 0..3 {
+        if step == 2 {
+            let first = run.list_checkpoints().await.unwrap().remove(0).snapshot.unwrap();
+            Shell(cluster.get_directory()).get_text(&format!("snapshot rollback storm {}", first.name));
+        }
+        let checkpoint = run.begin_checkpoint(step, Latest).await.unwrap();
+        put_element(&define_row(&checkpoint, "row", true).await, step as u64, step as u8).await.unwrap();
+        checkpoint.commit().await.unwrap();
+    }
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [0, 1, 2, FILL]);
+}
+
+#[tokio::test]
+async fn puts_and_coverage_span_more_chunks_than_one_request_allows() {
+    const WRITTEN_COUNT: u64 = 70_000;
+    const ELEMENT_COUNT: u64 = (1 << 20) + 5;
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+    let definition =
+        VariableDefinition { chunk_shape: Some(vec![1]), ..VariableDefinition::new(DataType::UInt8, &[ELEMENT_COUNT]) };
+    let (bytes, written) = (generate_bytes(1, WRITTEN_COUNT as usize), Selection::from(3..3 + WRITTEN_COUNT));
+    let variable = checkpoint.define_variable("v", definition).await.unwrap();
+    variable.put_zero_copy(&written.clone().into(), bytes.clone().into(), &Dense).await.unwrap();
+    checkpoint.commit().await.unwrap();
+    let variable = run.open_checkpoint(Latest).await.unwrap().open_variable("v").await.unwrap();
+    assert_eq!(variable.check_coverage().await.unwrap().unwritten_count, ELEMENT_COUNT - WRITTEN_COUNT);
+    let mut actual = vec![0; bytes.len()];
+    variable.get(&written.into(), &mut actual, &Dense).await.unwrap();
+    assert!(actual == bytes);
+}
+
+#[test]
+fn block_benchmark_verifies_a_restart_on_another_decomposition() {
+    let cluster = start_cluster(5);
+    let arguments = "--bytes 16MiB --ranks 12 --restart-ranks 70 --processes 2 --chunk-size 2MiB";
+    let report = Shell(cluster.get_directory()).get_text(&format!("bench blocks {arguments}"));
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["verified_bytes"], 161 * 161 * 161 * 4);
 }
 
 #[test]
