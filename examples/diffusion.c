@@ -17,8 +17,9 @@ static void check_status(int status) {
 
 // Advances t[1] to t[count] by one step. t[0] and t[count + 1] are halo cells.
 static void advance_state(double *t, int64_t count, int left, int right) {
-    MPI_Sendrecv(&t[1], 1, MPI_DOUBLE, left, 0, &t[count + 1], 1, MPI_DOUBLE, right, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-    MPI_Sendrecv(&t[count], 1, MPI_DOUBLE, right, 0, &t[0], 1, MPI_DOUBLE, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Comm comm = MPI_COMM_WORLD;
+    MPI_Sendrecv(&t[1], 1, MPI_DOUBLE, left, 0, &t[count + 1], 1, MPI_DOUBLE, right, 0, comm, MPI_STATUS_IGNORE);
+    MPI_Sendrecv(&t[count], 1, MPI_DOUBLE, right, 0, &t[0], 1, MPI_DOUBLE, left, 0, comm, MPI_STATUS_IGNORE);
     double previous = t[0];
     for (int64_t index = 1; index <= count; index++) {
         double current = t[index];

@@ -14,6 +14,7 @@ use epochstore_transport::raise_open_file_limit;
 use serde::{Deserialize, Serialize};
 
 use crate::Trace;
+use crate::blocks::{BlockOptions, measure_blocks};
 use crate::coordinator::replay_on_hosts;
 use crate::hosts::HostOptions;
 use crate::network::{NetworkOptions, measure_network, run_sink};
@@ -46,6 +47,8 @@ enum BenchCommand {
         #[command(flatten)]
         hosts: HostOptions,
     },
+    /// Checkpoint one variable as unaligned blocks, restart on another decomposition, and verify every element; as JSON
+    Blocks(BlockOptions),
     /// Measure the plain TCP bandwidth from the client hosts to `bench sink` on every server's host, as JSON
     Network(NetworkOptions),
     /// Receive and discard the streams of `bench network`. It has no authentication
@@ -150,6 +153,11 @@ pub fn run_bench(arguments: BenchArguments, pool_path: Option<&Path>) -> Result<
     let pool_path = pool_path.context("name the pool with --pool FILE or EPOCHSTORE_POOL");
     match arguments.command {
         BenchCommand::Worker { process_index } => run_worker(process_index),
+        BenchCommand::Blocks(options) => Ok(writeln!(
+            std::io::stdout(),
+            "{}",
+            serde_json::to_string_pretty(&measure_blocks(pool_path?, &options)?)?
+        )?),
         BenchCommand::Sink { listen } => run_sink(listen),
         BenchCommand::Network(options) => match measure_network(pool_path?, &options)? {
             Some(report) => Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?),

@@ -143,11 +143,12 @@ fn plan_job(
         first_row_number: history.next_row_number - row_count as u64,
         // Whole words, so that a shorter sequence is a prefix of a longer one.
         sequence_bytes: (POSITION_COUNT as usize + history.write_bytes_max as usize).next_multiple_of(size_of::<u64>()),
+        blocks: None,
     }
 }
 
 /// Returns a bar that is drawn only if stderr is a terminal.
-fn create_progress_bar(message: String, length: u64, counter_template: &str) -> ProgressBar {
+pub(crate) fn create_progress_bar(message: String, length: u64, counter_template: &str) -> ProgressBar {
     let template = format!("{{msg}} {{wide_bar}} {counter_template}");
     let style = ProgressStyle::with_template(&template).expect("the templates are constant and valid");
     ProgressBar::new(length).with_message(message).with_style(style).with_finish(ProgressFinish::AndClear)

@@ -8,6 +8,9 @@
 //! With several client hosts, the coordinator runs on host 0, and a follower runs the workers of each other host.
 
 mod arguments;
+mod block_grid;
+mod block_worker;
+mod blocks;
 mod coordinator;
 mod extent_map;
 mod fault;

@@ -20,6 +20,7 @@ use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::block_worker::BlockJob;
 use crate::model::Completion;
 use crate::payload::generate_sequence;
 use crate::trace::Row;
@@ -29,7 +30,7 @@ use crate::{ReplayOptions, Trace};
 const SECTION_ALIGNMENT: usize = 64 << 10;
 
 /// The immutable description of a replay.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Job {
     pub(crate) coordinator_pid: u32,
     pub(crate) pool_path: PathBuf,
@@ -46,6 +47,8 @@ pub(crate) struct Job {
     /// The number of row 0 among all rows ever replayed into the container.
     pub(crate) first_row_number: u64,
     pub(crate) sequence_bytes: usize,
+    /// What the workers of `bench blocks` do in place of rows.
+    pub(crate) blocks: Option<BlockJob>,
 }
 
 impl Job {

@@ -23,6 +23,7 @@ use tokio::runtime::Builder;
 use tokio::sync::OnceCell;
 use tokio::task::{JoinSet, LocalSet};
 
+use crate::block_worker::{BlockPhase, BlockWorker};
 use crate::payload::{ReadDigest, compute_position};
 use crate::shared_memory::{SharedMemory, count_down, read_clock};
 use crate::trace::{Access, Row};
@@ -53,6 +54,7 @@ async fn run_phases(memory: &'static SharedMemory, process_index: u32) -> Result
     let barrier = unsafe { AsyncFd::register_with_interest(eventfd, Interest::READABLE)? };
     let pool = Pool::connect_with(PoolFile::load(&job.pool_path)?, job.options.build_session_options()).await?;
     populate_payloads(memory, process_index);
+    let mut block_worker = job.blocks.as_ref().map(|blocks| BlockWorker::new(job, blocks, &pool, process_index));
     count_down(&counters.busy_worker_count, 1);
 
     for phase_index in 0..job.phase_rows.len() {
@@ -69,6 +71,9 @@ async fn run_phases(memory: &'static SharedMemory, process_index: u32) -> Result
             start += rank_rows.len();
         }
         ranks.join_all().await;
+        if let Some(block_worker) = &mut block_worker {
+            block_worker.run_phase(BlockPhase::ALL[phase_index]).await?;
+        }
         counters.cpu_nanoseconds.fetch_add(read_clock(ClockId::ProcessCPUTime) - cpu_start, Ordering::Relaxed);
         count_down(&counters.busy_worker_count, 1);
     }

@@ -230,7 +230,8 @@ contains
     stored_count = product(read_shape(attribute%shape, attribute%dimension_count))
     if (read_text(attribute%data_type) == data_type .and. stored_count == element_count) return
     code = reject_argument('attribute "' // trim(name) // '" has ' // format_integer(stored_count) // ' of ' // &
-        read_text(attribute%data_type) // ', but the buffer has ' // format_integer(element_count) // ' of ' // data_type)
+        read_text(attribute%data_type) // ', but the buffer has ' // format_integer(element_count) // ' of ' // &
+        data_type)
   end function
 
   type(c_ptr) function store_words(arena, words)

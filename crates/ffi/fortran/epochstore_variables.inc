@@ -30,11 +30,13 @@ contains
     end if
     if (present(dimension_names)) then
       variable%dimension_names = arena%store_texts(dimension_names(size(dimension_names):1:-1))
-      if (size(dimension_names) /= variable%dimension_count) code = reject_argument('dimension_names differs from shape in size')
+      if (size(dimension_names) /= variable%dimension_count) &
+          code = reject_argument('dimension_names differs from shape in size')
     end if
     if (present(chunk_shape)) then
       variable%chunk_shape = arena%store_words(reverse_integers(chunk_shape))
-      if (size(chunk_shape) /= variable%dimension_count) code = reject_argument('chunk_shape differs from shape in size')
+      if (size(chunk_shape) /= variable%dimension_count) &
+          code = reject_argument('chunk_shape differs from shape in size')
     end if
     if (present(fill_value)) then
       select type (fill_value)

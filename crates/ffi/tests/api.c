@@ -155,7 +155,8 @@ static void test_bad_arguments(void) {
     CHECK_ERROR(epochstore_open_run(NULL, NULL, 0, &other), INVALID_ARGUMENT, "name is NULL");
     CHECK_ERROR(epochstore_open_run(NULL, "\xff", 0, &other), INVALID_ARGUMENT, "UTF-8");
     CHECK_ERROR(epochstore_open_run(NULL, "absent", 0, NULL), INVALID_ARGUMENT, "run is NULL");
-    CHECK(epochstore_open_run("absent.toml", "run", 0, &other) && strstr(epochstore_get_error_message(), "absent.toml"));
+    CHECK(epochstore_open_run("absent.toml", "run", 0, &other) != EPOCHSTORE_OK);
+    CHECK(strstr(epochstore_get_error_message(), "absent.toml"));
     CHECK_ERROR(epochstore_open_checkpoint(run, &(epochstore_selector){9, 0}, &other), INVALID_ARGUMENT, "kind=9");
     CHECK_ERROR(epochstore_set_retention(run, -1), INVALID_ARGUMENT, "keep_count=-1");
     CHECK_ERROR(epochstore_delete_checkpoint(run, NULL), INVALID_ARGUMENT, "selector is NULL");
@@ -182,7 +183,7 @@ static void test_bad_arguments(void) {
     CHECK_ERROR(epochstore_put(checkpoint, "row", NULL, EPOCHSTORE_INT32, NULL, 16, 0), INVALID_ARGUMENT, "NULL");
     CHECK_ERROR(epochstore_put(checkpoint, "row", NULL, EPOCHSTORE_INT32, row, 16, 8), INVALID_ARGUMENT, "flags=8");
     CHECK_ERROR(epochstore_put(checkpoint, "absent", NULL, EPOCHSTORE_INT32, row, 16, 0), NOT_FOUND, "absent");
-    CHECK_ERROR(epochstore_put_extents(checkpoint, "row", NULL, EPOCHSTORE_INT32, row, 16, 0), INVALID_ARGUMENT, "NULL");
+    CHECK_ERROR(epochstore_put_extents(checkpoint, "row", NULL, "int32", row, 16, 0), INVALID_ARGUMENT, "NULL");
     CHECK_ERROR(epochstore_get(checkpoint, "row", NULL, EPOCHSTORE_INT32, row, 16), INVALID_ARGUMENT, "for reading");
 
     epochstore_handle reader = commit_and_reopen(run, checkpoint);
@@ -198,8 +199,9 @@ static void test_attempts_and_retention(void) {
     CHECK_ERROR(epochstore_commit(rank), INVALID_ARGUMENT, "only the process");
     CHECK_ERROR(epochstore_commit(checkpoint), INCOMPLETE, "not flushed");
     CHECK_ERROR(epochstore_close(checkpoint), INCOMPLETE, "not flushed");
-    CHECK_ERROR(put_element(rank, 1, 10) == EPOCHSTORE_OK ? epochstore_flush(rank) : EPOCHSTORE_ERROR_FENCED, FENCED, "");
-    epochstore_close(rank);
+    // The put is refused at once or in the background.
+    put_element(rank, 1, 10);
+    CHECK_ERROR(epochstore_close(rank), FENCED, "fence");
 
     // With an incremental variable, each beginning waits for the commit in the background.
     epochstore_variable incremental = ROW;
@@ -212,7 +214,9 @@ static void test_attempts_and_retention(void) {
         CHECK_OK(epochstore_start_commit(pending[index]));
         CHECK_ERROR(put_element(pending[index], 3, 0), INVALID_ARGUMENT, "already committed");
     }
-    for (int index = 0; index < 3; index++) CHECK(!epochstore_commit(pending[index]) && !epochstore_close(pending[index]));
+    for (int index = 0; index < 3; index++) {
+        CHECK(!epochstore_commit(pending[index]) && !epochstore_close(pending[index]));
+    }
     checkpoint = begin_checkpoint(run, 5, &incremental);
     CHECK(!put_element(checkpoint, 3, 50) && !epochstore_abort(checkpoint) && !epochstore_close(checkpoint));
     CHECK(has_listing(run, "1? 2 3 4 5?"));
@@ -248,12 +252,14 @@ static void *put_matrix_row(void *argument) {
 }
 
 static void test_threads_and_fork(void) {
-    epochstore_variable variable = {
-        .name = "matrix", .data_type = EPOCHSTORE_INT64, .dimension_count = 2, .shape = INDEXES(THREAD_COUNT, ROW_LENGTH)};
+    epochstore_variable variable = {.name = "matrix", .data_type = EPOCHSTORE_INT64, .dimension_count = 2,
+                                    .shape = INDEXES(THREAD_COUNT, ROW_LENGTH)};
     epochstore_handle run = open_run("threads");
     shared_checkpoint = begin_checkpoint(run, 1, &variable);
     pthread_t threads[THREAD_COUNT];
-    for (intptr_t row = 0; row < THREAD_COUNT; row++) CHECK(!pthread_create(&threads[row], NULL, put_matrix_row, (void *)row));
+    for (intptr_t row = 0; row < THREAD_COUNT; row++) {
+        CHECK(!pthread_create(&threads[row], NULL, put_matrix_row, (void *)row));
+    }
     pid_t child = fork();
     if (child == 0) {
         CHECK_ERROR(epochstore_flush(shared_checkpoint), FORKED, "forked");

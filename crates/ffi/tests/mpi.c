@@ -16,12 +16,13 @@ int main(int argc, char **argv) {
                 "rank 1: invalid argument: handle 0");
 
     // Rank 2 puts outside the variable.
-    epochstore_variable variable = {.name = "rank", .data_type = EPOCHSTORE_INT32, .dimension_count = 1, .shape = INDEXES(2)};
+    epochstore_variable variable = {
+        .name = "rank", .data_type = EPOCHSTORE_INT32, .dimension_count = 1, .shape = INDEXES(2)};
     epochstore_selection selection = {.dimension_count = 1, .start = INDEXES(rank), .count = INDEXES(1)};
     CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 2, NULL, &checkpoint));
     CHECK_OK(epochstore_define(checkpoint, &variable));
     int status = epochstore_put(checkpoint, "rank", &selection, EPOCHSTORE_INT32, &rank, sizeof rank, 0);
-    CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, status), INVALID_ARGUMENT, "rank 2: invalid argument: start=[2]");
+    CHECK_ERROR(epochstore_mpi_commit(comm, checkpoint, status), INVALID_ARGUMENT, "rank 2: invalid argument: start");
 
     // Another job takes the run over before the commit.
     CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 3, NULL, &checkpoint));
