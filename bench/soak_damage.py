@@ -6,6 +6,7 @@ import argparse
 import itertools
 import os
 import random
+import signal
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -15,6 +16,8 @@ from soak_pool import MEBIBYTE, LocalPool, print_record, start_pool
 SERVER_COUNT = 8
 BLOCK_BYTES = 4096
 SCRUB_INTERVAL_SECONDS = 4
+
+Damage = Callable[[random.Random, list[Path]], None]
 
 
 def list_written_blocks(path: Path) -> list[int]:
@@ -72,7 +75,7 @@ def swap_namesakes(rng: random.Random, paths: list[Path]) -> None:
         swap_files(rng, [path for path in paths if path.name == name])
 
 
-DAMAGES: list[Callable[[random.Random, list[Path]], None]] = [
+DAMAGES: list[Damage] = [
     flip_bits,
     zero_blocks,
     truncate_files,
@@ -81,11 +84,15 @@ DAMAGES: list[Callable[[random.Random, list[Path]], None]] = [
 ]
 
 
-def choose_files(rng: random.Random, pool: LocalPool, victims: Sequence[int]) -> list[Path]:
-    """Return all or a random half of the victims' files, in random order."""
-    directories = [pool.get_server_directory(victim) / "data" for victim in victims]
-    paths = sorted(path for directory in directories for path in directory.rglob("*") if path.is_file())
-    return rng.sample(paths, len(paths) // rng.choice([1, 1, 2]))
+def damage_servers(rng: random.Random, pool: LocalPool, victims: Sequence[int], damage: Damage) -> None:
+    """Damage all or a random half of the victims' files. Running victims are paused, so that no file is deleted."""
+    pool.signal_servers(victims, signal.SIGSTOP)
+    try:
+        directories = [pool.get_server_directory(victim) / "data" for victim in victims]
+        paths = sorted(path for directory in directories for path in directory.rglob("*") if path.is_file())
+        damage(rng, rng.sample(paths, len(paths) // rng.choice([1, 1, 2])))
+    finally:
+        pool.signal_servers(victims, signal.SIGCONT)
 
 
 class DamageTest:
@@ -112,7 +119,7 @@ class DamageTest:
             raise RuntimeError(f"get returned wrong bytes, with exit status {result.returncode}")
         return result.returncode == 0
 
-    def run_round(self, damage: Callable[[random.Random, list[Path]], None], is_running: bool, repair: str) -> None:
+    def run_round(self, damage: Damage, is_running: bool, repair: str) -> None:
         pool, start_time = self.pool, time.monotonic()
         # At least one victim is a voter of the pool service.
         victims = [self.rng.choice(pool.get_status()["service_voters"])]
@@ -120,7 +127,7 @@ class DamageTest:
         print_record("damaging", damage=damage.__name__, is_running=is_running, repair=repair, victims=str(victims))
         if not is_running:
             pool.kill_servers(victims)
-        damage(self.rng, choose_files(self.rng, pool, victims))
+        damage_servers(self.rng, pool, victims, damage)
         pool.start_servers()
         self.verify_array()
         self.write_range(self.rng.randrange(len(self.expected) - MEBIBYTE), MEBIBYTE)
@@ -153,7 +160,7 @@ def run_damage(arguments: argparse.Namespace) -> None:
         for damage, is_running in test.rng.sample([*itertools.product(DAMAGES, (False, True))], 2 * len(DAMAGES)):
             test.run_round(damage, is_running, arguments.repair)
         damage = test.rng.choice(DAMAGES)
-        damage(test.rng, choose_files(test.rng, pool, range(5)))
+        damage_servers(test.rng, pool, range(5), damage)
         print_record("five servers damaged", damage=damage.__name__, is_readable=test.verify_array(may_fail=True))
         pool.kill_servers(range(SERVER_COUNT))
         pool.try_command("cluster", "start", "--dir", pool.directory)

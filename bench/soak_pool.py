@@ -71,10 +71,13 @@ class LocalPool:
         except (FileNotFoundError, ProcessLookupError):
             return ""
 
-    def kill_servers(self, indexes: Sequence[int]) -> None:
+    def signal_servers(self, indexes: Sequence[int], signal_number: signal.Signals) -> None:
         for index in indexes:
             if stat := self.read_process_file(index, "stat"):
-                os.kill(int(stat.split()[0]), signal.SIGKILL)
+                os.kill(int(stat.split()[0]), signal_number)
+
+    def kill_servers(self, indexes: Sequence[int]) -> None:
+        self.signal_servers(indexes, signal.SIGKILL)
         while any(self.read_process_file(index, "stat") for index in indexes):
             time.sleep(0.01)
 

@@ -15,6 +15,7 @@ mod bounds;
 mod changes;
 mod checkpoint;
 mod chunk;
+mod coalesce;
 mod container;
 mod coverage;
 mod group_index;

@@ -1,7 +1,10 @@
-//! Finds runs of small adjacent pieces that one extent can replace.
+//! Finds runs of adjacent pieces that one extent can replace.
 //!
-//! A chunk gets a merge pass when its small writes since the last pass amount to a fixed fraction of its pieces, so the
-//! scan costs a constant per write. A pass moves through the chunk's rows in windows, one per plan, and always advances.
+//! A chunk gets a *regular* pass when its small writes since the last one amount to a fixed fraction of its pieces, so
+//! the scan costs a constant per write. It copies only small pieces. Once the writes stop, *final* passes also combine
+//! the results of earlier rewrites, until one finds nothing or the copy budget that the small writes earned is spent.
+//! No pass copies a large piece as its client wrote it. A pass moves through the chunk's rows in windows, one per plan,
+//! and always advances.
 
 use std::ops::ControlFlow;
 
@@ -11,59 +14,77 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::get_rows_from;
 use crate::chunk::Chunk;
 use crate::container::Container;
-use crate::piece::{Filter, Footprint, Piece};
+use crate::coverage::sum_bytes;
+use crate::piece::{Filter, Piece, sort_in_row_order};
 use crate::records::MergeProgress;
 use crate::rewrite::PART_COUNT_MAX;
+use crate::stripes::Origin;
 
-/// Only pieces below this size are copied to be merged. It is half of the smallest piece of a normal checkpoint.
+/// A smaller piece is always worth copying to be merged. It is half of the smallest piece of a normal checkpoint.
 const SMALL_PIECE_BYTES: u64 = 32 << 10;
-/// A pass needs this many small writes, and at least the chunk's latest piece count divided by `PASS_DIVISOR`.
+/// A regular pass needs this many small writes, and at least the chunk's latest piece count divided by `PASS_DIVISOR`.
 const PASS_WRITE_COUNT_MIN: u32 = 16;
 const PASS_DIVISOR: usize = 8;
+/// What a small write adds to its chunk's budget, which bounds the write amplification of final passes.
+const BUDGET_BYTES_PER_WRITE: u32 = 16 << 10;
+/// What a final pass costs per piece that it scans.
+const BUDGET_BYTES_PER_PIECE: u32 = 1 << 10;
+/// A final pass starts only with this budget.
+const BUDGET_BYTES_MIN: u32 = 1 << 20;
+/// The search for a window's end examines this many pieces at a time.
+const SAMPLE_COUNT_MAX: usize = 4 * PART_COUNT_MAX;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct MergePass {
     /// The pass waits until the horizon reaches this.
     pub due_epoch: Epoch,
     next_row: u32,
+    is_final: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MergeState {
-    /// The count of small writes since the last pass was scheduled.
+    /// The count of small writes since the last regular pass was scheduled.
     small_write_count: u32,
+    /// The bytes that final passes may still copy.
+    budget_bytes: u32,
     pub pass: Option<MergePass>,
     has_had_pass: bool,
+    /// Whether a final pass could find something that the last one did not.
+    is_unsettled: bool,
 }
 
-/// A piece's `write_epoch`, `start` and `end`, rounded up to readable epochs. Pieces with equal classes are visible to
-/// exactly the same reads: there is no pin between their epochs.
-pub type MergeClass = [Epoch; 3];
+impl Chunk {
+    /// Returns whether the pass is a final one that a later write has made premature.
+    fn is_pass_superseded(&self) -> bool {
+        self.merge.pass.is_some_and(|pass| pass.is_final && self.last_epoch > pass.due_epoch)
+    }
+}
 
+/// The layout of a rewrite.
 impl Container {
-    pub fn get_merge_class(&self, footprint: &Footprint) -> MergeClass {
-        [footprint.write_epoch, footprint.start, footprint.end].map(|epoch| self.round_up_to_readable(epoch))
+    /// Sorts `pieces` of one chunk so that those for which [`Self::can_share_extent`] holds are consecutive.
+    pub fn sort_for_layout(&self, pieces: &mut [Piece]) {
+        sort_in_row_order(pieces, |piece| self.round_up_to_readable(piece.footprint.write_epoch));
     }
 
-    /// Sorts `pieces` of one chunk so that those for which [`Self::can_merge`] holds are consecutive.
-    pub fn sort_for_merge(&self, pieces: &mut [Piece]) {
-        pieces.sort_by_cached_key(|piece| {
-            let (columns, rows) = piece.footprint.bounds.get_row_order();
-            (self.get_merge_class(&piece.footprint), columns.to_vec(), rows, piece.extent, piece.footprint.start)
-        });
-    }
-
-    pub fn can_merge(&self, first: &Piece, second: &Piece) -> bool {
+    /// Returns whether `second` continues `first`, and no readable epoch lies between their writes.
+    pub fn can_share_extent(&self, first: &Piece, second: &Piece) -> bool {
         let (first, second) = (&first.footprint, &second.footprint);
         first.bounds.is_continued_by(&second.bounds)
-            && first.start <= self.retention.horizon
-            && self.get_merge_class(first) == self.get_merge_class(second)
+            && first.write_epoch <= self.retention.horizon
+            && self.round_up_to_readable(first.write_epoch) == self.round_up_to_readable(second.write_epoch)
     }
+}
 
+/// Scheduling.
+impl Container {
     pub fn count_write_for_merge(&mut self, chunk_slot: u32, byte_count: u64) {
         if byte_count < SMALL_PIECE_BYTES {
             let state = &mut self.chunks.slab[chunk_slot].merge;
             state.small_write_count = state.small_write_count.saturating_add(1);
+            state.budget_bytes = state.budget_bytes.saturating_add(BUDGET_BYTES_PER_WRITE);
+            state.is_unsettled = true;
             self.schedule_merge_pass(chunk_slot);
         }
     }
@@ -73,7 +94,7 @@ impl Container {
         for chunk_slot in self.chunks.slab.list_slots() {
             let chunk = &mut self.chunks.slab[chunk_slot];
             if chunk.merge.has_had_pass && chunk.last_epoch > removed_pin {
-                chunk.merge.small_write_count = u32::MAX;
+                (chunk.merge.small_write_count, chunk.merge.is_unsettled) = (u32::MAX, true);
                 self.schedule_merge_pass(chunk_slot);
             }
         }
@@ -85,10 +106,19 @@ impl Container {
         }
     }
 
-    /// Ignores `progress` unless the pass is still where its plan found it.
-    pub fn advance_merge_pass(&mut self, progress: MergeProgress) {
-        let pass = self.chunks.slab.get_mut(progress.chunk_slot).and_then(|chunk| chunk.merge.pass.as_mut());
-        let Some(pass) = pass.filter(|pass| pass.next_row == progress.start) else { return };
+    /// Ignores `progress` unless the pass is still where its plan found it. `has_merged` is whether its swap reduced the
+    /// piece count: only then does a final pass earn a successor, so the passes end.
+    pub fn advance_merge_pass(&mut self, progress: MergeProgress, copied_bytes: u32, has_merged: bool) {
+        let Some(chunk) = self.chunks.slab.get_mut(progress.chunk_slot) else { return };
+        let (is_superseded, piece_count) = (chunk.is_pass_superseded(), chunk.get_piece_count() as u32);
+        let state = &mut chunk.merge;
+        let Some(pass) = state.pass.as_mut().filter(|pass| pass.next_row == progress.start) else { return };
+        if pass.is_final {
+            let scanned_count = if pass.next_row == 0 && !is_superseded { piece_count } else { 0 };
+            let cost_bytes = copied_bytes.saturating_add(scanned_count.saturating_mul(BUDGET_BYTES_PER_PIECE));
+            state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
+            state.is_unsettled |= is_superseded || has_merged;
+        }
         if let Some(end) = progress.end {
             pass.next_row = end;
         } else {
@@ -97,44 +127,85 @@ impl Container {
         }
     }
 
-    /// Returns the slot of a chunk whose pass is due, and the pass's next row.
-    pub fn find_due_merge_pass(&self) -> Option<(u32, u32)> {
+    /// Returns the slot of a chunk whose pass is due, and the pass.
+    pub fn find_due_merge_pass(&self) -> Option<(u32, MergePass)> {
         let &(_, chunk_slot) =
             self.merge_queue.first().filter(|(due_epoch, _)| *due_epoch <= self.retention.horizon)?;
-        Some((chunk_slot, self.chunks.slab[chunk_slot].merge.pass?.next_row))
+        Some((chunk_slot, self.chunks.slab[chunk_slot].merge.pass?))
     }
 
-    /// Returns the pieces to merge in the window that starts at `first_row`, up to `payload_bytes_max`.
+    fn schedule_merge_pass(&mut self, chunk_slot: u32) {
+        let Chunk { merge, latest, last_epoch, .. } = &mut self.chunks.slab[chunk_slot];
+        let write_count_min = PASS_WRITE_COUNT_MIN.max((latest.get_piece_count() / PASS_DIVISOR) as u32);
+        let is_final = merge.small_write_count < write_count_min;
+        if merge.pass.is_some() || (is_final && !(merge.is_unsettled && merge.budget_bytes >= BUDGET_BYTES_MIN)) {
+            return;
+        }
+        if is_final {
+            merge.is_unsettled = false;
+        } else {
+            merge.small_write_count = 0;
+        }
+        (merge.pass, merge.has_had_pass) = (Some(MergePass { due_epoch: *last_epoch, next_row: 0, is_final }), true);
+        self.merge_queue.insert((*last_epoch, chunk_slot));
+    }
+}
+
+/// Selection.
+impl Container {
+    /// Returns the pieces to merge in the next window of `pass`, up to `payload_bytes_max`.
     pub fn select_merge_pieces(
         &self,
         chunk_slot: u32,
-        first_row: u32,
+        pass: MergePass,
         payload_bytes_max: u64,
     ) -> (Vec<Piece>, MergeProgress) {
-        let chunk = &self.chunks.slab[chunk_slot];
+        let (chunk, first_row) = (&self.chunks.slab[chunk_slot], pass.next_row);
+        if chunk.is_pass_superseded() || (pass.is_final && chunk.merge.budget_bytes == 0) {
+            return (Vec::new(), MergeProgress { chunk_slot, start: first_row, end: None });
+        }
         let mut end_row = self.find_window_end(chunk, first_row);
         let rows = [Span::from_bounds(first_row, end_row.unwrap_or(u32::MAX))];
         let mut pieces = chunk.copy_pieces(&self.select_settled(&rows), |piece| {
-            let (bounds, [write_class, start_class, _]) =
-                (&piece.footprint.bounds, self.get_merge_class(&piece.footprint));
-            // Otherwise it is the remainder of a piece that a pin retains, and a copy would store its bytes twice.
-            let owns_bytes = write_class == start_class && !piece.is_tombstone();
-            owns_bytes && bounds[0].start >= first_row && bounds.get_byte_count() < SMALL_PIECE_BYTES
+            piece.footprint.bounds[0].start >= first_row && self.is_worth_merging(piece, pass)
         });
-        self.sort_for_merge(&mut pieces);
-        let runs = pieces.chunk_by(|first, second| self.can_merge(first, second));
-        let mut selected: Vec<_> = runs.filter(|run| run.len() > 1).flatten().cloned().collect();
-        selected.sort_unstable();
-        let mut payload_bytes = 0;
-        let first_excluded = selected.iter().enumerate().position(|(index, piece)| {
-            payload_bytes += piece.footprint.bounds.get_byte_count();
-            payload_bytes > payload_bytes_max || index == PART_COUNT_MAX
-        });
-        if let Some(index) = first_excluded {
-            end_row = Some(selected[index].footprint.bounds[0].start.max(first_row + 1));
-            selected.truncate(index);
+        self.sort_for_layout(&mut pieces);
+        let mut runs = self.split_into_runs(&pieces, payload_bytes_max);
+        runs.sort_unstable_by_key(|run| &run[0]);
+        let (mut selected, mut payload_bytes) = (Vec::new(), 0);
+        for run in runs {
+            payload_bytes += sum_bytes(run);
+            if payload_bytes > payload_bytes_max || selected.len() + run.len() > PART_COUNT_MAX {
+                end_row = Some(run[0].footprint.bounds[0].start.max(first_row + 1));
+                break;
+            }
+            selected.extend_from_slice(run);
         }
         (selected, MergeProgress { chunk_slot, start: first_row, end: end_row })
+    }
+
+    fn is_worth_merging(&self, piece: &Piece, pass: MergePass) -> bool {
+        let footprint = &piece.footprint;
+        // Otherwise it is the remainder of a piece that a pin retains, and a copy would store its bytes twice.
+        let owns_bytes = !piece.is_tombstone() && footprint.start <= self.round_up_to_readable(footprint.write_epoch);
+        let is_rewritten = || self.stripes.get_stripe(piece.extent.slot).origin != Origin::Commit;
+        owns_bytes && (footprint.bounds.get_byte_count() < SMALL_PIECE_BYTES || (pass.is_final && is_rewritten()))
+    }
+
+    /// Returns the runs of at least two of the sorted `pieces` that can share an extent, each within a plan's limits.
+    fn split_into_runs<'a>(&self, mut pieces: &'a [Piece], run_bytes_max: u64) -> Vec<&'a [Piece]> {
+        let mut runs = Vec::new();
+        while let Some(first) = pieces.first() {
+            let mut run_bytes = first.footprint.bounds.get_byte_count();
+            let extensions = pieces.windows(2).take(PART_COUNT_MAX - 1).take_while(|pair| {
+                run_bytes += pair[1].footprint.bounds.get_byte_count();
+                run_bytes <= run_bytes_max && self.can_share_extent(&pair[0], &pair[1])
+            });
+            let (run, rest) = pieces.split_at(extensions.count() + 1);
+            runs.extend((run.len() > 1).then_some(run));
+            pieces = rest;
+        }
+        runs
     }
 
     fn select_settled<'a>(&self, spans: &'a [Span]) -> Filter<'a> {
@@ -144,32 +215,23 @@ impl Container {
     /// Returns the end of the longest window in which at most `PART_COUNT_MAX` pieces start, but at least one row, or
     /// `None` if that is the rest of the chunk.
     fn find_window_end(&self, chunk: &Chunk, first_row: u32) -> Option<u32> {
-        let is_too_long = |rows: Span| {
-            let mut piece_count = 0;
-            let count_piece = |piece: &Piece| {
-                piece_count += usize::from(piece.footprint.bounds[0].start >= first_row);
-                if piece_count > PART_COUNT_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            };
-            chunk.visit_pieces(&self.select_settled(&[rows]), count_piece).is_break()
-        };
-        if !is_too_long(get_rows_from(first_row)) {
-            return None;
-        }
-        let (mut low, mut high) = (first_row + 1, u32::MAX);
-        while high - low > 1 {
-            let middle = low.midpoint(high);
-            *(if is_too_long(Span::from_bounds(first_row, middle)) { &mut high } else { &mut low }) = middle;
-        }
-        Some(low)
-    }
-
-    fn schedule_merge_pass(&mut self, chunk_slot: u32) {
-        let Chunk { merge, latest, last_epoch, .. } = &mut self.chunks.slab[chunk_slot];
-        let write_count_min = PASS_WRITE_COUNT_MIN.max((latest.get_piece_count() / PASS_DIVISOR) as u32);
-        if merge.pass.is_none() && merge.small_write_count >= write_count_min {
-            let pass = MergePass { due_epoch: *last_epoch, next_row: 0 };
-            *merge = MergeState { small_write_count: 0, pass: Some(pass), has_had_pass: true };
-            self.merge_queue.insert((pass.due_epoch, chunk_slot));
+        let mut rows = get_rows_from(first_row);
+        let mut starts = Vec::new();
+        // A search that finds too many pieces is repeated on fewer rows. The result is the start of the
+        // first piece in excess, whichever pieces the earlier searches happened to find.
+        loop {
+            starts.clear();
+            let search = chunk.visit_pieces(&self.select_settled(&[rows]), |piece| {
+                starts.extend(Some(piece.footprint.bounds[0].start).filter(|&start| start >= first_row));
+                if starts.len() > SAMPLE_COUNT_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+            if starts.len() > PART_COUNT_MAX {
+                let end_row = *starts.select_nth_unstable(PART_COUNT_MAX).1;
+                rows = Span::from_bounds(first_row, end_row.max(first_row + 1));
+            }
+            if search.is_continue() || rows.length == 1 {
+                return Some(rows.get_end()).filter(|&end_row| end_row < u32::MAX);
+            }
         }
     }
 }

@@ -123,3 +123,11 @@ impl<'a> Filter<'a> {
             && footprint.write_epoch <= self.write_epoch_max
     }
 }
+
+/// Sorts `pieces` by class, and within a class so that a piece directly precedes the one that continues it.
+pub fn sort_in_row_order<Class: Ord>(pieces: &mut [Piece], get_class: impl Fn(&Piece) -> Class) {
+    pieces.sort_unstable_by(|left, right| {
+        let left_key = (get_class(left), left.footprint.bounds.get_row_order(), left);
+        left_key.cmp(&(get_class(right), right.footprint.bounds.get_row_order(), right))
+    });
+}

@@ -19,7 +19,7 @@ use crate::update::verify_extent;
 use crate::waste::clamp_data_count;
 
 /// Upper bound of the parts in one plan, which bounds the size of its log entry and the time to apply it.
-pub const PART_COUNT_MAX: usize = 4096;
+pub const PART_COUNT_MAX: usize = 2048;
 
 pub fn get_payload_bytes_max(data_count: u8) -> u64 {
     u64::from(clamp_data_count(data_count)) * u64::from(FRAGMENT_BYTES_MAX)
@@ -73,10 +73,10 @@ impl Container {
         }
         let horizon = self.retention.horizon;
         let mut selection = Selection::new(self.stripes.waste.get_data_count_max());
-        if let Some((chunk_slot, first_row)) = self.find_due_merge_pass()
+        if let Some((chunk_slot, pass)) = self.find_due_merge_pass()
             && !(self.was_last_swap_merge && self.can_reduce_waste(horizon))
         {
-            let (pieces, progress) = self.select_merge_pieces(chunk_slot, first_row, selection.payload_bytes_max);
+            let (pieces, progress) = self.select_merge_pieces(chunk_slot, pass, selection.payload_bytes_max);
             return self.build_plan(container, pieces, Some(progress)).map(Some);
         }
         let _ = self
@@ -138,8 +138,8 @@ impl Container {
             parts_by_chunk.entry(key).or_default().push(part);
         }
         for (key, mut parts) in parts_by_chunk {
-            self.sort_for_merge(&mut parts);
-            for run in parts.chunk_by(|first, second| key.is_some() && self.can_merge(first, second)) {
+            self.sort_for_layout(&mut parts);
+            for run in parts.chunk_by(|first, second| key.is_some() && self.can_share_extent(first, second)) {
                 let mut bounds = run[0].footprint.bounds.clone();
                 run.iter().for_each(|part| bounds.include(&part.footprint.bounds));
                 let parts = run.iter().map(|part| self.append_slices(part, &mut plan.slices)).collect();

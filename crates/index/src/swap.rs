@@ -20,6 +20,7 @@ use crate::values::{StoredData, StoredValue, ValueSlice};
 
 impl Container {
     pub fn apply_swap(&mut self, swap: &Swap) -> Vec<StripeLocation> {
+        let old_piece_count = self.piece_count;
         if let Some(stripe) = swap.stripe.as_ref().filter(|stripe| is_well_formed(stripe, &swap.targets)) {
             let half_bytes = get_payload_bytes_max(self.stripes.waste.get_data_count_max()) / 2;
             let is_full =
@@ -31,7 +32,11 @@ impl Container {
         }
         self.was_last_swap_merge = swap.progress.is_some();
         if let Some(progress) = swap.progress {
-            self.advance_merge_pass(progress);
+            self.advance_merge_pass(
+                progress,
+                swap.stripe.as_ref().map_or(0, |stripe| stripe.shape.payload_bytes),
+                self.piece_count < old_piece_count,
+            );
         }
         self.stripes.take_freed()
     }
@@ -77,9 +82,8 @@ impl Container {
             return self.remove_chunk_if_empty(chunk_slot);
         }
         let extent = self.stripes.add_extent(slot, target);
-        self.sort_for_merge(&mut moved);
-        let runs = moved.chunk_by(|first, second| self.can_merge(first, second));
-        for piece in runs.map(|run| merge_run(run, extent)).collect::<Vec<_>>() {
+        moved.iter_mut().for_each(|piece| piece.extent = extent);
+        for piece in self.coalesce_pieces(moved) {
             self.insert_piece(chunk_slot, piece);
         }
         self.stripes.set_live_bytes(extent, live_bytes);
@@ -130,18 +134,6 @@ impl Container {
         }
         self.stripes.subtract_live_bytes(source, range.length.into());
     }
-}
-
-/// Returns one piece of `extent` for a run of mergeable pieces, visible while all of them were.
-fn merge_run(run: &[Piece], extent: ExtentRef) -> Piece {
-    let mut merged = run[0].footprint.clone();
-    for Piece { footprint, .. } in &run[1..] {
-        merged.bounds.include(&footprint.bounds);
-        merged.start = merged.start.max(footprint.start);
-        merged.end = merged.end.min(footprint.end);
-        merged.write_epoch = merged.write_epoch.max(footprint.write_epoch);
-    }
-    Piece { footprint: merged, extent }
 }
 
 /// Checks what a decoded swap must satisfy for applying it to be safe. A plan's swap always does.

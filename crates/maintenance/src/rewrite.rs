@@ -13,8 +13,9 @@ use crate::context::Context;
 use crate::led_group::LedGroup;
 use crate::throttle::WorkClass;
 
-/// Upper bound of the source stripes that one rewrite reads concurrently.
-const CONCURRENT_SOURCE_COUNT_MAX: usize = 32;
+/// Upper bound of the source stripes that one rewrite reads concurrently. A plan over small writes has thousands, and
+/// each read takes a round trip through servers that those writes keep busy.
+const CONCURRENT_SOURCE_COUNT_MAX: usize = 512;
 
 /// Runs for the life of the process, and is idle while `group` has no rewrite work on this server.
 pub(crate) async fn run_aggregation(context: Arc<Context>, group: Arc<LedGroup>) {

@@ -21,16 +21,19 @@ pub struct Span {
 
 impl Span {
     /// Returns the interval from `start` up to, but excluding, `end`.
+    #[inline]
     pub fn from_bounds(start: u32, end: u32) -> Self {
         Self { start, length: end.saturating_sub(start) }
     }
 
     /// Returns the first coordinate after the interval.
+    #[inline]
     pub fn get_end(self) -> u32 {
         self.start.saturating_add(self.length)
     }
 
     /// Returns the common part, if it is not empty.
+    #[inline]
     pub fn intersect(self, other: Self) -> Option<Self> {
         let span = Self::from_bounds(self.start.max(other.start), self.get_end().min(other.get_end()));
         (span.length > 0).then_some(span)
