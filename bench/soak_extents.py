@@ -162,8 +162,9 @@ def run_hidden(arguments: argparse.Namespace) -> None:
 
 def run_memory(arguments: argparse.Namespace) -> None:
     """Resident memory per stripe and fragment, and the restart of a server with a million fragments."""
-    # With five servers, a stripe of 3+2 puts one fragment on each, and four of them have its index entry.
-    server_count, step_count, piece_bytes = 5, 4, 96
+    # A full-width stripe puts one fragment on each server, and four of them have its index entry.
+    server_count, step_count, fragment_bytes = arguments.servers, 4, 8
+    piece_bytes = (server_count - 2) * fragment_bytes
     with start_pool(arguments.binary, arguments.directory, "--servers", server_count) as pool:
         # A long history window keeps aggregation from combining the tiny stripes.
         pool.run_command("container", "create", "soak", "--history-window", "1d")
@@ -173,7 +174,7 @@ def run_memory(arguments: argparse.Namespace) -> None:
                 f"0,{index % WRITER_COUNT},write,{step},{index * (128 << 10)},{piece_bytes},\n"
                 for index in range(write_count)
             )
-            tuning = ("--pack-size", 0, "--min-fragment-size", piece_bytes // 3)
+            tuning = ("--pack-size", 0, "--min-fragment-size", fragment_bytes)
             pool.replay_rows(rows, "--container", "soak", *tuning, *REPLAY_ARGUMENTS)
             print_memory(pool, "written")
         for index in range(3):

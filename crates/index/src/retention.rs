@@ -129,9 +129,19 @@ impl Container {
         let epochs = [
             self.find_expiry_after(&(self.retention.horizon, Subject::Last)).map(|expiry| expiry.0),
             self.merge_queue.range((first_epoch, 0)..).next().map(|&(epoch, _)| epoch),
-            self.stripes.waste.find_candidate_epoch(first_epoch).filter(|_| self.can_reduce_waste(Epoch::MAX)),
+            self.find_waste_work(first_epoch),
         ];
         epochs.into_iter().flatten().min()
+    }
+
+    /// Only the worst stripes are rewritten before the horizon has reached the last write.
+    fn find_waste_work(&self, first_epoch: Epoch) -> Option<Epoch> {
+        if !self.can_reduce_waste(Epoch::MAX) {
+            return None;
+        }
+        let is_at_rest = self.is_at_rest(self.retention.horizon);
+        let candidate_epoch = self.stripes.waste.find_candidate_epoch(first_epoch, is_at_rest);
+        candidate_epoch.or((!is_at_rest).then_some(self.last_epoch))
     }
 
     fn find_expiry_after(&self, after: &Expiry) -> Option<&Expiry> {

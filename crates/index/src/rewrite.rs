@@ -59,9 +59,15 @@ impl Container {
             && (self.find_due_merge_pass().is_some() || self.can_reduce_waste(self.retention.horizon))
     }
 
+    /// Returns whether no write is above `horizon`.
+    pub fn is_at_rest(&self, horizon: Epoch) -> bool {
+        self.last_epoch <= horizon
+    }
+
     /// Returns whether rewriting the candidates up to `horizon` would gain anything.
     pub fn can_reduce_waste(&self, horizon: Epoch) -> bool {
-        let mut candidates = self.stripes.waste.iterate_candidates(horizon).map(|slot| self.stripes.get_stripe(slot));
+        let slots = self.stripes.waste.iterate_candidates(horizon, self.is_at_rest(horizon));
+        let mut candidates = slots.map(|slot| self.stripes.get_stripe(slot));
         candidates.next().is_some_and(|first| {
             first.origin == Origin::Commit || first.live_bytes < first.payload_bytes || candidates.next().is_some()
         })
@@ -82,7 +88,7 @@ impl Container {
         let _ = self
             .stripes
             .waste
-            .iterate_candidates(horizon)
+            .iterate_candidates(horizon, self.is_at_rest(horizon))
             .try_for_each(|slot| self.select_stripe(slot, &mut selection));
         self.build_plan(container, selection.parts, None).map(Some)
     }

@@ -3,7 +3,8 @@
 //! A stripe's *excess* is what it stores beyond the cost of its live bytes in a full-width stripe, whether because it
 //! is narrow or because bytes died. A container may have a budget of excess, so that the few narrow stripes of a normal
 //! checkpoint cause no copying. Beyond the budget, the worst tier is rewritten first, oldest stripes first, and a
-//! better tier only if rewriting all worse ones would not be enough.
+//! better tier only if rewriting all worse ones would not be enough. While the container is being written, only the
+//! worst tier is rewritten, because the next writes would make part of any other copy useless.
 //!
 //! At rest a 16+2 container therefore stores at most 1.125 * (1 + 1/32 + 1/20) = 1.22 bytes per live byte.
 
@@ -84,22 +85,24 @@ impl WasteTracker {
     }
 
     /// Returns the slots of the stripes to rewrite whose epoch is at most `horizon`, in order of priority.
-    pub fn iterate_candidates(&self, horizon: Epoch) -> impl Iterator<Item = u32> {
-        self.iterate_active_tiers()
+    pub fn iterate_candidates(&self, horizon: Epoch, is_at_rest: bool) -> impl Iterator<Item = u32> {
+        self.iterate_active_tiers(is_at_rest)
             .flat_map(move |tier| tier.stripes.range(..=(horizon, u32::MAX)))
             .map(|&(_, slot)| slot)
     }
 
     /// Returns the lowest epoch, from `first_epoch` on, of a stripe to rewrite.
-    pub fn find_candidate_epoch(&self, first_epoch: Epoch) -> Option<Epoch> {
-        let firsts = self.iterate_active_tiers().filter_map(|tier| tier.stripes.range((first_epoch, 0)..).next());
+    pub fn find_candidate_epoch(&self, first_epoch: Epoch, is_at_rest: bool) -> Option<Epoch> {
+        let firsts =
+            self.iterate_active_tiers(is_at_rest).filter_map(|tier| tier.stripes.range((first_epoch, 0)..).next());
         firsts.map(|&(epoch, _)| epoch).min()
     }
 
-    fn iterate_active_tiers(&self) -> impl Iterator<Item = &Tier> {
+    fn iterate_active_tiers(&self, is_at_rest: bool) -> impl Iterator<Item = &Tier> {
         let budget_bytes = (self.get_ideal_bytes(self.live_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN);
         let sum_excess = |first: usize| self.tiers[first..].iter().map(|tier| tier.excess_bytes).sum::<u64>();
-        (0..self.tiers.len()).take_while(move |&index| sum_excess(index) > budget_bytes).map(|index| &self.tiers[index])
+        let tier_count = if is_at_rest { self.tiers.len() } else { 1 };
+        (0..tier_count).take_while(move |&index| sum_excess(index) > budget_bytes).map(|index| &self.tiers[index])
     }
 
     fn get_ideal_bytes(&self, live_bytes: u64) -> u64 {

@@ -26,7 +26,7 @@ const RESOLUTION_LIFETIME: Duration = Duration::from_secs(60);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-struct Datagram {
+pub(crate) struct Datagram {
     format_version: u16,
     sender: String,
     versions: Versions,

@@ -11,6 +11,8 @@ mod dissemination;
 mod files;
 mod format;
 mod forwarding;
+#[cfg(test)]
+mod fuzz_tests;
 mod handle;
 mod leader;
 mod message;

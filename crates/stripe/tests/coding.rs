@@ -1,6 +1,7 @@
 //! Compares the encoder with a plain implementation of the format, and reads under every loss pattern.
 
 use bytes::Bytes;
+use epochstore_fuzzing::{damage_bytes, get_iteration_count};
 use epochstore_protocol::{Error, FragmentId, Generation, Result, Span, StripeId, StripeShape, compute_crc32c};
 use epochstore_stripe::{
     BLOCK_BYTES, FetchPlan, StripeReader, choose_shape, encode_stripe, get_payload_bytes_max, get_stored_bytes,
@@ -242,4 +243,27 @@ fn shapes_are_as_wide_as_the_minimum_fragment_allows() {
     assert_eq!(cases.map(get_data_count), [1, 1, 15, 16, 16, 2]);
     let stored_bytes: u32 = (0..18).map(|index| get_stored_bytes(choose_shape(65_536, 16, 4096), index)).sum();
     assert!(stored_bytes < 18 * 4096 * 1005 / 1000, "stored_bytes={stored_bytes}");
+}
+
+#[test]
+fn damaged_replies_and_sources_give_the_right_bytes_or_an_error() {
+    let (mut rng, mut error_count) = (SmallRng::seed_from_u64(11), 0);
+    for _ in 0..get_iteration_count(300) {
+        let stripe = Stripe::create_random(&mut rng);
+        let mut damage_sometimes =
+            |bytes: Bytes| if rng.random_bool(0.2) { damage_bytes(bytes.to_vec(), &mut rng).into() } else { bytes };
+        let mut reader = StripeReader::new(ID, stripe.shape, &stripe.get_whole_range()).unwrap();
+        while let Some(plan) = reader.poll_fetch() {
+            error_count +=
+                usize::from(reader.handle_fetch(&plan, damage_sometimes(stripe.fetch_ranges(&plan))).is_err());
+        }
+        if let Ok(ranges) = reader.poll_result().unwrap() {
+            assert!(ranges[0].concat() == stripe.payload);
+        }
+        let sources = stripe.list_sources(&[0]).into_iter().map(|(index, stored)| (index, damage_sometimes(stored)));
+        if let Ok(rebuilt) = rebuild_fragments(ID, stripe.shape, &sources.collect::<Vec<_>>(), &[0]) {
+            assert!(rebuilt[0].parts.concat() == stripe.stored[0]);
+        }
+    }
+    assert!(error_count > 0);
 }

@@ -1,5 +1,6 @@
 //! Rebuild, scrub and space reclamation on real server processes.
 
+mod damage;
 mod harness;
 mod rebuild;
 mod reclamation;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochstore_client::{ContainerOptions, Error, PoolStatus, Redundancy, ServerId};
 use epochstore_local_cluster::ClusterOptions;
 
-use crate::harness::{ARRAY_BYTES, TestPool};
+use crate::harness::{ARRAY_BYTES, CHUNK_BYTES, TestPool};
 
 /// Returns the bytes on holders that no stripe in the index accounts for, apart from checksums.
 fn get_garbage_bytes(status: &PoolStatus) -> u64 {
@@ -63,22 +63,54 @@ async fn a_full_pool_serves_reads_and_accepts_writes_after_a_deletion() {
     test.verify_contents().await;
 }
 
-#[tokio::test]
-#[ignore = "takes two minutes, because it waits for the expiry window"]
-async fn sweeps_delete_uncommitted_missed_and_replaced_copies() {
+/// Returns a pool with the fragments of a write that never commits, of missed deletes, and of a drained server.
+async fn start_with_garbage() -> TestPool {
     let mut test = TestPool::start_filled(20).await;
-    let (scope, payload) = (test.locate_chunk_scope(0), test.create_payload(2 << 20));
-    test.pool.get_session().store_stripe(scope, Redundancy::default(), vec![payload]).await.unwrap();
     test.cluster.kill_server(8).unwrap();
     test.overwrite_array().await;
     test.settle_and_audit().await;
     test.start_servers();
+    let (scope, payload) = (test.locate_chunk_scope(0), test.create_payload(2 << 20));
+    test.pool.get_session().store_stripe(scope, Redundancy::default(), vec![payload]).await.unwrap();
     test.pool.drain_servers(vec![ServerId(9)]).await.unwrap();
-    test.wait_for_status(|status| status.servers_draining == 1).await;
-    assert!(get_garbage_bytes(&test.settle_and_audit().await) > 2 << 20);
-    let is_swept = |status: &PoolStatus| {
-        get_garbage_bytes(status) == 0 && status.servers[9].storage.is_some_and(|storage| storage.fragment_count == 0)
-    };
+    assert!(get_garbage_bytes(&test.wait_for_status(|status| status.servers_draining == 1).await) > 1 << 20);
+    test
+}
+
+fn is_swept(status: &PoolStatus) -> bool {
+    get_garbage_bytes(status) == 0 && status.servers[9].storage.is_some_and(|storage| storage.fragment_count == 0)
+}
+
+#[tokio::test]
+async fn waiting_on_an_idle_pool_deletes_uncommitted_missed_and_replaced_copies() {
+    let mut test = start_with_garbage().await;
+    let status = test.settle_and_audit().await;
+    assert!(is_swept(&status), "{status:?}");
+    test.overwrite_array().await;
+    test.verify_contents().await;
+}
+
+#[tokio::test]
+#[ignore = "takes two minutes, because it waits for the expiry window"]
+async fn sweeps_delete_uncommitted_missed_and_replaced_copies() {
+    let test = start_with_garbage().await;
     test.wait_for_status_within(Duration::from_secs(180), is_swept).await;
     test.settle_and_audit().await;
+}
+
+#[tokio::test]
+async fn checkpoints_rotate_on_a_nearly_full_pool_without_being_copied() {
+    // Three checkpoints of 4+2 stripes take 9 MiB per server, and a target's reserve is 8 MiB.
+    let options = ClusterOptions { server_count: 6, capacity_bytes: Some(21 << 20), ..ClusterOptions::default() };
+    let mut test = TestPool::start(options).await;
+    let container = test.array.get_container().clone();
+    for step in 0..10 {
+        test.write_ranges((0..ARRAY_BYTES).step_by(CHUNK_BYTES).map(|offset| (offset, CHUNK_BYTES))).await;
+        container.create_snapshot(&format!("step-{step}")).await.unwrap();
+        if step >= 2 {
+            container.delete_snapshot(&format!("step-{}", step - 2)).await.unwrap();
+        }
+    }
+    let status = test.settle_and_audit().await;
+    assert_eq!((status.live_bytes, status.rewritten_bytes), (2 * ARRAY_BYTES as u64, 0));
 }

@@ -3,5 +3,6 @@
 mod commits;
 mod cross_group;
 mod failover;
+mod fuzzing;
 mod maintenance;
 mod requests;

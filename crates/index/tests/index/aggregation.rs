@@ -114,3 +114,47 @@ fn narrow_stripes_are_kept_when_the_container_allows_no_wider_ones() {
         assert_eq!(driver.get_usage().pending_aggregation_epoch.is_some(), expected);
     }
 }
+
+/// Returns the count of maximal contiguous ranges among `regions` of a byte array's chunk.
+fn count_runs(regions: &[ChunkRegion]) -> u64 {
+    let mut spans: Vec<_> = regions.iter().map(|region| region.bounds.0[0]).collect();
+    spans.sort_unstable();
+    let mut end = None;
+    let starts_run =
+        |span: &&Span| end.replace(span.get_end().max(end.unwrap_or(0))).is_none_or(|end| end < span.start);
+    spans.iter().filter(starts_run).count() as u64
+}
+
+#[test]
+fn a_dense_array_needs_two_entries_per_run_with_an_older_snapshot_and_one_without() {
+    let (mut driver, mut rng) = (Driver::default(), StdRng::seed_from_u64(4));
+    let mut write_regions = |driver: &mut Driver, count: usize| {
+        let draw_region = |_| make_region(0, &[(rng.random_range(0..4 * MIB), rng.random_range(1..16 * KIB))]);
+        let regions: Vec<_> = (0..count).map(draw_region).collect();
+        regions.chunks(1).for_each(|region| _ = driver.write(region));
+        regions
+    };
+    let older = write_regions(&mut driver, 10_000);
+    let pin = driver.last_epoch;
+    let newer = write_regions(&mut driver, 300);
+    driver.aggregate(&[pin]);
+    assert!(driver.get_usage().index_entry_count <= 2 * (count_runs(&older) + count_runs(&newer)));
+    driver.aggregate(&[]);
+    assert_eq!(driver.get_usage().index_entry_count, count_runs(&[older, newer].concat()));
+}
+
+#[test]
+fn merging_copies_a_bounded_amount_per_small_write_and_no_large_write() {
+    let (mut driver, mut rng) = (Driver::default(), StdRng::seed_from_u64(5));
+    (0..64).for_each(|index| _ = driver.write(&[make_region(0, &[(index * MIB, MIB)])]));
+    (0..1024).for_each(|index| _ = driver.write(&[make_region(0, &[(64 * MIB + index * 4 * KIB, 4 * KIB)])]));
+    assert_eq!(driver.aggregate(&[]).copied_bytes, 4 << 20);
+    assert_eq!(driver.get_usage().index_entry_count, 65);
+    let mut copied_bytes = 0;
+    for _ in 0..1000 {
+        driver.write(&[make_region(0, &[(64 * MIB + rng.random_range(0..4 * MIB), 1)])]);
+        copied_bytes += driver.aggregate(&[]).copied_bytes;
+    }
+    // Each write earns 16 KiB for final passes, and a regular pass copies up to 32 KiB on either side of it.
+    assert!(copied_bytes <= (1024 + 1000) * (16 << 10) + 1000 * (64 << 10), "copied_bytes={copied_bytes}");
+}

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
 use bytes::Bytes;
+use epochstore_fuzzing::damage_bytes;
 use epochstore_index::{GroupIndex, IndexUpdate, RewritePlan, Swap};
 use epochstore_protocol::*;
 use rand::prelude::*;
@@ -438,18 +439,6 @@ fn random_histories_match_the_model_and_leak_nothing() {
         rewritten_bytes += simulation.rewritten_bytes;
     }
     assert!(rewritten_bytes > 0);
-}
-
-fn damage_bytes(mut bytes: Vec<u8>, rng: &mut StdRng) -> Vec<u8> {
-    let index = rng.random_range(0..bytes.len());
-    match rng.random_range(0..8) {
-        0 => bytes.truncate(index),
-        1 => drop(bytes.remove(index)),
-        2 => bytes[index] = rng.random(),
-        3..6 => bytes[index] = bytes[index].wrapping_add_signed(*[-1, 1].choose(rng).unwrap()),
-        _ => bytes[index] ^= 1 << rng.random_range(0..8),
-    }
-    bytes
 }
 
 /// Calls every kind of method, and ignores the results.
