@@ -23,7 +23,9 @@ Damage = Callable[[random.Random, list[Path]], None]
 def list_written_blocks(path: Path) -> list[int]:
     """Return the offsets of the blocks that are not all zeros. Files are preallocated, so many are."""
     contents = path.read_bytes()
-    return [start for start in range(0, len(contents), BLOCK_BYTES) if contents[start : start + BLOCK_BYTES].strip(b"\0")]
+    return [
+        start for start in range(0, len(contents), BLOCK_BYTES) if contents[start : start + BLOCK_BYTES].strip(b"\0")
+    ]
 
 
 def overwrite_range(path: Path, offset: int, contents: bytes) -> None:
@@ -56,7 +58,7 @@ def truncate_files(rng: random.Random, paths: list[Path]) -> None:
 
 def swap_files(rng: random.Random, paths: list[Path]) -> None:
     """Exchange pairs of files, within a server or between two, by name or by contents."""
-    for first, second in zip(paths[::2], paths[1::2]):
+    for first, second in zip(paths[::2], paths[1::2], strict=False):
         if rng.random() < 0.5:
             temporary = first.parent.parent / "swapped"
             first.rename(temporary)

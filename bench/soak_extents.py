@@ -133,7 +133,9 @@ def check_settled_state(pool: LocalPool, workload: ExtentWorkload, label: str, p
         # The replay's own record is live too, but not counted here.
         stored_per_needed=status["stored_bytes"] / needed_bytes,
     )
-    pool.replay_rows([*workload.generate_full_reads(snapshot), *workload.generate_full_reads("")], "--container", "soak")
+    pool.replay_rows(
+        [*workload.generate_full_reads(snapshot), *workload.generate_full_reads("")], "--container", "soak"
+    )
 
 
 def run_hidden(arguments: argparse.Namespace) -> None:
@@ -152,12 +154,17 @@ def run_hidden(arguments: argparse.Namespace) -> None:
             pool.replay_rows(rows, "--container", container, *REPLAY_ARGUMENTS)
         pool.print_usage("written")
         for snapshot in ("", "s0"):
-            rows = [f"0,0,read,0,{index * 7 % range_count * BLOCK_BYTES},{BLOCK_BYTES},{snapshot}\n" for index in range(2000)]
+            rows = [
+                f"0,0,read,0,{index * 7 % range_count * BLOCK_BYTES},{BLOCK_BYTES},{snapshot}\n"
+                for index in range(2000)
+            ]
             medians: dict[str, list[float]] = {container: [] for container in write_counts}
             for container in [*write_counts] * 5:
                 medians[container].append(pool.replay_rows(rows, "--container", container)[0]["read_latency_ms"]["p50"])
             none_ms, hidden_ms = map(statistics.median, medians.values())
-            print_record(f"reads of {snapshot or 'latest'}", none_ms=none_ms, hidden_ms=hidden_ms, ratio=hidden_ms / none_ms)
+            print_record(
+                f"reads of {snapshot or 'latest'}", none_ms=none_ms, hidden_ms=hidden_ms, ratio=hidden_ms / none_ms
+            )
 
 
 def run_memory(arguments: argparse.Namespace) -> None:

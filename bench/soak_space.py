@@ -25,7 +25,9 @@ def generate_checkpoint(rng: random.Random, step: int, total_bytes: int, has_new
         extents = tile_arrays(rng, sizes, 64 << 10, 4 * MEBIBYTE)
         rows = assign_ranks(rng, extents, range(RANK_COUNT), phase, operation, snapshot)
         prefix = f"{step}-" if has_new_arrays else ""
-        return [f"{phase},{row.rank},{row.op},{prefix}{row.array},{row.offset},{row.length},{snapshot}\n" for row in rows]
+        return [
+            f"{phase},{row.rank},{row.op},{prefix}{row.array},{row.offset},{row.length},{snapshot}\n" for row in rows
+        ]
 
     yield from format_rows(2 * step, "write", "")
     yield f"{2 * step},0,snapshot,0,0,0,s{step}\n"
@@ -52,7 +54,9 @@ def rotate_checkpoints(pool: LocalPool, arguments: argparse.Namespace, has_new_a
     label = "new arrays" if has_new_arrays else "same arrays"
     for first_step in range(0, arguments.checkpoints, CHECKPOINTS_PER_RESTART):
         steps = range(first_step, min(first_step + CHECKPOINTS_PER_RESTART, arguments.checkpoints))
-        rows = (row for step in steps for row in generate_checkpoint(rng, step, arguments.checkpoint_bytes, has_new_arrays))
+        rows = (
+            row for step in steps for row in generate_checkpoint(rng, step, arguments.checkpoint_bytes, has_new_arrays)
+        )
         phases = pool.replay_rows(rows, "--container", "soak")
         durations += [phase["write_seconds"] for phase in phases if phase["write_bytes"]]
         pool.wait_until_settled()

@@ -139,7 +139,10 @@ impl Container {
         if !self.can_reduce_waste(Epoch::MAX) {
             return None;
         }
-        let is_at_rest = self.is_at_rest(self.retention.horizon);
+        let horizon = self.retention.horizon;
+        let is_at_rest = self.is_at_rest(horizon);
+        // A lone candidate below the horizon waits for a later one to be combined with.
+        let first_epoch = if self.can_reduce_waste(horizon) { first_epoch } else { Epoch(horizon.0.saturating_add(1)) };
         let candidate_epoch = self.stripes.waste.find_candidate_epoch(first_epoch, is_at_rest);
         candidate_epoch.or((!is_at_rest).then_some(self.last_epoch))
     }

@@ -4,11 +4,13 @@
 //! disk format version. Reading stops at the first invalid record. All functions block.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use epochstore_protocol::{DISK_FORMAT_VERSION, Error, Result, compute_crc32c, decode, encode};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -58,14 +60,35 @@ pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     Ok(records)
 }
 
-/// Replaces `path` atomically and durably, and returns the open file.
-pub(crate) fn replace_file(path: &Path, contents: &[u8]) -> io::Result<File> {
-    let temporary_path = path.with_extension("new");
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
-    file.write_all(contents)?;
+/// Appends zeros up to `length`, as far as the file system has space. Returns the resulting length.
+pub(crate) fn preallocate_file(file: &File, length: u64) -> io::Result<u64> {
+    let old_length = file.metadata()?.len();
+    match file.write_all_at(&vec![0; length.saturating_sub(old_length) as usize], old_length) {
+        Err(error) if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Err(error),
+        _ => Ok(file.metadata()?.len()),
+    }
+}
+
+/// Replaces `path` atomically and durably, with `extra_bytes` of zeros at its end if they fit. Returns the open file.
+///
+/// The contents overwrite a spare file, which is then exchanged with the current one. A replacement therefore needs
+/// no new blocks, and works on a file system that another process has filled.
+pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io::Result<File> {
+    let spare_path = path.with_extension("spare");
+    let open_spare = || File::options().write(true).create(true).truncate(false).mode(0o600).open(&spare_path);
+    let file = open_spare()?;
+    let mut padded = contents.to_vec();
+    padded.resize(contents.len().max(file.metadata()?.len() as usize), 0);
+    file.write_all_at(&padded, 0)?;
+    let length = preallocate_file(&file, contents.len() as u64 + extra_bytes)?;
     file.sync_data()?;
-    fs::rename(&temporary_path, path)?;
+    match renameat_with(CWD, &spare_path, CWD, path, RenameFlags::EXCHANGE) {
+        Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS) => fs::rename(&spare_path, path)?,
+        result => result?,
+    }
     sync_parent(path)?;
+    // Without a spare, the next replacement allocates its own.
+    let _ = open_spare().and_then(|spare| preallocate_file(&spare, length));
     Ok(file)
 }
 
@@ -88,7 +111,7 @@ pub(crate) fn convert_io_error(path: &Path, error: io::Error) -> Error {
 /// Replaces `path` on a temporary thread, so that a slow disk does not delay the control thread.
 pub(crate) async fn replace_file_in_background(path: &Path, contents: Vec<u8>) -> Result<()> {
     let owned_path = path.to_owned();
-    let result = tokio::task::spawn_blocking(move || replace_file(&owned_path, &contents).map(drop)).await;
+    let result = tokio::task::spawn_blocking(move || replace_file(&owned_path, &contents, 0).map(drop)).await;
     result.unwrap_or_else(|error| Err(io::Error::other(error))).map_err(|error| convert_io_error(path, error))
 }
 
@@ -97,13 +120,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn replacements_reuse_two_files_and_leave_no_old_record() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        let mut inodes = std::collections::BTreeSet::new();
+        for record_count in (1..6).rev() {
+            let mut contents = encode_file(&record_count);
+            (1..record_count).for_each(|_| append_record(&mut contents, &record_count));
+            inodes.insert(rustix::fs::fstat(replace_file(&path, &contents, 100).unwrap()).unwrap().st_ino);
+            assert_eq!(read_records::<usize>(&path).unwrap(), vec![record_count; record_count]);
+        }
+        assert_eq!(inodes.len(), 2);
+    }
+
+    #[test]
     fn any_bit_flip_or_truncation_yields_a_prefix() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("file");
         let expected = ["first", "second", "third"].map(String::from);
         let mut contents = encode_file(&expected[0]);
         expected[1..].iter().for_each(|record| append_record(&mut contents, record));
-        replace_file(&path, &contents).unwrap();
+        replace_file(&path, &contents, 0).unwrap();
         assert_eq!(read_records::<String>(&path).unwrap(), expected);
         for offset in 0..contents.len() {
             let mut flipped = contents.clone();

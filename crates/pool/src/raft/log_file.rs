@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 
-use crate::files::{remove_file, replace_file};
+use crate::files::{preallocate_file, remove_file, replace_file};
 
-const PREALLOCATION_BYTES: usize = 256 << 10;
+const PREALLOCATION_BYTES: u64 = 256 << 10;
 
 pub(super) enum Write {
     Append(Vec<u8>),
@@ -58,8 +58,8 @@ impl Drop for LogFile {
 
 struct OpenFile {
     file: File,
-    end_offset: usize,
-    allocated_bytes: usize,
+    end_offset: u64,
+    allocated_bytes: u64,
 }
 
 fn run_writer(path: &Path, receiver: &mpsc::Receiver<QueuedWrite>) {
@@ -82,15 +82,11 @@ fn write_batch(path: &Path, file: &mut Option<OpenFile>, writes: Vec<Write>) -> 
     for write in writes {
         match write {
             Write::Append(bytes) => appended.extend(bytes),
-            Write::Replace(mut contents) => {
+            Write::Replace(contents) => {
                 appended.clear();
-                let end_offset = contents.len();
-                contents.resize(end_offset + PREALLOCATION_BYTES, 0);
-                *file = Some(OpenFile {
-                    file: replace_file(path, &contents)?,
-                    end_offset,
-                    allocated_bytes: contents.len(),
-                });
+                let replaced = replace_file(path, &contents, PREALLOCATION_BYTES)?;
+                let allocated_bytes = replaced.metadata()?.len();
+                *file = Some(OpenFile { file: replaced, end_offset: contents.len() as u64, allocated_bytes });
             }
             Write::Remove => return remove_file(path),
         }
@@ -99,12 +95,10 @@ fn write_batch(path: &Path, file: &mut Option<OpenFile>, writes: Vec<Write>) -> 
         return Ok(());
     }
     let file = file.as_mut().ok_or_else(|| io::Error::other("an append precedes the creation of the file"))?;
-    let offset = file.end_offset;
-    file.end_offset += appended.len();
+    file.file.write_all_at(&appended, file.end_offset)?;
+    file.end_offset += appended.len() as u64;
     if file.end_offset > file.allocated_bytes {
-        appended.resize(appended.len() + PREALLOCATION_BYTES, 0);
-        file.allocated_bytes = offset + appended.len();
+        file.allocated_bytes = preallocate_file(&file.file, file.end_offset + PREALLOCATION_BYTES)?;
     }
-    file.file.write_all_at(&appended, offset as u64)?;
     file.file.sync_data()
 }
