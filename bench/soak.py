@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--extents", type=int, default=10_000_000, help="extents: write count")
     parser.add_argument("--array-bytes", type=parse_size, default="64MiB", help="extents: size of each of four arrays")
     parser.add_argument("--fragments", type=int, default=1_000_000, help="memory: fragment count per server")
+    parser.add_argument("--fragment-bytes", type=int, default=8, help="memory: size of one")
     parser.add_argument("--servers", type=int, default=18, choices=range(5, 19), help="memory: server count")
     parser.add_argument("--checkpoints", type=int, default=50, help="rotation: checkpoint count")
     parser.add_argument("--checkpoint-bytes", type=parse_size, default="1GiB", help="rotation: size of one")

@@ -71,9 +71,9 @@ def swap_files(rng: random.Random, paths: list[Path]) -> None:
 
 
 def swap_namesakes(rng: random.Random, paths: list[Path]) -> None:
-    """Exchange files of the same name, whose formats match. With both the superblock and the identity exchanged, a
-    directory would be the other server's, and would be refused."""
-    for name in (rng.choice(["superblock", "identity"]), "raft-log", "segment-00000000"):
+    """Exchange files of the same name, whose formats match. With all of them exchanged, a directory would be the
+    other server's, and would be refused."""
+    for name in rng.sample(["superblock", "identity", "raft-log", "segment-00000000"], 3):
         swap_files(rng, [path for path in paths if path.name == name])
 
 

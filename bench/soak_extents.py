@@ -170,7 +170,7 @@ def run_hidden(arguments: argparse.Namespace) -> None:
 def run_memory(arguments: argparse.Namespace) -> None:
     """Resident memory per stripe and fragment, and the restart of a server with a million fragments."""
     # A full-width stripe puts one fragment on each server, and four of them have its index entry.
-    server_count, step_count, fragment_bytes = arguments.servers, 4, 8
+    server_count, step_count, fragment_bytes = arguments.servers, 4, arguments.fragment_bytes
     piece_bytes = (server_count - 2) * fragment_bytes
     with start_pool(arguments.binary, arguments.directory, "--servers", server_count) as pool:
         # A long history window keeps aggregation from combining the tiny stripes.
@@ -186,7 +186,7 @@ def run_memory(arguments: argparse.Namespace) -> None:
             print_memory(pool, "written")
         for index in range(3):
             pool.kill_servers([index])
-            print_record("one server restarted", seconds=pool.start_servers())
+            print_record("one server restarted", seconds=pool.start_servers(), cpu_seconds=pool.read_cpu_seconds(index))
             pool.wait_until_settled()
         pool.kill_servers(pool.list_server_indexes())
         print_record("all servers restarted", seconds=pool.start_servers())

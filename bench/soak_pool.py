@@ -86,6 +86,10 @@ class LocalPool:
         lines = self.read_process_file(index, "status").splitlines()
         return sum(int(line.split()[1]) << 10 for line in lines if line.startswith("RssAnon:"))
 
+    def read_cpu_seconds(self, index: int) -> float:
+        user_ticks, system_ticks = self.read_process_file(index, "stat").rpartition(")")[2].split()[11:13]
+        return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
     def sum_resident_bytes(self) -> int:
         return sum(map(self.read_resident_bytes, self.list_server_indexes()))
 

@@ -35,6 +35,8 @@ pub struct PoolNodeOptions {
     /// Identifies the data directory around `directory`. It tells another server's whole directory, which is refused,
     /// from one misplaced file, which is damage.
     pub directory_id: u64,
+    /// Whether all other files of the data directory had `directory_id`. If not, files were misplaced one by one.
+    pub is_directory_consistent: bool,
     /// The pool's server credential.
     pub credential: Credential,
     /// The UDP address for probes, with the same port as the TCP listener.

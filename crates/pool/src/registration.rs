@@ -32,7 +32,7 @@ struct Identity {
 }
 
 /// Returns the stored map, after checking that the directory belongs to this server. A file that is damaged, or
-/// that was written in another directory of the pool, counts as absent.
+/// that was misplaced from another server of the pool, counts as absent.
 pub(crate) fn load_publication(options: &PoolNodeOptions) -> Result<Publication> {
     let Some(Identity { server, map, stamp, directory_id }) =
         read_records(&options.directory.join(IDENTITY_FILE_NAME))?.pop()
@@ -42,7 +42,7 @@ pub(crate) fn load_publication(options: &PoolNodeOptions) -> Result<Publication>
     let stored = (map.parameters.pool, map.get_server(server).map_or("", |entry| &entry.address));
     let expected = (options.credential.claims.pool, options.advertised_address.as_str());
     if stored != expected {
-        if stored.0 == expected.0 && directory_id != options.directory_id {
+        if stored.0 == expected.0 && (directory_id != options.directory_id || !options.is_directory_consistent) {
             tracing::warn!(%server, "ignoring the identity file of another server");
             return Ok(Publication::default());
         }

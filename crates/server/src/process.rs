@@ -85,6 +85,7 @@ async fn serve_until_exit(
     let node = PoolNode::start(PoolNodeOptions {
         directory: config.directories[0].join("pool"),
         directory_id: targets[0].get_directory_id(),
+        is_directory_consistent: targets[0].was_directory_consistent(),
         credential: key.credential.clone(),
         bind_address: config.listen,
         advertised_address: config.get_advertised_address(),

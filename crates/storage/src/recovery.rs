@@ -36,6 +36,8 @@ pub struct Recovered {
     pub log: RecoveredLog,
     pub states: BTreeMap<ReplicaKey, ReplicaState>,
     pub replicas: Vec<RecoveredReplica>,
+    /// Whether the directory had a superblock, and no segment of another directory.
+    pub was_consistent: bool,
 }
 
 /// A segment file with a valid header.
@@ -173,6 +175,9 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         disk.claim_directory()?;
     }
 
+    let was_consistent =
+        stored_superblock.is_some() && headers.iter().flatten().all(|header| header.identity == superblock.identity);
+
     let mut recovery = Recovery { disk, reader, inventory: Inventory::default(), parts: HashMap::default() };
     let mut segments = Vec::new();
     for ((pin, file_bytes), header) in files.into_iter().zip(headers) {
@@ -199,7 +204,7 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         last_segment,
         next_slot: listing.segments.iter().map(|&(slot, _)| slot.saturating_add(1)).max().unwrap_or(0),
     };
-    Ok(Recovered { inventory, log, states, replicas })
+    Ok(Recovered { inventory, log, states, replicas, was_consistent })
 }
 
 struct Recovery<'a> {

@@ -41,6 +41,7 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Target {
     pub(crate) shared: Arc<Shared>,
     directory_id: u64,
+    was_consistent: bool,
     read_budget: Arc<Semaphore>,
     _writer: Arc<WriterHandle>,
 }
@@ -95,6 +96,7 @@ impl Target {
             _writer: Arc::new(WriterHandle { shared: Arc::clone(&shared), thread: Some(thread) }),
             read_budget: Arc::new(Semaphore::new(QUEUED_READ_COUNT_MAX)),
             directory_id,
+            was_consistent: recovered.was_consistent,
             shared,
         };
         Ok((target, recovered.replicas))
@@ -254,6 +256,11 @@ impl Target {
     /// Returns the random id that the directory got when it was formatted.
     pub fn get_directory_id(&self) -> u64 {
         self.directory_id
+    }
+
+    /// Returns whether the superblock and all segments had that id when the target was opened.
+    pub fn was_directory_consistent(&self) -> bool {
+        self.was_consistent
     }
 
     /// Returns the space and I/O counters. `available_bytes` is what client fragments may still use.

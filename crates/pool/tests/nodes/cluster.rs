@@ -115,6 +115,7 @@ impl Cluster {
         PoolNodeOptions {
             directory: self.get_directory(index),
             directory_id: 0,
+            is_directory_consistent: true,
             credential: self.credential.clone(),
             bind_address: self.addresses[index],
             advertised_address: self.addresses[index].to_string(),
