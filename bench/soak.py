@@ -11,13 +11,14 @@ from pathlib import Path
 
 from make_trace import parse_size
 from soak_damage import run_damage
-from soak_extents import run_extents, run_hidden, run_memory
+from soak_extents import run_extents, run_hidden, run_memory, run_pressure
 from soak_pool import print_record
 from soak_space import run_full, run_rotation
 
 SCENARIOS = {
     "extents": run_extents,
     "hidden": run_hidden,
+    "pressure": run_pressure,
     "memory": run_memory,
     "rotation": run_rotation,
     "full": run_full,

@@ -167,6 +167,16 @@ def run_hidden(arguments: argparse.Namespace) -> None:
             )
 
 
+def run_pressure(arguments: argparse.Namespace) -> None:
+    """Three million versions in one group under a long history window, which exceed a target's index size limit."""
+    with start_pool(arguments.binary, arguments.directory, "--servers", 5) as pool:
+        pool.run_command("container", "create", "soak", "--history-window", "1d")
+        for step in range(1, 7):
+            rows = (f"0,{index % WRITER_COUNT},write,0,{index % 256 * BLOCK_BYTES},64,\n" for index in range(500_000))
+            pool.replay_rows(rows, "--container", "soak", *REPLAY_ARGUMENTS)
+            pool.print_usage("written", write_count=step * 500_000)
+
+
 def run_memory(arguments: argparse.Namespace) -> None:
     """Resident memory per stripe and fragment, and the restart of a server with a million fragments."""
     # A full-width stripe puts one fragment on each server, and four of them have its index entry.

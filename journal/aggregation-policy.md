@@ -67,3 +67,5 @@ alternation needs an entry unless the shared bytes are stored twice. That lower 
 
 A swap of 4,096 parts on a hot range redirects every retained version of those bytes, which is the likely cause of the
 slow steps. Smaller plans would shorten them, but give narrow stripes for tiny extents. That trade-off is unmeasured.
+
+`aggregation-at-scale.md` continues with real servers, and replaces the 32 KiB limit and the guess about slow steps.
