@@ -35,11 +35,11 @@ impl Budgets {
     pub fn new(options: &SessionOptions) -> Self {
         Self {
             write_queue: Mutex::new(()),
-            parity: ByteBudget::new(options.memory_bytes_max / 2),
+            parity: ByteBudget::new(options.memory_bytes_max / 4),
             in_flight: ByteBudget::new(options.compute_in_flight_bytes(0)),
             store_rate: StoreRate::new(),
             read_queue: Mutex::new(()),
-            fetch: ByteBudget::new(options.memory_bytes_max / 4),
+            fetch: ByteBudget::new(options.memory_bytes_max / 2),
             decode: ByteBudget::new(options.memory_bytes_max / 4),
         }
     }

@@ -14,8 +14,9 @@ pub struct SessionOptions {
     /// Upper bound of the time for which an operation makes no progress. Time in a queue that advances does not count,
     /// nor does time for which this process is suspended.
     pub timeout: Duration,
-    /// Upper bound of the buffers that the session allocates: half for parity, and half for fetched fragments. Written
-    /// data is not copied, so it does not count. A stripe that exceeds the bound is processed alone.
+    /// Upper bound of the buffers that the session allocates: half for fetched fragments, and a quarter each for decoding
+    /// and for parity. Written data is not copied, so it does not count. A stripe that exceeds the bound is processed
+    /// alone. Servers merge more reads if more are outstanding; see `journal/restart-reads.md`.
     pub memory_bytes_max: usize,
     /// Upper bound of the stripe bytes that wait for receipts from responsive servers. Further writes are queued.
     pub in_flight_bytes_max: usize,
@@ -39,7 +40,7 @@ impl Default for SessionOptions {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(30),
-            memory_bytes_max: 512 << 20,
+            memory_bytes_max: 1 << 30,
             in_flight_bytes_max: 256 << 20,
             in_flight_bytes_per_server: 2 << 20,
             fragment_bytes_min: 4 << 10,
