@@ -82,7 +82,8 @@ def measure_rebuild(pool: LocalPool) -> None:
         f"{name}_gib": (status[f"device_{name}_bytes"] - before[f"device_{name}_bytes"]) / GIBIBYTE
         for name in ("read", "write")
     }
-    print_record("rebuild", seconds=time.monotonic() - start_time, **sizes)
+    sync_count = status["sync_count"] - before["sync_count"]
+    print_record("rebuild", seconds=time.monotonic() - start_time, sync_count=sync_count, **sizes)
 
 
 def main() -> None:

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-/// Upper bound of the bytes in flight, per target.
-const TARGET_BYTES_MAX: usize = 16 << 20;
+/// Upper bound of the bytes in flight, per target. Holders merge more of the reads if more are queued.
+const TARGET_BYTES_MAX: usize = 64 << 20;
 /// How long after its last request a client counts as active.
 const CLIENT_ACTIVITY_WINDOW: Duration = Duration::from_millis(300);
 const ADMISSION_DELAY_MAX: Duration = Duration::from_secs(1);
