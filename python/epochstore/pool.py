@@ -30,7 +30,7 @@ class Pool(Handle[_native.Pool]):
         """Open a container. With `create`, which any number of ranks may pass at once, create it if it is missing.
 
         A new container takes `redundancy` (`"16+2"` by default, `"K+2"` or `"3x"`), and `history_window`, the seconds
-        for which overwritten versions stay readable by epoch (10 by default).
+        for which overwritten versions stay readable by epoch unless the pool is short of space (10 by default).
         """
         if not create:
             return Run(self, name, self._get_native().open_container(name))

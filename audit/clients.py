@@ -1,0 +1,91 @@
+"""Starts, pauses and kills client processes. Run as a module, it is one such process."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import epochstore
+from audit.checkpoint_client import read_all_checkpoints, run_analyst, run_job
+from audit.history import CallLog
+from audit.object_client import read_all_objects, read_hot_windows, run_object_client
+from audit.workload import Client
+
+_ROLES = {
+    "objects": run_object_client,
+    "job": run_job,
+    "analyst": run_analyst,
+    "probe": read_hot_windows,
+    "final_objects": read_all_objects,
+    "final_checkpoints": read_all_checkpoints,
+}
+# A probe runs during an outage, which would otherwise have to outlast the default timeout.
+_PROBE_TIMEOUT_SECONDS = 3.0
+_EXIT_TIMEOUT_SECONDS = 180.0
+
+
+class ClientProcesses:
+    """The running clients by name, which is `ROLE-INDEX`. Each has a process group, which includes its ranks."""
+
+    def __init__(self, log: CallLog, directory: Path, pool_path: Path, container_prefix: str, seed: int) -> None:
+        self._log = log
+        self._arguments = [str(directory.resolve()), str(pool_path.resolve()), container_prefix, str(seed)]
+        self._indexes = itertools.count()
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start_client(self, role: str) -> str:
+        name = f"{role}-{next(self._indexes)}"
+        command = [sys.executable, "-m", "audit.clients", name, *self._arguments]
+        self._processes[name] = subprocess.Popen(command, cwd=Path(__file__).parents[1], process_group=0)
+        return name
+
+    def list_running(self, role: str = "") -> list[str]:
+        for name in [name for name, process in self._processes.items() if process.poll() is not None]:
+            self.wait_for_exit(name)
+        return [name for name in self._processes if name.startswith(role)]
+
+    def wait_for_exit(self, name: str) -> None:
+        with self._log.record_call("client_exit", client=name) as result:
+            result["status"] = self._processes[name].wait(_EXIT_TIMEOUT_SECONDS)
+        del self._processes[name]
+
+    def kill_client(self, name: str) -> None:
+        with self._log.record_call("kill_client", client=name):
+            self._send_signal(name, signal.SIGKILL)
+            self._processes.pop(name).wait()
+
+    @contextlib.contextmanager
+    def pause_client(self, name: str) -> Iterator[None]:
+        with self._log.record_call("pause_client", client=name):
+            self._send_signal(name, signal.SIGSTOP)
+            yield
+        self._send_signal(name, signal.SIGCONT)
+
+    def close(self) -> None:
+        for name in list(self._processes):
+            self._send_signal(name, signal.SIGKILL)
+            self._processes.pop(name).wait()
+
+    def _send_signal(self, name: str, signal_number: signal.Signals) -> None:
+        # A process that has not been awaited keeps its id.
+        if name in self._processes:
+            os.killpg(self._processes[name].pid, signal_number)
+
+
+def run_client(name: str, directory: str, pool_path: str, container_prefix: str, seed: str) -> None:
+    role = name.partition("-")[0]
+    timeout = _PROBE_TIMEOUT_SECONDS if role == "probe" else None
+    log = CallLog(Path(directory), name)
+    # The log has the error, and the checks decide whether it is allowed.
+    with contextlib.suppress(epochstore.Error):
+        _ROLES[role](Client(Path(directory), Path(pool_path), container_prefix, int(seed), log, timeout))
+
+
+if __name__ == "__main__":
+    run_client(*sys.argv[1:])

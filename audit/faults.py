@@ -1,0 +1,109 @@
+"""The faults. Each returns once the pool has recovered, and only those inside an `outage` exceed the redundancy."""
+
+from __future__ import annotations
+
+import random
+import time
+
+from audit.clients import ClientProcesses
+from audit.history import CallLog
+from audit.servers import PARTITION_KINDS, LocalServers
+
+CLIENT_FAULTS = ("kill-client", "pause-client", "kill-job", "replace-job")
+DISK_FAULTS = ("empty-disk", "old-disk", "corrupt-disk")
+SERVER_FAULTS = ("kill", "pause", "kill-twice", "drain", "kill-all", "kill-many", *DISK_FAULTS, *PARTITION_KINDS)
+CLIENT_PAUSE_SECONDS = 6.0
+
+
+class FaultInjector:
+    """Injects one fault at a time. Without `servers`, it has client faults only."""
+
+    def __init__(self, log: CallLog, clients: ClientProcesses, servers: LocalServers | None, seed: int) -> None:
+        self._log, self._clients, self._servers = log, clients, servers
+        self._generator = random.Random(seed)
+
+    def inject_fault(self, name: str) -> None:
+        if name in CLIENT_FAULTS:
+            with self._log.record_call("fault", name=name):
+                self._inject_client_fault(name)
+            return
+        assert self._servers is not None, f"fault {name} needs a local pool"
+        first_index = self._generator.randrange(self._servers.count)
+        # Neighbours share the most groups.
+        indexes = [(first_index + step) % self._servers.count for step in range(self._servers.count)]
+        if self._generator.random() < 0.5:
+            self._generator.shuffle(indexes)
+        with self._log.record_call("fault", name=name, first_indexes=indexes[:4]):
+            self._inject_server_fault(self._servers, name, indexes)
+            self._servers.wait_for_recovery()
+
+    def _inject_client_fault(self, name: str) -> None:
+        role = "job" if name.endswith("job") else self._generator.choice(["objects", "objects", "analyst"])
+        for client in self._clients.list_running(role)[:1]:
+            if name.startswith("kill"):
+                self._clients.kill_client(client)
+                continue
+            with self._clients.pause_client(client):
+                if name == "replace-job":
+                    self._clients.start_client("job")
+                time.sleep(CLIENT_PAUSE_SECONDS)
+
+    def _inject_server_fault(self, servers: LocalServers, name: str, indexes: list[int]) -> None:
+        pair = indexes[:2]
+        # From below the failure detector's delay to beyond the start of rebuild.
+        seconds = self._generator.choice([0.2, 1.0, 3.0, 8.0])
+        if name == "pause" or name in PARTITION_KINDS:
+            with servers.pause_servers(pair) if name == "pause" else servers.partition_servers(name, pair):
+                time.sleep(seconds + 1)
+        elif name == "drain":
+            servers.run_pool_command("drain", indexes[0])
+            time.sleep(seconds)
+            servers.run_pool_command("reintegrate", indexes[0])
+        elif name == "kill-twice":
+            servers.kill_servers(pair)
+            servers.wait_for_recovery()
+            # Automatic exclusion pauses at a quarter of the pool, or at three servers.
+            later_indexes = indexes[2 : min(4, max(3, servers.count // 4))]
+            servers.kill_servers(later_indexes)
+            time.sleep(seconds)
+            servers.start_servers(pair + later_indexes)
+        elif name == "kill-all":
+            with self._log.record_call("outage"):
+                servers.kill_servers(indexes)
+                time.sleep(min(seconds, 1))
+                servers.start_servers(indexes[2:])
+                servers.wait_for_recovery()
+            for index in pair:
+                servers.erase_disk(index)
+            servers.start_servers(pair)
+        elif name == "kill-many":
+            killed_indexes = indexes[: self._generator.randint(3, max(3, servers.count // 2))]
+            with self._log.record_call("outage"):
+                servers.kill_servers(killed_indexes)
+                self._clients.wait_for_exit(self._clients.start_client("probe"))
+                # Sometimes beyond the clients' timeout, so that their calls fail too.
+                time.sleep(self._generator.choice([0, 0, 33]))
+                servers.start_servers(killed_indexes)
+                servers.wait_for_recovery()
+        else:
+            self._restart_pair(servers, name, pair, seconds)
+
+    def _restart_pair(self, servers: LocalServers, name: str, pair: list[int], seconds: float) -> None:
+        if name == "old-disk":
+            for index in pair:
+                servers.save_disk(index)
+            time.sleep(self._generator.uniform(1, 5))
+        servers.kill_servers(pair)
+        for index in pair:
+            if name == "old-disk":
+                servers.restore_disk(index)
+            elif name == "empty-disk":
+                servers.erase_disk(index)
+            elif name == "corrupt-disk":
+                servers.corrupt_disk(index, random.Random(self._generator.random()))
+        time.sleep(seconds)
+        servers.start_servers(pair)
+        if name == "corrupt-disk":
+            # Corruption counts as a failure of its server until it has been found.
+            servers.wait_for_recovery()
+            servers.run_pool_command("scrub")

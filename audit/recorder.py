@@ -1,0 +1,102 @@
+"""Runs the clients under faults, and then reads back everything that they wrote."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import random
+import time
+import uuid
+from dataclasses import dataclass
+from pathlib import Path
+
+import epochstore
+from audit.clients import ClientProcesses
+from audit.faults import FaultInjector
+from audit.history import CallLog, load_calls, select_calls
+from audit.object_client import COLD_ARRAY_NAME, HOT_ARRAY_NAMES
+from audit.servers import PARTITION_KINDS, LocalServers, wait_for_recovery
+from audit.workload import HISTORY_WINDOW_SECONDS, KEEP_COUNT, STOP_FILE_NAME
+
+_CLIENT_COUNTS = {"objects": 3, "job": 1, "analyst": 2}
+_FIRST_CHECKPOINT_TIMEOUT_SECONDS = 60.0
+_FAULT_GAP_SECONDS = 1.5
+
+
+@dataclass(frozen=True)
+class Settings:
+    """`python -m audit record --help` describes the fields."""
+
+    directory: Path
+    binary: Path
+    pool_path: Path | None
+    server_count: int
+    faults: list[str]
+    duration: float
+    seed: int
+
+
+def record_history(settings: Settings) -> None:
+    """Log a run in `settings.directory`, which must not exist. A failure of the run is logged too."""
+    settings.directory.mkdir(parents=True)
+    log = CallLog(settings.directory, "recorder")
+    servers, pool_path = None, settings.pool_path
+    with (
+        log.record_call("run", seed=settings.seed, unix_time=time.time(), has_own_pool=pool_path is None),
+        contextlib.ExitStack() as stack,
+    ):
+        if pool_path is None:
+            has_partitions = not set(settings.faults).isdisjoint(PARTITION_KINDS)
+            directory = settings.directory / "pool"
+            servers = LocalServers(log, settings.binary, directory, settings.server_count, has_partitions)
+            stack.callback(servers.close)
+            servers.start_servers(range(servers.count))
+            servers.wait_for_recovery()
+            pool_path = servers.pool_path
+        clients = ClientProcesses(log, settings.directory, pool_path, _create_containers(pool_path), settings.seed)
+        stack.callback(clients.close)
+        _wait_for_first_checkpoint(clients, settings.directory)
+        _inject_faults(settings, clients, FaultInjector(log, clients, servers, settings.seed))
+
+        (settings.directory / STOP_FILE_NAME).touch()
+        for name in clients.list_running():
+            clients.wait_for_exit(name)
+        wait_for_recovery(log, settings.binary, pool_path)
+        for role in ("final_objects", "final_checkpoints"):
+            clients.wait_for_exit(clients.start_client(role))
+
+
+def _create_containers(pool_path: Path) -> str:
+    """Return the prefix of their names."""
+    pool, prefix = epochstore.connect(pool_path), f"audit-{uuid.uuid4().hex[:8]}"
+    objects = pool.container(f"{prefix}-objects", create=True, history_window=HISTORY_WINDOW_SECONDS)
+    for name in (*HOT_ARRAY_NAMES, COLD_ARRAY_NAME):
+        objects.open_array(name, create=True)
+    run = pool.container(f"{prefix}-checkpoints", create=True, history_window=HISTORY_WINDOW_SECONDS)
+    run.set_retention(KEEP_COUNT)
+    return prefix
+
+
+def _wait_for_first_checkpoint(clients: ClientProcesses, directory: Path) -> None:
+    """Start the job, so that analysts and later jobs always have a checkpoint to open."""
+    clients.start_client("job")
+    deadline = time.monotonic() + _FIRST_CHECKPOINT_TIMEOUT_SECONDS
+    while not any(commit.is_acknowledged for commit in select_calls(load_calls(directory), "commit")):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no checkpoint was committed within {_FIRST_CHECKPOINT_TIMEOUT_SECONDS} s")
+        time.sleep(0.1)
+
+
+def _inject_faults(settings: Settings, clients: ClientProcesses, injector: FaultInjector) -> None:
+    """Inject each fault once, in a seeded order, and repeat that order until the duration has passed."""
+    deadline = time.monotonic() + settings.duration
+    order = random.Random(settings.seed).sample(settings.faults, len(settings.faults))
+    for fault_count in itertools.count():
+        for role, count in _CLIENT_COUNTS.items():
+            for _ in range(count - len(clients.list_running(role))):
+                clients.start_client(role)
+        time.sleep(_FAULT_GAP_SECONDS)
+        if fault_count >= len(order) and time.monotonic() > deadline:
+            return
+        if order:
+            injector.inject_fault(order[fault_count % len(order)])

@@ -1,0 +1,159 @@
+"""A local pool whose servers are children of this process, and the packet filter that partitions them."""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from pathlib import Path
+
+from audit.history import CallLog
+
+_CLONE_NEWNET = 0x4000_0000
+# All servers use one address, so packet filters tell their sockets apart by group id.
+_FIRST_GROUP_ID = 60_000
+_RECOVERY_TIMEOUT_SECONDS = 120
+_CORRUPT_BYTES_PER_FILE = 20
+
+_PARTITION_RULES = {
+    "isolate": ["meta skgid {groups}", "th sport {ports}", "th dport {ports}"],
+    "mute": ["meta skgid {groups}", "th sport {ports}"],
+    # Clients still reach both sides, so a deposed leader could serve them stale data.
+    "split": ["meta skgid {groups} th dport {other_ports}", "meta skgid {other_groups} th dport {ports}"],
+}
+PARTITION_KINDS = tuple(_PARTITION_RULES)
+
+
+def run_command(binary: Path, *arguments: object) -> None:
+    """Run the command line, and raise its error message if it fails."""
+    result = subprocess.run([binary, *map(str, arguments)], capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        raise RuntimeError(f"{arguments} ended with status {result.returncode}: {result.stderr}")
+
+
+def wait_for_recovery(log: CallLog, binary: Path, pool_path: Path, *flags: str) -> None:
+    with log.record_call("recover"):
+        run_command(binary, "--pool", pool_path, "wait", "--timeout", _RECOVERY_TIMEOUT_SECONDS, *flags)
+
+
+class LocalServers:
+    """The servers of a new pool in `directory`.
+
+    With `is_partitionable`, which needs root, this process first enters a new network namespace, so that its packet
+    filters affect nothing else.
+    """
+
+    def __init__(self, log: CallLog, binary: Path, directory: Path, count: int, is_partitionable: bool) -> None:
+        self.count = count
+        self.pool_path = directory / "pool.toml"
+        self._log, self._binary, self._directory = log, binary, directory
+        self._is_partitionable = is_partitionable
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        if is_partitionable:
+            if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET) != 0:
+                raise OSError(ctypes.get_errno(), "partitions need the privilege to create a network namespace")
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        run_command(binary, "cluster", "start", "--dir", directory, "--servers", count)
+        run_command(binary, "cluster", "stop", "--dir", directory)
+
+    def start_servers(self, indexes: Iterable[int]) -> None:
+        for index in indexes:
+            self._get_path(index, "data").mkdir(exist_ok=True)
+            with self._get_path(index, "log").open("ab") as output:
+                self._processes[index] = subprocess.Popen(
+                    [self._binary, "server", "--config", self._get_path(index, "server.toml")],
+                    stdout=output,
+                    stderr=output,
+                    group=_FIRST_GROUP_ID + index if self._is_partitionable else None,
+                )
+
+    def kill_servers(self, indexes: Iterable[int]) -> None:
+        processes = {index: self._processes.pop(index) for index in indexes}
+        for process in processes.values():
+            process.kill()
+        for index, process in processes.items():
+            if process.wait() != -signal.SIGKILL:
+                self._log.record_event("server_exit", index=index, status=process.returncode)
+
+    @contextlib.contextmanager
+    def pause_servers(self, indexes: list[int]) -> Iterator[None]:
+        for index in indexes:
+            self._processes[index].send_signal(signal.SIGSTOP)
+        for index in indexes:
+            os.waitid(os.P_PID, self._processes[index].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        yield
+        for index in indexes:
+            self._processes[index].send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def partition_servers(self, kind: str, indexes: list[int]) -> Iterator[None]:
+        assert self._is_partitionable, "packet filters belong in this process's own network namespace"
+        sets = {}
+        for prefix, side in [("", indexes), ("other_", [index for index in range(self.count) if index not in indexes])]:
+            sets[f"{prefix}groups"] = str({_FIRST_GROUP_ID + index for index in side})
+            sets[f"{prefix}ports"] = str({self._get_port(index) for index in side})
+        rules = "".join(f"{rule.format(**sets)} meta mark set 1;" for rule in _PARTITION_RULES[kind])
+        # Packets are dropped on arrival, because a drop on output is reported to the sender.
+        table = f"""table inet audit {{
+            chain marking {{ type filter hook output priority 0; {rules} }}
+            chain dropping {{ type filter hook input priority 0; meta mark 1 drop; }}
+        }}\n"""
+        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+        yield
+        subprocess.run(["nft", "delete", "table", "inet", "audit"], check=True)
+
+    def save_disk(self, index: int) -> None:
+        with self.pause_servers([index]):
+            shutil.copytree(self._get_path(index, "data"), self._get_path(index, "saved"))
+
+    def restore_disk(self, index: int) -> None:
+        self.erase_disk(index)
+        self._get_path(index, "saved").rename(self._get_path(index, "data"))
+
+    def erase_disk(self, index: int) -> None:
+        shutil.rmtree(self._get_path(index, "data"))
+
+    def corrupt_disk(self, index: int, generator: random.Random) -> None:
+        for path in sorted(self._get_path(index, "data").glob("segment-*")):
+            with path.open("r+b") as file:
+                size = path.stat().st_size
+                for offset in generator.sample(range(size), min(size, _CORRUPT_BYTES_PER_FILE)):
+                    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+
+    def run_pool_command(self, *arguments: object) -> None:
+        run_command(self._binary, "--pool", self.pool_path, "pool", *arguments)
+
+    def wait_for_recovery(self) -> None:
+        """Wait for full redundancy, and for the return of all servers if all are running."""
+        wait_for_recovery(self._log, self._binary, self.pool_path, *["--all-up"] * (len(self._processes) == self.count))
+
+    def close(self) -> None:
+        self.kill_servers(list(self._processes))
+        for index in range(self.count):
+            self._record_pressure(index)
+
+    def _record_pressure(self, index: int) -> None:
+        """Log the Unix times in which the server was short of space, which suspends the history window."""
+        start_time = None
+        for line in self._get_path(index, "log").read_text().splitlines():
+            if "is_under_pressure=" in line or " listening " in line:
+                line_time = datetime.fromisoformat(line.split()[0]).timestamp()
+                if start_time is not None:
+                    self._log.record_event("pressure", period=[start_time, line_time])
+                start_time = line_time if "is_under_pressure=true" in line else None
+        if start_time is not None:
+            self._log.record_event("pressure", period=[start_time, time.time()])
+
+    def _get_path(self, index: int, name: str) -> Path:
+        return self._directory / f"server-{index}" / name
+
+    def _get_port(self, index: int) -> int:
+        return int(tomllib.loads(self._get_path(index, "server.toml").read_text())["listen"].rpartition(":")[2])

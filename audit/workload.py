@@ -1,0 +1,48 @@
+"""The settings that the clients and the checks share."""
+
+from __future__ import annotations
+
+import os
+import random
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import epochstore
+from audit.history import CallLog
+
+HISTORY_WINDOW_SECONDS = 2.0
+"""Short, so that aggregation runs throughout."""
+KEEP_COUNT = 3
+VARIABLE_SHAPE = (24, 40, 52)
+FILL_VALUE = 0xF111
+INCREMENTAL_VARIABLE = "incremental"
+VARIABLE_NAMES = ("dense", "sparse", INCREMENTAL_VARIABLE)
+STOP_FILE_NAME = "stop"
+
+
+@dataclass
+class Client:
+    """What one client process needs."""
+
+    directory: Path
+    pool_path: Path
+    container_prefix: str
+    seed: int
+    log: CallLog
+    timeout: float | None = None
+    parent_process_id: int = field(default_factory=os.getppid)
+
+    def open_container(self, suffix: str) -> epochstore.Run:
+        with self.log.record_call("connect"):
+            pool = epochstore.connect(self.pool_path, timeout=self.timeout)
+            return pool.container(f"{self.container_prefix}-{suffix}")
+
+    def create_generator(self, thread_index: int = 0) -> random.Random:
+        return random.Random(f"{self.seed}/{self.log.client}/{thread_index}")
+
+    def is_running(self) -> bool:
+        return os.getppid() == self.parent_process_id and not (self.directory / STOP_FILE_NAME).exists()
+
+
+def draw_tag(generator: random.Random) -> int:
+    return generator.randrange(1, 2**64)
