@@ -4,7 +4,7 @@ use std::io::IoSlice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochstore_protocol::{Error, Result};
+use epochstore_protocol::{Error, Result, Span};
 
 use crate::buffer::IoBuffer;
 use crate::disk::{Disk, DiskFile, FileId, generate_random_id};
@@ -23,6 +23,11 @@ const HEADER_SIZE_DIVISOR: u32 = 4;
 /// A segment that is busy or pinned is tried again after this time.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A batch up to this size is small.
+const SMALL_BATCH_BYTES_MAX: u32 = 2 * BLOCK_BYTES as u32;
+/// The zeros that are written ahead of a run of small batches.
+const ZERO_FILL_BYTES: u32 = 8 * BLOCK_BYTES as u32;
+
 /// The segment that receives batches.
 pub struct Head {
     pub slot: u32,
@@ -35,6 +40,24 @@ pub struct Head {
     /// Written together with the first batch.
     unwritten_header: Option<IoBuffer>,
     summary: Vec<DataEntry>,
+    /// The end of the last batch or of the zeros behind it.
+    written_end: u32,
+    is_last_batch_small: bool,
+}
+
+impl Head {
+    /// Returns the zeros to write behind the batch at `span`.
+    ///
+    /// The first write to an allocated block changes the file's extents, which `fdatasync` must then write too. Zeros
+    /// ahead of a run of small batches spare most of them that second write. See `journal/snapshots.md`.
+    fn plan_zero_fill(&mut self, span: Span) -> Option<IoBuffer> {
+        let is_small = span.length <= SMALL_BATCH_BYTES_MAX;
+        let is_in_run = std::mem::replace(&mut self.is_last_batch_small, is_small) && is_small;
+        let is_filled =
+            is_in_run && span.get_end() > self.written_end && self.segment_bytes - span.get_end() >= ZERO_FILL_BYTES;
+        self.written_end = self.written_end.max(span.get_end() + if is_filled { ZERO_FILL_BYTES } else { 0 });
+        is_filled.then(|| IoBuffer::new(ZERO_FILL_BYTES as usize))
+    }
 }
 
 /// Writes a segment's summary. It needs no `fdatasync`, because recovery scans a segment that lacks one.
@@ -111,6 +134,8 @@ impl Log {
             header_bytes,
             unwritten_header: Some(IoBuffer::copy_from(&header.encode())),
             summary: Vec::new(),
+            written_end: 0,
+            is_last_batch_small: false,
         });
         self.shared.inventory.lock().segments.add_segment(pin, segment_bytes, salt);
         Ok(true)
@@ -169,7 +194,9 @@ impl Log {
         let head = self.head.as_mut().expect("a batch is laid out for a head");
         let header = head.unwritten_header.take();
         let offset = if header.is_some() { 0 } else { directory.span.start };
+        let zeros = head.plan_zero_fill(directory.span);
         let mut slices: Vec<_> = header.as_deref().map(IoSlice::new).into_iter().chain(slices).collect();
+        slices.extend(zeros.as_deref().map(IoSlice::new));
         self.shared.disk.write_slices(&head.file, offset.into(), &mut slices)?;
         self.shared.disk.sync_file(&head.file)?;
         head.position.offset = directory.span.get_end();
