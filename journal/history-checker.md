@@ -78,3 +78,14 @@ The figures are in `docs/guarantees.md`. The death of the pool service's leader 
 more runs were traced, at a load average of 190. The new map was committed 62 and 164 ms after SIGKILL, election
 included. The last affected call returned after 0.26 and 0.82 s, while calls before the kill had taken up to 0.31 and
 0.59 s. The machine's load dominates, and no timer was changed on this evidence. The measurement needs an idle machine.
+
+## Runs so far
+
+102 runs of 20 to 40 s on temporary pools of 5 to 20 servers, over eight successive builds, had 1,522,213 operations, of
+which 2,211 were updates of unknown outcome. They had 826 server faults and 1,470 client faults. None returned a wrong
+byte or lost a write, and the longest call took 5.9 s. Three reported a violation of availability: the stopped
+aggregation, and SIGHUP twice. The 65 runs after the aggregation fix did not stop again, seed 308 included.
+
+Four more runs used `--pool` on eight servers, with faults from a script: five servers paused for 38 s, four killed for
+36 s, one killed with 64 MiB per target, and all killed with two never returning. The last was verified from its saved
+history. Their only violation was one more SIGHUP. No call got `NoSpace`, so a full pool is not covered.
