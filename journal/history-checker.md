@@ -81,10 +81,10 @@ included. The last affected call returned after 0.26 and 0.82 s, while calls bef
 
 ## Runs so far
 
-102 runs of 20 to 40 s on temporary pools of 5 to 20 servers, over eight successive builds, had 1,522,213 operations, of
+102 runs of 20 to 40 s on temporary pools of 5 to 20 servers, over seven successive builds, had 1,522,213 operations, of
 which 2,211 were updates of unknown outcome. They had 826 server faults and 1,470 client faults. None returned a wrong
 byte or lost a write, and the longest call took 5.9 s. Three reported a violation of availability: the stopped
-aggregation, and SIGHUP twice. The 65 runs after the aggregation fix did not stop again, seed 308 included.
+aggregation, and SIGHUP twice. The 66 runs after the aggregation fix did not stop again, seed 308 included.
 
 Four more runs used `--pool` on eight servers, with faults from a script: five servers paused for 38 s, four killed for
 36 s, one killed with 64 MiB per target, and all killed with two never returning. The last was verified from its saved
