@@ -2,7 +2,9 @@
 //!
 //! The compactor runs inside the writer thread and never blocks it: the reader thread fetches the records, and they ride
 //! in ordinary batches. A segment must be sparse in two planning passes, a delay apart, because a checkpoint that is
-//! being deleted makes its segments sparse shortly before it makes them empty.
+//! being deleted makes its segments sparse shortly before it makes them empty. But the index records that were
+//! written with that checkpoint outlive it, so a nearly empty segment is compacted by an *early pass*, almost at once.
+//! Otherwise the next checkpoints would find no segment to reuse.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use crate::batch::Batch;
 use crate::format::Record;
 use crate::inventory::PinnedRecord;
 use crate::reader::ReadRequest;
-use crate::segments::get_footprint;
+use crate::segments::{UsedSegment, get_footprint};
 use crate::shared::Shared;
 use crate::space::Pressure;
 
@@ -29,6 +31,10 @@ const YIELDING_BYTES_MAX: usize = 256 << 10;
 const PLANNED_RECORD_COUNT_MAX: u32 = 1 << 16;
 /// A pass takes at most this fraction of the segments, so that the sparsest go first and pins are short.
 const PLANNED_SEGMENT_DIVISOR: usize = 8;
+/// Early passes are this many times as frequent as the others.
+const EARLY_PASS_DELAY_DIVISOR: u32 = 50;
+/// An early pass is followed by a pause this many times as long, because it blocks the writer thread.
+const EARLY_PASS_PAUSE_FACTOR: u32 = 20;
 
 /// A live record that was read from a sparse segment.
 pub struct Relocation {
@@ -52,18 +58,48 @@ pub struct Compactor {
     buffered_bytes: usize,
     /// When a pass last marked the sparse segments.
     marked_at: Option<Instant>,
+    next_early_pass_at: Instant,
 }
 
 impl Compactor {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, relocations: VecDeque::new(), planned: VecDeque::new(), buffered_bytes: 0, marked_at: None }
+        Self {
+            shared,
+            relocations: VecDeque::new(),
+            planned: VecDeque::new(),
+            buffered_bytes: 0,
+            marked_at: None,
+            next_early_pass_at: Instant::now(),
+        }
     }
 
     /// Plans if it is time, and starts reads. Returns when to call this again, unless a read or a batch comes first.
     pub fn run_step(&mut self, now: Instant) -> Option<Instant> {
-        let deadline = if self.planned.is_empty() && self.buffered_bytes == 0 { self.plan_pass(now) } else { None };
+        let mut deadline = None;
+        if self.planned.is_empty() && self.buffered_bytes == 0 {
+            deadline = self.plan_pass(now);
+        }
+        // A deadline means that some segments may be sparse, and that nothing is planned.
+        if let Some(deadline) = &mut deadline {
+            if self.next_early_pass_at <= now {
+                self.plan_early_pass();
+            }
+            *deadline = self.next_early_pass_at.min(*deadline);
+        }
         self.start_reads();
         deadline
+    }
+
+    fn plan_early_pass(&mut self) {
+        let started_at = Instant::now();
+        let inventory = self.shared.inventory.lock();
+        let slots = select_slots(inventory.segments.used.values().filter(|segment| segment.is_nearly_empty()));
+        drop(inventory);
+        if !slots.is_empty() {
+            self.plan_records(&slots);
+        }
+        let interval = self.shared.tuning.compaction_delay / EARLY_PASS_DELAY_DIVISOR;
+        self.next_early_pass_at = started_at + interval.max(started_at.elapsed() * EARLY_PASS_PAUSE_FACTOR);
     }
 
     fn plan_pass(&mut self, now: Instant) -> Option<Instant> {
@@ -96,14 +132,7 @@ impl Compactor {
 
         victims.sort_by_key(|segment| (segment.live_bytes << 16) / u64::from(segment.segment_bytes));
         victims.truncate(segments.used.len().div_ceil(PLANNED_SEGMENT_DIVISOR));
-        let mut slots = HashSet::default();
-        let mut record_count = 0;
-        for victim in victims {
-            if record_count < PLANNED_RECORD_COUNT_MAX {
-                slots.insert(victim.pin.get_slot());
-                record_count += victim.live_record_count;
-            }
-        }
+        let slots = select_slots(victims.into_iter());
         drop(inventory);
         self.plan_records(&slots);
         self.planned.is_empty().then_some(now)
@@ -181,8 +210,20 @@ impl Compactor {
                 tracing::warn!(%error, "compaction is postponed");
                 self.planned.clear();
                 self.shared.space_changed.notify_waiters();
-                self.marked_at = Some(Instant::now() + self.shared.tuning.compaction_delay);
+                self.next_early_pass_at = Instant::now() + self.shared.tuning.compaction_delay;
+                self.marked_at = Some(self.next_early_pass_at);
             }
         }
     }
+}
+
+/// Returns the slots of as many of the first `victims` as one pass takes.
+fn select_slots<'a>(victims: impl Iterator<Item = &'a UsedSegment>) -> HashSet<u32> {
+    let mut record_count = 0;
+    let selected = victims.take_while(|victim| {
+        let has_room = record_count < PLANNED_RECORD_COUNT_MAX;
+        record_count += victim.live_record_count;
+        has_room
+    });
+    selected.map(|victim| victim.pin.get_slot()).collect()
 }

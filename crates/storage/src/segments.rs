@@ -13,6 +13,9 @@ use foldhash::HashMap;
 use crate::format::ENTRY_BYTES;
 use crate::space::Pressure;
 
+/// Above the share of index records in a segment full of 4 KiB fragments.
+const NEARLY_EMPTY_LIVE_PERCENT: u64 = 2;
+
 /// Where a payload is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Location {
@@ -61,6 +64,11 @@ impl UsedSegment {
         self.filled_bytes.is_some_and(|filled| {
             self.is_damaged || self.live_bytes * 100 < u64::from(filled) * pressure.get_live_percent_max()
         })
+    }
+
+    /// Returns whether compacting the segment costs almost nothing.
+    pub fn is_nearly_empty(&self) -> bool {
+        self.filled_bytes.is_some_and(|filled| self.live_bytes * 100 < u64::from(filled) * NEARLY_EMPTY_LIVE_PERCENT)
     }
 }
 

@@ -56,6 +56,23 @@ fn checkpoint_rotation_reuses_segments_without_copying() {
 }
 
 #[test]
+fn index_records_do_not_delay_the_reuse_of_a_deleted_checkpoints_segments() {
+    let mut fixture = Fixture::new();
+    fixture.tuning.compaction_delay = 2 * TIMEOUT;
+    let (target, _) = fixture.open_target();
+    let mut replica = create_replica(&target, 0, generate_bytes(0, 100));
+    for first_number in (0..200).step_by(10) {
+        store_fragments(&target, first_number..first_number + 10, FRAGMENT_BYTES);
+        append_record(&target, &mut replica, generate_bytes(first_number.into(), 100));
+    }
+    let used_bytes = target.get_status().used_bytes;
+    (0..200).for_each(|number| delete_fragment(&target, number));
+    wait_until(|| target.get_status().used_bytes <= used_bytes / 2);
+    drop(target);
+    assert!(fixture.open_target().1 == [replica]);
+}
+
+#[test]
 fn a_full_target_refuses_clients_first_and_recovers_after_scattered_deletes() {
     let fixture = create_small_fixture();
     let (target, _) = fixture.open_target();
