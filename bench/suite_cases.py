@@ -95,7 +95,7 @@ CASES: dict[str, Case] = {
     ),
     "deep-queue": make_checkpoint_case("deep-queue", replay_arguments="--queue-depth 8"),
     "processes": make_checkpoint_case("processes", replay_arguments="--processes 8000"),
-    "one-rank": make_checkpoint_case("one-rank", "--ranks 1", "--queue-depth 256"),
+    "one-rank": make_checkpoint_case("one-rank", "--ranks 1", "--queue-depth 1024"),
     "targets-1": make_target_case("targets-1", 1),
     "targets-4": make_target_case("targets-4", 4),
     "mixed-sizes": make_untidy_case("mixed-sizes", "--ranks 500 --min-piece 8 --max-piece 64MiB"),

@@ -1,7 +1,8 @@
 //! The writer thread: group commit, and the background work that needs the log.
 //!
 //! One batch is in flight at a time, so only the last batch of the log can be torn. Whatever arrives during a commit
-//! forms the next batch; nothing waits for a timer. Without work the thread blocks with no timeout.
+//! forms the next batch. Only a small batch on a congested disk waits for more. Without work the thread blocks with no
+//! timeout.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -25,6 +26,12 @@ const IDLE_DELAY: Duration = Duration::from_millis(500);
 const ALLOCATION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A batch prefix up to this size uses ordinary pages, so that small commits need no huge page.
 const SMALL_PREFIX_BYTES: usize = 160 << 10;
+/// With this many staged bytes, the fixed cost of a commit is too small to be worth a delay.
+const DELAYED_BATCH_BYTES_MAX: u64 = 1 << 20;
+/// A small batch waits for the expected duration of a commit divided by this, within the two bounds below.
+const BATCH_DELAY_DIVISOR: u32 = 4;
+const BATCH_DELAY_MIN: Duration = Duration::from_micros(300);
+const BATCH_DELAY_MAX: Duration = Duration::from_millis(5);
 /// Fewer callers per batch are limited by latency, so nothing is delayed to share work among them.
 const CONCURRENT_CALLER_COUNT_MIN: usize = 3;
 /// The commit latency is averaged over about this many batches.
@@ -93,6 +100,7 @@ impl Writer {
                 self.expected_commit_duration = Duration::ZERO;
             }
             self.publish_expected_duration(self.expected_commit_duration);
+            self.delay_small_batch();
             let is_closing = self.collect_work();
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             let has_work = self.has_work() || self.shared.is_renewal_requested.load(Ordering::Relaxed);
@@ -111,6 +119,18 @@ impl Writer {
                 *self.shared.busy_since.lock() = None;
             }
             self.wait_for_work(next_commit.into_iter().chain(background_deadline).min());
+        }
+    }
+
+    /// Lets a small batch grow while the disk is congested. See `journal/write-tuning.md`.
+    fn delay_small_batch(&self) {
+        let delay = (self.expected_commit_duration / BATCH_DELAY_DIVISOR).min(BATCH_DELAY_MAX);
+        let staged_bytes = self.shared.staged_bytes.load(Ordering::Relaxed);
+        if delay >= BATCH_DELAY_MIN
+            && staged_bytes < DELAYED_BATCH_BYTES_MAX
+            && (staged_bytes > 0 || !self.shared.queues.lock().replica_requests.is_empty())
+        {
+            std::thread::sleep(delay);
         }
     }
 

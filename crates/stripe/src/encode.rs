@@ -16,7 +16,6 @@ use crate::format::{CHECKSUM_BYTES, Checksum, Geometry, HEADER_BYTES};
 
 /// A shorter body is copied, which costs less than one more part in a vectored write.
 const REFERENCED_BYTES_MIN: usize = 1024;
-const PAGE_BYTES: usize = 4096;
 
 /// A fragment in its stored form.
 #[derive(Clone, Debug, Default)]
@@ -145,22 +144,11 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    /// Loads one byte of each page of a row. The loads are independent, so their TLB misses overlap, whereas a checksum
-    /// would meet them one after another.
-    fn touch_row_pages(&self, block: usize) {
-        let length = self.geometry.get_body_bytes(block);
-        let sources = (0..self.geometry.data_count).map(|index| self.get_plan(index, block).source);
-        let bodies = sources.filter_map(|source| Some(&self.payload.get(source.part)?[source.offset..]));
-        let bytes = bodies.flat_map(|body| body[..length.min(body.len())].iter().step_by(PAGE_BYTES));
-        std::hint::black_box(bytes.fold(0, |sum, byte| sum ^ byte));
-    }
-
     fn encode_row(&self, block: usize, buffer: &mut [u8]) {
         let data_count = self.geometry.data_count;
         let length = self.geometry.get_body_bytes(block);
         let mut checksums = [Checksum::default(); DATA_FRAGMENT_COUNT_MAX];
         let mut body_crc = 0;
-        self.touch_row_pages(block);
         for (index, checksum) in checksums[..data_count].iter_mut().enumerate() {
             let plan = self.get_plan(index, block);
             if let Some(offset) = plan.body_offset {
