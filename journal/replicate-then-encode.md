@@ -20,7 +20,7 @@ which reads the data once and writes it again, is not in them**.
 | | replicate | 0.49, 0.49 | 3.10 | 9.6 + 15.0 |
 
 The first two replicated cases ran once, and write about 12.5 GiB, which is near the size at which this disk slows down
-(`roofline.md`). Their ratios nevertheless match the ratios of device bytes (1.40 and 2.6), as they should on a busy disk.
+(`roofline.md`). Their ratios (1.43 and 2.2) are close to those of the device bytes (1.40 and 2.6), as on any busy disk.
 
 I expected replication to win on CPU for 64 KiB pieces, since it sends 3 messages instead of 18. It lost there too:
 packing has already removed many of those messages, and moving three times the bytes costs more than the rest. A stripe
