@@ -32,7 +32,7 @@ devices read 4.1 bytes per byte returned, against 1.1 in 1-D. The first guess wa
 8 KiB apart as one range. That was wrong: a checksum block is 16 KiB, about one plane of a stored block, so a reader gets
 whole planes whatever it asks for. Raising the gap to 64 KiB only made it 4.7 (one run each). The gap is now the block size.
 
-Not built: sharing a fetch between the readers of one process that need the same stripe, and smaller checksum blocks for
+`block-checkpoints.md` continues this, with shared fetches and larger chunks. Not built: smaller checksum blocks for
 N-D extents. Gathering rows on the server would cut the network bytes, but the reader could no longer verify the writer's checksums.
 
 ## Many small extents

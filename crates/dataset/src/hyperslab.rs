@@ -4,7 +4,7 @@ use epochstore_client::{Coordinates, Error, Result, Selection};
 
 /// Upper bound of the bytes that one put or get copies at once.
 pub(crate) const SLAB_BYTES_MAX: u64 = 32 << 20;
-/// Upper bound of the boxes that one write or lookup has after cutting at chunks, which keeps it within the message limit.
+/// Upper bound of the boxes of one write or lookup, cut at chunks, which keeps it within the message limit.
 pub(crate) const PIECE_COUNT_MAX: u64 = 65_536;
 
 /// In each dimension, `count` indexes from `start`, `step` apart. A scalar's hyperslab has no dimensions.

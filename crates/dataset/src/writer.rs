@@ -166,8 +166,8 @@ impl CheckpointWriter {
         self.spawn_commit().await.map(drop)
     }
 
-    /// Ends the attempt, which stays listed as incomplete, and reclaims its data. It waits for a commit in progress, and
-    /// does nothing if that succeeded.
+    /// Ends the attempt, which stays listed as incomplete, and reclaims its data. It waits for a commit in progress,
+    /// and does nothing if that succeeded.
     pub async fn abort(&self) -> Result<()> {
         let ownership = self.get_ownership("abort")?;
         let commit = self.shared.commit.lock().await;
