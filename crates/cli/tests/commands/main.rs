@@ -5,5 +5,6 @@ mod checkpoints;
 mod data;
 mod lifecycle;
 mod monitoring;
+mod stored_pool;
 mod support;
 mod usage;

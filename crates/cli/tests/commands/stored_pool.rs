@@ -1,0 +1,141 @@
+//! Opens pools that releases have stored. A fixture is never written again: a new format version adds another.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use epochstore_client::{ObjectId, Pool, ReadPosition, Selection};
+use epochstore_dataset::CheckpointSelector::Latest;
+use epochstore_dataset::MemoryLayout::Dense;
+use epochstore_dataset::{Attribute, AttributeValue, DataType, Run, VariableDefinition};
+use epochstore_local_cluster::ClusterOptions;
+use epochstore_protocol::DISK_FORMAT_VERSION;
+
+use crate::support::{Shell, create_cluster};
+
+/// The pool map stores addresses, so a fixture's ports are fixed. They are below those that other tests choose.
+const BASE_PORT: u16 = 9310;
+/// The second write to `storm/log` crosses this chunk boundary, and so two groups.
+const CHUNK_BOUNDARY: usize = 16 << 20;
+
+fn get_fixture_path(version: u16) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/pool-format-{version}.tar.gz"))
+}
+
+/// Keeps concurrent test runs on one host from using the ports at once.
+fn lock_ports() -> File {
+    let file = File::create(std::env::temp_dir().join(format!("epochstore-port-{BASE_PORT}.lock"))).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+/// Returns bytes that depend on their position, but compress well.
+fn make_pattern(seed: usize, length: usize) -> Vec<u8> {
+    (0..length).map(|index| (seed + index % 251 + index / 4099) as u8).collect()
+}
+
+fn make_definition() -> VariableDefinition {
+    let dimension_names = vec!["y".into(), "x".into()];
+    VariableDefinition {
+        dimension_names,
+        fill_value: Some(vec![7, 7]),
+        ..VariableDefinition::new(DataType::Int16, &[3, 50])
+    }
+}
+
+fn make_attribute() -> Attribute {
+    Attribute { variable: Some("t".into()), name: "units".into(), value: AttributeValue::Text("K".into()) }
+}
+
+fn run_tar(directory: &Path, flags: &str, archive: &Path, members: &[&str]) {
+    assert!(
+        Command::new("tar").current_dir(directory).arg(flags).arg(archive).args(members).status().unwrap().success()
+    );
+}
+
+#[tokio::test]
+#[ignore = "writes the fixture of a new format version"]
+async fn write_fixture() {
+    let (_lock, archive) = (lock_ports(), get_fixture_path(DISK_FORMAT_VERSION));
+    assert!(!archive.exists(), "{} is released and must not change", archive.display());
+    let options =
+        ClusterOptions { server_count: 6, base_port: Some(BASE_PORT), group_count: Some(12), ..Default::default() };
+    let cluster = create_cluster(&options);
+    let shell = Shell(cluster.get_directory());
+    shell.get_text("cluster start --dir .");
+    shell.get_text("container create storm");
+    shell.put_bytes("storm/log", &make_pattern(1, 200_000));
+    shell.put_bytes("storm/deleted", b"only in the snapshot");
+    shell.get_text("snapshot create storm first");
+    // A restart moves the writes so far into index checkpoints. The later ones stay in the logs.
+    shell.get_text("cluster stop --dir .");
+    shell.get_text("cluster start --dir .");
+    shell.put_bytes("storm/log --offset 100", b"overwritten");
+    shell.put_bytes(&format!("storm/log --offset {}", CHUNK_BOUNDARY - 5000), &make_pattern(2, 10_000));
+    shell.get_text("array delete storm/deleted");
+
+    let container = Pool::connect(cluster.get_pool_path()).await.unwrap().open_container("storm").await.unwrap();
+    let object = container.open_object(ObjectId(1)).unwrap();
+    object.put(b"dkey", b"inline", "small").await.unwrap();
+    object.put(b"dkey", b"striped", make_pattern(3, 30_000)).await.unwrap();
+    let checkpoint = Run::new(container).begin_checkpoint(100, Latest).await.unwrap();
+    let variable = checkpoint.define_variable("t", make_definition()).await.unwrap();
+    variable.put(&Selection::new(&[0, 0], &[2, 50]).into(), &make_pattern(4, 200), &Dense).await.unwrap();
+    let labels = checkpoint.define_variable("label", VariableDefinition::new(DataType::String, &[])).await.unwrap();
+    labels.put_strings(&Selection::new(&[], &[]).into(), &["größer"]).await.unwrap();
+    checkpoint.set_attributes(&[make_attribute()]).await.unwrap();
+    checkpoint.commit().await.unwrap();
+
+    shell.get_text("cluster stop --dir .");
+    let members = ["--exclude=log", "--exclude=pid", "--owner=0", "--group=0", "."];
+    run_tar(cluster.get_directory(), "-cSzf", &archive, &members);
+}
+
+struct StopOnDrop<'a>(Shell<'a>);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.run_with_input("cluster stop --dir .", &[]);
+    }
+}
+
+#[tokio::test]
+async fn pool_of_format_1_opens_whole() {
+    let (_lock, directory) = (lock_ports(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    run_tar(directory.path(), "-xzf", &get_fixture_path(1), &[]);
+    let StopOnDrop(shell) = &StopOnDrop(Shell(directory.path()));
+    // Without two servers, the reads also decode the stored parities.
+    for start in ["cluster start --dir . --skip 1,4", "cluster start --dir ."] {
+        shell.get_text(start);
+        let mut expected = make_pattern(1, 200_000);
+        assert!(shell.get_bytes("get storm/log --snapshot first") == expected);
+        assert_eq!(shell.get_text("get storm/deleted --snapshot first"), "only in the snapshot");
+        shell.assert_failure("get storm/deleted", "not found");
+        expected[100..111].copy_from_slice(b"overwritten");
+        expected.resize(CHUNK_BOUNDARY - 5000, 0);
+        expected.extend(make_pattern(2, 10_000));
+        assert!(shell.get_bytes("get storm/log") == expected);
+        verify_values_and_checkpoint(&directory.path().join("pool.toml")).await;
+    }
+    shell.put_bytes("storm/new", b"still writable");
+    assert_eq!(shell.get_text("get storm/new"), "still writable");
+}
+
+async fn verify_values_and_checkpoint(pool_path: &Path) {
+    let container = Pool::connect(pool_path).await.unwrap().open_container("storm").await.unwrap();
+    let keys = [("dkey", "inline"), ("dkey", "striped")];
+    let values =
+        container.open_object(ObjectId(1)).unwrap().get_many(&keys, &ReadPosition::Latest).await.unwrap().value;
+    let values: Vec<_> = values.into_iter().map(|value| value.unwrap().value.to_vec()).collect();
+    assert!(values == [b"small".to_vec(), make_pattern(3, 30_000)]);
+
+    let checkpoint = Run::new(container).open_checkpoint(Latest).await.unwrap();
+    let variables = checkpoint.list_variables().await.unwrap();
+    assert_eq!((checkpoint.get_step(), variables[0].get_definition()), (100, &make_definition()));
+    let mut elements = vec![0; 300];
+    variables[0].get(&make_definition().select_all().into(), &mut elements, &Dense).await.unwrap();
+    assert_eq!(elements, [make_pattern(4, 200), vec![7; 100]].concat());
+    assert_eq!(variables[1].get_strings(&Selection::new(&[], &[]).into()).await.unwrap(), ["größer"]);
+    assert_eq!(checkpoint.list_attributes().await.unwrap(), [make_attribute()]);
+    checkpoint.close().await;
+}
