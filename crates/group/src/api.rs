@@ -8,7 +8,7 @@ use epochstore_index::{GroupIndex, Swap};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, CopyId, Epoch, Generation, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
-    PoolRequest, ReplicaKey, ReplicaWrite, Result, ServerId, ServerInstance, StripeLocation, StripeScope,
+    PoolRequest, ReplicaKey, ReplicaWrite, Result, ServerId, ServerInstance, Shortage, StripeLocation, StripeScope,
 };
 use serde::{Deserialize, Serialize};
 
@@ -108,8 +108,8 @@ pub enum Event {
     },
     /// The stored bytes of a replica are damaged, so it must be written again from memory.
     RewriteReplica(ReplicaKey),
-    /// Whether space or memory is short, so that horizons advance without regard to history windows.
-    Pressure(bool),
+    /// How short space or memory is, which decides whose horizons advance without regard to history windows.
+    Pressure(Shortage),
 }
 
 /// An output of a host.

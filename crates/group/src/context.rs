@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, ReplicaKey, ReplicaWrite,
-    Result, ServerId, ServerInstance, encode,
+    Result, ServerId, ServerInstance, Shortage, encode,
 };
 
 use crate::entry::LogPosition;
@@ -41,7 +41,7 @@ pub(crate) struct Context {
     pub options: HostOptions,
     pub now: Now,
     pub catalog: Arc<Catalog>,
-    pub is_under_pressure: bool,
+    pub shortage: Shortage,
     pub pool: PoolClient,
     pub actions: VecDeque<Action>,
     /// See [`GroupHost::take_rare_events`](crate::GroupHost::take_rare_events).
@@ -63,7 +63,7 @@ impl Context {
             options,
             now: Now::default(),
             catalog: Arc::default(),
-            is_under_pressure: false,
+            shortage: Shortage::None,
             pool: PoolClient::default(),
             actions: VecDeque::new(),
             rare_events: BTreeMap::new(),

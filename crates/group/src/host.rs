@@ -89,7 +89,7 @@ impl GroupHost {
             Event::RewriteReplica(key) => {
                 self.update_group(key.group, |group, context| group.rewrite_replica(key.configuration, context));
             }
-            Event::Pressure(is_under_pressure) => self.context.is_under_pressure = is_under_pressure,
+            Event::Pressure(shortage) => self.context.shortage = shortage,
         }
     }
 

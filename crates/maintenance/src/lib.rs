@@ -37,7 +37,7 @@ use std::time::Duration;
 use epochstore_group::{LeaderView, MaintenanceCommand};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, ServerInstance,
+    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, ServerInstance, Shortage,
     StripeLocation, StripeScope,
 };
 use epochstore_session::Session;
@@ -70,7 +70,7 @@ pub trait GroupHosts: Send + Sync + 'static {
     fn rewrite_replica(&self, replica: ReplicaKey);
 
     /// Sets whether horizons advance without regard to history windows.
-    fn set_pressure(&self, is_under_pressure: bool);
+    fn set_pressure(&self, shortage: Shortage);
 }
 
 /// The parts of a server that its background work uses.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use epochstore_protocol::Shortage;
 use epochstore_storage::Target;
 use tokio::sync::Notify;
 
@@ -37,15 +38,18 @@ impl PressureMonitor {
 
 /// Checks while usage changes and while the pressure lasts.
 pub(crate) async fn monitor_pressure(context: Arc<Context>) {
-    let monitor = &context.pressure;
+    let (monitor, mut last_shortage) = (&context.pressure, Shortage::None);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         monitor.is_check_requested.store(false, Ordering::Relaxed);
-        let is_under_pressure = context.targets.iter().any(Target::is_space_short)
-            || count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.targets.len() as u64;
-        if monitor.is_under_pressure.swap(is_under_pressure, Ordering::Relaxed) != is_under_pressure {
-            tracing::info!(is_under_pressure, "space or index memory pressure changed");
-            context.hosts.set_pressure(is_under_pressure);
+        let is_memory_short = count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.targets.len() as u64;
+        let memory_shortage = if is_memory_short { Shortage::Severe } else { Shortage::None };
+        let shortage = context.targets.iter().map(Target::get_shortage).fold(memory_shortage, Shortage::max);
+        let is_under_pressure = shortage > Shortage::None;
+        monitor.is_under_pressure.store(is_under_pressure, Ordering::Relaxed);
+        if std::mem::replace(&mut last_shortage, shortage) != shortage {
+            tracing::info!(?shortage, "space or index memory pressure changed");
+            context.hosts.set_pressure(shortage);
         }
         if !is_under_pressure {
             monitor.check_request.notified().await;

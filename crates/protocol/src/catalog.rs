@@ -42,6 +42,25 @@ impl Default for ContainerOptions {
     }
 }
 
+/// How short a server is of space or index memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Shortage {
+    /// Every history window holds.
+    #[default]
+    None,
+    /// History windows up to the default end early. A longer one was chosen on purpose, so it still holds.
+    Moderate,
+    /// Every history window ends early.
+    Severe,
+}
+
+impl Shortage {
+    /// Returns whether the horizon of a container with `options` may ignore its history window.
+    pub fn overrides_history_window(self, options: ContainerOptions) -> bool {
+        self >= if options.history_window > DEFAULT_HISTORY_WINDOW { Self::Severe } else { Self::Moderate }
+    }
+}
+
 /// A named, pinned epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -103,5 +122,20 @@ impl Catalog {
     /// Returns whether `container` existed and was deleted. An id above `last_container` may be newer than this copy.
     pub fn is_deleted(&self, container: ContainerId) -> bool {
         container <= self.last_container && !self.containers.contains_key(&container)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_severe_shortage_overrides_a_long_history_window() {
+        let long = ContainerOptions { history_window: Duration::from_secs(3600), ..Default::default() };
+        let list_overrides = |options| {
+            [Shortage::None, Shortage::Moderate, Shortage::Severe].map(|level| level.overrides_history_window(options))
+        };
+        assert_eq!(list_overrides(ContainerOptions::default()), [false, true, true]);
+        assert_eq!(list_overrides(long), [false, false, true]);
     }
 }

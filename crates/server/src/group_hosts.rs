@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_group::{Event, LeaderView, MaintenanceCommand};
 use epochstore_maintenance::GroupHosts;
-use epochstore_protocol::{Error, GroupId, ReplicaKey, Result, ServerInstance};
+use epochstore_protocol::{Error, GroupId, ReplicaKey, Result, ServerInstance, Shortage};
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
@@ -51,9 +51,9 @@ impl GroupHosts for LocalHosts {
         self.get_driver(key.group).submit(Input::Event(Event::RewriteReplica(key)));
     }
 
-    fn set_pressure(&self, is_under_pressure: bool) {
+    fn set_pressure(&self, shortage: Shortage) {
         for driver in &self.0 {
-            driver.submit(Input::Event(Event::Pressure(is_under_pressure)));
+            driver.submit(Input::Event(Event::Pressure(shortage)));
         }
     }
 }

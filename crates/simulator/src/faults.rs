@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochstore_group::Event;
-use epochstore_protocol::{PoolRequest, ServerId, ServerState};
+use epochstore_protocol::{PoolRequest, ServerId, ServerState, Shortage};
 use futures::future::join_all;
 
 use crate::audit::verify_durability;
@@ -198,7 +198,10 @@ impl FaultInjector {
             74..90 => {
                 let is_under_pressure = world.draw_bool(0.7);
                 world.wait_for_resumption(server).await;
-                world.get_cluster().deliver(server, Event::Pressure(is_under_pressure));
+                world.get_cluster().deliver(
+                    server,
+                    Event::Pressure(if is_under_pressure { Shortage::Severe } else { Shortage::None }),
+                );
                 "fault: space pressure"
             }
             _ => self.interrupt_client(duration),

@@ -4,6 +4,8 @@
 //! a reserve. Client fragments leave all of it and maintenance fragments half of it. Replica records and compaction are
 //! never refused, because deleting data needs both.
 
+use epochstore_protocol::Shortage;
+
 use crate::disk::FileSystemSpace;
 use crate::format::SEGMENT_BYTES_MIN;
 use crate::options::{Priority, Tuning};
@@ -86,9 +88,15 @@ impl Space {
         self.file_system.available_bytes < 2 * self.get_file_system_reserve()
     }
 
-    /// Returns whether old versions should be dropped early.
-    pub fn is_short(&self) -> bool {
-        self.is_available_below(SHORT_AVAILABLE_PERCENT) || self.get_pressure() == Pressure::Critical
+    /// Returns how urgently old versions should be dropped.
+    pub fn get_shortage(&self) -> Shortage {
+        if self.get_pressure() >= Pressure::High {
+            Shortage::Severe
+        } else if self.is_available_below(SHORT_AVAILABLE_PERCENT) {
+            Shortage::Moderate
+        } else {
+            Shortage::None
+        }
     }
 
     pub fn get_pressure(&self) -> Pressure {

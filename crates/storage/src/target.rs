@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ContainerId, CopyId, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, Span, StorageStatus,
-    StripeScope, compute_crc32c,
+    ContainerId, CopyId, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, Shortage, Span,
+    StorageStatus, StripeScope, compute_crc32c,
 };
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -281,9 +281,9 @@ impl Target {
         }
     }
 
-    /// Returns whether less than 40% of the space is available, so that old versions should be dropped early.
-    pub fn is_space_short(&self) -> bool {
-        self.shared.get_space().is_short()
+    /// Returns how urgently old versions should be dropped: moderately below 40% available, severely below 15%.
+    pub fn get_shortage(&self) -> Shortage {
+        self.shared.get_space().get_shortage()
     }
 
     /// Returns how long the current write has made no progress, or zero if there is none.

@@ -107,7 +107,7 @@ impl Leader {
         {
             return;
         }
-        let (now, is_urgent) = (context.now.monotonic, context.is_under_pressure);
+        let (now, is_urgent) = (context.now.monotonic, context.shortage.overrides_history_window(record.options));
         let mut interval = HORIZON_INTERVAL_MIN.max(HORIZON_INTERVAL_PER_SERVER * context.get_server_count() as u32);
         if !is_urgent {
             interval = interval.max(record.options.history_window / HORIZON_REQUEST_COUNT_PER_WINDOW);
