@@ -21,7 +21,8 @@ A swapped identity file or superblock made a server refuse to start. Accepting e
 an administrator permutes the directories of many servers, each would delete its fragments as garbage. So a directory is
 refused only if it agrees with itself. The identity file names the directory's id, and a superblock loses against
 segments that fit the configuration. The first version still refused a directory whose only segment, superblock and
-identity came from elsewhere, which an integration test found; any disagreement among the files now counts as damage.
+identity came from elsewhere, which an integration test found, and a target left with only
+another target's segments, which the two-target run found. Any disagreement among the files now counts as damage.
 A Raft log whose voter has another address is ignored, because the original may still be voting.
 
 ## ENOSPC from another process
@@ -37,5 +38,6 @@ would fix that, at 2 MiB per target. It was not built.
 ## Fuzzing
 
 Decoders behind a checksum never see random damage, so the tests damage the bytes behind it and keep the damage small.
-New tests for group messages, replicas and requests, the pool service's messages and snapshots, and stripe replies found
-no panic.
+New tests cover group messages, replicas and requests, the pool service's messages and snapshots, and stripe replies. At
+30 times their default length they found one panic: a snapshot whose two server lists differ in length. Decoding now
+refuses it.

@@ -128,7 +128,7 @@ fn check_identity(identity: Identity, options: &TargetOptions) -> Result<()> {
     Err(Error::InvalidArgument(format!("data directory {} {problem}", options.directory.display())))
 }
 
-/// Returns the superblock of a directory that is new or has lost its own. It takes the identity that most segments have.
+/// Returns the superblock of a directory that is new or has lost its own. It takes the identity of most of its own segments.
 /// Without the watermark nothing proves that the newest segment is the head, so the new one is beyond all segments.
 fn create_superblock(
     options: &TargetOptions,
@@ -137,17 +137,20 @@ fn create_superblock(
 ) -> Result<Superblock> {
     let mut counts = BTreeMap::<Identity, usize>::new();
     headers.iter().flatten().for_each(|header| *counts.entry(header.identity).or_default() += 1);
-    let most_common =
-        counts.into_iter().max_by_key(|&(identity, count)| (check_identity(identity, options).is_ok(), count));
+    let get_rank = |identity: Identity| (check_identity(identity, options).is_ok(), identity.pool != options.pool);
+    let most_common = counts.into_iter().max_by_key(|&(identity, count)| (get_rank(identity), count));
     let identity = match (most_common, foreign_name) {
-        (Some((identity, _)), _) => identity,
+        // The caller refuses another pool's identity.
+        (Some((identity, _)), _) if identity.pool != options.pool || check_identity(identity, options).is_ok() => {
+            identity
+        }
         (None, Some(name)) => {
             return Err(Error::InvalidArgument(format!(
                 "data directory {} is not empty and is not an epochstore directory: it contains {name:?}",
                 options.directory.display()
             )));
         }
-        (None, None) => Identity {
+        _ => Identity {
             pool: options.pool,
             target_index: options.target_index,
             target_count: options.target_count,
@@ -163,10 +166,10 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
     let listing = disk.list_files()?;
     let files: Vec<_> = listing.segments.iter().map(|&(slot, bytes)| (SegmentPin::new(slot), bytes)).collect();
     let headers = read_headers(reader, &files).await?;
-    // Another target's superblock among this target's segments is a misplaced file, not a misplaced directory.
-    let is_expected = |identity| check_identity(identity, options).is_ok();
-    let has_own_segment = headers.iter().flatten().any(|header| is_expected(header.identity));
-    let stored_superblock = read_superblock(disk)?.filter(|stored| is_expected(stored.identity) || !has_own_segment);
+    // Another target's superblock among segments that disagree with it is a misplaced file, not a misplaced directory.
+    let is_unanimous = |identity| headers.iter().flatten().all(|header| header.identity == identity);
+    let stored_superblock = read_superblock(disk)?
+        .filter(|stored| check_identity(stored.identity, options).is_ok() || is_unanimous(stored.identity));
     let superblock =
         stored_superblock.map_or_else(|| create_superblock(options, &headers, listing.foreign_name), Ok)?;
     check_identity(superblock.identity, options)?;
@@ -175,8 +178,7 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         disk.claim_directory()?;
     }
 
-    let was_consistent =
-        stored_superblock.is_some() && headers.iter().flatten().all(|header| header.identity == superblock.identity);
+    let was_consistent = stored_superblock.is_some() && is_unanimous(superblock.identity);
 
     let mut recovery = Recovery { disk, reader, inventory: Inventory::default(), parts: HashMap::default() };
     let mut segments = Vec::new();

@@ -85,7 +85,7 @@ impl VersionedCatalog {
 
     fn begin_version(&mut self) -> &mut Catalog {
         let catalog = Arc::make_mut(&mut self.catalog);
-        catalog.version.0 += 1;
+        catalog.version.0 = catalog.version.0.saturating_add(1);
         catalog
     }
 

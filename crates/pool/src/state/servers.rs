@@ -44,10 +44,25 @@ struct ServerRecord {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "(Arc<PoolMap>, Vec<ServerRecord>)")]
 pub(super) struct ServerTable {
     map: Arc<PoolMap>,
     /// Parallel to `map.servers`.
     records: Vec<ServerRecord>,
+}
+
+impl TryFrom<(Arc<PoolMap>, Vec<ServerRecord>)> for ServerTable {
+    type Error = Error;
+
+    fn try_from((map, records): (Arc<PoolMap>, Vec<ServerRecord>)) -> Result<Self> {
+        let (server_count, record_count) = (map.servers.len(), records.len());
+        if server_count != record_count {
+            return Err(Error::Malformed(format!(
+                "server_count={server_count} differs from record_count={record_count}"
+            )));
+        }
+        Ok(Self { map, records })
+    }
 }
 
 impl ServerTable {
@@ -183,7 +198,7 @@ impl ServerTable {
                 MembershipChange::Register { process_token, .. } => {
                     if self.records[index].process_token.replace(process_token) != Some(process_token) {
                         let entry = self.change_entry(index, version);
-                        entry.incarnation.0 += 1;
+                        entry.incarnation.0 = entry.incarnation.0.saturating_add(1);
                         entry.state = assigned_state;
                     }
                 }
@@ -216,7 +231,7 @@ impl ServerTable {
     }
 
     fn get_next_version(&self) -> MapVersion {
-        MapVersion(self.map.version.0 + 1)
+        MapVersion(self.map.version.0.saturating_add(1))
     }
 
     fn change_entry(&mut self, index: usize, version: MapVersion) -> &mut ServerEntry {
