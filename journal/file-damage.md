@@ -15,6 +15,11 @@ writes them again without looking: the pool files, the superblock, and a new hea
 Summaries are verified. A requested scrub also waits until damaged segments are emptied, which took two 5 s compaction
 delays before.
 
+A later run lost a repaired target at the restart. Two running servers' superblocks had been exchanged by renaming; one
+rewrote the file under its name, and the other, apparently, then advanced its watermark through its old descriptor. A
+superblock file that was replaced is now deleted before it is written. A renamed head segment has the same race until its
+writer's scrub, and then needs a second scrub. It takes two running servers on one file system.
+
 ## One misplaced file or a misplaced directory
 
 A swapped identity file or superblock made a server refuse to start. Accepting every foreign identity would be worse: if

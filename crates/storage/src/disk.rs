@@ -173,6 +173,12 @@ impl Disk {
         }
     }
 
+    /// Returns whether the name of `file` now belongs to another file.
+    pub fn is_replaced(&self, file: &DiskFile) -> bool {
+        let named = rustix::fs::statat(&self.directory, file.id.get_name(), AtFlags::empty());
+        matches!((named, rustix::fs::fstat(&file.file)), (Ok(named), Ok(open)) if named.st_ino != open.st_ino)
+    }
+
     /// Deletes a file if it exists. The deletion is not durable.
     pub fn remove_file(&self, id: FileId) -> Result<()> {
         match rustix::fs::unlinkat(&self.directory, id.get_name(), AtFlags::empty()) {

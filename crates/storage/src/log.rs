@@ -209,10 +209,9 @@ impl Log {
 
     /// Stores the superblock again under its name, in case its file was damaged or replaced.
     pub fn rewrite_superblock(&mut self) -> Result<()> {
-        match SuperblockFile::create(&self.shared.disk, self.superblock.superblock) {
-            Ok(file) => self.superblock = file,
+        match self.superblock.rewrite_file(&self.shared.disk) {
             Err(error @ Error::NoSpace(_)) => tracing::warn!(%error, "cannot repair the superblock"),
-            Err(error) => return Err(error),
+            result => result?,
         }
         Ok(())
     }

@@ -48,6 +48,16 @@ impl SuperblockFile {
         Ok(created)
     }
 
+    /// Stores both copies again under the superblock's name. A file that took that name is deleted rather than
+    /// overwritten, because the target that it came from may still be writing to it.
+    pub fn rewrite_file(&mut self, disk: &Disk) -> Result<()> {
+        if disk.is_replaced(&self.file) {
+            disk.remove_file(FileId::Superblock)?;
+        }
+        *self = Self::create(disk, self.superblock)?;
+        Ok(())
+    }
+
     /// Records that the log is durable up to `watermark`. No `fdatasync` is needed: a lost update leaves a lower bound,
     /// and a copy fits in one sector.
     pub fn advance_watermark(&mut self, disk: &Disk, watermark: LogPosition) -> Result<()> {

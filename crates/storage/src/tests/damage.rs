@@ -246,3 +246,16 @@ fn segments_of_another_target_without_their_superblock_are_damage() {
     assert_eq!(read_fragment(&target, 0), Err(Error::FragmentNotFound));
     assert!(!target.was_directory_consistent());
 }
+
+#[test]
+fn a_scrub_does_not_reuse_the_superblock_file_of_another_running_target() {
+    let (fixture, other_fixture) = (Fixture::new(), Fixture::new());
+    let ((target, _), (other, _)) = (fixture.open_target(), other_fixture.open_target());
+    let replica = create_replica(&target, 0, generate_bytes(0, 100));
+    fs::rename(other_fixture.get_superblock_path(), fixture.get_superblock_path()).unwrap();
+    assert_eq!(block_on(target.verify_replicas()), []);
+    drop(target);
+    store_fragments(&other, 0..FRAGMENT_COUNT, FRAGMENT_BYTES);
+    drop(other);
+    assert_eq!(fixture.open_target().1, [replica]);
+}
