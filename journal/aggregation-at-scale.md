@@ -77,3 +77,10 @@ After a failed write or a restart, `wait` returned with 62 MiB stored for 21 MiB
 | `wait` polls until the sweeps end | Over a minute after every restart. |
 | Leaders remember freed stripes | Misses orphans, and is lost in the restart that needs it. |
 | `wait` asks for a sweep with an early fence | Chosen. Any fence is safe; it only makes uncommitted writes store again. So `wait` asks only if nothing commits and over 1% is garbage. The same case now takes 1.1 s and ends at 21 MiB. |
+
+## Pressure ended long history windows too early
+
+The `memory` scenario sets a window of one day, and its stripes were merged all the same: the shared file system was 70%
+full, which counted as pressure. A user who asks for a long window should not lose it that early, so under 40% available
+now ends only windows of up to 10 s, and longer ones last until 15%. The `memory`, `hidden` and `pressure` figures were taken before that change, on a
+separate, nearly empty file system.
