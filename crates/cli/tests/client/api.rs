@@ -9,11 +9,9 @@ use epochstore_client::{
     Selection, SessionOptions,
 };
 use epochstore_local_cluster::LocalCluster;
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 
-use crate::start_cluster;
+use crate::{common, start_cluster};
 
 const LATEST: &ReadPosition = &ReadPosition::Latest;
 
@@ -22,9 +20,7 @@ async fn connect(cluster: &LocalCluster) -> Pool {
 }
 
 fn generate_bytes(length: usize) -> Bytes {
-    let mut bytes = vec![0; length];
-    StdRng::seed_from_u64(length as u64).fill(&mut bytes[..]);
-    bytes.into()
+    common::generate_bytes(length as u64, length).into()
 }
 
 /// Opens a 16 x 512 array of 8 chunks through a connection of its own.

@@ -14,7 +14,8 @@ use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{Shell, generate_bytes, start_cluster};
+use crate::common::generate_bytes;
+use crate::support::{Shell, start_cluster};
 
 const FILL: u8 = 9;
 

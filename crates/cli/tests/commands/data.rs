@@ -2,7 +2,8 @@
 
 use std::io::Read;
 
-use crate::support::{Shell, generate_bytes, start_cluster};
+use crate::common::generate_bytes;
+use crate::support::{Shell, start_cluster};
 
 #[test]
 fn reads_see_the_latest_state_an_epoch_or_a_snapshot() {

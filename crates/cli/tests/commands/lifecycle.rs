@@ -6,7 +6,8 @@ use std::time::Instant;
 use epochstore_local_cluster::{ClusterOptions, LocalCluster};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{Shell, create_cluster, generate_bytes, start_cluster, wait_until};
+use crate::common::{create_cluster, generate_bytes};
+use crate::support::{Shell, start_cluster, wait_until};
 
 #[test]
 fn acknowledged_data_survives_sigkill_of_every_server() {

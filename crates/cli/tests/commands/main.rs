@@ -2,6 +2,8 @@
 
 mod access;
 mod checkpoints;
+#[path = "../common/mod.rs"]
+pub mod common;
 mod data;
 mod lifecycle;
 mod monitoring;

@@ -11,7 +11,8 @@ use epochstore_dataset::{Attribute, AttributeValue, DataType, Run, VariableDefin
 use epochstore_local_cluster::ClusterOptions;
 use epochstore_protocol::DISK_FORMAT_VERSION;
 
-use crate::support::{Shell, create_cluster};
+use crate::common::create_cluster;
+use crate::support::Shell;
 
 /// The pool map stores addresses, so a fixture's ports are fixed. They are below those that other tests choose.
 const BASE_PORT: u16 = 9310;

@@ -5,11 +5,9 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use epochstore_local_cluster::{ClusterOptions, TemporaryCluster};
-use rand::rngs::StdRng;
-use rand::{RngCore, SeedableRng};
+use epochstore_local_cluster::TemporaryCluster;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_epochstore");
+use crate::common::{BINARY, build_cluster_options, create_cluster};
 
 /// Runs commands in a directory, where `pool.toml` names the pool. Command lines are split at spaces.
 pub struct Shell<'a>(pub &'a Path);
@@ -67,25 +65,13 @@ fn require_success(line: &str, output: Output) -> Vec<u8> {
     output.stdout
 }
 
-/// Creates a cluster without starting it.
-pub fn create_cluster(options: &ClusterOptions) -> TemporaryCluster {
-    TemporaryCluster::create_in(Path::new(env!("CARGO_TARGET_TMPDIR")), Path::new(BINARY), options).unwrap()
-}
-
-/// Starts a pool that has a container named `storm`.
+/// Starts a pool with the `cluster start` command. It has a container named `storm`.
 pub fn start_cluster(server_count: usize) -> TemporaryCluster {
-    let options = ClusterOptions { server_count, group_count: Some(2 * server_count as u16), ..Default::default() };
-    let cluster = create_cluster(&options);
+    let cluster = create_cluster(&build_cluster_options(server_count));
     let shell = Shell(cluster.get_directory());
     shell.get_text("cluster start --dir .");
     shell.get_text("container create storm");
     cluster
-}
-
-pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
-    let mut bytes = vec![0; length];
-    StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
-    bytes
 }
 
 #[track_caller]

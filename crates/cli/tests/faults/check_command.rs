@@ -2,7 +2,8 @@
 
 use epochstore_client::ReadPosition;
 
-use crate::harness::{POOL_SLOTS, SCRATCH_DIRECTORY, TestPool, build_command, run_for_json};
+use crate::common::SCRATCH_DIRECTORY;
+use crate::harness::{POOL_SLOTS, TestPool, build_command, run_for_json};
 
 async fn check_temporary_pool(faults: &str) {
     let _slot = POOL_SLOTS.acquire().await.unwrap();

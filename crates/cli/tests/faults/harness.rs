@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochstore_checker::{History, Recording, Report, inspect_final_state};
 use epochstore_client::{Pool, PoolStatus};
@@ -10,8 +10,8 @@ use epochstore_local_cluster::{ClusterOptions, StartOptions, TemporaryCluster};
 use serde_json::Value;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-pub const BINARY: &str = env!("CARGO_BIN_EXE_epochstore");
-pub const SCRATCH_DIRECTORY: &str = env!("CARGO_TARGET_TMPDIR");
+use crate::common::{BINARY, build_cluster_options, poll_status, start_cluster};
+
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 const SEED: u64 = 1;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -27,14 +27,12 @@ pub struct TestPool {
 
 impl TestPool {
     pub async fn start(server_count: usize) -> Self {
-        let group_count = Some(2 * server_count as u16);
-        Self::start_with(ClusterOptions { server_count, group_count, ..ClusterOptions::default() }).await
+        Self::start_with(build_cluster_options(server_count)).await
     }
 
     pub async fn start_with(options: ClusterOptions) -> Self {
         let slot = POOL_SLOTS.acquire().await.unwrap();
-        let cluster = TemporaryCluster::create_in(Path::new(SCRATCH_DIRECTORY), Path::new(BINARY), &options).unwrap();
-        cluster.start(&StartOptions::default()).unwrap();
+        let cluster = start_cluster(&options);
         Self { pool: Pool::connect(cluster.get_pool_path()).await.unwrap(), cluster, _slot: slot }
     }
 
@@ -68,14 +66,7 @@ pub async fn verify_final_state(pool_path: &Path, mut history: History) -> Repor
 }
 
 pub async fn wait_for_status(pool: &Pool, is_expected: impl Fn(&PoolStatus) -> bool) -> PoolStatus {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        match pool.get_status().await {
-            Ok(status) if is_expected(&status) => return status,
-            status => assert!(Instant::now() < deadline, "timeout={TIMEOUT:?} expired with {status:?}"),
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+    poll_status(pool, POLL_INTERVAL, TIMEOUT, is_expected).await
 }
 
 /// Waits until exactly `indexes` are down, and every group is served without them.

@@ -2,9 +2,8 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{
-    POOL_SLOTS, SCRATCH_DIRECTORY, TestPool, Victim, build_command, choose_victim, run_for_json, wait_for_down_servers,
-};
+use crate::common::SCRATCH_DIRECTORY;
+use crate::harness::{POOL_SLOTS, TestPool, Victim, build_command, choose_victim, run_for_json, wait_for_down_servers};
 
 /// Requires that `epochstore check` with `arguments` finds a violation of one of `promises` in a pool with `bug`.
 async fn assert_bug_is_detected(bug: &str, arguments: &str, promises: &[&str]) {

@@ -3,6 +3,8 @@
 mod check_command;
 mod checkpoint;
 mod clients;
+#[path = "../common/mod.rs"]
+pub mod common;
 mod harness;
 #[cfg(feature = "fault-injection")]
 mod injection;

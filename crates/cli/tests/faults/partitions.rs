@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 use epochstore_client::Pool;
 use tempfile::TempDir;
 
+use crate::common::{BINARY, SCRATCH_DIRECTORY};
 use crate::harness::{
-    BINARY, SCRATCH_DIRECTORY, TIMEOUT, Victim, build_command, choose_victim, list_non_voters, start_recording,
-    verify_final_state, wait_for_down_servers, wait_for_status,
+    TIMEOUT, Victim, build_command, choose_victim, list_non_voters, start_recording, verify_final_state,
+    wait_for_down_servers, wait_for_status,
 };
 
 const SERVER_COUNT: usize = 10;

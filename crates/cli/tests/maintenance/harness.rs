@@ -1,7 +1,7 @@
 //! A local cluster with one byte array, a model of its contents, and an audit of its fragments.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_checker::audit_container;
@@ -18,6 +18,8 @@ use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::common::{poll_status, start_cluster};
 
 pub const CHUNK_BYTES: usize = 512 << 10;
 pub const ARRAY_BYTES: usize = 24 * CHUNK_BYTES;
@@ -47,8 +49,7 @@ impl TestPool {
     pub async fn start(options: ClusterOptions) -> Self {
         let slot = CLUSTER_SLOTS.acquire().await.unwrap();
         let options = ClusterOptions { group_count: Some(options.server_count as u16), ..options };
-        let binary = Path::new(env!("CARGO_BIN_EXE_epochstore"));
-        let cluster = TemporaryCluster::create_and_start(binary, &options).unwrap();
+        let cluster = start_cluster(&options);
         let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
         let options = ContainerOptions { history_window: Duration::from_secs(1), ..ContainerOptions::default() };
         let container = pool.create_container("storm", options).await.unwrap();
@@ -111,14 +112,7 @@ impl TestPool {
         timeout: Duration,
         is_expected: impl Fn(&PoolStatus) -> bool,
     ) -> PoolStatus {
-        let deadline = Instant::now() + timeout;
-        loop {
-            match self.pool.get_status().await {
-                Ok(status) if is_expected(&status) => return status,
-                status => assert!(Instant::now() < deadline, "timeout={timeout:?} expired with {status:?}"),
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        poll_status(&self.pool, POLL_INTERVAL, timeout, is_expected).await
     }
 
     /// Waits as `epochstore wait` does. Then checks that every fragment is intact on a distinct computed member, and

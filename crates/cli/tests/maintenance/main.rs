@@ -1,5 +1,7 @@
 //! Rebuild, scrub and space reclamation on real server processes.
 
+#[path = "../common/mod.rs"]
+pub mod common;
 mod damage;
 mod harness;
 mod rebuild;
