@@ -9,14 +9,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ContainerId, Epoch, Error, GroupId, Mutation, ObjectId, Result, ValueKey, compute_crc32c, decode, encode_into,
+    ContainerId, Epoch, Error, GroupId, Mutation, ObjectId, Result, ValueKey, compute_crc32c, decode,
+    draw_random_bytes, encode_into,
 };
 use epochstore_session::WriteOperation;
 use serde::{Deserialize, Serialize};
 
 use crate::coalescer::Coalescer;
 use crate::object::RESERVED_OBJECT_MIN;
-use crate::support::{draw_random_bytes, reject_reply, run_requests, validate_name};
+use crate::support::{reject_reply, run_requests, validate_name};
 use crate::values::{build_put_operation, list_akeys, read_values, validate_key};
 use crate::view::{View, retry_read};
 use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, GroupReply, GroupRequest, PoolId, PoolReply,
-    PoolRequest, Result,
+    PoolRequest, Result, draw_random_id,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::{Credential, PoolFile};
@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::array::SharedFetches;
 use crate::coalescer::Coalescer;
 use crate::directory::DirectoryLookups;
-use crate::support::{RetryTimer, draw_token, reject_reply, run_requests, validate_name};
+use crate::support::{RetryTimer, reject_reply, run_requests, validate_name};
 use crate::{Container, ContainerHandle};
 
 /// Upper bound of the bytes that a process holds in copies of non-contiguous write data.
@@ -79,7 +79,7 @@ impl Pool {
     /// Creates a container. Fails with [`Error::AlreadyExists`] if the name is taken.
     pub async fn create_container(&self, name: &str, options: ContainerOptions) -> Result<Container> {
         validate_name("container", name)?;
-        let request = PoolRequest::CreateContainer { token: draw_token()?, name: name.into(), options };
+        let request = PoolRequest::CreateContainer { token: draw_random_id()?, name: name.into(), options };
         let record = request_container(self.get_session(), request).await?;
         Ok(Container::from_record(self, &record))
     }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, GroupRequest, PoolReply, PoolRequest, RequestToken, Result, Snapshot};
+use epochstore_protocol::{
+    Epoch, Error, GroupRequest, PoolReply, PoolRequest, RequestToken, Result, Snapshot, draw_random_id,
+};
 use futures::future::try_join;
 
 use crate::Container;
 use crate::pool::ContainerKey;
-use crate::support::{draw_token, reject_reply, validate_name};
+use crate::support::{reject_reply, validate_name};
 
 impl Container {
     /// Creates a snapshot that contains every write acknowledged before the call. It waits for no other client.
@@ -25,7 +27,7 @@ impl Container {
     /// deleted. With a `lifetime` the new snapshot expires.
     pub async fn copy_snapshot(&self, source: &Snapshot, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
         validate_name("snapshot", name)?;
-        self.record_snapshot(draw_token()?, name, source.epoch, lifetime).await
+        self.record_snapshot(draw_random_id()?, name, source.epoch, lifetime).await
     }
 
     /// Sets the remaining lifetime of an expiring snapshot.
@@ -60,7 +62,7 @@ impl Container {
 
     async fn take_snapshot(&self, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
         validate_name("snapshot", name)?;
-        let (pool, session, token) = (self.get_pool(), self.get_session(), draw_token()?);
+        let (pool, session, token) = (self.get_pool(), self.get_session(), draw_random_id()?);
         let freeze_horizon = async {
             match session.call_pool(PoolRequest::BeginSnapshot { token, container: self.get_id() }).await? {
                 PoolReply::Horizon(horizon) => Ok(horizon),
@@ -100,7 +102,7 @@ impl Container {
     }
 
     async fn request_deletion(&self, name: &str, is_expiring_only: bool) -> Result<()> {
-        let (token, container) = (draw_token()?, self.get_id());
+        let (token, container) = (draw_random_id()?, self.get_id());
         let request = PoolRequest::DeleteSnapshot { token, container, name: name.into(), is_expiring_only };
         self.get_pool().update_service(request).await
     }

@@ -44,18 +44,6 @@ pub(crate) async fn run_requests<T>(requests: Vec<impl Future<Output = Result<T>
     stream::iter(requests).buffered(REQUEST_CONCURRENCY_MAX).try_collect().await
 }
 
-/// Returns random bytes from the operating system, which stay distinct across `fork`.
-pub(crate) fn draw_random_bytes<const LENGTH: usize>() -> Result<[u8; LENGTH]> {
-    let mut bytes = [0; LENGTH];
-    getrandom::fill(&mut bytes).map_err(|error| Error::Io(format!("cannot draw random bytes: {error}")))?;
-    Ok(bytes)
-}
-
-/// Returns a token that identifies a pool service update across retries.
-pub(crate) fn draw_token() -> Result<u64> {
-    draw_random_bytes().map(u64::from_le_bytes)
-}
-
 /// Checks the name of a container, snapshot or array.
 pub(crate) fn validate_name(kind: &str, name: &str) -> Result<()> {
     if (1..=NAME_BYTES_MAX).contains(&name.len()) {

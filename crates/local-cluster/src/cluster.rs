@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use epochstore_protocol::{Error, GROUP_COUNT_MAX, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN};
+use epochstore_protocol::{Error, GROUP_COUNT_MAX, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, describe_io_error};
 use epochstore_server::{ServerConfig, TARGET_COUNT_MAX};
 use epochstore_transport::raise_open_file_limit;
 use rustix::process::Signal;
 
 use crate::files::{
-    MANIFEST_FILE_NAME, Manifest, POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, describe_io_error,
-    lock_directory, write_key_files,
+    MANIFEST_FILE_NAME, Manifest, POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, lock_directory,
+    write_key_files,
 };
 use crate::ports::{PortReservation, reserve_ports};
 use crate::process::{EXIT_TIMEOUT, ServerProcess, spawn_process};

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use epochstore_protocol::{Error, Result, Role};
+use epochstore_protocol::{Error, Result, Role, describe_io_error};
 use epochstore_transport::{Credential, PoolFile, write_private_file};
 use serde::{Deserialize, Serialize};
 
@@ -72,8 +72,4 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
 pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
     let lock = File::open(directory).and_then(|file| file.lock().map(|()| file));
     lock.map_err(|error| describe_io_error("lock", directory, error))
-}
-
-pub(crate) fn describe_io_error(action: &str, path: &Path, error: io::Error) -> Error {
-    Error::Io(format!("cannot {action} {}: {error}", path.display()))
 }

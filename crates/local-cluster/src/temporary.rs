@@ -3,11 +3,10 @@
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 
-use epochstore_protocol::Result;
+use epochstore_protocol::{Result, describe_io_error};
 use tempfile::TempDir;
 
-use crate::files::describe_io_error;
-use crate::{ClusterOptions, LocalCluster, StartOptions};
+use crate::{ClusterOptions, LocalCluster};
 
 /// A cluster in a temporary directory. Dropping it kills the servers and deletes the directory.
 #[derive(Debug)]
@@ -23,13 +22,6 @@ impl TemporaryCluster {
         let directory =
             directory.map_err(|error| describe_io_error("create a directory in", parent_directory, error))?;
         Ok(Self { cluster: LocalCluster::create(directory.path(), options)?.with_binary(binary), directory })
-    }
-
-    /// Creates a cluster under the system's temporary directory, and returns once it serves.
-    pub fn create_and_start(binary: &Path, options: &ClusterOptions) -> Result<Self> {
-        let cluster = Self::create_in(&std::env::temp_dir(), binary, options)?;
-        cluster.start(&StartOptions::default())?;
-        Ok(cluster)
     }
 
     /// Kills the servers, but keeps their directory and returns it.

@@ -1,5 +1,8 @@
 //! The errors of every operation, classified by what the caller can do next.
 
+use std::fmt::Display;
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Generation, GroupId, MapVersion};
@@ -117,4 +120,9 @@ pub enum Error {
         /// Whether the peer may have received the request.
         was_sent: bool,
     },
+}
+
+/// Returns the [`Error::Io`] for a failure to perform `action`, such as "read", on `path`.
+pub fn describe_io_error(action: &str, path: &Path, error: impl Display) -> Error {
+    Error::Io(format!("cannot {action} {}: {error}", path.display()))
 }

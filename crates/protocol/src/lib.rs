@@ -18,6 +18,7 @@ mod pool_request;
 mod query;
 mod replica;
 mod status;
+mod system;
 
 pub use catalog::*;
 pub use claims::*;
@@ -34,3 +35,4 @@ pub use pool_request::*;
 pub use query::*;
 pub use replica::*;
 pub use status::*;
+pub use system::*;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use epochstore_maintenance::DEFAULT_SCRUB_INTERVAL;
-use epochstore_protocol::{Error, Result};
+use epochstore_protocol::{Error, Result, describe_io_error};
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// The port of a server whose configuration names none.
@@ -88,7 +88,7 @@ impl ServerConfig {
     /// Reads a TOML file. Relative paths in it start at the file's directory.
     pub fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path)
-            .map_err(|error| Error::Io(format!("cannot read server configuration {}: {error}", path.display())))?;
+            .map_err(|error| describe_io_error("read server configuration", path, error))?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|error| Error::InvalidArgument(format!("server configuration {}: {error}", path.display())))?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
@@ -102,8 +102,7 @@ impl ServerConfig {
     pub fn save(&self, path: &Path) -> Result<()> {
         let text = toml::to_string(self)
             .map_err(|error| Error::InvalidArgument(format!("server configuration {}: {error}", path.display())))?;
-        std::fs::write(path, text)
-            .map_err(|error| Error::Io(format!("cannot write server configuration {}: {error}", path.display())))
+        std::fs::write(path, text).map_err(|error| describe_io_error("write server configuration", path, error))
     }
 
     /// Returns the address under which the pool map lists this server.

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use epochstore_protocol::{Error, Result, TargetSpace};
+use epochstore_protocol::{Result, TargetSpace, describe_io_error};
 use foldhash::quality::{FixedState, RandomState};
 
 /// Tells hosts apart. Device numbers and file system ids do not, because hosts can be clones of one image.
@@ -18,7 +18,7 @@ pub(crate) struct FileSystem {
 
 impl FileSystem {
     pub(crate) fn open(path: &Path) -> Result<Self> {
-        let describe_error = |error| Error::Io(format!("cannot inspect directory {}: {error}", path.display()));
+        let describe_error = |error| describe_io_error("inspect directory", path, error);
         let directory = File::open(path).map_err(describe_error)?;
         let device = directory.metadata().map_err(describe_error)?.dev();
         let id = match std::fs::read(BOOT_ID_PATH) {

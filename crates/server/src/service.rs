@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Epoch, Error, GroupId, MapVersion, Request, Response, Result,
+    Catalog, Claims, CredentialId, Epoch, Error, GroupId, MapVersion, Request, Response, Result, get_unix_time,
 };
 use epochstore_transport::{Responder, Service};
 use tokio::sync::{SetOnce, watch};
@@ -92,9 +92,8 @@ impl Service for ServerService {
                 respond_later(responder, async move {
                     let view = view?;
                     view.catch_up(minimum_version).await?;
-                    let unix_time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
                     let delta = view.get_placement().get_map().compute_delta(known_version);
-                    Ok(Response::Map { delta, clock: Epoch::from_unix_time(unix_time) })
+                    Ok(Response::Map { delta, clock: Epoch::from_unix_time(get_unix_time()) })
                 });
             }
             Request::ReportBadFragment { scope, fragment } => responder.send(self.get_data_plane().and_then(|plane| {

@@ -6,10 +6,12 @@ mod membership;
 mod voters;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, VOTER_COUNT};
+use epochstore_protocol::{
+    PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, VOTER_COUNT, get_unix_time,
+};
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -214,8 +216,4 @@ fn list_voter_servers(membership: &Membership, is_listed: impl Fn(VoterId) -> bo
     let mut servers: Vec<_> = ids.filter_map(|id| Some(membership.get_node(&id)?.server)).collect();
     servers.sort();
     servers
-}
-
-fn get_unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
