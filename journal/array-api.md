@@ -59,7 +59,7 @@ tombstones, so their handles kept getting acknowledgments. It now destroys them 
 ## Repeating a lookup
 
 The first version repeated a failed fetch once regardless of the timeout, because a queued read's lookup can be older
-than the timeout, and it collected the failures of all stripes first. Review showed that both multiply the time to an
+than the timeout, and it collected the failures of all stripes first. A model's review showed that both multiply the time to an
 error when servers are silent. A read now stops at the first failure and compares locations: moved data is fetched at
 once, and the same location only if another attempt fits in the timeout. With three of eight servers paused and a 5 s
 timeout, the error came after 3.6-4.0 s (three runs).

@@ -66,7 +66,7 @@ checksums and coding. So the three checksum passes over each source byte (fetch,
 - A leader's own clock seemed good enough for the generation of a new copy. After a failover from a faster clock it is
   below the expiry fence, and every relocation would be refused. The clock is now advanced to the fence first.
 
-Both were found by review, before the first run.
+Both were found by a model's review, before the first run.
 
 ## Limits
 

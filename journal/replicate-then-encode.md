@@ -1,7 +1,7 @@
 # A stripe per write, or replicate and encode later
 
-DAOS stores a write that does not fill a stripe as three copies, and encodes it in the background. The design chose a
-stripe per write after a probe without coding, checksums or an index. This entry repeats the comparison on the product.
+DAOS stores a write that does not fill a stripe as three copies, and encodes it in the background. A stripe per
+write was chosen after a probe without coding, checksums or an index. This entry repeats the comparison on the product.
 
 `container create --replicate-below 1MiB` stores smaller writes as 1+2 stripes, which are three copies. Aggregation
 already rewrites narrow stripes to full width, so the option only chooses a write's redundancy. 1 MiB is a full stripe

@@ -29,7 +29,7 @@ A checksum finds a damaged record, but not a record that is gone. Options consid
   part count and digest. Each segment header repeats all states. The head alone then says what must exist, so older segments
   hold only data, need no tombstones, and can be compacted in any order. A write that spans batches is atomic for free.
 
-That leaves the head itself. The design's rule, that an invalid batch before a valid one is corruption, cannot see a zeroed
+That leaves the head itself. The obvious rule, that an invalid batch before a valid one is corruption, cannot see a zeroed
 end, a bit flip in the last batch, or a lost or old head file. The superblock therefore holds a watermark. It is written
 after the fact, so it needs no `fdatasync`, and only once per segment and when the target goes idle. Damage to batches after
 the watermark still looks like a torn tail. Treating every torn tail as corruption is no answer: a power loss would then drop
