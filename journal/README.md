@@ -1,0 +1,65 @@
+# Journal
+
+One entry per design decision: the problem, the options, the measurements and the wrong guesses. Figures are those of the
+time of writing, and each entry says how busy its machine was. [docs/performance.md](../docs/performance.md) has the
+current ones.
+
+## Checkpoint time
+
+- [baseline](baseline.md): the commit and the figures that later versions are measured against.
+- [roofline](roofline.md): the limits that the disk, memory and messages set on one machine.
+- [write-tuning](write-tuning.md): sweeps of the in-flight window, packing, fragment size, chunk size and group count.
+- [wakeup-coalescing](wakeup-coalescing.md): the cost of waking server threads, and how a short sleep reduces it.
+- [replicate-then-encode](replicate-then-encode.md): a stripe per write, compared with three copies that are encoded later.
+- [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
+
+## Clients
+
+- [client-write-path](client-write-path.md): admission, packing and system calls per fragment.
+- [client-failure-handling](client-failure-handling.md): telling a failed server from overload and from a suspended client.
+- [hedged-reads](hedged-reads.md): when a read decodes around a silent holder.
+- [coding-and-checksums](coding-and-checksums.md): the fragment format, and the verification of decoded bytes.
+- [transport](transport.md): batching, receive buffers and stalled peers.
+
+## Groups and the index
+
+- [group-log](group-log.md): requests as log entries, retransmission, and the cost of a commit.
+- [group-failover](group-failover.md): sealing, adopting and installing a log in few round trips.
+- [cross-group-commit](cross-group-commit.md): a two-phase commit in which nobody waits for a client.
+- [expiry-fence](expiry-fence.md): when results and uncommitted fragments can be dropped, under clock skew.
+- [version-index](version-index.md): lookups whose cost does not depend on hidden versions.
+
+## The pool
+
+- [placement](placement.md): an even load with about one group per server.
+- [pool-service](pool-service.md): Raft, voter replacement, and voters with old disks.
+- [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.
+
+## Storage
+
+- [storage-write-path](storage-write-path.md): group commit, segment reuse and buffers, against the disk's limit.
+- [storage-replica-log](storage-replica-log.md): one log or two for fragments and index records.
+- [storage-reads-and-reclamation](storage-reads-and-reclamation.md): merged reads and segment compaction.
+- [storage-recovery](storage-recovery.md): fast restarts, the fragment index, and the detection of lost records.
+
+## Background work
+
+- [rebuild](rebuild.md): finding and repairing missing fragments while clients write.
+- [aggregation-policy](aggregation-policy.md): what aggregation drops, copies and merges.
+- [aggregation-at-scale](aggregation-at-scale.md): that policy on real servers with 10 million extents.
+- [garbage-collection](garbage-collection.md): how holders find and delete unreferenced fragments.
+
+## Interfaces
+
+- [array-api](array-api.md): default chunk shapes, array names and read retries.
+- [checkpoint-layer](checkpoint-layer.md): atomic checkpoints of named variables, fencing and retention.
+- [block-checkpoints](block-checkpoints.md): unaligned 3-D blocks, and the cost of the C interface.
+- [c-and-fortran](c-and-fortran.md): the choices behind those two bindings.
+- [python-binding](python-binding.md): indexing, `fork`, xarray, Zarr and NetCDF.
+- [local-cluster-and-cli](local-cluster-and-cli.md): process identity, start time, `put` and `get`.
+
+## Correctness
+
+- [simulator](simulator.md): deterministic simulation, model checks, and the protocol faults that they found.
+- [history-checker](history-checker.md): checking what real clients observe while real servers fail.
+- [file-damage](file-damage.md): damage to any file, full file systems, and fuzzing.
