@@ -54,11 +54,14 @@ impl PoolClient {
     }
 
     pub fn request_newest_snapshot(&mut self) {
-        self.submit(RequestKind::Snapshots, |_| PoolRequest::ListContainers);
+        self.submit_request(RequestKind::Snapshots, |_| PoolRequest::ListContainers);
     }
 
     pub fn report_unreachable(&mut self, instance: ServerInstance) {
-        self.submit(RequestKind::Report(instance), |_| PoolRequest::ReportUnreachable { instance, is_refused: false });
+        self.submit_request(RequestKind::Report(instance), |_| PoolRequest::ReportUnreachable {
+            instance,
+            is_refused: false,
+        });
     }
 
     /// Asks for a horizon up to `limit`, unless this host did so within `interval`.
@@ -75,7 +78,7 @@ impl PoolClient {
         if state.last_request_time.is_none_or(|time| now >= time.saturating_add(interval)) {
             state.last_request_time = Some(now);
             let limit = state.limit;
-            self.submit(RequestKind::Horizon(container), |_| PoolRequest::AdvanceHorizon {
+            self.submit_request(RequestKind::Horizon(container), |_| PoolRequest::AdvanceHorizon {
                 container,
                 limit,
                 is_urgent,
@@ -92,7 +95,7 @@ impl PoolClient {
         self.horizons.retain(|container, _| !catalog.is_deleted(*container));
     }
 
-    fn submit(&mut self, kind: RequestKind, build_request: impl FnOnce(&mut Self) -> PoolRequest) {
+    fn submit_request(&mut self, kind: RequestKind, build_request: impl FnOnce(&mut Self) -> PoolRequest) {
         if !self.in_flight.contains_key(&kind) {
             self.last_token += 1;
             self.in_flight.insert(kind, self.last_token);
@@ -103,12 +106,12 @@ impl PoolClient {
 
     pub fn flush_requests(&mut self, actions: &mut VecDeque<Action>) {
         if !self.lookups.is_empty() {
-            self.submit(RequestKind::Lookup, |client| {
+            self.submit_request(RequestKind::Lookup, |client| {
                 PoolRequest::GetConfigurations(std::mem::take(&mut client.lookups).into_iter().collect())
             });
         }
         if !self.swaps.is_empty() {
-            self.submit(RequestKind::Swap, |client| {
+            self.submit_request(RequestKind::Swap, |client| {
                 PoolRequest::SwapConfigurations(std::mem::take(&mut client.swaps).into_values().collect())
             });
         }

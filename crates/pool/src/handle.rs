@@ -138,7 +138,7 @@ impl PoolNode {
 
     /// Executes a request at the pool service's leader, within a bounded time. Both watches include its effect when it
     /// returns. After `Unavailable`, repeat the request with the same token.
-    pub async fn execute(&self, request: PoolRequest) -> Result<PoolReply> {
+    pub async fn execute_request(&self, request: PoolRequest) -> Result<PoolReply> {
         self.run_task(|node| async move { forwarding::execute_request(&node, request).await }).await
     }
 

@@ -176,7 +176,7 @@ impl GroupDriver {
             Action::Pool { token, request } => {
                 let (node, handle) = (self.context.view.node.clone(), self.handle.clone());
                 tokio::spawn(async move {
-                    let result = node.execute(request).await;
+                    let result = node.execute_request(request).await;
                     handle.submit(Input::Event(Event::PoolReply { token, result }));
                 });
             }

@@ -114,7 +114,7 @@ impl Service for ServerService {
             }
             Request::Pool(request) => {
                 let node = self.node.clone();
-                respond_later(responder, async move { node.execute(request).await.map(Response::Pool) });
+                respond_later(responder, async move { node.execute_request(request).await.map(Response::Pool) });
             }
             Request::PoolPeer(message) => {
                 let node = self.node.clone();

@@ -198,7 +198,7 @@ impl FaultInjector {
             74..90 => {
                 let is_under_pressure = world.draw_bool(0.7);
                 world.wait_for_resumption(server).await;
-                world.get_cluster().deliver(
+                world.get_cluster().deliver_event(
                     server,
                     Event::Pressure(if is_under_pressure { Shortage::Severe } else { Shortage::None }),
                 );

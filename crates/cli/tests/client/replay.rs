@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::start_cluster;
 
-fn replay(cluster: &LocalCluster, rows: &str, arguments: &[&str]) -> Output {
+fn run_replay(cluster: &LocalCluster, rows: &str, arguments: &[&str]) -> Output {
     let trace = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&trace, format!("phase,rank,op,array,offset,length,snapshot\n{rows}")).unwrap();
     let mut command = Command::new(crate::BINARY);
@@ -49,15 +49,15 @@ fn overlapping_writes_and_concurrent_reads_are_all_verified() {
     let cluster = start_cluster(6);
     let (rows, read_bytes) = generate_overlapping_rows();
     let report =
-        parse_report(&replay(&cluster, &rows, &["--processes=3", "--queue-depth=4", "--chunk-size=64k"]), true);
+        parse_report(&run_replay(&cluster, &rows, &["--processes=3", "--queue-depth=4", "--chunk-size=64k"]), true);
     let keys = ["rank_count", "process_count", "queue_depth", "verified_bytes", "mismatch_count", "error_count"];
     assert_eq!(keys.map(|key| report[key].as_u64().unwrap()), [40, 3, 4, read_bytes, 0, 0]);
     let phase = &report["phases"][2];
     assert!(phase["write_seconds"].as_f64().unwrap() * 1000.0 >= phase["write_latency_ms"]["max"].as_f64().unwrap());
 
     // The snapshot names are now taken, so the default container changes and an explicit one is refused.
-    assert_eq!(parse_report(&replay(&cluster, &rows, &[]), true)["container"], "bench-2");
-    let refusal = replay(&cluster, &rows, &["--container=bench"]);
+    assert_eq!(parse_report(&run_replay(&cluster, &rows, &[]), true)["container"], "bench-2");
+    let refusal = run_replay(&cluster, &rows, &["--container=bench"]);
     assert!(!refusal.status.success());
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("already has a snapshot \"s1\""));
 }
@@ -65,9 +65,9 @@ fn overlapping_writes_and_concurrent_reads_are_all_verified() {
 #[test]
 fn later_replay_verifies_earlier_data_and_detects_a_changed_byte() {
     let cluster = start_cluster(5);
-    parse_report(&replay(&cluster, "0,0,write,a,10,100000,\n0,0,snapshot,,,,s\n1,0,write,a,0,50,", &[]), true);
+    parse_report(&run_replay(&cluster, "0,0,write,a,10,100000,\n0,0,snapshot,,,,s\n1,0,write,a,0,50,", &[]), true);
     let reads = "0,0,read,a,0,200000,s\n0,1,read,a,0,200000,\n0,1,read,missing,0,7,s";
-    assert_eq!(parse_report(&replay(&cluster, reads, &[]), true)["verified_bytes"], 400_007);
+    assert_eq!(parse_report(&run_replay(&cluster, reads, &[]), true)["verified_bytes"], 400_007);
 
     let pool = Blocking::connect(PoolFile::load(&cluster.get_pool_path()).unwrap(), Default::default()).unwrap();
     pool.block_on(async {
@@ -77,7 +77,7 @@ fn later_replay_verifies_earlier_data_and_detects_a_changed_byte() {
         array.write_bytes(77_777, vec![byte ^ 1]).await.unwrap();
         container.open_or_create_byte_array("foreign").await.unwrap();
     });
-    let report = parse_report(&replay(&cluster, &format!("{reads}\n0,2,read,foreign,0,1,"), &[]), false);
+    let report = parse_report(&run_replay(&cluster, &format!("{reads}\n0,2,read,foreign,0,1,"), &[]), false);
     assert_eq!(["verified_bytes", "mismatch_count", "error_count"].map(|key| &report[key]), [200_007, 1, 1]);
 }
 
@@ -90,7 +90,7 @@ fn killed_or_paused_server_causes_no_error() {
     }
     for (flag, expected) in [("--kill-at=0.4", "killed server 3"), ("--pause-at=0.4", "paused server 3")] {
         let cluster = start_cluster(7);
-        let report = parse_report(&replay(&cluster, &rows, &[flag, "--chunk-size=1MiB"]), true);
+        let report = parse_report(&run_replay(&cluster, &rows, &[flag, "--chunk-size=1MiB"]), true);
         assert_eq!(report["verified_bytes"], 400 * 99_999);
         assert!(report["phases"][0]["fault"].as_str().unwrap().starts_with(expected), "{report}");
     }

@@ -28,7 +28,7 @@ pub(super) trait Sink {
 pub(super) struct Fetched(Vec<(u64, Bytes)>);
 
 impl StripeRead {
-    pub(super) async fn fetch(&self, container: &Container) -> Result<Fetched> {
+    pub(super) async fn fetch_parts(&self, container: &Container) -> Result<Fetched> {
         let ranges = plan_ranges(&self.parts);
         let (session, scope) = (container.get_session(), container.get_scope(self.group));
         // Neighbours in one dimension share at most one block, which is not worth the bookkeeping.
@@ -98,7 +98,7 @@ impl Fetched {
     }
 
     /// Delivers the bytes of `parts`, which must be those that this was fetched for.
-    pub(super) fn deliver(&self, parts: &[StoredPiece], sink: &mut impl Sink) {
+    pub(super) fn deliver_parts(&self, parts: &[StoredPiece], sink: &mut impl Sink) {
         let ends_before = |(start, buffer): &(u64, Bytes), offset| start + buffer.len() as u64 <= offset;
         for StoredPiece { piece, source } in parts {
             let mut index = self.0.partition_point(|entry| ends_before(entry, source.offset));
@@ -151,7 +151,7 @@ mod tests {
             bytes.chunks(3).map(Bytes::copy_from_slice).collect()
         });
         let mut actual = vec![0; 12];
-        Fetched::new(&ranges, results.collect()).unwrap().deliver(&parts, &mut actual);
+        Fetched::new(&ranges, results.collect()).unwrap().deliver_parts(&parts, &mut actual);
         let expected = (1..4).flat_map(|row| (3..7).map(move |column| get_payload_byte(10 + row * row_bytes + column)));
         assert_eq!(actual, Vec::from_iter(expected));
         ranges.len()

@@ -185,10 +185,10 @@ impl Array {
         is_delivered: &mut [bool],
         sink: &mut impl Sink,
     ) -> Result<(), (usize, Error)> {
-        let fetch = |index: usize| async move { (index, reads[index].fetch(self.get_container()).await) };
+        let fetch = |index: usize| async move { (index, reads[index].fetch_parts(self.get_container()).await) };
         let mut fetches = stream::iter(0..reads.len()).map(fetch).buffer_unordered(STRIPE_CONCURRENCY_MAX);
         while let Some((index, result)) = fetches.next().await {
-            result.map_err(|error| (index, error))?.deliver(&reads[index].parts, sink);
+            result.map_err(|error| (index, error))?.deliver_parts(&reads[index].parts, sink);
             is_delivered[index] = true;
         }
         Ok(())

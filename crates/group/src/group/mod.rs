@@ -96,7 +96,7 @@ impl Group {
     }
 
     pub fn handle_map(&mut self, context: &mut Context) {
-        self.reconcile(context);
+        self.update_role(context);
         match &mut self.role {
             Role::Passive => {}
             Role::Activating(activation) => activation.handle_map(&mut self.replicas, context),
@@ -113,7 +113,7 @@ impl Group {
         let recorded_id = recorded.id;
         self.recorded = Some(recorded);
         self.seal_below(recorded_id, context);
-        self.reconcile(context);
+        self.update_role(context);
         let current = self.replicas.split_off(&recorded_id);
         let obsolete = std::mem::replace(&mut self.replicas, current).into_keys();
         for configuration in obsolete.chain(self.undecodable_replicas.extract_if(.., |id| *id < recorded_id)) {
@@ -168,7 +168,7 @@ impl Group {
                 context.count_rare_event("stalled leader stepped down");
                 // A new attempt answers the waiting requests, and tells later ones which servers it waits for.
                 self.seal_below(get_successor(self.minimum_open), context);
-                self.reconcile(context);
+                self.update_role(context);
             }
             Role::Serving(leader) => leader.handle_timeout(context),
         }
@@ -216,7 +216,7 @@ impl Group {
         self.incoming_image.is_some() || self.replicas.keys().chain(&self.undecodable_replicas).any(is_unconfirmed)
     }
 
-    /// Raises `minimum_open`. The caller then calls [`Self::reconcile`], unless it has no role to lose.
+    /// Raises `minimum_open`. The caller then calls [`Self::update_role`], unless it has no role to lose.
     fn seal_below(&mut self, minimum_open: ConfigurationId, context: &mut Context) {
         if minimum_open > self.minimum_open {
             self.minimum_open = minimum_open;
@@ -234,7 +234,7 @@ impl Group {
     /// Brings the role in line with the map, the seal and the recorded configuration.
     ///
     /// Afterwards, the configuration of an activating or serving role is `minimum_open`.
-    fn reconcile(&mut self, context: &mut Context) {
+    fn update_role(&mut self, context: &mut Context) {
         let expected_replicas = context.list_replicas(self.id);
         if self.is_open_configuration_obsolete(&expected_replicas, context) {
             self.seal_below(get_successor(self.minimum_open), context);

@@ -99,7 +99,7 @@ impl Group {
         if minimum_open > self.minimum_open {
             self.observe_map_version(map_version, context);
             self.seal_below(minimum_open, context);
-            self.reconcile(context);
+            self.update_role(context);
         }
     }
 
@@ -145,7 +145,7 @@ impl Group {
                 let mut replica = Replica::decode_image(key, &image, &context.options)?;
                 replica.write_image(image, replica.state.position, context);
                 self.replicas.insert(id, replica);
-                self.reconcile(context);
+                self.update_role(context);
             }
         }
         match &self.incoming_image {

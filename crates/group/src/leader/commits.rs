@@ -31,7 +31,7 @@ impl Leader {
         }
         let part = self.build_logged_part(header, container, part, context)?;
         let waiter = Waiter::Commit { token, id, participants: Vec::new() };
-        self.append(Entry::Commit { part, participants: Vec::new() }, waiter, context);
+        self.append_entry(Entry::Commit { part, participants: Vec::new() }, waiter, context);
         Ok(())
     }
 

@@ -178,7 +178,7 @@ impl Leader {
             }
             Err(error) => Entry::Abort { id, error },
         };
-        self.append(entry, Waiter::Commit { token, id, participants }, context);
+        self.append_entry(entry, Waiter::Commit { token, id, participants }, context);
     }
 
     /// Releases the intents of a commit that this group's log has refused for good. If the messages are lost, the
@@ -237,7 +237,7 @@ impl Leader {
         };
         let is_abort = matches!(entry, Entry::Abort { .. });
         context.count_rare_event(if is_abort { "abort logged for an inquiry" } else { "close logged for an inquiry" });
-        self.append(entry, Waiter::Inquiry { participant, id, is_abort }, context);
+        self.append_entry(entry, Waiter::Inquiry { participant, id, is_abort }, context);
     }
 
     /// Continues an inquiry whose `Abort` or `Close` entry is applied.
@@ -295,7 +295,7 @@ impl Leader {
         }
         if !self.coordinator.finished.is_empty() {
             let finished = std::mem::take(&mut self.coordinator.finished);
-            self.append(Entry::Forget(finished), Waiter::Nothing, context);
+            self.append_entry(Entry::Forget(finished), Waiter::Nothing, context);
         }
     }
 }

@@ -73,7 +73,7 @@ impl Leader {
         let fence_max = self.get_current_generation(context).0.saturating_sub(EARLY_FENCE_LAG);
         let fence = Generation(generation.0.saturating_add(1).min(fence_max));
         if fence > self.replica.state.outcomes.get_fence() {
-            self.append(Entry::Expire { fence, position: LogPosition(0) }, Waiter::Nothing, context);
+            self.append_entry(Entry::Expire { fence, position: LogPosition(0) }, Waiter::Nothing, context);
         }
     }
 
@@ -93,7 +93,11 @@ impl Leader {
     pub(super) fn check_expiry(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         while let Some(advance) = self.expiry.advances.pop_front_if(|advance| advance.deadline <= now) {
-            self.append(Entry::Expire { fence: advance.fence, position: advance.position }, Waiter::Expiry, context);
+            self.append_entry(
+                Entry::Expire { fence: advance.fence, position: advance.position },
+                Waiter::Expiry,
+                context,
+            );
         }
         if take_if_due(&mut self.expiry.resume_time, now) {
             self.resume_expiry(context);

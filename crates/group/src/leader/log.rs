@@ -105,7 +105,7 @@ impl ReplicatedLog {
     }
 
     /// Adds `entry` to the next record. An oversized entry is refused, and `waiter` is returned.
-    pub fn append(
+    pub fn append_entry(
         &mut self,
         entry: Entry,
         waiter: Waiter,

@@ -173,7 +173,7 @@ impl Leader {
 
     pub fn handle_maintenance(&mut self, token: u64, command: MaintenanceCommand, context: &mut Context) {
         match self.log.check_capacity() {
-            Ok(()) => self.append(Entry::Maintain(command), Waiter::Maintenance { token }, context),
+            Ok(()) => self.append_entry(Entry::Maintain(command), Waiter::Maintenance { token }, context),
             Err(error) => context.actions.push_back(Action::MaintenanceReply { token, result: Err(error) }),
         }
     }
@@ -268,8 +268,8 @@ impl Leader {
         replica
     }
 
-    fn append(&mut self, entry: Entry, waiter: Waiter, context: &mut Context) {
-        match self.log.append(entry, waiter, &mut self.replica, context) {
+    fn append_entry(&mut self, entry: Entry, waiter: Waiter, context: &mut Context) {
+        match self.log.append_entry(entry, waiter, &mut self.replica, context) {
             Some((Waiter::Vote { coordinator, attempt, id }, error)) => {
                 let vote = TransactionMessage::Vote { attempt, id, proposal: Err(error) };
                 send_transaction(self.group, coordinator, vote, context);
@@ -284,7 +284,7 @@ impl Leader {
         if members != self.members {
             self.members.clone_from(&members);
             self.pending_member_change_count += 1;
-            self.append(Entry::Members(members), Waiter::Members, context);
+            self.append_entry(Entry::Members(members), Waiter::Members, context);
         }
     }
 

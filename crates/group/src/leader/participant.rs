@@ -79,7 +79,7 @@ impl Leader {
         let error = match self.build_logged_part(header, container, part, context) {
             Ok(part) if !part.update.has_condition() => {
                 let waiter = Waiter::Vote { coordinator, attempt, id };
-                return self.append(Entry::Prepare { part, coordinator }, waiter, context);
+                return self.append_entry(Entry::Prepare { part, coordinator }, waiter, context);
             }
             Ok(_) => Error::InvalidArgument(format!("commit {id} has a condition outside its first part")),
             Err(error) => error,
@@ -97,7 +97,7 @@ impl Leader {
         context: &mut Context,
     ) {
         let waiter = Waiter::Resolution { id, coordinator: decision.map(|_| source) };
-        self.append(Entry::Resolve { id, coordinator: source, decision }, waiter, context);
+        self.append_entry(Entry::Resolve { id, coordinator: source, decision }, waiter, context);
     }
 
     pub(super) fn finish_resolution(&mut self, id: CommitId, coordinator: Option<GroupId>, context: &mut Context) {

@@ -30,7 +30,7 @@ impl Leader {
         if self.is_closed(epoch, context) {
             self.log.request_confirmation(waiter, context.now.monotonic);
         } else {
-            self.append(Entry::Close(epoch), waiter, context);
+            self.append_entry(Entry::Close(epoch), waiter, context);
         }
         Ok(())
     }
@@ -54,9 +54,9 @@ impl Leader {
         let read = Box::new(Read { token, epoch, container, query });
         match (matches!(read_epoch, ReadEpoch::Latest { .. }), self.is_closed(epoch, context)) {
             (true, true) => self.log.request_confirmation(Waiter::LatestRead(read), context.now.monotonic),
-            (true, false) => self.append(Entry::Close(epoch), Waiter::LatestRead(read), context),
+            (true, false) => self.append_entry(Entry::Close(epoch), Waiter::LatestRead(read), context),
             (false, true) => self.evaluate_read(read, context),
-            (false, false) => self.append(Entry::Close(epoch), Waiter::Read(read), context),
+            (false, false) => self.append_entry(Entry::Close(epoch), Waiter::Read(read), context),
         }
         Ok(())
     }

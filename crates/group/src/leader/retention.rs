@@ -55,7 +55,7 @@ impl Leader {
             let catalog = &context.catalog;
             let existing = catalog.containers.keys().copied().collect();
             let list = ContainerList { version: catalog.version, last_container: catalog.last_container, existing };
-            self.append(Entry::DropContainers(list), Waiter::DroppedContainers, context);
+            self.append_entry(Entry::DropContainers(list), Waiter::DroppedContainers, context);
         }
         // A commit or a swap can take the waste over its budget without any retention step.
         if containers.iter().any(|container| self.replica.state.index.has_rewrite_work(*container)) {
@@ -96,7 +96,7 @@ impl Leader {
         let data_count_max = record.options.redundancy.data_count.min(data_count_max as u8);
         if let Some(step) = self.replica.state.index.plan_retention(record.id, &record.retention, data_count_max) {
             self.retention.stepping_containers.insert(record.id);
-            self.append(Entry::Retain(step), Waiter::RetentionStep(record.id), context);
+            self.append_entry(Entry::Retain(step), Waiter::RetentionStep(record.id), context);
         }
     }
 

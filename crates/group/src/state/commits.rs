@@ -36,7 +36,7 @@ impl GroupState {
             Err(outcome) => return outcome,
         };
         self.close_epoch(epoch.add_ticks(part.update.get_write_count() - 1));
-        freed.add(part.update.get_container(), self.index.apply_update(&part.update, epoch));
+        freed.add_stripes(part.update.get_container(), self.index.apply_update(&part.update, epoch));
         self.outcomes.record_outcome(id, part.header.completed_below, Ok(epoch), self.position);
         if !participants.is_empty() {
             self.decisions.insert(id, Decision { epoch, participants });
@@ -144,7 +144,7 @@ impl GroupState {
             }
             None => self.index.abort_intent(id),
         };
-        freed.add(intent.container, stripes);
+        freed.add_stripes(intent.container, stripes);
         self.outcomes.record_outcome(id, intent.completed_below, decision.ok_or(Error::Aborted), self.position);
     }
 

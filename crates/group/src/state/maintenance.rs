@@ -60,7 +60,7 @@ impl GroupState {
         if let Some(stripe) = swap.get_stripe() {
             self.outcomes.check_generation(stripe.id.generation)?;
         }
-        freed.add(container, self.index.apply_swap(swap));
+        freed.add_stripes(container, self.index.apply_swap(swap));
         Ok(())
     }
 }

@@ -72,7 +72,7 @@ pub(crate) enum Outcome {
 pub(crate) struct FreedStripes(pub BTreeMap<ContainerId, Vec<StripeLocation>>);
 
 impl FreedStripes {
-    fn add(&mut self, container: ContainerId, stripes: Vec<StripeLocation>) {
+    fn add_stripes(&mut self, container: ContainerId, stripes: Vec<StripeLocation>) {
         if !stripes.is_empty() {
             self.0.entry(container).or_default().extend(stripes);
         }
@@ -100,11 +100,11 @@ impl GroupState {
             }
             Entry::Close(epoch) => self.close_epoch(epoch),
             Entry::Members(members) => self.members = members,
-            Entry::Expire { fence, position } => self.outcomes.expire(fence, position),
+            Entry::Expire { fence, position } => self.outcomes.expire_outcomes(fence, position),
             Entry::Retain(step) => {
                 self.close_epoch(step.retention.horizon);
                 if !self.containers.is_deleted(step.container) {
-                    freed.add(step.container, self.index.apply_retention(&step));
+                    freed.add_stripes(step.container, self.index.apply_retention(&step));
                 }
             }
             Entry::DropContainers(containers) => self.drop_containers(containers),

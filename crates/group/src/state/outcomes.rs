@@ -92,7 +92,7 @@ impl OutcomeTable {
     }
 
     /// Raises the fence, and drops what is below it and was recorded at or before `position`.
-    pub fn expire(&mut self, fence: Generation, position: LogPosition) {
+    pub fn expire_outcomes(&mut self, fence: Generation, position: LogPosition) {
         let fence = self.fence.max(fence);
         self.fence = fence;
         self.clients.retain(|_, client| {
@@ -129,9 +129,9 @@ mod tests {
     fn a_recent_result_outlives_the_fence_that_passes_its_generation() {
         let mut table = OutcomeTable::default();
         table.record_outcome(make_id(5, 0), 0, Err(Error::Aborted), LogPosition(9));
-        table.expire(Generation(3600), LogPosition(8));
+        table.expire_outcomes(Generation(3600), LogPosition(8));
         assert_eq!(table.get_outcome(make_id(5, 0)), Some(Err(Error::Aborted)));
-        table.expire(Generation(3600), LogPosition(9));
+        table.expire_outcomes(Generation(3600), LogPosition(9));
         assert_eq!(table.get_size(), 0);
         assert_eq!(table.get_outcome(make_id(5, 0)), Some(Err(Error::Expired { fence: Generation(3600) })));
     }

@@ -114,7 +114,7 @@ fn a_closed_epoch_stays_closed_under_a_successor_with_a_slower_clock() {
     cluster.kill_server(cluster.get_leader(FIRST));
     let (epoch, _) = cluster.write(&[FIRST], 1);
     assert!(epoch > future);
-    assert_eq!(cluster.call(FIRST, GroupRequest::Close(future)).map(get_epoch), Ok(epoch));
+    assert_eq!(cluster.call_group(FIRST, GroupRequest::Close(future)).map(get_epoch), Ok(epoch));
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn absurd_epochs_and_generations_do_not_affect_other_clients() {
     commit.minimum_epoch = Epoch::MAX;
     assert!(matches!(cluster.commit(&commit), Err(Error::EpochInFuture { .. })));
     for request in [GroupRequest::Close(Epoch::MAX), build_read(ReadEpoch::Issued(Epoch::MAX))] {
-        assert!(matches!(cluster.call(FIRST, request), Err(Error::EpochInFuture { .. })));
+        assert!(matches!(cluster.call_group(FIRST, request), Err(Error::EpochInFuture { .. })));
     }
     (commit.minimum_epoch, commit.id.generation) = (Epoch::ZERO, Generation(u32::MAX));
     assert!(matches!(cluster.commit(&commit), Err(Error::InvalidArgument(_))));
@@ -145,7 +145,7 @@ fn malformed_requests_and_messages_change_nothing() {
     let oversized = Mutation::PunchDkey { object: KEY.object, dkey: vec![0; 4096].into() };
     commits[3].parts[0].writes[0].extend(vec![oversized; 4200]);
     for commit in commits {
-        assert!(matches!(cluster.call(FIRST, GroupRequest::Commit(commit)), Err(Error::InvalidArgument(_))));
+        assert!(matches!(cluster.call_group(FIRST, GroupRequest::Commit(commit)), Err(Error::InvalidArgument(_))));
     }
     let leader = cluster.get_leader(FIRST);
     let token = cluster.submit_to(leader, GroupId(cluster.list_groups().len() as u16), GroupRequest::GetLastEpoch);
@@ -153,7 +153,7 @@ fn malformed_requests_and_messages_change_nothing() {
     for _ in 0..1000 {
         // An unknown variant, or one whose first field is truncated.
         let message = Bytes::from(vec![cluster.rng.random(), 0x80]);
-        cluster.deliver(leader, Event::Peer { sender: cluster.get_instance(leader), group: FIRST, message });
+        cluster.deliver_event(leader, Event::Peer { sender: cluster.get_instance(leader), group: FIRST, message });
     }
     assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
     cluster.write(&[FIRST], 3);

@@ -189,7 +189,7 @@ fn a_replica_that_scrub_found_damaged_is_rewritten_from_memory() {
         let replica = cluster.get_server(server).disk.values_mut().next().unwrap();
         replica.checkpoint.clear();
         let key = replica.key;
-        cluster.deliver(server, Event::RewriteReplica(key));
+        cluster.deliver_event(server, Event::RewriteReplica(key));
     }
     cluster.run_for(Duration::from_millis(10));
     cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
@@ -232,7 +232,7 @@ fn a_leaders_checkpoint_keeps_the_records_that_it_has_not_applied() {
     let commit = cluster.build_commit(&[FIRST], 1);
     let token = cluster.submit_commit(&commit);
     let key = *cluster.get_server(replicas[0]).disk.keys().next().unwrap();
-    cluster.deliver(replicas[0], Event::RewriteReplica(key));
+    cluster.deliver_event(replicas[0], Event::RewriteReplica(key));
     let epoch = get_epoch(cluster.wait_for_reply(token).unwrap());
     cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
     cluster.get_server(replicas[1]).disk = old_disk;
@@ -254,7 +254,7 @@ fn replaying_every_earlier_message_changes_nothing() {
     let version = cluster.write(&[SECOND, FIRST], 2);
     cluster.run_for(Duration::from_secs(2));
     for (server, event) in cluster.message_log.take().unwrap() {
-        cluster.deliver(server, event);
+        cluster.deliver_event(server, event);
         cluster.run_for(Duration::from_millis(5));
         assert!(cluster.get_view(FIRST).unwrap().index.get_intent(punch.id).is_none());
         cluster.assert_no_obsolete_replicas();
@@ -300,7 +300,7 @@ fn a_backup_that_applied_part_of_a_malformed_record_is_installed_again() {
     let Some((backup, Event::Peer { sender, group, message })) = cluster.message_log.take().unwrap().pop() else {
         panic!("the leader sent no record");
     };
-    cluster.deliver(backup, Event::Peer { sender, group, message: [&message[..], &[0x7f]].concat().into() });
+    cluster.deliver_event(backup, Event::Peer { sender, group, message: [&message[..], &[0x7f]].concat().into() });
     assert!(matches!(cluster.wait_for_reply(token), Err(Error::OutcomeUnknown(_))));
     cluster.run_until_idle();
     cluster.assert_no_obsolete_replicas();

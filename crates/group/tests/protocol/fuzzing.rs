@@ -42,7 +42,7 @@ fn damaged_peer_messages_never_cause_a_panic() {
             if let Event::Peer { message, .. } = &mut event {
                 damage_in_place(message, &mut cluster.rng);
             }
-            cluster.deliver(server, event);
+            cluster.deliver_event(server, event);
         }
         cluster.run_for(SETTLE_DURATION);
     }

@@ -88,7 +88,7 @@ impl Requests for Cluster {
     }
 
     fn submit_commit(&mut self, commit: &Commit) -> u64 {
-        self.submit(commit.parts[0].group, GroupRequest::Commit(commit.clone()))
+        self.submit_request(commit.parts[0].group, GroupRequest::Commit(commit.clone()))
     }
 
     fn commit(&mut self, commit: &Commit) -> Result<Epoch> {
@@ -103,14 +103,14 @@ impl Requests for Cluster {
     }
 
     fn read(&mut self, group: GroupId, epoch: ReadEpoch) -> Result<Option<Version>> {
-        self.call(group, build_read(epoch)).map(|reply| get_version(&reply))
+        self.call_group(group, build_read(epoch)).map(|reply| get_version(&reply))
     }
 
     fn classify_copy(&mut self, group: GroupId, stripe: &NewStripe) -> (usize, usize) {
         let copies =
             vec![CopyId { fragment: FragmentId { stripe: stripe.id, index: 0 }, generation: stripe.id.generation }];
         let holder: ServerInstance = stripe.receipts[0];
-        match self.call(group, GroupRequest::FindGarbage { container: CONTAINER, holder, copies }).unwrap() {
+        match self.call_group(group, GroupRequest::FindGarbage { container: CONTAINER, holder, copies }).unwrap() {
             GroupReply::Garbage { garbage, undecided } => (garbage.len(), undecided.len()),
             reply => panic!("expected a classification, got {reply:?}"),
         }

@@ -215,7 +215,7 @@ impl Cluster {
     pub async fn execute(&self, index: usize, request: PoolRequest) -> Result<PoolReply> {
         let start_time = Instant::now();
         loop {
-            match self.get_node(index).execute(request.clone()).await {
+            match self.get_node(index).execute_request(request.clone()).await {
                 Err(Error::Unavailable(_)) if start_time.elapsed() < WAIT_TIMEOUT => sleep(POLL_INTERVAL).await,
                 result => return result,
             }

@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, wait_until};
 async fn format_needs_every_server_and_cannot_found_a_second_pool() {
     let mut cluster = Cluster::start_unformatted(8);
     cluster.kill_servers([7]).await;
-    assert!(matches!(cluster.get_node(0).execute(cluster.make_format()).await, Err(Error::Unavailable(_))));
+    assert!(matches!(cluster.get_node(0).execute_request(cluster.make_format()).await, Err(Error::Unavailable(_))));
     cluster.start_server(7);
     assert_eq!(cluster.execute(0, cluster.make_format()).await, Ok(PoolReply::Done));
     cluster.wait_for_registrations().await;

@@ -71,10 +71,10 @@ impl Cluster {
             {
                 self.schedule_delivery(self.servers[server.0 as usize].resume_time, delivery);
             }
-            Delivery::Network(server, event) => self.deliver(server, event),
+            Delivery::Network(server, event) => self.deliver_event(server, event),
             Delivery::Local(instance, event) => {
                 if self.get_server(instance.server).instance == Some(instance) {
-                    self.deliver(instance.server, event);
+                    self.deliver_event(instance.server, event);
                 }
             }
             Delivery::PoolRequest(instance, token, request) => self.answer_pool_request(instance, token, request),
@@ -100,7 +100,7 @@ impl Cluster {
     }
 
     /// Passes `event` to the process that runs on the server, if any.
-    pub fn deliver(&mut self, id: ServerId, event: Event) {
+    pub fn deliver_event(&mut self, id: ServerId, event: Event) {
         let now = self.get_clocks(id);
         let server = &mut self.servers[id.0 as usize];
         if let Event::Persisted { sequence } = event {

@@ -299,7 +299,7 @@ impl Cluster {
     }
 
     /// Passes a request to the group's leader, after the latest map as a server's admission does. Returns its token.
-    pub fn submit(&mut self, group: GroupId, request: GroupRequest) -> u64 {
+    pub fn submit_request(&mut self, group: GroupId, request: GroupRequest) -> u64 {
         let leader = self.get_leader(group);
         self.fetch_map(leader);
         self.submit_to(leader, group, request)
@@ -308,7 +308,7 @@ impl Cluster {
     /// Gives `server` the newest map at once, unless it is cut off from the pool service.
     pub fn fetch_map(&mut self, server: ServerId) {
         if !self.get_server(server).is_cut_from_pool {
-            self.deliver(server, Event::Map(self.placement.clone()));
+            self.deliver_event(server, Event::Map(self.placement.clone()));
         }
     }
 
@@ -319,7 +319,7 @@ impl Cluster {
             self.replies.insert(token, Err(Error::Unavailable(format!("server {server} is not running"))));
         } else {
             self.pending_tokens.insert(token, server);
-            self.deliver(server, Event::Request { token, group, request });
+            self.deliver_event(server, Event::Request { token, group, request });
         }
         token
     }
@@ -327,7 +327,7 @@ impl Cluster {
     /// Passes a maintenance command to `server`, and returns its token.
     pub fn submit_command(&mut self, server: ServerId, group: GroupId, command: MaintenanceCommand) -> u64 {
         let token = self.create_token();
-        self.deliver(server, Event::Maintenance { token, group, command });
+        self.deliver_event(server, Event::Maintenance { token, group, command });
         token
     }
 
@@ -338,8 +338,8 @@ impl Cluster {
     }
 
     /// Submits a request to the group's leader, and runs until it is answered.
-    pub fn call(&mut self, group: GroupId, request: GroupRequest) -> Result<GroupReply> {
-        let token = self.submit(group, request);
+    pub fn call_group(&mut self, group: GroupId, request: GroupRequest) -> Result<GroupReply> {
+        let token = self.submit_request(group, request);
         self.wait_for_reply(token)
     }
 
