@@ -19,6 +19,8 @@ The first row was not measured alternately with the others. The second is 52% an
 of 85% is missed. It is also the best case, with all reads queued at once. With 1,000 processes it was 3.55 and 3.82 GiB/s. One
 process with 256 reads queued reached 1.55 and 1.14 GiB/s with io_uring, against 0.62 and 0.28 with `pread`.
 
+`restart-reads.md` continues this with the whole system.
+
 Results are copied out of the huge pages. Handing out slices would save that copy, but a slow client could then pin 2 MiB for
 each 4 KiB reply. Read-ahead was not tried: a fragment's neighbours belong to other ranks and are read at unrelated times.
 

@@ -1,0 +1,72 @@
+# Restart: the count of device reads
+
+## Problem and roofline
+
+A restart of the standard trace reads 8 GiB as about 140,000 fragments of 62 KiB on average. The virtual disk serves one
+queue, at 3 to 5 GiB/s plus about 10 microseconds per request. Unmerged, the requests alone take 1.4 s beside 2 s for the
+bytes, which caps a restart near 60% of `bench/disk_limit.sh`. The target of 85% allows about 30,000 requests. One
+fragment in nine is parity that nobody reads, so even perfect merging leaves about 16,000.
+
+The first version made 123,000 requests (from `/proc/diskstats`, on a shared machine). A server can merge only what it has
+queued, and the clients' fetch budgets of 128 MiB kept a quarter of the checkpoint outstanding, at random places.
+
+## Changes
+
+`bench/run_suite.py healthy`, 36 servers, on a separate 32-core machine, three alternating runs. Its host was busy: the
+read limit was 2.9 and 3.2 GiB/s, against 3.7 to 4.2 at other times.
+
+| variant | GiB/s | device reads | server CPU s/GiB |
+|---|---|---|---|
+| before | 1.91, 1.68, 1.51 | not counted | 3.52, 3.67, 4.25 |
+| merging when a read starts, up to 2 MiB and across 32 KiB gaps; the allocator keeps freed memory | 1.77, 1.78, 1.91 | 82,000 | 3.26, 3.28, 2.89 |
+| also a fetch budget of 512 MiB | 2.09, 2.48, 2.58 | 30,000-34,000 | 2.48, 1.99, 1.96 |
+
+The server's changes alone save CPU time, but their gain in rate is within the noise. The fetch budget is what counts.
+Single runs on a quieter host, before the server's changes, agree:
+
+| variant | GiB/s (limit 3.7 to 4.2) |
+|---|---|
+| default of the time | 2.38, 2.47 |
+| fetch budget of 512 MiB | 2.72 |
+| servers with four times the reply budget and window, and gaps of 48 KiB | 2.47 |
+| both | 2.72 |
+| both, and writes packed up to 8 MiB, which makes fragments larger | 2.79 |
+
+I expected the servers' reply budget to matter as much as the client's. It did not, so it stays at 256 MiB. It is also the
+bound on a holder's queued fetches and finished replies: the transport reserves a reply's bytes before the disk is read.
+
+**This gain depends on the scale.** Merging needs a large share of a server's data to be requested at once, and here 16
+processes with 512 MiB each can ask for everything. A restart of 120 TB cannot, and will issue about one request per
+fragment. It needs disks that reach their bandwidth with 64 KiB reads, as NVMe does and this virtual disk does not.
+
+## Not built
+
+- **Read-ahead with a cache.** A fragment's neighbours belong to other ranks and are read at unrelated times, so the cache
+  would have to hold about half of the server's share. That works only for a small benchmark.
+- **Admitting a client's fetches in the order of their writes**, so that all clients sweep the logs together with small
+  budgets. Lookups do not return epochs, and the first budgetful would still be in random order.
+- **Replies as slices of the I/O buffers.** The copy is about 4% of a restart's CPU time, and the disk is the limit.
+
+## Rebuild
+
+Rebuild has the same limit: it reads 16 whole fragments of every second stripe, 4.2 GiB in about 65,000 fragments.
+Raising a server's bytes in flight from 16 to 64 MiB took it from 2.24, 2.09 and 2.18 s to 1.94, 1.99 and 2.03 s, in
+alternating runs of `bench/measure_pool.py`. The second variant also had the zeros of `snapshots.md`, so the gain is not
+fully isolated. The bytes alone would take 1.1 s. Fewer than half of a server's fragments are needed, so few can merge,
+and about 2,500 group commits store the results.
+
+## Results
+
+Three runs with all of the above. The read limit was 4.26 (4.18-4.34) GiB/s.
+
+| case | measured | target |
+|---|---|---|
+| restart | 3.09 (3.01-3.22) GiB/s, 73%, in 32,000 reads of 1.03 bytes per byte | 85%: **missed** |
+| rebuild | 1.99 (1.94-2.03) s, 55% of what its bytes allow | 70%: **missed** |
+
+Of a restart's 2.6 s, the bytes explain 1.9 s and the requests 0.3 s. The rest was not attributed.
+
+Two cases were measured once, before these changes, at a limit of 3.7 to 4.2 GiB/s. With two servers down, a restart reached
+1.70 GiB/s. The disk then reads 1.39 bytes per byte, mostly because the stripes without redundancy are rebuilt at once, which
+is deliberate. Unaligned 64 KiB pieces reached 0.44 GiB/s: each is 16 fragments of 4 KiB, and 115,000 reads per second is the
+disk's limit. Only larger fragments, from packing at write time, can change that.
