@@ -14,6 +14,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::fixture::*;
+use crate::format::BLOCK_BYTES;
 use crate::fragment_index::FragmentIndex;
 use crate::segments::Location;
 use crate::{Priority, STORED_FRAGMENT_BYTES_MAX, Target, TargetOptions};
@@ -126,6 +127,20 @@ fn a_small_commit_takes_one_sync_and_no_read() {
     append_record(&target, &mut replica, generate_bytes(1, 300));
     let after = target.get_status();
     assert_eq!((after.sync_count - before.sync_count, after.device_read_bytes), (1, before.device_read_bytes));
+}
+
+#[test]
+fn zeros_ahead_of_small_commits_at_most_double_the_writes_and_lose_no_record() {
+    const COMMIT_COUNT: u64 = 90;
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let mut replica = create_replica(&target, 0, Bytes::new());
+    let before = target.get_status();
+    (0..COMMIT_COUNT).for_each(|seed| append_record(&target, &mut replica, generate_bytes(seed, 300)));
+    let block_count = (target.get_status().device_write_bytes - before.device_write_bytes) / BLOCK_BYTES as u64;
+    assert!((COMMIT_COUNT * 3 / 2..=COMMIT_COUNT * 2).contains(&block_count), "block_count={block_count}");
+    drop(target);
+    assert!(fixture.open_target().1 == [replica]);
 }
 
 #[test]
