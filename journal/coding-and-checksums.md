@@ -25,7 +25,7 @@ The reader then tries the other parity.
 
 ## Speed
 
-`cargo run --release -p epochstore-stripe --example throughput`, one core of a shared AMD EPYC virtual machine, payload
+`cargo run --release -p epochstore-stripe --example coding_throughput`, one core of a shared AMD EPYC virtual machine, payload
 GiB/s, with the input streamed from memory. One sequential CRC pass over the same input, the upper bound, ran at 15 to
 25 GiB/s in these runs. Ranges are over three alternating runs.
 
