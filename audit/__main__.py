@@ -28,6 +28,8 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--servers", type=int, default=20, help="the size of the local pool")
     record.add_argument("--duration", type=float, default=0, help="repeat the faults for this many seconds")
     record.add_argument("--seed", type=int, default=1)
+    record.add_argument("--redundancy", default="16+2", help="as for `epochstore container create`")
+    record.add_argument("--replicate-below", default="0", help="as for `epochstore container create`")
     record.add_argument(
         "--faults", nargs="*", choices=CLIENT_FAULTS + SERVER_FAULTS, help="default: all; partitions need root and nft"
     )
@@ -68,6 +70,7 @@ def run_audit() -> int:
             arguments.faults,
             arguments.duration,
             arguments.seed,
+            ("--redundancy", arguments.redundancy, "--replicate-below", arguments.replicate_below),
         )
         try:
             record_history(settings)

@@ -15,7 +15,7 @@ from audit.clients import ClientProcesses
 from audit.faults import FaultInjector
 from audit.history import CallLog, load_calls, select_calls
 from audit.object_client import COLD_ARRAY_NAME, HOT_ARRAY_NAMES
-from audit.servers import PARTITION_KINDS, LocalServers, wait_for_recovery
+from audit.servers import PARTITION_KINDS, LocalServers, run_command, wait_for_recovery
 from audit.workload import HISTORY_WINDOW_SECONDS, KEEP_COUNT, STOP_FILE_NAME
 
 _CLIENT_COUNTS = {"objects": 3, "job": 1, "analyst": 2}
@@ -34,6 +34,7 @@ class Settings:
     faults: list[str]
     duration: float
     seed: int
+    container_flags: tuple[str, ...] = ()
 
 
 def record_history(settings: Settings) -> None:
@@ -53,7 +54,8 @@ def record_history(settings: Settings) -> None:
             servers.start_servers(range(servers.count))
             servers.wait_for_recovery()
             pool_path = servers.pool_path
-        clients = ClientProcesses(log, settings.directory, pool_path, _create_containers(pool_path), settings.seed)
+        container_prefix = _create_containers(settings, pool_path)
+        clients = ClientProcesses(log, settings.directory, pool_path, container_prefix, settings.seed)
         stack.callback(clients.close)
         _wait_for_first_checkpoint(clients, settings.directory)
         _inject_faults(settings, clients, FaultInjector(log, clients, servers, settings.seed))
@@ -66,14 +68,15 @@ def record_history(settings: Settings) -> None:
             clients.wait_for_exit(clients.start_client(role))
 
 
-def _create_containers(pool_path: Path) -> str:
+def _create_containers(settings: Settings, pool_path: Path) -> str:
     """Return the prefix of their names."""
     pool, prefix = epochstore.connect(pool_path), f"audit-{uuid.uuid4().hex[:8]}"
-    objects = pool.container(f"{prefix}-objects", create=True, history_window=HISTORY_WINDOW_SECONDS)
+    flags = ["--history-window", HISTORY_WINDOW_SECONDS, *settings.container_flags]
+    for suffix in ("objects", "checkpoints"):
+        run_command(settings.binary, "--pool", pool_path, "container", "create", f"{prefix}-{suffix}", *flags)
     for name in (*HOT_ARRAY_NAMES, COLD_ARRAY_NAME):
-        objects.open_array(name, create=True)
-    run = pool.container(f"{prefix}-checkpoints", create=True, history_window=HISTORY_WINDOW_SECONDS)
-    run.set_retention(KEEP_COUNT)
+        pool.container(f"{prefix}-objects").open_array(name, create=True)
+    pool.container(f"{prefix}-checkpoints").set_retention(KEEP_COUNT)
     return prefix
 
 
