@@ -64,6 +64,11 @@ impl Trace {
 }
 
 fn parse_header(record: &ByteRecord) -> Result<ColumnIndexes> {
+    // Such a file is one record, which would pass as a header with further columns and no rows.
+    ensure!(
+        record.iter().rev().skip(1).all(|field| !field.contains(&b'\r')),
+        "the lines end with CR alone; expected LF or CRLF"
+    );
     let mut indexes = ColumnIndexes::default();
     for (index, name) in indexes.iter_mut().zip(COLUMN_NAMES) {
         *index =
@@ -173,6 +178,8 @@ mod tests {
             assert!(message.starts_with("line 3: ") && message.contains(expected), "{message}");
         }
         assert!(Trace::parse(&b"0,0,write,a,0,1,"[..]).unwrap_err().to_string().contains("header"));
+        let cr_text = format!("{HEADER}0,0,write,a,0,1,\n").replace('\n', "\r");
+        assert!(Trace::parse(cr_text.as_bytes()).unwrap_err().to_string().contains("CR alone"));
         assert!(Trace::parse(&b""[..]).unwrap_err().to_string().contains("empty"));
     }
 
