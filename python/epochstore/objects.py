@@ -6,6 +6,7 @@ returns it. A read sees the latest state, unless it is given an `epoch` or the n
 
 from __future__ import annotations
 
+import contextlib
 import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeAlias, TypeVar
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 from epochstore import _native
 from epochstore._arguments import build_position, check_integer
 from epochstore._process import Handle
-from epochstore.errors import InvalidArgumentError
+from epochstore.errors import EpochReclaimedError, InvalidArgumentError
 
 if TYPE_CHECKING:
     from epochstore.container import Container
@@ -23,6 +24,8 @@ if TYPE_CHECKING:
 ValueT = TypeVar("ValueT")
 Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
 Key: TypeAlias = str | bytes
+
+_RESTART_COUNT_MAX = 10
 
 
 class Versioned(NamedTuple, Generic[ValueT]):
@@ -62,10 +65,14 @@ class ByteArray(Handle[_native.Array]):
     ) -> Versioned[bytes]:
         """Read `length` bytes, by default up to the array's size."""
         offset, position = check_integer("offset", offset), build_position(epoch, snapshot)
-        if length is None:
-            position, size = self._get_native().get_size(position)
-            length = max(0, size - offset)
-        return Versioned(*self._get_native().read(offset, check_integer("length", length, 0, sys.maxsize), position))
+        if length is not None:
+            length = check_integer("length", length, 0, sys.maxsize)
+            return Versioned(*self._get_native().read(offset, length, position))
+        # The latest state always exists, so its read restarts if aggregation reclaims the epoch of the size.
+        for _ in range(_RESTART_COUNT_MAX if position is None else 0):
+            with contextlib.suppress(EpochReclaimedError):
+                return self._read_remainder(offset, None)
+        return self._read_remainder(offset, position)
 
     def read_into(self, offset: int, output: Buffer, *, epoch: int | None = None, snapshot: str | None = None) -> int:
         """Fill `output`, which is writable and C-contiguous, and return the epoch."""
@@ -80,6 +87,10 @@ class ByteArray(Handle[_native.Array]):
 
     def __repr__(self) -> str:
         return f"<epochstore.ByteArray {self.container.name}/{self.name}>"
+
+    def _read_remainder(self, offset: int, position: int | str | None) -> Versioned[bytes]:
+        epoch, size = self._get_native().get_size(position)
+        return self.read(offset, max(0, size - offset), epoch=epoch)
 
     def _attach_native(self) -> _native.Array:
         return self.container._get_native().attach_array(self._handle)

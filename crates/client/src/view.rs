@@ -26,6 +26,15 @@ pub enum ReadPosition {
     Snapshot(String),
 }
 
+impl ReadPosition {
+    /// Returns whether a sequence of reads that took its epoch from this position starts again after `error`. The
+    /// latest state always exists, but aggregation can reclaim its epoch between two of the reads.
+    pub fn allows_restart(&self, error: &Error, restart_count: usize) -> bool {
+        const RESTART_COUNT_MAX: usize = 10;
+        *self == Self::Latest && matches!(error, Error::EpochReclaimed { .. }) && restart_count < RESTART_COUNT_MAX
+    }
+}
+
 /// A result with the epoch that it belongs to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Versioned<T> {

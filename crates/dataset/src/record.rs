@@ -37,9 +37,15 @@ pub(crate) async fn read_records<T: DeserializeOwned>(
     position: &ReadPosition,
 ) -> Result<Vec<(Bytes, Versioned<T>)>> {
     let range = KeyRange { prefix: Bytes::copy_from_slice(prefix.as_bytes()), after: None, limit: usize::MAX };
-    let page = object.list_akeys(dkey.as_bytes(), &range, position).await?;
-    let keys: Vec<_> = page.keys.iter().map(|akey| (dkey, akey)).collect();
-    let values = object.get_many(&keys, &ReadPosition::Epoch(page.epoch)).await?.value;
+    let mut restart_count = 0;
+    let (page, values) = loop {
+        let page = object.list_akeys(dkey.as_bytes(), &range, position).await?;
+        let keys: Vec<_> = page.keys.iter().map(|akey| (dkey, akey)).collect();
+        match object.get_many(&keys, &ReadPosition::Epoch(page.epoch)).await {
+            Err(error) if position.allows_restart(&error, restart_count) => restart_count += 1,
+            result => break (page, result?.value),
+        }
+    };
     let found = page.keys.iter().zip(values).filter_map(|(akey, value)| Some((akey.clone(), value?)));
     found
         .map(|(akey, found)| Ok((akey, Versioned { epoch: found.epoch, value: decode_record(&found.value)? })))

@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use epochstore_client::{Array, Container, Epoch, Error, ReadPosition, Segment, Snapshot};
+use epochstore_client::{Array, Container, Epoch, ReadPosition, Segment, Snapshot};
 use epochstore_server::parse_size;
 use indicatif::ProgressBar;
 use tokio::task::JoinHandle;
@@ -29,8 +29,6 @@ const PIN_LIFETIME: Duration = Duration::from_secs(60);
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 /// Reads do not need the pool service, so they do not wait longer than this for it.
 const PIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bound of the restarts of a latest read whose epoch is reclaimed before any output.
-const RESTART_COUNT_MAX: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,14 +59,15 @@ pub async fn run_command(context: &Context, Arguments { path, offset, length, po
     // `Stdout` would scan every byte for newlines.
     let output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().as_fd().try_clone_to_owned()?.into());
     let mut transfer = Transfer { array, output, has_output: false };
-    for _ in 0..RESTART_COUNT_MAX {
+    let mut restart_count = 0;
+    loop {
         let Err(error) = transfer.copy_at_one_epoch(offset, end, &position).await else { return Ok(()) };
-        let is_reclaimed = matches!(error.downcast_ref(), Some(Error::EpochReclaimed { .. }));
-        if !is_reclaimed || transfer.has_output || position != ReadPosition::Latest {
+        let is_restartable = error.downcast_ref().is_some_and(|error| position.allows_restart(error, restart_count));
+        if !is_restartable || transfer.has_output {
             return Err(error);
         }
+        restart_count += 1;
     }
-    transfer.copy_at_one_epoch(offset, end, &position).await
 }
 
 impl Transfer {
