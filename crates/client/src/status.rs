@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ContainerId, ContainerRecord, Epoch, Error, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest,
-    Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus, TargetSpace,
-    VOTER_COUNT,
+    ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply,
+    PoolRequest, Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus,
+    TargetSpace, VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,9 @@ pub struct PoolStatus {
     pub unverified_holder_count: u64,
     /// Count of unreferenced fragments that are yet to be deleted.
     pub pending_delete_count: u64,
+    /// The groups that have such fragments.
+    #[serde(skip)]
+    pub deleting_groups: Vec<GroupId>,
     /// Count of stripes rebuilt since the servers started.
     pub rebuilt_stripe_count: u64,
     /// Recent rebuild rate.
@@ -122,6 +125,9 @@ pub struct ContainerSpace {
     pub stored_bytes: u64,
     /// The lowest epoch of a write for which aggregation still has work.
     pub pending_aggregation_epoch: Option<Epoch>,
+    /// The same for each group that has such work.
+    #[serde(skip)]
+    pub pending_group_epochs: Vec<(GroupId, Epoch)>,
 }
 
 /// One server of a pool.
@@ -287,6 +293,7 @@ impl PoolStatus {
             self.misplaced_stripe_count += group.misplaced_stripe_count;
             self.unverified_holder_count += u64::from(group.unverified_holder_count);
             self.pending_delete_count += group.pending_delete_count;
+            self.deleting_groups.extend((group.pending_delete_count > 0).then_some(group.group));
             for usage in &group.containers {
                 let id = usage.container;
                 let space = containers.entry(id).or_insert_with(|| ContainerSpace { id, ..ContainerSpace::default() });
@@ -296,6 +303,7 @@ impl PoolStatus {
                 space.stored_bytes += usage.stored_bytes;
                 space.pending_aggregation_epoch =
                     space.pending_aggregation_epoch.into_iter().chain(usage.pending_aggregation_epoch).min();
+                space.pending_group_epochs.extend(usage.pending_aggregation_epoch.map(|epoch| (group.group, epoch)));
             }
         }
         self.containers = containers.into_values().collect();
@@ -320,7 +328,7 @@ fn find_slow_servers(reports: &[ServerStatus]) -> Vec<ServerId> {
 #[cfg(test)]
 mod tests {
     use epochstore_protocol::{
-        ContainerUsage, GroupId, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolParameters, ServerEntry,
+        ContainerUsage, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolParameters, ServerEntry,
     };
 
     use super::*;

@@ -1,8 +1,9 @@
 //! Waits for a pool to serve, or to finish its background work.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, Request, Result, VOTER_COUNT};
+use epochstore_protocol::{Epoch, Error, GroupId, Request, Result, VOTER_COUNT};
 use tokio::time::{Instant, sleep};
 
 use crate::support::RetryTimer;
@@ -14,6 +15,8 @@ const AWAITED_HISTORY_WINDOW_SECONDS_MAX: f64 = 60.0;
 const GARBAGE_DIVISOR: u64 = 100;
 /// A pool counts as idle if no write commits for this long.
 const IDLE_DURATION: Duration = Duration::from_millis(300);
+/// Groups have learned of a snapshot's deletion or of a new map, and report the resulting work, after this long.
+const PROPAGATION_DURATION: Duration = Duration::from_secs(3);
 
 impl Pool {
     /// Returns once at least `server_count_min` servers are `Up`, all `Up` servers answer under the latest map, and
@@ -49,13 +52,12 @@ impl Pool {
         timeout: Duration,
         mut report_progress: impl FnMut(&PoolStatus, &str),
     ) -> Result<PoolStatus> {
-        let (start_time, mut last_awaited_epoch) = (Instant::now(), None);
+        let (start_time, mut work) = (Instant::now(), None);
         let get_remaining_time = || timeout.saturating_sub(start_time.elapsed());
         let mut find_obstacle = |status: &PoolStatus| {
             let obstacle = find_serving_obstacle(status).or_else(|| {
-                // Only a status that covers every group bounds the epochs of all earlier writes.
-                let last_awaited_epoch = *last_awaited_epoch.get_or_insert(status.last_epoch);
-                find_background_work(status, last_awaited_epoch, self.get_session().get_clock())
+                let (clock, now) = (self.get_session().get_clock(), Instant::now());
+                work.get_or_insert_with(|| AwaitedWork::new(status, now)).find_obstacle(status, clock, now)
             });
             obstacle.inspect(|obstacle| report_progress(status, obstacle))
         };
@@ -89,7 +91,7 @@ impl Pool {
                 Err(error) => return Err(error),
             };
             if !timer.wait_for_retry().await {
-                return Err(Error::Unavailable(format!("timeout={timeout:?} expired while {obstacle}")));
+                return Err(Error::Unavailable(format!("timeout={timeout:.1?} expired while {obstacle}")));
             }
         }
     }
@@ -108,52 +110,107 @@ fn find_serving_obstacle(status: &PoolStatus) -> Option<String> {
     ])
 }
 
-fn find_background_work(status: &PoolStatus, last_awaited_epoch: Epoch, clock: Epoch) -> Option<String> {
-    let aggregating = status.containers.iter().filter(|space| is_aggregating(space, last_awaited_epoch, clock));
-    describe_first_count([
-        (status.degraded_stripe_count, "stripes are degraded"),
-        (status.misplaced_stripe_count, "stripes are misplaced"),
-        (status.unverified_holder_count, "fragment inventories are unverified"),
-        (aggregating.count() as u64, "containers await aggregation"),
-        (status.pending_delete_count, "fragments await deletion"),
-    ])
-}
-
 fn describe_first_count<const LENGTH: usize>(counts: [(u64, &str); LENGTH]) -> Option<String> {
     counts.into_iter().find(|(count, _)| *count > 0).map(|(count, description)| format!("{count} {description}"))
 }
 
-fn is_aggregating(space: &ContainerSpace, last_awaited_epoch: Epoch, clock: Epoch) -> bool {
-    if space.name.is_none() {
-        return space.index_entry_count + space.stripe_count > 0;
+/// The background work that one call of [`Pool::wait_until_settled`] waits for.
+///
+/// Later overwrites and snapshot deletions keep giving groups new work on old epochs, so under load there may be no
+/// instant at which all groups have none. A group therefore counts as finished once it has been seen without any.
+struct AwaitedWork {
+    last_epoch: Epoch,
+    map_version: u64,
+    /// The time of the call, or the last time at which a map change or rebuild was seen.
+    stable_start_time: Instant,
+    unfinished_groups: BTreeSet<GroupId>,
+}
+
+impl AwaitedWork {
+    /// `status` must cover every group, so that it bounds the epochs of all earlier writes.
+    fn new(status: &PoolStatus, now: Instant) -> Self {
+        let (last_epoch, map_version) = (status.last_epoch, status.map_version);
+        Self { last_epoch, map_version, stable_start_time: now, unfinished_groups: BTreeSet::new() }
     }
-    space.pending_aggregation_epoch.is_some_and(|epoch| {
+
+    /// Records `status`, and describes what is still awaited.
+    fn find_obstacle(&mut self, status: &PoolStatus, clock: Epoch, now: Instant) -> Option<String> {
+        let rebuild_obstacle = describe_first_count([
+            (status.degraded_stripe_count, "stripes are degraded"),
+            (status.misplaced_stripe_count, "stripes are misplaced"),
+            (status.unverified_holder_count, "fragment inventories are unverified"),
+        ]);
+        if self.map_version != status.map_version || rebuild_obstacle.is_some() {
+            (self.map_version, self.stable_start_time) = (status.map_version, now);
+        }
+        let mut pending_groups: BTreeSet<_> = status.deleting_groups.iter().copied().collect();
+        for space in &status.containers {
+            let awaited = space.pending_group_epochs.iter().filter(|(_, epoch)| self.is_awaited(space, *epoch, clock));
+            pending_groups.extend(awaited.map(|(group, _)| group));
+        }
+        if now - self.stable_start_time > PROPAGATION_DURATION {
+            pending_groups.retain(|group| self.unfinished_groups.contains(group));
+        }
+        self.unfinished_groups = pending_groups;
+        let is_being_deleted =
+            |space: &&ContainerSpace| space.name.is_none() && space.index_entry_count + space.stripe_count > 0;
+        rebuild_obstacle.or_else(|| {
+            describe_first_count([
+                (self.unfinished_groups.len() as u64, "groups await aggregation or the deletion of fragments"),
+                (status.containers.iter().filter(is_being_deleted).count() as u64, "containers await deletion"),
+            ])
+        })
+    }
+
+    fn is_awaited(&self, space: &ContainerSpace, epoch: Epoch, clock: Epoch) -> bool {
         let age_seconds = clock.to_unix_time().saturating_sub(epoch.to_unix_time()).as_secs_f64();
         let window_seconds = space.history_window_seconds;
-        epoch <= last_awaited_epoch
+        epoch <= self.last_epoch
             && (window_seconds <= AWAITED_HISTORY_WINDOW_SECONDS_MAX || age_seconds > window_seconds)
-    })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn make_epoch(seconds: u64) -> Epoch {
+        Epoch::from_unix_time(Duration::from_secs(seconds))
+    }
+
+    /// Returns a status at second 5000 with one container, in which `group` has work from `pending_second` on.
+    fn make_status(history_window_seconds: f64, group: u16, pending_second: u64) -> PoolStatus {
+        let space = ContainerSpace {
+            name: Some("storm".into()),
+            history_window_seconds,
+            pending_group_epochs: vec![(GroupId(group), make_epoch(pending_second))],
+            ..ContainerSpace::default()
+        };
+        PoolStatus { last_epoch: make_epoch(5000), containers: vec![space], ..PoolStatus::default() }
+    }
+
     #[test]
     fn aggregation_is_awaited_only_for_earlier_writes_outside_a_long_history_window() {
-        let at_second = |seconds| Epoch::from_unix_time(Duration::from_secs(seconds));
         let is_awaited = |history_window_seconds, pending_second| {
-            let space = ContainerSpace {
-                name: Some("storm".into()),
-                history_window_seconds,
-                pending_aggregation_epoch: Some(at_second(pending_second)),
-                ..ContainerSpace::default()
-            };
-            is_aggregating(&space, at_second(5000), at_second(5002))
+            let (status, now) = (make_status(history_window_seconds, 0, pending_second), Instant::now());
+            AwaitedWork::new(&status, now).find_obstacle(&status, make_epoch(5002), now).is_some()
         };
         assert!(is_awaited(10.0, 4999));
         assert!(!is_awaited(10.0, 5001));
         assert!(!is_awaited(3600.0, 4999));
         assert!(is_awaited(3600.0, 1000));
+    }
+
+    #[test]
+    fn new_work_of_a_finished_group_is_awaited_only_shortly_after_the_call_or_a_map_change() {
+        let start_time = Instant::now();
+        let mut work = AwaitedWork::new(&make_status(10.0, 0, 4000), start_time);
+        for (second, map_version, group, is_awaited) in
+            [(0, 0, 0, true), (1, 0, 1, true), (60, 0, 1, true), (61, 0, 0, false), (62, 0, 1, false), (63, 1, 0, true)]
+        {
+            let status = PoolStatus { map_version, ..make_status(10.0, group, 4000) };
+            let now = start_time + Duration::from_secs(second);
+            assert_eq!(work.find_obstacle(&status, make_epoch(5002), now).is_some(), is_awaited);
+        }
     }
 }
