@@ -11,6 +11,9 @@ current ones.
 - [write-tuning](write-tuning.md): sweeps of the in-flight window, packing, fragment size, chunk size and group count.
 - [wakeup-coalescing](wakeup-coalescing.md): the cost of waking server threads, and how a short sleep reduces it.
 - [replicate-then-encode](replicate-then-encode.md): a stripe per write, compared with three copies that are encoded later.
+- [restart-reads](restart-reads.md): the count of device reads in a restart and a rebuild.
+- [large-pools](large-pools.md): group commits when 1,000 servers share a disk.
+- [snapshots](snapshots.md): overlapping the steps of a snapshot, and cheaper small commits.
 - [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
 
 ## Clients
@@ -41,9 +44,6 @@ current ones.
 - [storage-replica-log](storage-replica-log.md): one log or two for fragments and index records.
 - [storage-reads-and-reclamation](storage-reads-and-reclamation.md): merged reads and segment compaction.
 - [storage-recovery](storage-recovery.md): fast restarts, the fragment index, and the detection of lost records.
-- [restart-reads](restart-reads.md): the count of device reads in a restart and a rebuild.
-- [large-pools](large-pools.md): group commits when 1,000 servers share a disk.
-- [snapshots](snapshots.md): overlapping the steps of a snapshot, and cheaper small commits.
 - [idle-servers](idle-servers.md): returning free memory after a burst of work.
 
 ## Background work
