@@ -45,8 +45,8 @@ pub use blocking::Blocking;
 pub use bytes::Bytes;
 pub use container::{Container, ContainerHandle};
 pub use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, Error, NewServer, ObjectId, Redundancy,
-    Result, ServerId, ServerState, Snapshot, ValueKey,
+    ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, Error, NewServer,
+    ObjectId, Redundancy, Result, ServerId, ServerState, Snapshot, ValueKey,
 };
 pub use epochstore_session::SessionOptions;
 pub use epochstore_transport::PoolFile;

@@ -5,13 +5,10 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::mem::MaybeUninit;
 
-use epochstore_client::Coordinates;
+use epochstore_client::{Coordinates, DIMENSION_COUNT_MAX};
 use epochstore_dataset::DataType;
 
 use crate::status::{Result, reject_argument};
-
-/// Upper bound of a `dimension_count`, checked before any array of that length is read.
-const DIMENSION_COUNT_MAX: usize = 8;
 
 pub(crate) fn require_pointer<T>(parameter: &str, pointer: Option<T>) -> Result<T> {
     pointer.ok_or_else(|| reject_argument(format!("{parameter} is NULL")))

@@ -1,3 +1,5 @@
+//! Tests the Raft log store, with openraft's conformance suite, and the rule for restarted voters.
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -1,3 +1,5 @@
+//! Tests the pool state machine: map changes, containers, snapshots and horizons.
+
 use epochstore_protocol::{
     CatalogVersion, ConfigurationId, ContainerOptions, CredentialId, Incarnation, MapVersion, NewServer, Redundancy,
     Retention, ServerId, ServerState, decode, encode,
