@@ -13,8 +13,9 @@ use epochstore_placement::GroupLayout;
 use epochstore_protocol::{PARITY_FRAGMENT_COUNT, Redundancy, ServerId};
 use foldhash::HashMap;
 
-/// A slow member's rate is below the peak rate of its peers divided by this.
-const RATE_DIVISOR: u64 = 4;
+/// A slow member's rate is below the peak rate of its peers divided by this. Bursts overstate the peak, and avoiding a
+/// member that is only two or three times slower gains about as much as sending the waiting stripes again costs.
+const RATE_DIVISOR: u64 = 8;
 /// For how many consecutive ticks a member must hold up most stripes.
 const TICK_COUNT_MIN: u64 = 3;
 /// The same for a member that gave no receipt. It may be paused, and a new map then costs less than new stripes.
@@ -138,7 +139,7 @@ mod tests {
 
     #[test]
     fn bottleneck_of_a_healthy_pool_is_not_avoided_and_a_silent_member_only_late() {
-        for (tick_bytes, expected) in [(900, None), (400, None), (100, Some(3)), (0, Some(15))] {
+        for (tick_bytes, expected) in [(900, None), (200, None), (100, Some(3)), (0, Some(15))] {
             assert_eq!(count_ticks_until_avoided(&mut SlowMembers::default(), tick_bytes), expected, "{tick_bytes}");
         }
     }
