@@ -232,7 +232,7 @@ fn aggregate_status(
             incarnation: entry.incarnation.0,
             led_group_count: report.map_or(0, |report| report.groups.len()),
             storage: report.map(|report| report.storage),
-            metrics_address: report.map(|report| report.metrics_address.clone()).filter(|address| !address.is_empty()),
+            metrics_address: report.and_then(|report| resolve_metrics_address(&report.metrics_address, &entry.address)),
         });
     }
     status.servers_down = status.down_servers.len();
@@ -314,6 +314,13 @@ impl PoolStatus {
         self.rebuild_seconds_remaining = (remaining_count > 0 && self.rebuilt_stripes_per_second > 0)
             .then(|| remaining_count as f64 / self.rebuilt_stripes_per_second as f64);
     }
+}
+
+/// Replaces a wildcard in `metrics_address` with the host of `server_address`, so that it can be scraped as shown.
+fn resolve_metrics_address(metrics_address: &str, server_address: &str) -> Option<String> {
+    let address: std::net::SocketAddr = metrics_address.parse().ok()?;
+    let host = server_address.rsplit_once(':').map(|(host, _)| host).filter(|_| address.ip().is_unspecified());
+    Some(host.map_or_else(|| address.to_string(), |host| format!("{host}:{}", address.port())))
 }
 
 fn find_slow_servers(reports: &[ServerStatus]) -> Vec<ServerId> {
@@ -406,6 +413,13 @@ mod tests {
             report.target_spaces = vec![TargetSpace { file_system, file_system_free_bytes: 100, available_bytes }];
         }
         assert_eq!(aggregate_with_service(&map, &reports).available_bytes, 100 + 20 + 90);
+    }
+
+    #[test]
+    fn wildcard_metrics_address_gets_the_host_of_the_server() {
+        for (address, expected) in [("0.0.0.0:9", Some("store1:9")), ("127.0.0.1:9", Some("127.0.0.1:9")), ("", None)] {
+            assert_eq!(resolve_metrics_address(address, "store1:7400").as_deref(), expected);
+        }
     }
 
     #[test]
