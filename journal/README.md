@@ -21,6 +21,7 @@ current ones.
 - [client-write-path](client-write-path.md): admission, packing and system calls per fragment.
 - [client-failure-handling](client-failure-handling.md): telling a failed server from overload and from a suspended client.
 - [hedged-reads](hedged-reads.md): when a read decodes around a silent holder.
+- [slow-members](slow-members.md): writing narrower stripes around a slow server, or waiting for it.
 - [coding-and-checksums](coding-and-checksums.md): the fragment format, and the verification of decoded bytes.
 - [transport](transport.md): batching, receive buffers and stalled peers.
 
@@ -67,3 +68,4 @@ current ones.
 - [simulator](simulator.md): deterministic simulation, model checks, and the protocol faults that they found.
 - [history-checker](history-checker.md): checking what real clients observe while real servers fail.
 - [file-damage](file-damage.md): damage to any file, full file systems, and fuzzing.
+- [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.
