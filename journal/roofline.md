@@ -54,7 +54,7 @@ At queue depth 1, 8,000 ranks with 64 KiB pieces have 500 MiB outstanding, so th
 waits for two group commits in sequence, each for the slowest of several servers, and for the commit in progress before
 each. Only about a quarter of the outstanding bytes can be in the disk's batches at once: 3.5 MiB per server, less
 whatever waits in a client to be packed. **Packing and large batches compete for the same bytes.** Measured batches
-average 1.4 MiB, at which the disk gives about 70% of its limit.
+average 1.3 MiB, near the size at which fio too loses 30%.
 
 A rank that writes alone pays two `fdatasync` rounds per write, whatever the bandwidth.
 

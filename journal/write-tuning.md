@@ -83,3 +83,16 @@ With snapshot rotation, checkpoints ran at 1.56 GiB/s, some taking three times a
 bytes per byte. A deleted checkpoint's segments are never empty: the index records that were committed in the same
 batches live until their group's next checkpoint. So every segment waited for two compaction passes 5 s apart, while the
 next checkpoints allocated new files. Segments with under 2% live bytes are now compacted within 100 ms.
+That gave 2.93, 2.98 and 2.92 GiB/s, with no write slower than about 1 s. The 1.56 was one run on another machine, so
+the size of the gain is uncertain. Device bytes stayed at 1.17 per byte, against 1.13 in a new pool; I did not find out why.
+
+## What it added up to
+
+On the standard trace, nothing in time: baseline 2.84, 2.73, 2.37 against 2.79, 2.66, 2.57 GiB/s, alternating, for 17% less
+server CPU. That includes the batch delay, so its apparent gain on this trace is doubtful. The other cases were not
+alternated with the baseline, whose single runs (`baseline.md`) were on a machine with a busier host: 64 KiB pieces went
+from 1.3 and 1.65 to 2.4 GiB/s, one rank from 1.17 to 2.67 (at queue depth 1,024 instead of 256), and 8,000 processes from
+1.51 to 2.13.
+
+Not tried: deriving the log's checksum from the verified block checksums (one pass, about 0.1 s/GiB), receiving straight
+into the staging buffer, a faster allocator (10% of the samples with tiny pieces), and keeping tiny writes in the commit.
