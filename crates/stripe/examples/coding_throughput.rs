@@ -1,4 +1,4 @@
-//! Measures encoding, verification and decoding on one core: `cargo run --release --example throughput`.
+//! Measures encoding, verification and decoding on one core: `cargo run --release --example coding_throughput`.
 
 use std::hint::black_box;
 use std::time::Instant;
