@@ -130,7 +130,7 @@ impl Scrub<'_> {
         if result.is_ok() || !target.contains_fragment(scope, fragment) && result == Err(Error::FragmentNotFound) {
             return Ok(());
         }
-        let leader = self.context.get_placement().get_layout(scope.group).get_leader();
+        let leader = self.context.get_placement().find_layout(scope.group).and_then(|layout| layout.get_leader());
         let leader = leader.ok_or_else(|| Error::Unavailable(format!("group {} has no leader", scope.group)))?;
         self.context.session.call_server(leader, Request::ReportBadFragment { scope, fragment }).await.map(drop)
     }

@@ -105,11 +105,8 @@ pub(crate) async fn follow_placements(context: Arc<Context>) {
 }
 
 fn is_group_affected(context: &Context, previous: &Placement, current: &Placement, group: GroupId) -> bool {
-    if group.0 >= current.get_map().parameters.group_count {
-        return false;
-    }
+    let (Some(old), Some(new)) = (previous.find_layout(group), current.find_layout(group)) else { return false };
     let server = context.instance.server;
-    let (old, new) = (previous.get_layout(group), current.get_layout(group));
     let has_changed = |&server| current.get_map().get_server(server) != previous.get_map().get_server(server);
     old.members.contains(&server) != new.members.contains(&server)
         || old.replicas != new.replicas
@@ -207,11 +204,8 @@ async fn sweep_scope(context: &Context, scope: StripeScope, first_generation: Ge
         return Ok(remainder);
     }
     let placement = context.get_placement();
-    let is_known_group = scope.group.0 < placement.get_map().parameters.group_count;
-    if !is_known_group {
-        return Ok(remainder);
-    }
-    let is_member = placement.get_layout(scope.group).members.contains(&context.instance.server);
+    let Some(layout) = placement.find_layout(scope.group) else { return Ok(remainder) };
+    let is_member = layout.members.contains(&context.instance.server);
     for target in &context.targets {
         let mut copies = target.list_copies(scope);
         copies.retain(|copy| copy.generation >= first_generation);

@@ -80,6 +80,11 @@ impl Placement {
             .get_or_init(|| self.get_table().compute_layout(group, |server| self.is_up(server)))
     }
 
+    /// Returns the layout of a group that a disk or a peer names, or `None` if the map has no such group.
+    pub fn find_layout(&self, group: GroupId) -> Option<&GroupLayout> {
+        (group.0 < self.map.parameters.group_count).then(|| self.get_layout(group))
+    }
+
     /// Returns the groups of which `server` is an index replica, in ascending order.
     pub fn list_replicated_groups(&self, server: ServerId) -> Vec<GroupId> {
         if !self.is_up(server) {

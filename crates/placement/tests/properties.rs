@@ -202,3 +202,12 @@ fn consecutive_chunks_go_to_consecutive_groups() {
         assert_eq!(locate(chunk + 1), (locate(chunk) + 1) % 144);
     }
 }
+
+#[test]
+fn a_group_outside_the_map_has_no_layout() {
+    let placement = Placement::new(Arc::new(create_map(20, 20, 20)));
+    let group_count = placement.get_map().parameters.group_count;
+    let last_group = GroupId(group_count - 1);
+    assert_eq!(placement.find_layout(last_group), Some(placement.get_layout(last_group)));
+    assert_eq!(placement.find_layout(GroupId(group_count)), None);
+}

@@ -271,11 +271,10 @@ impl Session {
 
 /// Returns the layout of `group`. The error is transient if there is no map yet.
 pub(crate) fn find_layout(placement: &Placement, group: GroupId) -> Result<&GroupLayout> {
-    match placement.get_map().parameters.group_count {
-        0 => Err(Error::GroupNotReady { group, reason: "this server has no pool map yet".into() }),
-        group_count if group.0 < group_count => Ok(placement.get_layout(group)),
-        group_count => Err(Error::InvalidArgument(format!("group {group} is not below group_count={group_count}"))),
-    }
+    placement.find_layout(group).ok_or_else(|| match placement.get_map().parameters.group_count {
+        0 => Error::GroupNotReady { group, reason: "this server has no pool map yet".into() },
+        group_count => Error::InvalidArgument(format!("group {group} is not below group_count={group_count}")),
+    })
 }
 
 pub(crate) fn find_leader(placement: &Placement, group: GroupId) -> Result<ServerId> {
