@@ -14,13 +14,13 @@ use serde::Serialize;
 use crate::block_grid::BlockGrid;
 use crate::block_worker::{BlockJob, BlockPhase};
 use crate::coordinator::create_progress_bar;
+use crate::report::GIBIBYTE;
 use crate::shared_memory::{Job, SharedMemory};
 use crate::usage::UsageMeter;
 use crate::worker_pool::{POLL_INTERVAL, WorkerPool};
 use crate::{ReplayOptions, ServerUsage, Trace};
 
 const ELEMENT_BYTES: u32 = size_of::<u32>() as u32;
-const GIB: f64 = (1u64 << 30) as f64;
 
 /// The settings of `bench blocks`.
 #[derive(Debug, clap::Args)]
@@ -126,7 +126,7 @@ fn run_phases(pool: &Blocking<Pool>, pool_path: &Path, run: &Run, options: &Bloc
         anyhow::Ok(BlockPhaseReport {
             rank_grid,
             seconds,
-            gib_per_second: byte_count as f64 / GIB / seconds,
+            gib_per_second: byte_count as f64 / GIBIBYTE / seconds,
             client_cpu_seconds: memory.get_counters().cpu_nanoseconds.load(Ordering::Relaxed) as f64 / 1e9,
             usage: meter.take_sample(pool).subtract(&earlier_sample),
         })

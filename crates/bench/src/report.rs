@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::ServerUsage;
 use crate::model::Completion;
 
-const GIBIBYTE: f64 = (1u64 << 30) as f64;
+pub(crate) const GIBIBYTE: f64 = (1u64 << 30) as f64;
 
 /// The results of a replay.
 #[derive(Clone, Debug, Default, Serialize)]

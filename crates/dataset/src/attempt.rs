@@ -9,13 +9,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_client::{Container, Epoch, Error, KeyRange, Object, ReadPosition, Result, Snapshot};
+use epochstore_protocol::draw_random_id;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockReadGuard;
 
-use crate::names::{
-    ATTEMPTS_DKEY, AttemptId, CHECKPOINT_PREFIX, INCREMENTAL_PREFIX, SETTINGS_DKEY, WRITER_DKEY_COUNT, draw_random_id,
-};
+use crate::names::{ATTEMPTS_DKEY, AttemptId, CHECKPOINT_PREFIX, INCREMENTAL_PREFIX, SETTINGS_DKEY, WRITER_DKEY_COUNT};
 use crate::record::{decode_record, encode_record, open_run_object, read_records};
 use crate::run::index_checkpoints;
 use crate::{CheckpointInfo, CheckpointSelector, CheckpointWriter, Run};

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use epochstore_client::{Container, Error, Result, Snapshot};
+use epochstore_protocol::draw_random_id;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use crate::names::{READER_PREFIX, draw_random_id};
+use crate::names::READER_PREFIX;
 
 /// A reader that dies delays retention by at most this long.
 const LEASE_LIFETIME: Duration = Duration::from_secs(600);

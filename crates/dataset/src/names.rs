@@ -59,11 +59,6 @@ impl AttemptId {
     }
 }
 
-/// Draws an id from the operating system, because a seeded generator repeats its parent's ids after a `fork`.
-pub(crate) fn draw_random_id() -> Result<u64> {
-    getrandom::u64().map_err(|error| Error::Io(format!("cannot draw a random id: {error}")))
-}
-
 /// Checks the name of a variable or an attribute.
 pub(crate) fn validate_name(kind: &str, name: &str) -> Result<()> {
     if (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains('\0') {

@@ -11,10 +11,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use epochstore_client::{Array, Error, Object, ObjectId, Result, Selection};
+use epochstore_protocol::draw_random_id;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, RwLockReadGuard, Semaphore, oneshot, watch};
 
-use crate::names::{AttemptId, draw_random_id};
+use crate::names::AttemptId;
 
 /// Upper bound of the bytes that one checkpoint handle holds in copies of put buffers.
 const COPY_BYTES_MAX: usize = 256 << 20;

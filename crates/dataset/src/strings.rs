@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_client::{Error, Object, ReadPosition, Result};
+use epochstore_protocol::draw_random_id;
 
-use crate::names::{AttemptId, draw_random_id};
+use crate::names::AttemptId;
 
 /// A reference is a little-endian 64-bit blob id, 32-bit offset and 32-bit length. Blob 0 means unwritten.
 pub(crate) const REFERENCE_BYTES: usize = 16;

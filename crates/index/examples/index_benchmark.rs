@@ -2,7 +2,7 @@
 //!
 //! Each case runs in its own process, so that resident memory is attributable.
 
-#[allow(dead_code, reason = "the tests use the rest")]
+#[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/index/fixtures.rs"]
 mod fixtures;
 

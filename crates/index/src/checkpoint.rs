@@ -69,7 +69,7 @@ fn restore_container(container: &mut Container) -> Result<()> {
 
 fn restore_chunks(container: &mut Container) -> Result<()> {
     let mut expiries = Vec::new();
-    for (chunk_slot, chunk) in container.chunks.slab.iterate_from(0) {
+    for (chunk_slot, chunk) in container.chunks.slab.iter_from(0) {
         let is_distinct = container.chunks.slots.insert(chunk.key, chunk_slot).is_none();
         ensure_consistent(is_distinct && chunk.get_piece_count() > 0, "a chunk is repeated or empty")?;
         container.piece_count += chunk.get_piece_count() as u64;

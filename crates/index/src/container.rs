@@ -78,7 +78,7 @@ impl Container {
         if let Some(token) = fence_token.filter(|&token| token < self.write_fence) {
             return Err(Error::Fenced { token, fence: self.write_fence });
         }
-        update.iterate_mutations().try_for_each(|mutation| match mutation {
+        update.iter_mutations().try_for_each(|mutation| match mutation {
             Mutation::WriteExtents { object, validated_epoch, extents } => {
                 self.check_object_exists(*object, *validated_epoch)?;
                 extents.iter().try_for_each(|extent| self.chunks.find_chunk(*object, &extent.region).map(drop))

@@ -44,7 +44,7 @@ impl GroupIndex {
     /// that may commit at or below an epoch that it restores. If `update` is held, the result can include its own id.
     pub fn find_blocking_intents(&self, update: &IndexUpdate) -> Vec<CommitId> {
         let mut ids = Vec::new();
-        for mutation in update.iterate_mutations() {
+        for mutation in update.iter_mutations() {
             let (scope, epoch) = match mutation {
                 Mutation::Require { key, .. } => (QueryScope::Keys([key].into()), Epoch::MAX),
                 Mutation::Rollback { epoch, .. } => (QueryScope::Container, *epoch),
@@ -195,9 +195,9 @@ impl GroupIndex {
     }
 
     /// Returns each distinct holder list with its container and stripe count. There are few, however many stripes.
-    pub fn iterate_holder_lists(&self) -> impl Iterator<Item = (ContainerId, &[ServerId], u64)> {
+    pub fn iter_holder_lists(&self) -> impl Iterator<Item = (ContainerId, &[ServerId], u64)> {
         self.containers.iter().flat_map(|(&id, container)| {
-            container.stripes.iterate_holder_lists().map(move |(holders, count)| (id, holders, count))
+            container.stripes.iter_holder_lists().map(move |(holders, count)| (id, holders, count))
         })
     }
 
@@ -243,7 +243,7 @@ impl GroupIndex {
     fn find_intents(&self, container: ContainerId, scope: &QueryScope, epoch: Epoch) -> impl Iterator<Item = CommitId> {
         self.intents.iter().filter_map(move |(id, intent)| {
             let is_relevant = intent.update.container == container && intent.proposal <= epoch;
-            (is_relevant && intent.update.iterate_mutations().any(|mutation| scope.overlaps(mutation))).then_some(*id)
+            (is_relevant && intent.update.iter_mutations().any(|mutation| scope.overlaps(mutation))).then_some(*id)
         })
     }
 
@@ -261,7 +261,7 @@ impl GroupIndex {
         let mut restricted = retention.clone();
         for intent in self.intents.values().filter(|intent| intent.update.container == container) {
             restricted.horizon = restricted.horizon.min(Epoch(intent.proposal.0.saturating_sub(1)));
-            restricted.pins.extend(intent.update.iterate_rollback_epochs());
+            restricted.pins.extend(intent.update.iter_rollback_epochs());
         }
         restricted.pins.sort_unstable();
         restricted.pins.dedup();

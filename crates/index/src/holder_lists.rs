@@ -50,8 +50,8 @@ impl HolderLists {
     }
 
     /// Returns the slot, holders and stripe count of each list, in ascending slot order.
-    pub fn iterate_lists(&self) -> impl Iterator<Item = (u32, &[ServerId], u64)> {
-        self.slab.iterate_from(0).map(|(slot, list)| (slot, &list.holders[..], list.stripe_count))
+    pub fn iter_lists(&self) -> impl Iterator<Item = (u32, &[ServerId], u64)> {
+        self.slab.iter_from(0).map(|(slot, list)| (slot, &list.holders[..], list.stripe_count))
     }
 
     /// Rebuilds what a checkpoint omits, from the list slot of each stripe.
@@ -60,7 +60,7 @@ impl HolderLists {
             ensure_consistent(self.slab.get(slot).is_some(), "a stripe's holder list is missing")?;
             self.slab[slot].stripe_count += 1;
         }
-        self.slab.iterate_from(0).try_for_each(|(slot, list)| {
+        self.slab.iter_from(0).try_for_each(|(slot, list)| {
             let is_distinct = self.slots.insert(list.holders.clone(), slot).is_none();
             ensure_consistent(is_distinct && list.stripe_count > 0, "a holder list is repeated or unused")
         })

@@ -67,7 +67,7 @@ impl Container {
     pub fn has_retention_work(&self, retention: &Retention, data_count_max: u8) -> bool {
         let first_epoch = Epoch(self.retention.horizon.0.saturating_add(1));
         let has_new_work = || {
-            self.iterate_removed_pins(retention).next().is_some()
+            self.iter_removed_pins(retention).next().is_some()
                 || self.find_horizon_work(first_epoch).is_some_and(|epoch| epoch <= retention.horizon)
         };
         self.has_unfinished_step()
@@ -102,7 +102,7 @@ impl Container {
     pub fn get_usage(&self, container: ContainerId, retention: Option<&Retention>) -> ContainerUsage {
         let removed_pin = retention
             .filter(|retention| retention.version >= self.retention.version)
-            .and_then(|retention| self.iterate_removed_pins(retention).next());
+            .and_then(|retention| self.iter_removed_pins(retention).next());
         let pending_epochs = [
             removed_pin,
             self.sweeps.iter().map(|sweep| sweep.after.0).min(),
@@ -151,13 +151,13 @@ impl Container {
         self.expiries.range((Bound::Excluded(after), Bound::Unbounded)).next()
     }
 
-    fn iterate_removed_pins(&self, retention: &Retention) -> impl Iterator<Item = Epoch> {
+    fn iter_removed_pins(&self, retention: &Retention) -> impl Iterator<Item = Epoch> {
         self.retention.pins.iter().copied().filter(|pin| retention.pins.binary_search(pin).is_err())
     }
 
     fn adopt_retention(&mut self, mut retention: Retention) {
         let old_horizon = self.retention.horizon;
-        let removed_pins: Vec<_> = self.iterate_removed_pins(&retention).collect();
+        let removed_pins: Vec<_> = self.iter_removed_pins(&retention).collect();
         retention.horizon = retention.horizon.min(LAST_EPOCH).max(old_horizon);
         // An epoch that was unreadable once may have lost versions, so a pin cannot bring it back.
         retention.pins.retain(|&pin| pin < retention.horizon && self.retention.is_readable(pin));

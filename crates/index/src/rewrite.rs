@@ -66,7 +66,7 @@ impl Container {
 
     /// Returns whether rewriting the candidates up to `horizon` would gain anything.
     pub fn can_reduce_waste(&self, horizon: Epoch) -> bool {
-        let slots = self.stripes.waste.iterate_candidates(horizon, self.is_at_rest(horizon));
+        let slots = self.stripes.waste.iter_candidates(horizon, self.is_at_rest(horizon));
         let mut candidates = slots.map(|slot| self.stripes.get_stripe(slot));
         candidates.next().is_some_and(|first| {
             first.origin == Origin::Commit || first.live_bytes < first.payload_bytes || candidates.next().is_some()
@@ -88,7 +88,7 @@ impl Container {
         let _ = self
             .stripes
             .waste
-            .iterate_candidates(horizon, self.is_at_rest(horizon))
+            .iter_candidates(horizon, self.is_at_rest(horizon))
             .try_for_each(|slot| self.select_stripe(slot, &mut selection));
         self.build_plan(container, selection.parts, None).map(Some)
     }

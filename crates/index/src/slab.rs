@@ -51,13 +51,13 @@ impl<T> Slab<T> {
     }
 
     /// Returns the occupied slots from `first_slot` on, in ascending order.
-    pub fn iterate_from(&self, first_slot: u32) -> impl Iterator<Item = (u32, &T)> {
+    pub fn iter_from(&self, first_slot: u32) -> impl Iterator<Item = (u32, &T)> {
         let items = self.items.iter().enumerate().skip(first_slot as usize);
         items.filter_map(|(slot, item)| Some((slot as u32, item.as_ref()?)))
     }
 
     pub fn list_slots(&self) -> Vec<u32> {
-        self.iterate_from(0).map(|(slot, _)| slot).collect()
+        self.iter_from(0).map(|(slot, _)| slot).collect()
     }
 }
 

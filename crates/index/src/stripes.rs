@@ -218,8 +218,8 @@ impl StripeTable {
         holders.get(usize::from(fragment.index)).copied()
     }
 
-    pub fn iterate_holder_lists(&self) -> impl Iterator<Item = (&[ServerId], u64)> {
-        self.holder_lists.iterate_lists().map(|(_, holders, stripe_count)| (holders, stripe_count))
+    pub fn iter_holder_lists(&self) -> impl Iterator<Item = (&[ServerId], u64)> {
+        self.holder_lists.iter_lists().map(|(_, holders, stripe_count)| (holders, stripe_count))
     }
 
     pub fn list_page(
@@ -228,13 +228,13 @@ impl StripeTable {
         limit: usize,
         mut is_selected: impl FnMut(&[ServerId]) -> bool,
     ) -> StripePage {
-        let lists = self.holder_lists.iterate_lists().filter(|(_, holders, _)| is_selected(holders));
+        let lists = self.holder_lists.iter_lists().filter(|(_, holders, _)| is_selected(holders));
         let selected_lists: Vec<u32> = lists.map(|(slot, ..)| slot).collect();
         let mut page = StripePage::default();
         if selected_lists.is_empty() {
             return page;
         }
-        for (examined_count, (slot, stripe)) in self.slab.iterate_from(cursor.0).enumerate() {
+        for (examined_count, (slot, stripe)) in self.slab.iter_from(cursor.0).enumerate() {
             if page.stripes.len() >= limit.max(1) || examined_count == SCAN_STRIPE_COUNT_MAX {
                 page.cursor = Some(StripeCursor(slot));
                 break;
@@ -338,7 +338,7 @@ impl StripeTable {
     /// Classifies every stripe again, against another full width.
     pub fn set_data_count_max(&mut self, data_count_max: u8) {
         self.waste = WasteTracker::new(data_count_max);
-        self.slab.iterate_from(0).for_each(|(slot, stripe)| self.waste.add_stripe(slot, stripe));
+        self.slab.iter_from(0).for_each(|(slot, stripe)| self.waste.add_stripe(slot, stripe));
     }
 
     pub fn relocate(&mut self, relocation: &Relocation) -> bool {
@@ -409,7 +409,7 @@ impl StripeTable {
 
     pub fn finish_restore(&mut self) -> Result<()> {
         self.waste = WasteTracker::new(self.waste.get_data_count_max());
-        self.holder_lists.restore(self.slab.iterate_from(0).map(|(_, stripe)| stripe.holder_list))?;
+        self.holder_lists.restore(self.slab.iter_from(0).map(|(_, stripe)| stripe.holder_list))?;
         self.slots = HashTable::with_capacity(self.get_stripe_count());
         let mut checked_lists = std::collections::BTreeSet::new();
         for slot in self.slab.list_slots() {

@@ -47,17 +47,17 @@ impl IndexUpdate {
 
     /// Returns whether the update contains a [`Mutation::Require`].
     pub fn has_condition(&self) -> bool {
-        self.iterate_mutations().any(|mutation| matches!(mutation, Mutation::Require { .. }))
+        self.iter_mutations().any(|mutation| matches!(mutation, Mutation::Require { .. }))
     }
 
     /// Returns the mutations of all writes, in order.
-    pub fn iterate_mutations(&self) -> impl Iterator<Item = &Mutation> {
+    pub fn iter_mutations(&self) -> impl Iterator<Item = &Mutation> {
         self.writes.iter().flatten()
     }
 
     /// Returns the epochs that the update's rollbacks restore.
-    pub fn iterate_rollback_epochs(&self) -> impl Iterator<Item = Epoch> {
-        self.iterate_mutations().filter_map(|mutation| match mutation {
+    pub fn iter_rollback_epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.iter_mutations().filter_map(|mutation| match mutation {
             Mutation::Rollback { epoch, .. } => Some(*epoch),
             _ => None,
         })
@@ -73,7 +73,7 @@ impl IndexUpdate {
         let mut validator =
             Validator { container: self.container, payloads: BTreeMap::new(), dimension_counts: BTreeMap::new() };
         self.stripes.iter().try_for_each(|stripe| validator.add_stripe(stripe))?;
-        self.iterate_mutations().try_for_each(|mutation| validator.validate_mutation(mutation))
+        self.iter_mutations().try_for_each(|mutation| validator.validate_mutation(mutation))
     }
 }
 

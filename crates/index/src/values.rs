@@ -81,7 +81,7 @@ impl ValueTable {
         select_visible(self.versions.get(key)?, epoch)
     }
 
-    fn iterate_scope(&self, scope: &PunchScope) -> impl Iterator<Item = (&ValueKey, &VecDeque<Version>)> {
+    fn iter_scope(&self, scope: &PunchScope) -> impl Iterator<Item = (&ValueKey, &VecDeque<Version>)> {
         let (object, dkey) = match scope {
             PunchScope::Container => (None, None),
             PunchScope::Object(object) => (Some(*object), None),
@@ -130,15 +130,14 @@ impl Container {
 
     /// Hides at `epoch` the values of `scope` that are visible at it.
     pub fn hide_values(&mut self, scope: &PunchScope, epoch: Epoch) {
-        let visible =
-            self.values.iterate_scope(scope).filter(|(_, versions)| select_visible(versions, epoch).is_some());
+        let visible = self.values.iter_scope(scope).filter(|(_, versions)| select_visible(versions, epoch).is_some());
         let keys: Vec<_> = visible.map(|(key, _)| key.clone()).collect();
         keys.iter().for_each(|key| self.set_version(key, epoch, None));
     }
 
     /// Writes at `epoch` the values of `scope` that are visible at the lower `restored_epoch`.
     pub fn restore_values(&mut self, scope: &PunchScope, restored_epoch: Epoch, epoch: Epoch) {
-        let values: Vec<_> = (self.values.iterate_scope(scope))
+        let values: Vec<_> = (self.values.iter_scope(scope))
             .filter_map(|(key, versions)| Some((key.clone(), select_visible(versions, restored_epoch)?.1.clone())))
             .collect();
         values.into_iter().for_each(|(key, value)| self.write_value(&key, epoch, value));

@@ -85,8 +85,8 @@ impl WasteTracker {
     }
 
     /// Returns the slots of the stripes to rewrite whose epoch is at most `horizon`, in order of priority.
-    pub fn iterate_candidates(&self, horizon: Epoch, is_at_rest: bool) -> impl Iterator<Item = u32> {
-        self.iterate_active_tiers(is_at_rest)
+    pub fn iter_candidates(&self, horizon: Epoch, is_at_rest: bool) -> impl Iterator<Item = u32> {
+        self.iter_active_tiers(is_at_rest)
             .flat_map(move |tier| tier.stripes.range(..=(horizon, u32::MAX)))
             .map(|&(_, slot)| slot)
     }
@@ -94,11 +94,11 @@ impl WasteTracker {
     /// Returns the lowest epoch, from `first_epoch` on, of a stripe to rewrite.
     pub fn find_candidate_epoch(&self, first_epoch: Epoch, is_at_rest: bool) -> Option<Epoch> {
         let firsts =
-            self.iterate_active_tiers(is_at_rest).filter_map(|tier| tier.stripes.range((first_epoch, 0)..).next());
+            self.iter_active_tiers(is_at_rest).filter_map(|tier| tier.stripes.range((first_epoch, 0)..).next());
         firsts.map(|&(epoch, _)| epoch).min()
     }
 
-    fn iterate_active_tiers(&self, is_at_rest: bool) -> impl Iterator<Item = &Tier> {
+    fn iter_active_tiers(&self, is_at_rest: bool) -> impl Iterator<Item = &Tier> {
         let budget_bytes = (self.get_ideal_bytes(self.live_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN);
         let sum_excess = |first: usize| self.tiers[first..].iter().map(|tier| tier.excess_bytes).sum::<u64>();
         let tier_count = if is_at_rest { self.tiers.len() } else { 1 };

@@ -1,13 +1,13 @@
 //! Runs one target's [`GroupHost`]: feeds it events in batches and carries out its actions.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use bytes::Bytes;
 use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, Now};
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
-use epochstore_protocol::{GroupId, GroupRequest, Request, Response, Result, ServerId, ServerInstance};
+use epochstore_protocol::{GroupId, GroupRequest, Request, Response, Result, ServerId, ServerInstance, get_unix_time};
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Responder};
 use foldhash::HashMap;
@@ -124,8 +124,7 @@ impl GroupDriver {
 
     /// Returns the host's next deadline.
     fn process_batch(&mut self, inputs: impl Iterator<Item = Input>) -> Option<Instant> {
-        let unix = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let now = Now { monotonic: self.start_time.elapsed(), unix };
+        let now = Now { monotonic: self.start_time.elapsed(), unix: get_unix_time() };
         let handle = self.handle.clone();
         let mut host = handle.host.lock();
         for input in inputs {

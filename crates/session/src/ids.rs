@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use epochstore_protocol::{CommitId, Generation, StripeId};
+use epochstore_protocol::{CommitId, Generation, StripeId, draw_random_id};
 use parking_lot::Mutex;
 
-/// Returns a number from the operating system. A generator in user space would repeat its output after `fork`.
+/// Returns a number from the operating system.
 pub(crate) fn draw_random_number() -> u64 {
-    getrandom::u64().expect("the operating system's random source is available")
+    draw_random_id().expect("the operating system's random source is available")
 }
 
 /// The ids under one random `client` value.

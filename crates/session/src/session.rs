@@ -2,10 +2,10 @@
 
 use std::fmt;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{Epoch, Generation, PoolMap, Result};
+use epochstore_protocol::{Epoch, Generation, PoolMap, Result, get_unix_time};
 use epochstore_transport::{Connector, Credential, PoolFile};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -71,7 +71,7 @@ impl Session {
         // Aggregation exists to produce full-width stripes, and no checkpoint waits for it.
         let options = SessionOptions { is_slow_member_avoided: false, ..options };
         let session = Self::new(credential, Vec::new(), options);
-        session.shared.clock.observe_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        session.shared.clock.observe_time(get_unix_time());
         if let Some(map) = maps.borrow_and_update().clone() {
             session.install_map(map);
         }

@@ -10,7 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochstore_protocol::{Error, Result};
+use epochstore_protocol::{Error, Result, describe_io_error};
 use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
@@ -85,7 +85,7 @@ pub struct Disk {
 impl Disk {
     /// Creates the directory if necessary, and locks it.
     pub fn open(path: &Path) -> Result<Self> {
-        let convert = |error| Error::Io(format!("cannot open data directory {}: {error}", path.display()));
+        let convert = |error| describe_io_error("open data directory", path, error);
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(convert)?;
         let directory = File::open(path).map_err(convert)?;
         directory.try_lock().map_err(|error| match error {
@@ -259,9 +259,4 @@ pub fn tolerate_damage<T>(result: Result<T>) -> Result<Option<T>> {
         Err(Error::Corrupt(_)) => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// Returns a random identifier or salt.
-pub fn generate_random_id() -> Result<u64> {
-    getrandom::u64().map_err(|error| Error::Io(format!("cannot obtain random bytes: {error}")))
 }

@@ -171,7 +171,7 @@ impl FragmentIndex {
     }
 
     /// Returns the fragments of `scope` in ascending order.
-    pub fn iterate_copies(&self, scope: StripeScope) -> impl Iterator<Item = (CopyId, Location)> {
+    pub fn iter_copies(&self, scope: StripeScope) -> impl Iterator<Item = (CopyId, Location)> {
         self.scopes.get(&scope).into_iter().flatten().flatten().map(|entry| {
             (CopyId { fragment: entry.get_fragment(), generation: entry.generation }, entry.get_copy().location)
         })

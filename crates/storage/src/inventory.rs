@@ -124,7 +124,7 @@ impl Inventory {
 
     /// Returns the fragments of `scope` in the segments that `is_selected` accepts.
     pub fn pin_fragments(&self, scope: StripeScope, is_selected: impl Fn(u32) -> bool) -> Vec<PinnedRecord> {
-        let copies = self.fragments.iterate_copies(scope).filter(|(_, location)| is_selected(location.slot));
+        let copies = self.fragments.iter_copies(scope).filter(|(_, location)| is_selected(location.slot));
         copies.map(|(copy, location)| self.pin_record(Record::Fragment { scope, copy }, location, None)).collect()
     }
 

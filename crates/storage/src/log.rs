@@ -4,10 +4,10 @@ use std::io::IoSlice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochstore_protocol::{Error, Result, Span};
+use epochstore_protocol::{Error, Result, Span, draw_random_id};
 
 use crate::buffer::IoBuffer;
-use crate::disk::{Disk, DiskFile, FileId, generate_random_id};
+use crate::disk::{Disk, DiskFile, FileId};
 use crate::format::{
     BLOCK_BYTES, BatchDirectory, DataEntry, ENTRY_BYTES, Entry, LogPosition, SEGMENT_BYTES_MIN, SegmentHeader,
     encode_summary,
@@ -123,7 +123,7 @@ impl Log {
 
         self.last_generation += 1;
         let (identity, generation) = (self.superblock.superblock.identity, self.last_generation);
-        let salt = generate_random_id()?;
+        let salt = draw_random_id()?;
         let header = SegmentHeader { identity, generation, salt, segment_bytes, entries };
         self.head = Some(Head {
             slot: pin.get_slot(),

@@ -9,10 +9,10 @@ use std::mem;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, RecoveredReplica, ReplicaKey, Result, Span, compute_crc32c};
+use epochstore_protocol::{Error, RecoveredReplica, ReplicaKey, Result, Span, compute_crc32c, draw_random_id};
 use foldhash::{HashMap, HashSet};
 
-use crate::disk::{Disk, FileId, generate_random_id, tolerate_damage};
+use crate::disk::{Disk, FileId, tolerate_damage};
 use crate::format::{
     DataEntry, Identity, LogPosition, Record, ReplicaState, SegmentHeader, Superblock, decode_summary,
     get_summary_bytes, is_segment_size_valid,
@@ -154,7 +154,7 @@ fn create_superblock(
             pool: options.pool,
             target_index: options.target_index,
             target_count: options.target_count,
-            directory_id: generate_random_id()?,
+            directory_id: draw_random_id()?,
         },
     };
     let generation = headers.iter().flatten().map(|header| header.generation + 1).max().unwrap_or(0);

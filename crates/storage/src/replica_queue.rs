@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use epochstore_protocol::{ReplicaKey, ReplicaWrite, Result, compute_crc32c};
+use epochstore_protocol::{ReplicaKey, ReplicaWrite, Result, compute_crc32c, draw_random_id};
 
 use crate::batch::Batch;
-use crate::disk::generate_random_id;
 use crate::format::{ENTRY_BYTES, Entry, Record, ReplicaState};
 use crate::segments::get_footprint;
 
@@ -61,7 +60,7 @@ impl ReplicaQueue {
                 Some(ReplicaRequest::Notify(callback)) => batch.replica_callbacks.push(callback),
                 Some(ReplicaRequest::Write(key, ReplicaWrite::Remove)) => self.set_state(batch, key, None),
                 Some(ReplicaRequest::Write(key, ReplicaWrite::Checkpoint(remaining))) => {
-                    let state = ReplicaState::new(generate_random_id()?);
+                    let state = ReplicaState::new(draw_random_id()?);
                     self.partial_write = Some(PartialWrite { key, state, remaining });
                 }
                 Some(ReplicaRequest::Write(key, ReplicaWrite::Append(remaining))) => match self.states.get(&key) {

@@ -224,7 +224,7 @@ impl Target {
 
     /// Returns the durable copies of a scope, in ascending order.
     pub fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
-        self.shared.inventory.lock().fragments.iterate_copies(scope).map(|(copy, _)| copy).collect()
+        self.shared.inventory.lock().fragments.iter_copies(scope).map(|(copy, _)| copy).collect()
     }
 
     /// Queues replica writes, and calls `on_durable` once they and all earlier ones are durable. It is never called if

@@ -4,9 +4,10 @@
 //! recompute any secret from the public claims alone, with no table and no request to another server.
 
 use std::fmt;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use epochstore_protocol::{Claims, CredentialId, Error, PoolId, Result, Role, encode};
+use epochstore_protocol::{
+    Claims, CredentialId, Error, PoolId, Result, Role, draw_random_bytes, encode, get_unix_time,
+};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -60,7 +61,7 @@ impl Identity {
         for (name, claims) in [("credential", Some(&self.claims)), ("issuing credential", self.issuer.as_ref())] {
             let Some(&Claims { id, expiry_unix_seconds, .. }) = claims else { continue };
             if let Some(expiry) = expiry_unix_seconds
-                && SystemTime::now().duration_since(UNIX_EPOCH).is_ok_and(|now| now.as_secs() >= expiry)
+                && get_unix_time().as_secs() >= expiry
             {
                 return Err(Error::PermissionDenied(format!("{name} {id} expired at Unix time {expiry}")));
             }
@@ -157,7 +158,5 @@ fn generate_credential_id() -> CredentialId {
 }
 
 pub(crate) fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
-    let mut bytes = [0; LENGTH];
-    getrandom::fill(&mut bytes).expect("the operating system's random number generator failed");
-    bytes
+    draw_random_bytes().expect("the operating system's random number generator failed")
 }

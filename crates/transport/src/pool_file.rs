@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role};
+use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, describe_io_error};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Credential, SECRET_BYTES, Secret};
@@ -57,7 +57,7 @@ impl PoolFile {
         File::open(path).and_then(|file| file.take(POOL_FILE_BYTES_MAX + 1).read_to_string(&mut text)).map_err(
             |error| match error.kind() {
                 io::ErrorKind::NotFound => Error::NotFound(format!("pool file {}", path.display())),
-                _ => Error::Io(format!("cannot read pool file {}: {error}", path.display())),
+                _ => describe_io_error("read pool file", path, error),
             },
         )?;
         Self::parse_text(&text)
@@ -76,7 +76,7 @@ impl PoolFile {
         let text = toml::to_string_pretty(&document)
             .map_err(|error| Error::InvalidArgument(format!("cannot encode pool file {}: {error}", path.display())))?;
         write_private_file(path, [POOL_FILE_COMMENT, &text].concat().as_bytes())
-            .map_err(|error| Error::Io(format!("cannot write pool file {}: {error}", path.display())))
+            .map_err(|error| describe_io_error("write pool file", path, error))
     }
 
     fn parse_text(text: &str) -> Result<Self, String> {

@@ -47,7 +47,7 @@ impl Leader {
         let are_receipts_valid = are_receipts_valid(&self.members, iter_receipts(&part), &context.options);
         let update = IndexUpdate::new(container, part)?;
         // A rollback thereby closes the epoch that it restores.
-        header.minimum_epoch = update.iterate_rollback_epochs().fold(header.minimum_epoch, Epoch::max);
+        header.minimum_epoch = update.iter_rollback_epochs().fold(header.minimum_epoch, Epoch::max);
         self.check_issued_epoch(header.minimum_epoch, context)?;
         let generation_max = self.get_epoch_limit(context).to_generation();
         let stripe_generations = update.get_stripes().iter().map(|stripe| stripe.id.generation);

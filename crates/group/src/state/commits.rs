@@ -57,7 +57,7 @@ impl GroupState {
         self.close_epoch(proposal);
         let (container, completed_below) = (part.update.get_container(), part.header.completed_below);
         self.intents.insert(id, Intent { coordinator, container, proposal, completed_below });
-        let write_fences = part.update.iterate_mutations().filter_map(|mutation| match mutation {
+        let write_fences = part.update.iter_mutations().filter_map(|mutation| match mutation {
             Mutation::RaiseWriteFence(fence) => Some(*fence),
             _ => None,
         });

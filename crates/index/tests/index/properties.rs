@@ -435,7 +435,7 @@ fn random_histories_match_the_model_and_leak_nothing() {
             simulation.aggregate_fully(Vec::new()),
             ContainerUsage { container: CONTAINER, ..Default::default() }
         );
-        assert_eq!(simulation.indexes[0].iterate_holder_lists().count(), 0);
+        assert_eq!(simulation.indexes[0].iter_holder_lists().count(), 0);
         rewritten_bytes += simulation.rewritten_bytes;
     }
     assert!(rewritten_bytes > 0);

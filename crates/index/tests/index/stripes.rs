@@ -30,7 +30,7 @@ fn stripes_are_counted_and_listed_by_holder() {
         driver.write(&[make_region(0, &[(index, 1)])]);
     }
     let is_degraded = |holders: &[ServerId]| holders.contains(&ServerId(4));
-    let lists = driver.index.iterate_holder_lists().filter(|(_, holders, _)| is_degraded(holders));
+    let lists = driver.index.iter_holder_lists().filter(|(_, holders, _)| is_degraded(holders));
     assert_eq!(lists.map(|(.., count)| count).collect::<Vec<_>>(), [10; 3]);
     let (mut sequences, mut cursor) = (Vec::new(), Some(StripeCursor::default()));
     while let Some(position) = cursor {

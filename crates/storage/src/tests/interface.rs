@@ -222,7 +222,7 @@ fn fragment_index_matches_a_map() {
         if step % 1000 == 0 {
             let expected =
                 model.iter().map(|(&number, &(generation, location))| (get_copy(number, generation.0), location));
-            assert!(index.iterate_copies(scope).eq(expected));
+            assert!(index.iter_copies(scope).eq(expected));
             assert_eq!(index.fragment_count, model.len() as u64);
         }
     }
