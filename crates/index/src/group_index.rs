@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use epochstore_protocol::{
-    CommitId, ContainerId, ContainerUsage, Epoch, Error, FragmentId, Mutation, Query, QueryResult, Result, Retention,
+    CommitId, ContainerId, ContainerUsage, Epoch, FragmentId, Mutation, Query, QueryResult, Result, Retention,
     ServerId, StripeId, StripeLocation,
 };
 
@@ -26,18 +26,12 @@ impl GroupIndex {
     /// Checks `update` against the current state. Call it in log order, directly before applying or holding `update`.
     ///
     /// Fails with `Fenced`, `ConditionFailed`, `NotFound` (a destroyed object), `StaleHandle`, `EpochReclaimed` (a
-    /// rollback) or `InvalidArgument`. It can be repeated for a held intent with [`Self::check_intent`].
+    /// rollback) or `InvalidArgument`.
     pub fn check_update(&self, update: &IndexUpdate, fence_token: Option<u64>) -> Result<()> {
         self.read_container(update.container, |container| {
             container.check_new_stripes(update)?;
             container.check_mutations(update, fence_token)
         })
-    }
-
-    /// Repeats the checks for the held intent `id`, so that a coordinator can evaluate conditions at its decision.
-    pub fn check_intent(&self, id: CommitId, fence_token: Option<u64>) -> Result<()> {
-        let update = self.get_intent(id).ok_or(Error::Aborted)?;
-        self.read_container(update.container, |container| container.check_mutations(update, fence_token))
     }
 
     /// Returns the intents whose outcome `update` depends on: those that may change a key that it requires, and those

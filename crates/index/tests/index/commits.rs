@@ -126,17 +126,14 @@ fn an_intent_retains_the_epochs_that_it_needs() {
     let region = make_region(0, &[(0, MIB)]);
     let [first, _] = [(); 2].map(|()| driver.write(std::slice::from_ref(&region)));
     let (id, proposal) = (make_commit_id(1), driver.commit(&make_metadata_update(Vec::new())));
-    driver.index.hold_intent(
-        id,
-        proposal,
-        make_metadata_update(vec![Mutation::Rollback { object: None, epoch: first }]),
-    );
+    let rollback = make_metadata_update(vec![Mutation::Rollback { object: None, epoch: first }]);
+    driver.index.hold_intent(id, proposal, rollback.clone());
     driver.last_epoch = make_epoch(9);
     driver.set_retention(driver.last_epoch, &[]);
     let step = driver.index.plan_retention(CONTAINER, &driver.retention, 16).unwrap();
     assert_eq!(driver.index.apply_retention(&step), []);
     assert_eq!(driver.index.plan_retention(CONTAINER, &driver.retention, 16), None);
-    assert_eq!(driver.index.check_intent(id, None), Ok(()));
+    assert_eq!(driver.index.check_update(&rollback, None), Ok(()));
     assert!(driver.find_extents(vec![region.clone()], Epoch(proposal.0 - 1)).is_ok());
 
     driver.index.commit_intent(id, make_epoch(5));
