@@ -108,6 +108,8 @@ pub struct ReplayOptions {
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, help_heading = TUNING_HEADING)]
     pub hedge_delay: Option<Duration>,
     /// Wait for a slow server instead of writing narrower stripes around it
+    // It keeps every stripe at full width, which saves 0.7% of the space. It is off because one slow disk then sets the
+    // checkpoint time. Turn it on to measure what avoidance gains; see journal/slow-members.md.
     #[arg(long, help_heading = TUNING_HEADING)]
     pub wait_for_slow_servers: bool,
 }
