@@ -48,9 +48,9 @@ def make_checkpoint_case(
     )
 
 
-def make_untidy_case(name: str, trace_arguments: str) -> Case:
+def make_irregular_case(name: str, trace_arguments: str) -> Case:
     rows = (Row(name, (0,)), Row(f"{name} restart", (1,), "read"))
-    return Case(rows, trace_arguments, trace_generator="make_untidy_trace.py")
+    return Case(rows, trace_arguments, trace_generator="make_irregular_trace.py")
 
 
 def make_target_case(name: str, target_count: int) -> Case:
@@ -98,11 +98,11 @@ CASES: dict[str, Case] = {
     "one-rank": make_checkpoint_case("one-rank", "--ranks 1", "--queue-depth 1024"),
     "targets-1": make_target_case("targets-1", 1),
     "targets-4": make_target_case("targets-4", 4),
-    "mixed-sizes": make_untidy_case("mixed-sizes", "--ranks 500 --min-piece 8 --max-piece 64MiB"),
-    "tiny-pieces": make_untidy_case("tiny-pieces", "--bytes 1GiB --min-piece 8 --max-piece 64KiB"),
-    "uneven-ranks": make_untidy_case("uneven-ranks", "--rank-skew 1"),
-    "many-arrays": make_untidy_case("many-arrays", "--arrays 5000"),
-    "hot-array": make_untidy_case("hot-array", "--arrays 1 --hot-bytes 64MiB"),
+    "mixed-sizes": make_irregular_case("mixed-sizes", "--ranks 500 --min-piece 8 --max-piece 64MiB"),
+    "tiny-pieces": make_irregular_case("tiny-pieces", "--bytes 1GiB --min-piece 8 --max-piece 64KiB"),
+    "uneven-ranks": make_irregular_case("uneven-ranks", "--rank-skew 1"),
+    "many-arrays": make_irregular_case("many-arrays", "--arrays 5000"),
+    "hot-array": make_irregular_case("hot-array", "--arrays 1 --hot-bytes 64MiB"),
     "servers-1000": make_checkpoint_case("servers-1000", cluster_arguments="--servers 1000"),
     "ranks-40000": make_checkpoint_case(
         "ranks-40000", "--ranks 40000 --max-piece 512KiB", cluster_arguments="--servers 512"

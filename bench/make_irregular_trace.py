@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write a checkpoint trace that is less tidy than the standard one to stdout. README.md describes the patterns."""
+"""Write a checkpoint trace with irregular pieces, ranks or arrays to stdout. README.md describes the patterns."""
 
 from __future__ import annotations
 
