@@ -53,7 +53,10 @@ I expected half the commits, and a faster snapshot. It saved 15% of them and no 
 | start of the pool | 4.0 (3.4-4.6) s | 20 s |
 | changes of the pool map during a checkpoint | none, in all 13 runs that counted them | none |
 
-The commits alone take about 1.9 s of the disk. They do not fall in proportion to the window, which suggests that many
+With 512 servers and 40,000 ranks (`bench/run_suite.py ranks-40000`, with the 5 ms wait), three runs gave 1.87 (1.78-2.14) GiB/s,
+63% of the limit, also a miss, with 17,500 commits and a snapshot of 75 to 90 ms.
+
+With 1,000 servers the commits alone take about 1.9 s of the disk. They do not fall in proportion to the window, which suggests that many
 carry only index records, at the end of the checkpoint; I did not count those separately. The processes also use 55 to 80
 CPU seconds, against 17 on 36 servers, largely in the kernel's flush path, in clearing their first huge pages, and in
 wakeups. All of this comes from sharing one disk and 32 cores. Ending batches at 2 MiB boundaries was not tried, because the

@@ -66,7 +66,16 @@ Three runs with all of the above. The read limit was 4.26 (4.18-4.34) GiB/s.
 
 Of a restart's 2.6 s, the bytes explain 1.9 s and the requests 0.3 s. The rest was not attributed.
 
-Two cases were measured once, before these changes, at a limit of 3.7 to 4.2 GiB/s. With two servers down, a restart reached
-1.70 GiB/s. The disk then reads 1.39 bytes per byte, mostly because the stripes without redundancy are rebuilt at once, which
-is deliberate. Unaligned 64 KiB pieces reached 0.44 GiB/s: each is 16 fragments of 4 KiB, and 115,000 reads per second is the
-disk's limit. Only larger fragments, from packing at write time, can change that.
+Three more runs, with a read limit of 4.43 (4.42-4.45) GiB/s. The "before" figures are single runs at a limit of 3.7 to 4.2,
+and the write path changed in between too.
+
+| case | before | GiB/s | share of the limit | device bytes per byte |
+|---|---|---|---|---|
+| two servers down | 1.70 | 2.45 (1.33-2.51) | 55%: **missed** (70%) | 1.19 (1.18-1.60) |
+| unaligned 64 KiB pieces | 0.44 | 0.82 (0.74-0.87) | 19%: **missed** | 1.72 |
+| 512 servers, 40,000 ranks | | 2.30 (1.42-2.62) | 52% | 1.10 (1.10-1.18) |
+
+With two servers down, the stripes without redundancy are rebuilt at once, which is deliberate and competes for the disk. The
+worst run of the first and the last row was the first on a new machine; it was not analysed. The 64 KiB case is limited by
+requests: each piece lies in many small fragments, only an eighth of the data is requested at any time, and the disk still gets
+256,000 reads. Larger fragments, from packing at write time, are the remedy.
