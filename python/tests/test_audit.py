@@ -164,6 +164,10 @@ def test_history_is_correct_and_every_alteration_is_detected() -> None:
         calls = load_calls(directory)
     assert list(map(str, find_violations(calls))) == []
     assert set(summarize_history(calls)["faults"]) == set(FAULTS)
+    # Reads take most of a check's time, and the alterations need only the final ones.
+    read_kinds = ("read", "get_value", "read_variable")
+    calls = [call for call in calls if call.kind not in read_kinds or call.client.startswith("final")]
+    assert find_violations(calls) == []
     for promise, alteration in ALTERATIONS:
         altered_calls = pickle.loads(pickle.dumps(calls))
         alteration(altered_calls)
