@@ -18,6 +18,8 @@ use crate::runtime::{ProcessLocal, block_on};
 const FORMAT_VERSION: u8 = 1;
 /// The unit of a range read. Each part costs an index entry. See `journal/python-binding.md`.
 const PART_BYTES: usize = 256 << 10;
+/// Upper bound of a blob's length, which also bounds what a stored header can make a reader allocate.
+const BLOB_BYTES_MAX: usize = 64 << 30;
 /// The akey of a part is its index, in 8 big-endian bytes.
 const HEADER_AKEY: &[u8] = b"header";
 /// Upper bound of the parts that a read requests before it knows the length.
@@ -74,6 +76,9 @@ impl NativeBlobStore {
             let (FORMAT_VERSION, length) = decode::<(u8, usize)>(&header.value)? else {
                 return Err(report_malformed("has an unknown format version"));
             };
+            if length > BLOB_BYTES_MAX {
+                return Err(report_malformed(&format!("claims {length} bytes, but the limit is {BLOB_BYTES_MAX}")));
+            }
             let range = bounds.resolve(length);
             let required_parts = find_parts(&range);
             if !required_parts.is_empty() && (required_parts.start < parts.start || required_parts.end > parts.end) {
@@ -100,6 +105,10 @@ impl NativeBlobStore {
     fn put(&self, key: &[u8], value: &Bound<'_, PyAny>, is_exclusive: bool) -> PyResult<()> {
         let bytes = share_bytes(value)?;
         block_on(value.py(), async || {
+            if bytes.len() > BLOB_BYTES_MAX {
+                let length = bytes.len();
+                return Err(Error::InvalidArgument(format!("a Zarr value of {length} bytes exceeds {BLOB_BYTES_MAX}")));
+            }
             let object: &Object = &self.0;
             let mut batch = object.get_container().begin_batch();
             if is_exclusive {
