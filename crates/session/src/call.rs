@@ -18,8 +18,6 @@ use crate::watchdog::SUSPECT_SILENCE;
 /// A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
 /// So a request other than a fragment transfer also fails after this many timeouts in total.
 const HELD_REQUEST_TIMEOUT_COUNT: u32 = 4;
-/// A pool service request moves to another contact after this many failed attempts.
-const CONTACT_ATTEMPT_COUNT_MAX: u32 = 8;
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);
@@ -121,10 +119,10 @@ impl Session {
         let request = Request::Pool(request);
         let mut retrier = Retrier::new(self, "a pool service request");
         let mut may_be_applied = false;
-        let mut attempt_count = 0u32;
+        let mut failed_contact = None;
         let error = loop {
             let map_version = self.shared.maps.get_version();
-            let contact = self.shared.maps.choose_contact(None);
+            let contact = self.shared.maps.choose_contact(failed_contact.as_deref());
             let reply = match &contact {
                 Some(address) => self.call_contact(address, &request).await,
                 None => Ok(Err(Error::Unavailable(format!("map_version={map_version} has no reachable server")))),
@@ -139,13 +137,8 @@ impl Session {
                 }
             };
             may_be_applied |= contact.is_some() && is_ambiguous(&error);
-            attempt_count += 1;
-            let is_disconnected = matches!(error, Error::Disconnected { .. });
-            if let Some(address) = &contact
-                && (is_disconnected || attempt_count.is_multiple_of(CONTACT_ATTEMPT_COUNT_MAX))
-            {
-                self.shared.maps.abandon_contact(address);
-            }
+            // A contact that is cut off from the pool service takes seconds to fail, so it gets no second attempt.
+            failed_contact = contact;
             if let Err(error) = retrier.back_off(map_version, error).await {
                 break error;
             }

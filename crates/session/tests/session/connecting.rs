@@ -55,6 +55,21 @@ async fn pool_requests_leave_a_paused_contact() {
 }
 
 #[tokio::test]
+async fn pool_requests_leave_an_isolated_contact_after_one_attempt() {
+    let pool = MockPool::start(7);
+    let pool_file = PoolFile { servers: pool.pool_file.servers[..2].to_vec(), ..pool.pool_file.clone() };
+    let mut refusal_counts = Vec::new();
+    let session = Session::connect(pool_file, SessionOptions::default()).await.unwrap();
+    // One of the two seeds is the contact.
+    for seed in [ServerId(0), ServerId(1)] {
+        pool.lock_state().isolated_contact = Some((seed, 0));
+        assert_eq!(session.call_pool(PoolRequest::ListContainers).await, Ok(PoolReply::Done));
+        refusal_counts.push(pool.lock_state().isolated_contact.unwrap().1);
+    }
+    assert_eq!(refusal_counts.iter().max(), Some(&1));
+}
+
+#[tokio::test]
 async fn a_server_session_waits_for_its_first_map_and_follows_later_ones() {
     let pool = MockPool::start(5);
     let (maps, receiver) = watch::channel(None);

@@ -51,6 +51,8 @@ pub struct PoolState {
     pub fence: Generation,
     /// Whether a report marks its server down.
     pub is_detection_enabled: bool,
+    /// A server that answers clients, but cannot reach the pool service, and the count of requests that it has refused.
+    pub isolated_contact: Option<(ServerId, u32)>,
     pub unreachable_reports: Vec<(ServerId, bool)>,
     pub bad_fragment_reports: Vec<FragmentId>,
     /// The servers that were killed or are paused.
@@ -104,6 +106,10 @@ impl PoolState {
             Request::ReportBadFragment { fragment, .. } => {
                 self.bad_fragment_reports.push(fragment);
                 Ok(Response::Done)
+            }
+            Request::Pool(_) if self.isolated_contact.is_some_and(|(isolated, _)| isolated == server) => {
+                self.isolated_contact.as_mut().unwrap().1 += 1;
+                Err(Error::Unavailable("the pool service has no leader".into()))
             }
             Request::Pool(request) => {
                 if let PoolRequest::ReportUnreachable { instance, is_refused } = request {
@@ -253,6 +259,7 @@ impl MockPool {
             commits: Vec::new(),
             fence: Generation(0),
             is_detection_enabled: true,
+            isolated_contact: None,
             unreachable_reports: Vec::new(),
             bad_fragment_reports: Vec::new(),
             failed_servers: BTreeSet::new(),
