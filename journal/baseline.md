@@ -17,3 +17,29 @@ commit that adds this file. All figures are from an otherwise idle 32-core virtu
 | server paused at 40% | 1 | 2.01 | | 1.41 + 2.02 |
 | one rank, queue depth 256 | 1 | 1.17 | | 0.83 + 3.14 |
 | 8,000 client processes | 1 | 1.51 | | 7.35 + 7.71 |
+
+## Commit `cb27f6e` against the baseline
+
+Case `healthy`, alternating on one otherwise idle virtual machine, with the newer `run_suite.py` for both binaries. Other
+cases ran between these runs. The disk's limit for new files fell steadily over the 11 minutes.
+
+| order | version | checkpoint GiB/s | limit | share | client + server CPU s/GiB | restart GiB/s | read limit |
+|---|---|---|---|---|---|---|---|
+| 1 | `12f6900` | 2.64 | 3.94 | 67% | 1.69 + 2.28 | 2.56 | 4.43 |
+| 2 | `cb27f6e` | 2.75 | 3.92 | 70% | 1.33 + 1.61 | 2.95 | 4.53 |
+| 3 | `12f6900` | 2.31 | 3.02 | 76% | 1.32 + 1.93 | 2.45 | 4.47 |
+| 4 | `cb27f6e` | 2.27 | 2.80 | 81% | 1.32 + 1.61 | 2.91 | 4.33 |
+| 5 | `12f6900` | 2.06 | 2.27 | 91% | 1.31 + 1.92 | 2.60 | 4.47 |
+| 6 | `cb27f6e` | 1.95 | 2.17 | 90% | 1.13 + 1.41 | 3.09 | 4.51 |
+
+The checkpoint rate did not change measurably (medians 2.31 and 2.27), as in an earlier comparison (2.73 and 2.66). The
+share follows the disk rather than the version: the slower the disk, the higher the share, so the 90% of the last run
+does not meet the target. Server CPU fell by 17% and the restart is 15% faster, both outside the baseline's range.
+
+Ceph ran last, so that its block files could not affect the runs above. It wrote the same trace at 0.87, 0.92 and
+1.03 GiB/s. **The earlier claim of five times Ceph was wrong for this machine**: it rested on the single run of 0.51 on
+another one. The ratio of the medians is 2.46, and that of the two adjacent runs is 2.2. We suspected that Ceph's 26 GB
+of files put the disk into its slow tier, but fio overwrote 9 GiB of those files at 3.9 GiB/s right after the replays.
+Why the earlier run was slower is unknown. Two biases remain: Ceph overwrites allocated blocks while a new pool
+allocates them (fio, after the files were deleted: 3.67 against 2.52 GiB/s), and the virtual CPUs waited for the host's
+for 139 s in total during the 189 s that included Ceph's runs, against at most 29 s in the other periods.
