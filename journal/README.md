@@ -67,5 +67,6 @@ current ones.
 
 - [simulator](simulator.md): deterministic simulation, model checks, and the protocol faults that they found.
 - [history-checker](history-checker.md): checking what real clients observe while real servers fail.
+- [independent-check](independent-check.md): every promise, a separately written checker, and what it found.
 - [file-damage](file-damage.md): damage to any file, full file systems, and fuzzing.
 - [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.

@@ -1,0 +1,118 @@
+# The independent check
+
+`epochstore check` and the simulator were written with knowledge of the implementation, so they can share its wrong
+assumptions. `audit/` was written from the documents and the public interfaces, without reading either of them.
+
+## The promises, and how each is checked
+
+Names in the last column are those under which `python -m audit` reports a violation.
+
+| promise | how | reported as |
+|---|---|---|
+| P1: an acknowledged write survives any two server failures | One array is never overwritten, and each of its writes is read at the end, as are all snapshots and checkpoints. Pairs of servers are killed, or return with empty, old or corrupt disks. | P2, P1 |
+| P1: acknowledged means durable, also if all servers lose power and two never return | SIGKILL keeps the page cache, so this needs the run on separate machines below. | P2 |
+| P2: a read at an epoch or snapshot is exactly the writes up to it, and is repeatable | Every received byte is compared with a model built from the returned epochs. A snapshot's epoch never changes. | P2 |
+| P3: a latest read, write or snapshot is ordered after earlier acknowledged writes | Epochs are compared with the start and end times of overlapping calls. | P3, I6 |
+| A write is atomic across chunks and groups, and applied at most once | 30% of the extents cross a chunk boundary, and a quarter of the writes have three extents. A write without a result needs one epoch that explains all reads. | I4, P2 |
+| No two writes share an epoch | directly | epoch |
+| Every error but `OutcomeUnknown` means that nothing changed | A refused write, snapshot or commit must never be visible. | P2, snapshot, commit |
+| `put_if` replaces only the expected version, and fails only if that has changed | from the order of each value's epochs | condition |
+| P4: a stale map is refused and retried | Every server fault, drain and reintegration changes the map under running clients. None may see an error, and the data must survive the later faults. Where a fragment lies is not visible from outside. | availability, P2 |
+| No error with two servers dead, paused or cut off, also one way, or with two more after rebuild | Any error outside a recorded outage is a violation, unless the history has its cause (a deleted snapshot, an old epoch, a newer job). So is a call that never returns, or a server that exits. | availability |
+| P5: beyond the redundancy calls fail loudly, and everything recovers when the servers return | Three servers to half the pool are killed for up to 40 s. Reads must be right, or raise one of three errors. | P2, availability |
+| P5: corruption is never returned | 20 random bytes are inverted in every segment file of two servers. | P2 |
+| P6: nobody waits for another client | A client is stopped for 6 s. No other call may be pending from 4 s before its resumption until after it. | P6 |
+| Aggregation keeps what snapshots and the history window need | The window is 2 s. `EpochReclaimed` is accepted only for an older epoch, or while a server's log shows pressure. | availability, P2 |
+| Servers rebuild and rejoin by themselves, and `wait` returns | After every fault, under load, within 120 s | availability |
+| A commit is atomic, and fails if a rank has unflushed puts | In 15% of the attempts a rank kills itself after a put, and the job commits anyway. | commit |
+| Variables are exact under any decomposition, with ordered overlaps, fill values, attributes and incremental bases | Two to four forked or unpickled ranks write three 3-D variables. Readers log digests of strided boxes. | contents |
+| Latest is the complete checkpoint that began last | Steps are random. Jobs are killed, and restart from one of the last two checkpoints. | restart |
+| A new job fences the earlier ones | A job is stopped, replaced and resumed. | fence |
+| Retention keeps the last N, pinned and open checkpoints, and no others | Listings are checked, and readers keep a checkpoint open for up to 6 s while newer ones displace it. | retention, availability |
+
+Not checked here:
+
+| promise | why |
+|---|---|
+| checkpoint time, scale, space overhead, bounded memory and index | These are measurements, not properties of a history. `bench/` has them. |
+| parity is never updated in place; fragments are immutable; frame limits | not observable through the interfaces |
+| a hung disk, a full pool, extension, fault domains, expiry of snapshots and credentials | The recorder has no such fault. The Rust suites test them. |
+| rollback, diff, array deletion, background commits, other element types, C, Fortran, Zarr, xarray, NetCDF | Their own tests cover them, mostly without faults. Rollback, diff and credentials were only tried by hand. |
+
+## Design
+
+A digest of each read would not do for byte arrays, because a killed client's write has no known epoch, and the checker
+must see where it is visible. Logging the bytes would take gigabytes. So each 8-byte cell holds the write's random tag
+XOR a hash of its position, and the log has the run-length encoding of the tags. That is lossless, also for writes that
+start inside a cell. Checkpoints have no undecided contents, so a digest suffices there.
+
+Partitions need to tell 20 servers apart on one loopback address. Each server runs under its own group id, and nftables
+matches `meta skgid`, in a network namespace that the recorder creates for itself.
+
+`test_audit.py` alters a recorded history in 19 ways, and requires the matching violation for each.
+
+## What it found
+
+| finding | cause | change |
+|---|---|---|
+| A read at an epoch 0.64 s old got `EpochReclaimed`, with a window of 2 s. | The host's file system was over 90% full, and pressure suspends the window by design. Three documents promised the window without that exception. | The documents name it. The checker now accepts the error only inside a period of pressure that a server logged. |
+| `list_checkpoints`, `begin_checkpoint` and Python's `read()` without a length could fail with `EpochReclaimed` (3 of 433 reads in a test with no window). | Followed from the first: each took an epoch from one latest request and used it in a second. A pool that is over 60% full has no window, so this would have ended real jobs. | All such sequences restart, as `get` already did. The test stops a reader between its requests, and failed in each of three runs without the changes. Its first version did not, because it gave the group of the attempt records nothing to aggregate. |
+| `wait` timed out after 120 s under load, and the same pool settled in 2 s without load. | Sampling a second run showed the lowest pending epoch jumping back by up to 86 s, again and again: overwrites and snapshot deletions create work on old epochs. `wait` needed an instant without such work in any group. The failing run itself was not sampled, and the host's load average was 170, so slow rewriting may have contributed. | Each group has to be seen without awaited work only once. |
+| A trace with CR line ends replayed nothing, and succeeded. | It was one header with further columns. | It is refused. The other 62 variants of a small trace were read correctly, or refused with the line and cause. |
+| P6 was reported once: a commit took 4.9 s, and ended 0.7 s after a stopped reader resumed. | Judged to be the host: single writes took up to 2.9 s then, a commit 12 s earlier took 4.5 s with nobody stopped, and the reader had no call in progress. | None. The limit stays at 4 s, so this check needs a host that is not overloaded. |
+
+Installing with `cargo install --git` and `pip install git+...`, the README's commands, the examples of `docs/python.md`
+that need no extra, and about 70 mostly invalid commands and calls showed nothing else. Arguments of a wrong Python type
+can raise `TypeError`, which is not an `epochstore.Error`.
+
+## Runs
+
+The host was shared, with load averages of 30 to 200.
+"All" is each of the 16 faults once. Every run that ended also read back all cold writes, snapshots and checkpoints.
+
+| code | servers, seed | faults | calls | result |
+|---|---|---|---|---|
+| before the changes above | 20, 1 | 9 of all | 67,800 | failed: `wait`, the history window and P6, as above |
+| the same | 8, 2; 6, 3; 6, 4; 10, 5 | 48 in total | 57,671 | no violation |
+| the same, on a less loaded host | 20, 1 | all | 87,438 | no violation |
+| `d46a38e` | 20, 1; 7, 9 | all; 9 outages and disk faults | 231,213 | Early `EpochReclaimed` errors were reported, because the log field for pressure had been renamed. No violation once the recorder read the new one. |
+| `d46a38e` | 18, 10 | 19 partitions, pauses and kills | 74,143 | Stopped to free disk space. 198 early `EpochReclaimed` errors could not be judged, because the servers' logs were deleted. Repeated below. |
+| `d46a38e` | 5, 8 | | | The pool rightly refused a drain, which needs six servers. Repeated below with six. |
+| `8baedf1` | 20, 1 | all | 90,588 | no violation |
+| `8baedf1` | 18, 10 | 25 partitions, pauses and kills | 103,637 | no violation, and no error for lack of servers |
+| `3c2b1b5` | 20, 1 | all | 104,516 | no violation in 7.7 GB and 724 checkpoints |
+| `3c2b1b5`, with `3x` | 6, 8 | all | 168,731 | no violation |
+
+`3c2b1b5` differs from `8baedf1` in how a client chooses its contact for the pool service.
+
+### On separate machines
+
+Twenty one-core virtual machines ran one server each, and a four-core one ran the clients, which were also killed and
+stopped every few seconds. A power loss discarded the unsynced writes. The faults were, in order:
+
+1. power loss of two servers, one of them the pool service's first leader;
+2. two servers cut off for 10 s, and then two others in one direction;
+3. power loss of all servers, of which two lost their disks and stayed down until the others had rebuilt;
+4. two servers cut off from the other servers, but not from the clients;
+5. another power loss of all servers;
+6. in the second run only: ten clocks set back by 2 minutes, and a power loss of two servers while 1% of the packets were
+   lost, 2% duplicated and 5% reordered.
+
+| code | calls | bytes compared | checkpoints | client faults | result |
+|---|---|---|---|---|---|
+| `6f3f00c` | 42,066 | 3.9 GB | 111 | 42 | no violation |
+| `8baedf1` | 52,821 | 5.0 GB | 146 | 54 | no violation |
+
+The 10 s after each total power loss were declared as outages. Only `connect` failed in them, four times and twice: with
+every server down it fails at once, while the calls of connected clients waited and succeeded. Between the faults, `wait`
+had 17 s. Once per run that was too short for aggregation under load, with no stripe degraded, and the next power loss came
+anyway.
+
+## Limits of the audit
+
+- The load is light: about 300 calls per second, and writes of at most 1 MiB per extent. It looks for wrong orderings, not
+  for faults that need thousands of clients.
+- It has not been run against the deliberate bugs of the `fault-injection` feature, only against altered histories.
+- With `--pool` it cannot read the servers' logs, so it reports early `EpochReclaimed` errors on a pool that is short of
+  space. It does not judge P6 there.
+- Check only a finished history. The files of a running one end at different times, which looks like wrong reads.
