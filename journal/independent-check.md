@@ -116,3 +116,10 @@ anyway.
 - With `--pool` it cannot read the servers' logs, so it reports early `EpochReclaimed` errors on a pool that is short of
   space. It does not judge P6 there.
 - Check only a finished history. The files of a running one end at different times, which looks like wrong reads.
+
+## Review of the one change to the checker
+
+Accepting an early `EpochReclaimed` under pressure changed the checker after a failure, so it had a separate, model-labelled
+review. It was accepted: the exception applies only to reads of unpinned epochs, only while a server logged a shortage
+between the epoch and the read, and never to a snapshot or to returned bytes. A run on a nearly full file system therefore
+does not check the history window.
