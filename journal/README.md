@@ -57,6 +57,7 @@ current ones.
 ## Interfaces
 
 - [array-api](array-api.md): default chunk shapes, array names and read retries.
+- [rollback-races](rollback-races.md): why a rollback cannot leave an array without a name.
 - [checkpoint-layer](checkpoint-layer.md): atomic checkpoints of named variables, fencing and retention.
 - [block-checkpoints](block-checkpoints.md): unaligned 3-D blocks, and the cost of the C interface.
 - [c-and-fortran](c-and-fortran.md): the choices behind those two bindings.

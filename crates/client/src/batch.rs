@@ -130,7 +130,7 @@ impl Batch<'_> {
     }
 
     fn build_operations(&self) -> Vec<WriteOperation> {
-        // Conditions come first, because only the coordinating group can evaluate them.
+        // Conditions come first, so that their group coordinates and no intent has to guard their keys.
         let conditions = self.conditions.iter().map(|(key, expected_epoch)| WriteOperation::Metadata {
             group: self.container.locate_dkey(key.object, &key.dkey),
             mutation: Mutation::Require { key: key.clone(), expected_epoch: *expected_epoch },

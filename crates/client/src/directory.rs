@@ -30,7 +30,7 @@ const RECORD_FORMAT_VERSION: u8 = 1;
 /// Upper bound of the arrays that one commit deletes.
 const DELETION_BATCH_COUNT_MAX: usize = 128;
 /// Upper bound of the (array, group) tombstones in one commit, which keeps it within a leader's size limit.
-pub(crate) const TOMBSTONE_COUNT_MAX: usize = 1 << 17;
+const TOMBSTONE_COUNT_MAX: usize = 1 << 17;
 
 /// The value of a name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,8 +209,7 @@ impl Container {
             // Bit 126 keeps the id apart from the directory's.
             let object = ObjectId(u128::from_le_bytes(draw_random_bytes()?) | RESERVED_OBJECT_MIN.0 | 1 << 126);
             let record = Arc::new(ArrayRecord { object, definition: definition.clone() });
-            let require_absence = Mutation::Require { key: build_name_key(name), expected_epoch: None };
-            let operations = vec![self.build_name_mutation(name, require_absence), record.build_put_operation(name)];
+            let operations = vec![self.build_name_condition(name, None), record.build_put_operation(name)];
             match self.commit_operations(operations).await {
                 Ok(epoch) => return Ok(Versioned { epoch, value: Versioned { epoch, value: record } }),
                 Err(Error::ConditionFailed(_) | Error::OutcomeUnknown(_)) if timer.wait_for_retry().await => {}
@@ -241,8 +240,7 @@ impl Container {
         let (mut existing_names, mut operations, mut destructions) = (Vec::new(), Vec::new(), Vec::new());
         for (&name, entry) in names.iter().zip(entries) {
             let Some(Versioned { epoch, value: record }) = entry else { continue };
-            let condition = Mutation::Require { key: build_name_key(name), expected_epoch: Some(epoch) };
-            operations.push(self.build_name_mutation(name, condition));
+            operations.push(self.build_name_condition(name, Some(epoch)));
             destructions.push(self.build_name_mutation(name, Mutation::PunchValue(build_name_key(name))));
             destructions.extend(self.build_destruction(&record));
             existing_names.push(name);
@@ -250,6 +248,11 @@ impl Container {
         operations.append(&mut destructions);
         let epoch = self.commit_operations(operations).await?;
         Ok(existing_names.into_iter().map(|name| (name, epoch)).collect())
+    }
+
+    /// Returns the condition that `name` was put at `expected_epoch`, or, for `None`, does not exist.
+    pub(crate) fn build_name_condition(&self, name: &str, expected_epoch: Option<Epoch>) -> WriteOperation {
+        self.build_name_mutation(name, Mutation::Require { key: build_name_key(name), expected_epoch })
     }
 
     fn build_name_mutation(&self, name: &str, mutation: Mutation) -> WriteOperation {

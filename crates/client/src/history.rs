@@ -1,10 +1,11 @@
 //! Rollback and diff. Both work on metadata alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use epochstore_protocol::{Change, Epoch, Error, Mutation, ObjectId, Query, QueryResult, Result, ValueKey};
 
-use crate::directory::{DIRECTORY_OBJECT, TOMBSTONE_COUNT_MAX, list_arrays};
+use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
 use crate::support::{reject_reply, validate_name};
 use crate::view::{View, retry_read};
 use crate::{Array, Container, ReadPosition, Selection, Versioned};
@@ -28,25 +29,11 @@ pub enum Difference {
 }
 
 impl Container {
-    /// Makes a snapshot's state the latest state again, in one atomic write. All snapshots stay as they are.
+    /// Makes a snapshot's state the latest state again, in one atomic write. All snapshots stay as they are. Writes
+    /// through the handles of arrays that the snapshot lacks then fail with [`Error::NotFound`].
     pub async fn roll_back(&self, snapshot: &str) -> Result<Epoch> {
         let epoch = self.get_snapshot(snapshot).await?.epoch;
-        let old_arrays = self.list_arrays("", &ReadPosition::Epoch(epoch)).await?.value;
-        let current_arrays = self.list_arrays("", &ReadPosition::Latest).await?.value;
-        let old_objects = index_by_object(&old_arrays);
-        // The rollback removes the names and data of newer arrays. Tombstones also make their open handles fail.
-        let newer_arrays = current_arrays.iter().filter(|array| !old_objects.contains_key(&array.get_object()));
-        let mut destructions = newer_arrays.flat_map(|array| self.build_destruction(array.get_record()));
-        let rollbacks = self.broadcast_mutation(Mutation::Rollback { object: None, epoch });
-        let mut take_tombstones = || Vec::from_iter(destructions.by_ref().take(TOMBSTONE_COUNT_MAX));
-        let mut commits = vec![rollbacks.chain(take_tombstones()).collect()];
-        commits.extend(std::iter::repeat_with(take_tombstones).take_while(|tombstones| !tombstones.is_empty()));
-        // Tombstones beyond one commit's limit follow in further commits, which change nothing that a name reaches.
-        let mut last_epoch = epoch;
-        for operations in commits {
-            last_epoch = self.commit_operations(operations).await?;
-        }
-        Ok(last_epoch)
+        self.commit_operations(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).collect()).await
     }
 
     /// Restores the named arrays as a snapshot has them, in one atomic write. An array that has since been deleted or
@@ -56,15 +43,33 @@ impl Container {
         names.iter().try_for_each(|name| validate_name("array", name))?;
         let epoch = self.get_snapshot(snapshot).await?.epoch;
         let old_entries = self.find_entries(&names, &ReadPosition::Epoch(epoch)).await?.value;
-        let current_entries = self.find_entries(&names, &ReadPosition::Latest).await?.value;
+        let old_records = names.iter().zip(old_entries).map(|(name, entry)| {
+            entry.map(|entry| entry.value).ok_or_else(|| self.report_missing_array(name, Some(epoch)))
+        });
+        let old_records = old_records.collect::<Result<Vec<_>>>()?;
+        let mut timer = self.get_pool().start_retry_timer();
+        loop {
+            match self.try_roll_back_arrays(epoch, &names, &old_records).await {
+                Err(Error::ConditionFailed(_)) if timer.wait_for_retry().await => {}
+                result => return result,
+            }
+        }
+    }
 
+    /// Gives `names` to `old_records` and destroys the arrays that have them now, unless a name changes meanwhile.
+    async fn try_roll_back_arrays(
+        &self,
+        epoch: Epoch,
+        names: &[&str],
+        old_records: &[Arc<ArrayRecord>],
+    ) -> Result<Epoch> {
+        let current_entries = self.find_entries(names, &ReadPosition::Latest).await?.value;
         let mut operations = Vec::new();
-        for ((name, old), current) in names.iter().zip(old_entries).zip(current_entries) {
-            let old = old.ok_or_else(|| self.report_missing_array(name, Some(epoch)))?.value;
+        for ((name, old), current) in names.iter().zip(old_records).zip(current_entries) {
+            operations.push(self.build_name_condition(name, current.as_ref().map(|entry| entry.epoch)));
             // Put even if unchanged, so that a concurrent deletion cannot leave the restored data without a name.
             operations.push(old.build_put_operation(name));
-            operations
-                .extend(self.build_array_mutations(&old, &Mutation::Rollback { object: Some(old.object), epoch }));
+            operations.extend(self.build_array_mutations(old, &Mutation::Rollback { object: Some(old.object), epoch }));
             if let Some(replacement) = current.map(|entry| entry.value).filter(|record| record.object != old.object) {
                 operations.extend(self.build_destruction(&replacement));
             }

@@ -31,7 +31,8 @@ pub fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
         )));
     };
     let (containers, intents) = decode(body)?;
-    let mut index = GroupIndex { containers, intents };
+    let mut index = GroupIndex { containers, intents, ..GroupIndex::default() };
+    index.guard_intents.extend(index.intents.iter().filter(|(_, intent)| intent.is_guard()).map(|(id, _)| *id));
     for intent in index.intents.values() {
         let container = index.containers.entry(intent.update.container).or_default();
         ensure_consistent(intent.slots.len() == intent.update.stripes.len(), "an intent has the wrong slot count")?;

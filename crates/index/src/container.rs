@@ -34,10 +34,12 @@ pub struct Container {
     pub punches: BTreeSet<(PunchScope, Epoch)>,
     /// The tombstones of objects that were destroyed above the horizon.
     pub destroyed_objects: BTreeMap<ObjectId, Epoch>,
-    /// The highest epoch that was removed from `destroyed_objects` by retention.
+    /// The highest epoch at which an array may have lost its name without an entry in `destroyed_objects`: that of a
+    /// tombstone which retention removed, or of a rollback of the container.
     pub dropped_tombstone_epoch: Epoch,
     pub write_fence: u64,
     pub last_epoch: Epoch,
+    /// The highest epoch of a [`Mutation::LegacyRollback`].
     pub last_rollback_epoch: Epoch,
     /// The readable epochs. Its pins are all below its horizon.
     pub retention: Retention,
@@ -87,7 +89,7 @@ impl Container {
                 regions.iter().try_for_each(|region| self.chunks.find_chunk(*object, region).map(drop))
             }
             Mutation::Require { key, expected_epoch } => self.check_condition(key, *expected_epoch),
-            Mutation::Rollback { epoch, .. } => self.check_readable(*epoch),
+            Mutation::Rollback { epoch, .. } | Mutation::LegacyRollback { epoch, .. } => self.check_readable(*epoch),
             _ => Ok(()),
         })
     }
@@ -170,7 +172,19 @@ impl Container {
             Mutation::DestroyObject(object) => self.destroy_object(*object, epoch),
             Mutation::Require { .. } => {}
             Mutation::RaiseWriteFence(token) => self.write_fence = self.write_fence.max(*token),
-            Mutation::Rollback { object, epoch: restored_epoch } => self.roll_back(*object, *restored_epoch, epoch),
+            Mutation::LegacyRollback { epoch: restored_epoch, .. }
+            | Mutation::Rollback { epoch: restored_epoch, .. }
+                if *restored_epoch >= epoch => {}
+            Mutation::LegacyRollback { object, epoch: restored_epoch } => {
+                self.roll_back(*object, *restored_epoch, epoch);
+                self.last_rollback_epoch = self.last_rollback_epoch.max(epoch);
+            }
+            Mutation::Rollback { object, epoch: restored_epoch } => {
+                self.roll_back(*object, *restored_epoch, epoch);
+                if object.is_none() {
+                    self.dropped_tombstone_epoch = self.dropped_tombstone_epoch.max(epoch);
+                }
+            }
         }
     }
 
@@ -187,7 +201,7 @@ impl Container {
 
     fn destroy_object(&mut self, object: ObjectId, epoch: Epoch) {
         self.punch_scope(PunchScope::Object(object), epoch);
-        // A rollback at a higher epoch may have restored the array.
+        // A legacy rollback at a higher epoch may have restored the array. Other rollbacks wait for this destruction.
         if epoch < self.last_rollback_epoch || self.destroyed_objects.contains_key(&object) {
             return;
         }
@@ -201,14 +215,10 @@ impl Container {
 
     /// Punches the scope at `epoch`, then writes again at `epoch` what was visible at `restored_epoch`.
     fn roll_back(&mut self, object: Option<ObjectId>, restored_epoch: Epoch, epoch: Epoch) {
-        if restored_epoch >= epoch {
-            return;
-        }
         let scope = object.map_or(PunchScope::Container, PunchScope::Object);
         self.punch_scope(scope.clone(), epoch);
         self.restore_chunks(object, restored_epoch, epoch);
         self.restore_values(&scope, restored_epoch, epoch);
-        self.last_rollback_epoch = self.last_rollback_epoch.max(epoch);
         self.destroyed_objects.retain(|&destroyed, &mut at| {
             let is_restored = object.is_none_or(|object| object == destroyed) && restored_epoch < at && at <= epoch;
             if is_restored {

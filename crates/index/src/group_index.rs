@@ -1,6 +1,6 @@
 //! The public interface: all containers of one group, and the intents that are pending on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_protocol::{
     CommitId, ContainerId, ContainerUsage, Epoch, FragmentId, Mutation, Query, QueryResult, Result, Retention,
@@ -19,6 +19,8 @@ use crate::{IndexUpdate, Relocation, RetentionStep, RewritePlan, StripeCursor, S
 pub struct GroupIndex {
     pub(crate) containers: BTreeMap<ContainerId, Container>,
     pub(crate) intents: BTreeMap<CommitId, Intent>,
+    /// The intents for which [`Intent::is_guard`] holds. There is rarely one, so most commits examine no intent.
+    pub(crate) guard_intents: BTreeSet<CommitId>,
 }
 
 /// Commits and intents.
@@ -34,14 +36,21 @@ impl GroupIndex {
         })
     }
 
-    /// Returns the intents whose outcome `update` depends on: those that may change a key that it requires, and those
-    /// that may commit at or below an epoch that it restores. If `update` is held, the result can include its own id.
+    /// Returns the intents whose outcome `update` depends on: those that may change a key that it requires, or require
+    /// a key that it changes; those that may commit at or below an epoch that it restores; and those that a rollback
+    /// must be applied in epoch order with. If `update` is held, the result can include its own id.
     pub fn find_blocking_intents(&self, update: &IndexUpdate) -> Vec<CommitId> {
-        let mut ids = Vec::new();
+        let mut ids: Vec<_> =
+            self.guard_intents.iter().filter(|id| self.intents[id].blocks_update(update)).copied().collect();
         for mutation in update.iter_mutations() {
             let (scope, epoch) = match mutation {
                 Mutation::Require { key, .. } => (QueryScope::Keys([key].into()), Epoch::MAX),
-                Mutation::Rollback { epoch, .. } => (QueryScope::Container, *epoch),
+                Mutation::LegacyRollback { epoch, .. } => (QueryScope::Container, *epoch),
+                Mutation::Rollback { object, epoch } => {
+                    let intents = self.intents.iter().filter(|(_, intent)| intent.update.container == update.container);
+                    ids.extend(intents.filter(|(_, intent)| intent.destroys_object(*object)).map(|(id, _)| *id));
+                    (QueryScope::Container, *epoch)
+                }
                 _ => continue,
             };
             ids.extend(self.find_intents(update.container, &scope, epoch));
@@ -64,10 +73,11 @@ impl GroupIndex {
     /// Until then its stripes are referenced and can be relocated, the container's horizon stays below `proposal`, and
     /// the epochs that it restores stay readable.
     pub fn hold_intent(&mut self, id: CommitId, proposal: Epoch, update: IndexUpdate) {
-        self.intents.entry(id).or_insert_with(|| {
+        let intent = self.intents.entry(id).or_insert_with(|| {
             let slots = self.containers.entry(update.container).or_default().hold_stripes(&update);
             Intent { proposal, update, slots }
         });
+        self.guard_intents.extend(intent.is_guard().then_some(id));
     }
 
     /// Applies the intent `id` at `epoch`, which may be below epochs that are already applied. Ignores an unknown id.
@@ -88,6 +98,7 @@ impl GroupIndex {
     /// Removes a container with its intents, and returns all its stripes.
     pub fn delete_container(&mut self, container: ContainerId) -> Vec<StripeLocation> {
         self.intents.retain(|_, intent| intent.update.container != container);
+        self.guard_intents.retain(|id| self.intents.contains_key(id));
         self.containers.remove(&container).map_or_else(Vec::new, |container| container.stripes.list_locations())
     }
 }
@@ -243,6 +254,7 @@ impl GroupIndex {
 
     fn resolve_intent(&mut self, id: CommitId, epoch: Option<Epoch>) -> Vec<StripeLocation> {
         let Some(intent) = self.intents.remove(&id) else { return Vec::new() };
+        self.guard_intents.remove(&id);
         let container = self.containers.entry(intent.update.container).or_default();
         if let Some(epoch) = epoch {
             container.apply_writes(&intent.update, &intent.slots, epoch);

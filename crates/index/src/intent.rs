@@ -16,6 +16,39 @@ pub struct Intent {
     pub slots: Vec<Option<u32>>,
 }
 
+impl Intent {
+    /// Returns whether [`Self::blocks_update`] holds for any update.
+    pub fn is_guard(&self) -> bool {
+        let is_guard = |mutation: &Mutation| matches!(mutation, Mutation::Require { .. } | Mutation::Rollback { .. });
+        self.update.iter_mutations().any(is_guard)
+    }
+
+    /// Returns whether `update` must wait for this intent's epoch, which may turn out to be above or below its own.
+    pub fn blocks_update(&self, update: &IndexUpdate) -> bool {
+        let is_blocking = |held: &Mutation| match held {
+            Mutation::Require { key, .. } => {
+                let scope = QueryScope::Keys([key].into());
+                update.iter_mutations().any(|mutation| scope.overlaps(mutation))
+            }
+            Mutation::Rollback { object, .. } => update.iter_mutations().any(|mutation| match mutation {
+                Mutation::DestroyObject(destroyed) => object.is_none_or(|object| object == *destroyed),
+                // The rollback may remove the array's name.
+                Mutation::WriteExtents { .. } => object.is_none(),
+                _ => false,
+            }),
+            _ => false,
+        };
+        self.update.container == update.container && self.update.iter_mutations().any(is_blocking)
+    }
+
+    /// Returns whether this intent destroys `object`, or any object for `None`.
+    pub fn destroys_object(&self, object: Option<ObjectId>) -> bool {
+        self.update.iter_mutations().any(|mutation| {
+            matches!(mutation, Mutation::DestroyObject(destroyed) if object.is_none_or(|object| object == *destroyed))
+        })
+    }
+}
+
 /// A superset of what a query reads.
 pub enum QueryScope<'a> {
     Container,
@@ -56,8 +89,9 @@ impl<'a> QueryScope<'a> {
             Mutation::PunchDkey { object, dkey } => self.overlaps_dkey(*object, dkey),
             Mutation::PunchObject(object)
             | Mutation::DestroyObject(object)
+            | Mutation::LegacyRollback { object: Some(object), .. }
             | Mutation::Rollback { object: Some(object), .. } => self.overlaps_object(*object),
-            Mutation::Rollback { object: None, .. } => true,
+            Mutation::Rollback { object: None, .. } | Mutation::LegacyRollback { object: None, .. } => true,
             Mutation::Require { .. } | Mutation::RaiseWriteFence(_) => false,
         }
     }

@@ -45,11 +45,6 @@ impl IndexUpdate {
         self.writes.len() as u32
     }
 
-    /// Returns whether the update contains a [`Mutation::Require`].
-    pub fn has_condition(&self) -> bool {
-        self.iter_mutations().any(|mutation| matches!(mutation, Mutation::Require { .. }))
-    }
-
     /// Returns the mutations of all writes, in order.
     pub fn iter_mutations(&self) -> impl Iterator<Item = &Mutation> {
         self.writes.iter().flatten()
@@ -58,7 +53,7 @@ impl IndexUpdate {
     /// Returns the epochs that the update's rollbacks restore.
     pub fn iter_rollback_epochs(&self) -> impl Iterator<Item = Epoch> {
         self.iter_mutations().filter_map(|mutation| match mutation {
-            Mutation::Rollback { epoch, .. } => Some(*epoch),
+            Mutation::Rollback { epoch, .. } | Mutation::LegacyRollback { epoch, .. } => Some(*epoch),
             _ => None,
         })
     }
@@ -154,6 +149,7 @@ impl Validator {
             Mutation::PunchObject(_)
             | Mutation::DestroyObject(_)
             | Mutation::RaiseWriteFence(_)
+            | Mutation::LegacyRollback { .. }
             | Mutation::Rollback { .. } => Ok(()),
         }
     }

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use crate::{Error, Result};
 
 /// Version of frames and messages. Peers compare it in the handshake.
-pub const WIRE_FORMAT_VERSION: u16 = 1;
+pub const WIRE_FORMAT_VERSION: u16 = 2;
 /// Version of everything in a target directory.
 pub const DISK_FORMAT_VERSION: u16 = 1;
 

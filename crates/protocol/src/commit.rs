@@ -119,7 +119,7 @@ pub enum Mutation {
     /// Punches an array's object and refuses later extents for it with `Error::NotFound`.
     DestroyObject(ObjectId),
     /// Refuses the whole commit with `Error::ConditionFailed` unless the key's latest value has the expected epoch.
-    /// Allowed only in the first part of a commit.
+    /// While a participant holds it in an intent, no other commit can change the key.
     Require {
         /// The key.
         key: ValueKey,
@@ -128,7 +128,16 @@ pub enum Mutation {
     },
     /// Refuses later commits to this container whose `fence_token` is below this token.
     RaiseWriteFence(u64),
-    /// Makes the state at a pinned epoch the latest state again, without copying data.
+    /// [`Mutation::Rollback`] as stored logs of earlier releases have it, which must replay with the same results. It
+    /// neither invalidates array handles nor blocks other commits.
+    LegacyRollback {
+        /// One object, or the whole container.
+        object: Option<ObjectId>,
+        /// The epoch to restore.
+        epoch: Epoch,
+    },
+    /// Makes the state at a pinned epoch the latest state again, without copying data. After a rollback of the whole
+    /// container, extents with an earlier `validated_epoch` get `Error::StaleHandle`.
     Rollback {
         /// One object, or the whole container.
         object: Option<ObjectId>,

@@ -5,6 +5,7 @@ mod api;
 pub mod common;
 mod model;
 mod replay;
+mod rollback;
 
 use epochstore_local_cluster::TemporaryCluster;
 

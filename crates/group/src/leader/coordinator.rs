@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Result, ServerInstance,
+    CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Mutation, Result, ServerInstance,
 };
 
 use super::commits::iter_receipts;
@@ -100,7 +100,7 @@ impl Leader {
         token: u64,
         header: CommitHeader,
         container: ContainerId,
-        own_part: CommitPart,
+        mut own_part: CommitPart,
         other_parts: Vec<CommitPart>,
         context: &mut Context,
     ) -> Result<()> {
@@ -122,6 +122,7 @@ impl Leader {
             let reason = format!("{PREPARATION_COUNT_MAX} cross-group commits are waiting for votes");
             return Err(Error::GroupNotReady { group: self.group, reason });
         }
+        add_handle_check(&mut own_part, &awaited_parts);
         let own_receipts = iter_receipts(&own_part).copied().collect();
         let own_part = self.build_logged_part(header, container, own_part, context)?;
         self.coordinator.last_attempt += 1;
@@ -311,4 +312,23 @@ pub(super) fn describe_groups<'a>(groups: impl Iterator<Item = &'a GroupId>, con
         None => format!("group {group}"),
     };
     groups.take(NAMED_GROUP_COUNT_MAX).map(describe).collect::<Vec<_>>().join(", ")
+}
+
+/// Makes the coordinator check the oldest array handle of the commit, by a write of no extents.
+///
+/// A participant's check does not suffice, because the commit can get an epoch above a rollback that the participant
+/// prepares later. The coordinator checks when it assigns the epoch.
+fn add_handle_check(own_part: &mut CommitPart, other_parts: &BTreeMap<GroupId, CommitPart>) {
+    let find_oldest_handle = |part: &CommitPart| {
+        let handles = part.writes.iter().flatten().filter_map(|mutation| match mutation {
+            Mutation::WriteExtents { object, validated_epoch, .. } => Some((*validated_epoch, *object)),
+            _ => None,
+        });
+        handles.min()
+    };
+    if let Some((validated_epoch, object)) = other_parts.values().filter_map(find_oldest_handle).min()
+        && find_oldest_handle(own_part).is_none_or(|(own_epoch, _)| own_epoch > validated_epoch)
+    {
+        own_part.writes[0].push(Mutation::WriteExtents { object, validated_epoch, extents: Vec::new() });
+    }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochstore_protocol::{CommitId, CommitPart, ContainerId, Epoch, Error, GroupId};
+use epochstore_protocol::{CommitId, CommitPart, ContainerId, Epoch, GroupId};
 
 use super::coordinator::describe_groups;
 use super::reads::Read;
@@ -77,11 +77,10 @@ impl Leader {
     ) {
         let id = header.id;
         let error = match self.build_logged_part(header, container, part, context) {
-            Ok(part) if !part.update.has_condition() => {
+            Ok(part) => {
                 let waiter = Waiter::Vote { coordinator, attempt, id };
                 return self.append_entry(Entry::Prepare { part, coordinator }, waiter, context);
             }
-            Ok(_) => Error::InvalidArgument(format!("commit {id} has a condition outside its first part")),
             Err(error) => error,
         };
         let vote = TransactionMessage::Vote { attempt, id, proposal: Err(error) };

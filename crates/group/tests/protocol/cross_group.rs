@@ -160,3 +160,19 @@ fn a_message_that_is_lost_just_after_a_map_change_is_repeated_early() {
     cluster.wait_for_reply(token).unwrap();
     assert!((100..250).contains(&(cluster.now - start).as_millis()), "{:?}", cluster.now - start);
 }
+
+#[test]
+fn a_write_that_was_prepared_before_a_container_rollback_cannot_commit_above_it() {
+    let mut cluster = Cluster::start(1);
+    let epoch = cluster.write(&[FIRST, SECOND], 1).0;
+    // Only a participant writes to the array.
+    let mut commit = cluster.build_commit(&[FIRST, SECOND, THIRD], 2);
+    let write = Mutation::WriteExtents { object: KEY.object, validated_epoch: epoch, extents: Vec::new() };
+    commit.parts[1].writes[0].push(write);
+    invalidate_receipt(&mut commit, 0);
+    assert!(matches!(cluster.commit(&commit), Err(Error::StaleMap { .. })));
+    let mut rollback = cluster.build_metadata_commit(&[FIRST, SECOND], &Mutation::Rollback { object: None, epoch });
+    let minimum_epoch = retry_commit(&mut cluster, &mut rollback).unwrap();
+    assert!(cluster.get_view(SECOND).unwrap().index.get_intent(commit.id).is_some());
+    assert_eq!(retry_commit(&mut cluster, &mut commit), Err(Error::StaleHandle { minimum_epoch }));
+}

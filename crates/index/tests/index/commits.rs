@@ -97,10 +97,17 @@ fn a_destroyed_object_refuses_extents_until_a_rollback_restores_it() {
     let destroy_epoch = driver.commit(&make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]));
     assert!(matches!(driver.index.check_update(&write, None), Err(Error::NotFound(_))));
 
-    let mut restored = driver.clone();
-    restored.commit(&make_metadata_update(vec![Mutation::Rollback { object: None, epoch: pin }]));
-    restored.aggregate(&[]);
-    assert_eq!((restored.index.check_update(&write, None), restored.get_usage().live_bytes), (Ok(()), 20));
+    let check_restored = |rollback| {
+        let mut restored = driver.clone();
+        let epoch = restored.commit(&make_metadata_update(vec![rollback]));
+        restored.aggregate(&[]);
+        assert_eq!(restored.get_usage().live_bytes, 20);
+        (epoch, restored.index.check_update(&write, None))
+    };
+    assert_eq!(check_restored(Mutation::Rollback { object: Some(OBJECT), epoch: pin }).1, Ok(()));
+    assert_eq!(check_restored(Mutation::LegacyRollback { object: None, epoch: pin }).1, Ok(()));
+    let (minimum_epoch, result) = check_restored(Mutation::Rollback { object: None, epoch: pin });
+    assert_eq!(result, Err(Error::StaleHandle { minimum_epoch }));
 
     driver.aggregate(&[]);
     assert_eq!(driver.index.check_update(&write, None), Err(Error::StaleHandle { minimum_epoch: destroy_epoch }));
@@ -181,4 +188,40 @@ fn only_intents_that_can_change_a_result_overlap() {
     ] {
         assert_eq!(driver.index.find_blocking_intents(&make_metadata_update(vec![mutation])) == [id], is_blocked);
     }
+}
+
+#[test]
+fn conditions_rollbacks_and_destructions_block_the_updates_that_depend_on_their_order() {
+    let roll_back = |object| Mutation::Rollback { object, epoch: make_epoch(1) };
+    let require = Mutation::Require { key: make_key("k"), expected_epoch: None };
+    let (destroy, write) = (Mutation::DestroyObject(OBJECT), make_small_write(1).writes[0][0].clone());
+    let legacy_rollback = Mutation::LegacyRollback { object: None, epoch: make_epoch(1) };
+    for (held, mutation, is_blocked) in [
+        (require.clone(), make_put(make_key("k"), 1), true),
+        (require, make_put(make_key("other"), 1), false),
+        (roll_back(None), write.clone(), true),
+        (roll_back(Some(OBJECT)), write.clone(), false),
+        (roll_back(Some(OBJECT)), destroy.clone(), true),
+        (roll_back(Some(ObjectId(8))), destroy.clone(), false),
+        (destroy.clone(), roll_back(None), true),
+        (destroy.clone(), roll_back(Some(ObjectId(8))), false),
+        (legacy_rollback.clone(), write, false),
+        (destroy, legacy_rollback, false),
+    ] {
+        let (mut index, id) = (Driver::default().index, make_commit_id(1));
+        index.hold_intent(id, make_epoch(5), make_metadata_update(vec![held.clone()]));
+        let update = make_update(CommitPart { writes: vec![vec![mutation]], ..make_small_write(1) });
+        let mut index = epochstore_index::GroupIndex::decode(&index.encode()).unwrap();
+        assert_eq!(index.find_blocking_intents(&update) == [id], is_blocked, "{held:?} and {update:?}");
+        index.abort_intent(id);
+        assert_eq!(index.find_blocking_intents(&update), []);
+    }
+}
+
+#[test]
+fn a_late_destruction_leaves_its_tombstone_after_the_rollback_of_another_object() {
+    let mut driver = Driver { last_epoch: make_epoch(9), ..Driver::default() };
+    driver.commit(&make_metadata_update(vec![Mutation::Rollback { object: Some(ObjectId(8)), epoch: make_epoch(1) }]));
+    driver.index.apply_update(&make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]), make_epoch(5));
+    assert!(matches!(driver.index.check_update(&make_update(make_small_write(1)), None), Err(Error::NotFound(_))));
 }

@@ -290,7 +290,7 @@ impl Simulation {
                     }
                     Extent::new(CONTAINER, object, region, stripe, offset)
                 });
-                Mutation::WriteExtents { object, validated_epoch: Epoch::ZERO, extents: extents.into() }
+                Mutation::WriteExtents { object, validated_epoch: self.last_epoch, extents: extents.into() }
             }
         }
     }

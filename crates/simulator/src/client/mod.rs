@@ -114,12 +114,13 @@ impl Client {
         self.read_regions(&self.draw_regions(groups), epoch).await.map(drop)
     }
 
-    /// Replaces a value if it has not changed since it was read, together with other updates.
-    async fn write_conditionally(&self, groups: Vec<GroupId>) -> Result<()> {
+    /// Replaces a value if it has not changed since it was read, together with other updates. Any group coordinates.
+    async fn write_conditionally(&self, mut groups: Vec<GroupId>) -> Result<()> {
         let region = Item { group: groups[0], kind: ItemKind::Value }.get_whole_region();
         let read = self.read_regions(std::slice::from_ref(&region), None).await?.remove(0);
         let mut updates = vec![Update::Require(region.item, read.contents, read.version), Update::Put(region)];
         updates.extend(self.draw_updates(&groups[1..]));
+        groups.shuffle(&mut self.world.get_cluster().rng);
         self.write_batch(vec![updates], groups, None).await
     }
 
