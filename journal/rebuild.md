@@ -57,6 +57,28 @@ checksums and coding. So the three checksum passes over each source byte (fetch,
 64 KiB case made 52,000 reads per second of one 4 KiB fragment each, and a client's restart of the same data made
 71,000. That suggests a limit on read operations, which merging reads of adjacent fragments would lift; it was not tried.
 
+## Closing the gap to the disk
+
+`bench/measure_pool.py`: 4.2 GiB read and 0.26 GiB written, which take 1.05 s at 4.4 GiB/s. Sampling the disk's counters every
+millisecond showed three losses. The machine was shared with builds, so the counts are more reliable than the seconds.
+
+| variant, cumulative | seconds | device reads | flushes |
+|---|---|---|---|
+| before | 1.83 | 47,000 | 2,558 |
+| client activity expires by its own timestamp; one relocation entry in flight per group | 1.61 | 46,800 | 1,593 |
+| relocations wait 100 ms to share an entry | 1.92, 1.49 | 46,700, 45,400 | 1,213, 1,194 |
+| 128 MiB and 256 stripes in flight, instead of 64 and 64 | 1.50, 1.44 | 36,800, 36,200 | 1,142, 974 |
+| also merging across 48 KiB instead of 32 (not kept) | 1.53, 1.71 | 34,500, 34,800 | 1,062, 1,102 |
+
+- **The disk was half idle for the first 0.3 s.** I first blamed the spread of the new map. In fact a client request only set
+  a flag, which the next background operation turned into 300 ms of yielding, however old the request was.
+- **Logging stalled the reads.** With four entries in flight the pipeline did not poll its repairs, and nearly every stripe had
+  its own entry, each a flush on four replicas. Repairs and logging now run side by side.
+- **A shallow device queue costs flushes.** With 2 reads in flight per server instead of 64, stores committed sooner and in
+  smaller groups: 5,904 flushes and 1.92 s.
+
+The scan is in commit order already, so sorting it by location was not needed.
+
 ## Wrong guesses
 
 - Comparing only the reachability and incarnation of a group's servers seemed enough to detect a change. But a server

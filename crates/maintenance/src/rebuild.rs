@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use epochstore_group::{MaintenanceCommand, Relocation};
 use epochstore_protocol::{ContainerId, Error, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeLocation, StripeScope};
-use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::context::Context;
@@ -28,9 +28,11 @@ use crate::verify::{check_reports, verify_holders};
 /// this time costs no copying.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Upper bound of one group's stripes in flight. The throttle bounds their bytes.
-const CONCURRENT_STRIPE_COUNT_MAX: usize = 64;
-/// Upper bound of one group's relocation entries in flight. Relocations that finish meanwhile share the next entry.
-const CONCURRENT_PROPOSAL_COUNT_MAX: usize = 4;
+const CONCURRENT_STRIPE_COUNT_MAX: usize = 256;
+/// Upper bound of the stripes whose relocations share a log entry.
+const BATCH_STRIPE_COUNT_MAX: usize = 256;
+/// How long a relocation waits for others to share its log entry, which costs a flush on every index replica.
+const BATCH_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A pass ends after this many failed stripes, because their cause is then probably common to all.
 const PASS_FAILURE_COUNT_MAX: usize = 1024;
 
@@ -183,17 +185,27 @@ impl<'a> Rebuild<'a> {
             })
             .buffer_unordered(CONCURRENT_STRIPE_COUNT_MAX)
             .filter_map(|result| future::ready(result.transpose()));
-        let mut errors = pin!(
-            repairs
-                .ready_chunks(CONCURRENT_STRIPE_COUNT_MAX)
-                .map(|batch| self.log_repairs(batch))
-                .buffer_unordered(CONCURRENT_PROPOSAL_COUNT_MAX)
-                .flat_map(stream::iter)
-                .take(PASS_FAILURE_COUNT_MAX)
-        );
-        let mut outcome = Ok(());
-        while let Some(error) = errors.next().await {
-            outcome = outcome.and(Err(error));
+        let (sender, mut receiver) = mpsc::channel(BATCH_STRIPE_COUNT_MAX);
+        let store_all = async move {
+            let mut repairs = pin!(repairs);
+            while let Some(repair) = repairs.next().await
+                && sender.send(repair).await.is_ok()
+            {}
+            drop(sender);
+        };
+        let (mut outcome, mut failure_count) = (Ok(()), 0);
+        let log_all = async {
+            while failure_count < PASS_FAILURE_COUNT_MAX
+                && let Some(batch) = receive_batch(&mut receiver).await
+            {
+                let errors = self.log_repairs(batch).await;
+                failure_count += errors.len();
+                outcome = outcome.clone().and(errors.into_iter().next().map_or(Ok(()), Err));
+            }
+        };
+        tokio::select! {
+            () = store_all.then(|()| future::pending()) => {}
+            () = log_all => {}
         }
         outcome
     }
@@ -248,5 +260,38 @@ impl<'a> Rebuild<'a> {
             return Ok(());
         }
         self.context.log_command(self.group.id, MaintenanceCommand::Relocate { container, relocations }).await
+    }
+}
+
+/// Returns the items that arrive within [`BATCH_DELAY_MAX`] of the next one, or `None` if the channel has ended.
+async fn receive_batch<T>(receiver: &mut mpsc::Receiver<T>) -> Option<Vec<T>> {
+    let mut batch = vec![receiver.recv().await?];
+    let deadline = Instant::now() + BATCH_DELAY_MAX;
+    while batch.len() < BATCH_STRIPE_COUNT_MAX
+        && let Ok(Some(item)) = timeout_at(deadline, receiver.recv()).await
+    {
+        batch.push(item);
+    }
+    Some(batch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_ends_when_it_is_full_or_due_or_the_channel_ends() {
+        let (sender, mut receiver) = mpsc::channel(2 * BATCH_STRIPE_COUNT_MAX);
+        (0..=BATCH_STRIPE_COUNT_MAX).for_each(|item| sender.try_send(item).unwrap());
+        let start_time = Instant::now();
+        assert_eq!(receive_batch(&mut receiver).await.unwrap().len(), BATCH_STRIPE_COUNT_MAX);
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
+        assert_eq!(receive_batch(&mut receiver).await, Some(vec![BATCH_STRIPE_COUNT_MAX]));
+        assert_eq!(start_time.elapsed(), BATCH_DELAY_MAX);
+        sender.try_send(7).unwrap();
+        drop(sender);
+        assert_eq!(receive_batch(&mut receiver).await, Some(vec![7]));
+        assert_eq!(receive_batch(&mut receiver).await, None);
+        assert_eq!(start_time.elapsed(), BATCH_DELAY_MAX);
     }
 }

@@ -5,7 +5,7 @@
 //! makes the pauses long, without any configured rate. No operation waits longer than [`ADMISSION_DELAY_MAX`] for its
 //! turn once it is first in line, so background work never starves.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 /// Upper bound of the bytes in flight, per target. Holders merge more of the reads if more are queued.
-const TARGET_BYTES_MAX: usize = 64 << 20;
+const TARGET_BYTES_MAX: usize = 128 << 20;
 /// How long after its last request a client counts as active.
 const CLIENT_ACTIVITY_WINDOW: Duration = Duration::from_millis(300);
 const ADMISSION_DELAY_MAX: Duration = Duration::from_secs(1);
@@ -46,7 +46,6 @@ impl WorkClass {
 
 #[derive(Default)]
 struct State {
-    client_activity_end: Option<Instant>,
     pause_end: Option<Instant>,
     running_count: usize,
     /// Count of critical operations that are waiting or running.
@@ -54,7 +53,9 @@ struct State {
 }
 
 pub(crate) struct Throttle {
-    has_client_request: AtomicBool,
+    origin: Instant,
+    /// Until when clients count as active, in milliseconds since `origin`.
+    client_activity_end: AtomicU64,
     state: Mutex<State>,
     /// First-in, first-out queues, so that only one operation of each polls.
     critical_queue: tokio::sync::Mutex<()>,
@@ -75,7 +76,8 @@ impl Throttle {
     pub fn new(target_count: usize) -> Self {
         let memory_bytes = TARGET_BYTES_MAX * target_count.max(1);
         Self {
-            has_client_request: AtomicBool::new(false),
+            origin: Instant::now(),
+            client_activity_end: AtomicU64::new(0),
             state: Mutex::default(),
             critical_queue: tokio::sync::Mutex::new(()),
             normal_queue: tokio::sync::Mutex::new(()),
@@ -84,10 +86,11 @@ impl Throttle {
         }
     }
 
-    /// Costs one load of a shared cache line, unless background work is running.
+    /// Writes to a shared cache line at most once per millisecond.
     pub fn record_client_request(&self) {
-        if !self.has_client_request.load(Ordering::Relaxed) {
-            self.has_client_request.store(true, Ordering::Relaxed);
+        let end = (self.origin.elapsed() + CLIENT_ACTIVITY_WINDOW).as_millis() as u64;
+        if self.client_activity_end.load(Ordering::Relaxed) < end {
+            self.client_activity_end.store(end, Ordering::Relaxed);
         }
     }
 
@@ -112,11 +115,9 @@ impl Throttle {
     }
 
     fn may_start(&self, class: WorkClass) -> bool {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        if self.has_client_request.swap(false, Ordering::Relaxed) {
-            state.client_activity_end = Some(now + CLIENT_ACTIVITY_WINDOW);
-        }
-        let is_client_idle = state.client_activity_end.is_none_or(|end| end <= now);
+        let (state, now) = (self.state.lock(), Instant::now());
+        let is_client_idle =
+            now - self.origin >= Duration::from_millis(self.client_activity_end.load(Ordering::Relaxed));
         match class {
             WorkClass::Reclamation => true,
             WorkClass::Critical => is_client_idle || state.running_count == 0,
@@ -168,6 +169,16 @@ mod tests {
         throttle.record_client_request();
         let admitted = join_all((0..3).map(|_| run_operation(&throttle, WorkClass::Rebuild, 1, origin))).await;
         assert_eq!(admitted, [0, 4, 8].map(|count| OPERATION_DURATION * count));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_request_before_the_activity_window_delays_nothing() {
+        let throttle = Throttle::new(1);
+        throttle.record_client_request();
+        sleep(CLIENT_ACTIVITY_WINDOW).await;
+        let origin = Instant::now();
+        let admitted = join_all((0..3).map(|_| run_operation(&throttle, WorkClass::Rebuild, 1, origin))).await;
+        assert_eq!(admitted, [Duration::ZERO; 3]);
     }
 
     #[tokio::test(start_paused = true)]
