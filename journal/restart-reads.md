@@ -39,6 +39,23 @@ bound on a holder's queued fetches and finished replies: the transport reserves 
 processes with 512 MiB each can ask for everything. A restart of 120 TB cannot, and will issue about one request per
 fragment. It needs disks that reach their bandwidth with 64 KiB reads, as NVMe does and this virtual disk does not.
 
+## Reserving a reply when its read starts
+
+Sampling the disk every millisecond showed a full device queue from the first read to the last, so only bytes and requests
+count. A holder reserved a reply's memory when the fetch arrived, which let it queue only 128 MiB, and made it stop reading
+the connection, lookups included. A queued fetch needs no memory, though. It now reserves when its device read starts. If
+that fails, because the client reads slowly, the fetch leaves the queue, waits for memory and queues again, so the bounds on
+memory are the same. A fetch also no longer has a task of its own.
+
+| variant, alternating on a machine shared with builds | GiB/s | device reads | server CPU s/GiB |
+|---|---|---|---|
+| before | 3.35, 3.80 | 33,100, 29,000 | 1.43, 1.45 |
+| **reserving at the start of the read** | 4.32, 4.12 | 25,600, 24,100 | 1.26, 1.44 |
+| also 4 reads in flight instead of 64, and gaps of 48 KiB | 3.63, 3.81 | 19,600, 20,100 | 1.33, 1.40 |
+
+I expected fewer reads in flight to win, because the queue then builds and merges more. It does merge more, but the rate fell.
+Four times the reply budget and window gave the same 25,200 reads as the change, for four times the memory.
+
 ## Not built
 
 - **Read-ahead with a cache.** A fragment's neighbours belong to other ranks and are read at unrelated times, so the cache

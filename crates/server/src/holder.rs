@@ -1,10 +1,13 @@
 //! Serves the requests that a server gets as a holder of fragments.
 
+use bytes::Bytes;
 use epochstore_placement::locate_target;
-use epochstore_protocol::{CopyId, FragmentId, FragmentRequest, Response, Role, StripeScope};
-use epochstore_storage::{Priority, Target};
+use epochstore_protocol::{CopyId, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope};
+use epochstore_storage::{Priority, ReadReceiver, Target};
 use epochstore_stripe::verify_fragment;
 use epochstore_transport::Responder;
+use smallvec::SmallVec;
+use tokio::runtime::Handle;
 
 use crate::data_plane::DataPlane;
 
@@ -25,13 +28,10 @@ impl DataPlane {
                 if is_client {
                     self.maintenance.handle_client_read();
                 }
-                let target = self.get_target(fragment).clone();
-                tokio::spawn(async move {
-                    match target.read_fragment(scope, fragment, &ranges).await {
-                        Ok(bytes) => responder.send_payload(Response::Done, bytes),
-                        Err(error) => responder.send(Err(error)),
-                    }
-                });
+                let target = self.get_target(fragment);
+                let (target_clone, runtime) = (target.clone(), Handle::current());
+                let fetch = Fetch { target: target_clone, runtime, scope, fragment, ranges: ranges.clone(), responder };
+                target.submit_read(scope, fragment, &ranges, fetch);
             }
             FragmentRequest::Delete(copies) => {
                 // A target ignores the copies that it does not hold.
@@ -59,11 +59,42 @@ impl DataPlane {
         self.maintenance.handle_store(scope, copy, is_client);
         let priority = if is_client { Priority::Client } else { Priority::Maintenance };
         let receipt = Response::Receipt(self.instance);
-        let on_durable = move |result: epochstore_protocol::Result<()>| responder.send(result.map(|()| receipt));
+        let on_durable = move |result: Result<()>| responder.send(result.map(|()| receipt));
         self.get_target(copy.fragment).store_fragment(scope, copy, bytes, priority, on_durable).await;
     }
 
     fn get_target(&self, fragment: FragmentId) -> &Target {
         &self.targets[locate_target(fragment.stripe, self.targets.len())]
+    }
+}
+
+/// A fetch that waits in a target's read queue, without a task and without a reservation for its payload.
+struct Fetch {
+    target: Target,
+    runtime: Handle,
+    scope: StripeScope,
+    fragment: FragmentId,
+    ranges: SmallVec<[Span; 2]>,
+    responder: Responder,
+}
+
+impl ReadReceiver for Fetch {
+    fn try_reserve_memory(&mut self, byte_count: usize) -> bool {
+        self.responder.try_reserve_payload(byte_count)
+    }
+
+    fn handle_refusal(mut self, byte_count: usize) {
+        self.runtime.clone().spawn(async move {
+            self.responder.reserve_payload(byte_count).await;
+            let result = self.target.read_fragment(self.scope, self.fragment, &self.ranges).await;
+            self.handle_result(result);
+        });
+    }
+
+    fn handle_result(self, result: Result<Bytes>) {
+        match result {
+            Ok(bytes) => self.responder.send_payload(Response::Done, bytes),
+            Err(error) => self.responder.send(Err(error)),
+        }
     }
 }

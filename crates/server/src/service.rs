@@ -65,6 +65,8 @@ fn respond_later(responder: Responder, work: impl Future<Output = Result<Respons
 }
 
 impl Service for ServerService {
+    const RESERVES_PAYLOADS: bool = true;
+
     async fn handle_request(&self, claims: &Claims, request: Request, payload: &[u8], responder: Responder) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         if matches!(request, Request::Pool(_) | Request::PoolPeer(_)) {

@@ -18,7 +18,7 @@ use smallvec::smallvec;
 use crate::batch::Batch;
 use crate::format::Record;
 use crate::inventory::PinnedRecord;
-use crate::reader::ReadRequest;
+use crate::read_request::{ReadCallback, ReadRequest};
 use crate::segments::{UsedSegment, get_footprint};
 use crate::shared::Shared;
 use crate::space::Pressure;
@@ -157,13 +157,11 @@ impl Compactor {
         {
             self.buffered_bytes += get_footprint(source.location.span.length as usize);
             let shared = Arc::clone(&self.shared);
-            requests.push(ReadRequest {
-                pin: source.pin.clone(),
-                spans: smallvec![source.location.span],
-                on_complete: Box::new(move |bytes| {
-                    shared.signal_writer(|queues| queues.relocations.push(Relocation { source, bytes }));
-                }),
-            });
+            let (pin, spans) = (source.pin.clone(), smallvec![source.location.span]);
+            let on_complete = move |bytes| {
+                shared.signal_writer(|queues| queues.relocations.push(Relocation { source, bytes }));
+            };
+            requests.push(ReadRequest::new(pin, spans, ReadCallback(on_complete)));
         }
         if !requests.is_empty() {
             self.shared.reader.submit_reads(requests);

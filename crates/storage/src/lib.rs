@@ -17,6 +17,7 @@ mod fragment_index;
 mod inventory;
 mod log;
 mod options;
+mod read_request;
 mod read_scheduler;
 mod reader;
 mod recovery;
@@ -35,4 +36,5 @@ mod writer;
 
 pub use format::STORED_FRAGMENT_BYTES_MAX;
 pub use options::{Priority, TargetOptions, Tuning};
+pub use read_request::ReadReceiver;
 pub use target::Target;

@@ -11,7 +11,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::buffer::HUGE_PAGE_BYTES;
 use crate::format::{align_down, align_up};
-use crate::reader::ReadRequest;
+use crate::read_request::ReadRequest;
 
 /// Reading a gap of this size costs the device less than another request.
 pub const MERGE_GAP_BYTES_MAX: u32 = 32 << 10;
@@ -77,8 +77,24 @@ impl ReadScheduler {
         self.requests.is_empty()
     }
 
-    /// Removes the next request of the round together with its neighbours.
+    /// Removes the next request of the round together with its neighbours. Requests without memory are refused.
     pub fn take_read(&mut self) -> Option<MergedRead> {
+        let first = loop {
+            if let Some(request) = self.take_next_request()?.admit() {
+                break request;
+            }
+        };
+        let mut read = MergedRead { slot: self.cursor.slot, bounds: first.get_bounds(), requests: smallvec![first] };
+        while let Some((key, bounds)) = self.find_neighbour(&read) {
+            if let Some(request) = self.requests.remove(&key).and_then(ReadRequest::admit) {
+                read.bounds = bounds;
+                read.requests.push(request);
+            }
+        }
+        Some(read)
+    }
+
+    fn take_next_request(&mut self) -> Option<ReadRequest> {
         let mut remaining_keys = self.requests.range(self.cursor..).map(|(key, _)| key);
         self.cursor = match remaining_keys.find(|key| key.sequence < self.round_end_sequence) {
             Some(key) => *key,
@@ -87,13 +103,7 @@ impl ReadScheduler {
                 *self.requests.first_key_value()?.0
             }
         };
-        let first = self.requests.remove(&self.cursor)?;
-        let mut read = MergedRead { slot: self.cursor.slot, bounds: first.get_bounds(), requests: smallvec![first] };
-        while let Some((key, bounds)) = self.find_neighbour(&read) {
-            read.bounds = bounds;
-            read.requests.extend(self.requests.remove(&key));
-        }
-        Some(read)
+        self.requests.remove(&self.cursor)
     }
 
     /// Returns a request next to the cursor that `read` can take in, and the resulting bounds.
@@ -106,7 +116,7 @@ impl ReadScheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::reader::PendingRead;
+    use crate::read_request::PendingRead;
     use crate::segments::SegmentPin;
 
     const UNIT_BYTES: u32 = 64 << 10;
@@ -115,7 +125,7 @@ mod tests {
     fn add_requests(scheduler: &mut ReadScheduler, locations: impl IntoIterator<Item = (u32, u32)>) {
         for (slot, unit_index) in locations {
             let spans = smallvec![Span { start: unit_index * UNIT_BYTES, length: UNIT_BYTES }];
-            scheduler.add_request(PendingRead::prepare(SegmentPin::new(slot), spans, ()).0);
+            scheduler.add_request(PendingRead::prepare(SegmentPin::new(slot), spans).0);
         }
     }
 

@@ -14,11 +14,11 @@ use io_uring::{IoUring, opcode, types};
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use smallvec::{SmallVec, smallvec};
-use tokio::sync::oneshot;
 
 use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
 use crate::disk::{Disk, DiskFile, FileId};
 use crate::format::STORED_FRAGMENT_BYTES_MAX;
+use crate::read_request::{PendingRead, ReadRequest};
 use crate::read_scheduler::{MergedRead, ReadScheduler};
 use crate::segments::SegmentPin;
 
@@ -26,47 +26,6 @@ use crate::segments::SegmentPin;
 pub const READ_BYTES_MAX: u32 = STORED_FRAGMENT_BYTES_MAX as u32;
 const QUEUE_DEPTH: usize = 64;
 const BUFFER_COUNT_MAX: usize = 4;
-
-/// A read of one segment.
-pub struct ReadRequest {
-    pub pin: SegmentPin,
-    /// At least one. Ascending and disjoint, within [`READ_BYTES_MAX`].
-    pub spans: SmallVec<[Span; 2]>,
-    /// Receives the concatenated spans, on the reader thread.
-    pub on_complete: Box<dyn FnOnce(Result<Bytes>) + Send>,
-}
-
-impl ReadRequest {
-    pub fn get_bounds(&self) -> Span {
-        Span::from_bounds(self.spans[0].start, self.spans[self.spans.len() - 1].get_end())
-    }
-
-    /// Releases the pin first, so that the callback's effects find the segment reusable.
-    fn complete(self, result: Result<Bytes>) {
-        drop(self.pin);
-        (self.on_complete)(result);
-    }
-}
-
-/// The outcome of a read that was submitted.
-pub struct PendingRead(oneshot::Receiver<Result<Bytes>>);
-
-impl PendingRead {
-    /// Returns a request and the handle that receives its outcome. `guard` is dropped when the read ends.
-    pub fn prepare(pin: SegmentPin, spans: SmallVec<[Span; 2]>, guard: impl Send + 'static) -> (ReadRequest, Self) {
-        let (sender, receiver) = oneshot::channel();
-        let on_complete = Box::new(move |result| {
-            // The caller may have been cancelled.
-            let _ = sender.send(result);
-            drop(guard);
-        });
-        (ReadRequest { pin, spans, on_complete }, Self(receiver))
-    }
-
-    pub async fn wait_for_bytes(self) -> Result<Bytes> {
-        self.0.await.unwrap_or_else(|_| Err(Error::Io("the storage reader thread failed".to_owned())))
-    }
-}
 
 #[derive(Default)]
 struct Queue {
@@ -117,7 +76,7 @@ impl Reader {
     /// Reads all `spans` concurrently. Each is at most [`READ_BYTES_MAX`] long.
     pub async fn read_spans(&self, spans: impl IntoIterator<Item = (SegmentPin, Span)>) -> Vec<Result<Bytes>> {
         let (requests, reads): (Vec<_>, Vec<_>) =
-            spans.into_iter().map(|(pin, span)| PendingRead::prepare(pin, smallvec![span], ())).unzip();
+            spans.into_iter().map(|(pin, span)| PendingRead::prepare(pin, smallvec![span])).unzip();
         self.submit_reads(requests);
         let mut results = Vec::with_capacity(reads.len());
         for read in reads {

@@ -18,11 +18,13 @@ use crate::disk::Disk;
 use crate::format::{Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
 use crate::log::Log;
 use crate::options::{Priority, TargetOptions, Tuning};
+use crate::read_request::{PendingRead, ReadReceiver, ReadRequest, count_span_bytes};
 use crate::read_scheduler::MERGE_GAP_BYTES_MAX;
-use crate::reader::{PendingRead, Reader};
+use crate::reader::Reader;
 use crate::recovery::recover_target;
 use crate::replica_queue::{ReplicaQueue, ReplicaRequest};
 use crate::scrub;
+use crate::segments::SegmentPin;
 use crate::shared::Shared;
 use crate::space::CAPACITY_BYTES_MIN;
 use crate::staging::{FragmentWrite, get_staging_cost};
@@ -167,19 +169,11 @@ impl Target {
     /// Returns the concatenation of the ascending, disjoint `ranges` of a fragment, or all of it if there are none. The
     /// bytes are not verified: fragments carry their own checksums.
     pub async fn read_fragment(&self, scope: StripeScope, fragment: FragmentId, ranges: &[Span]) -> Result<Bytes> {
-        let (pin, stored) = {
-            let inventory = self.shared.inventory.lock();
-            let location = inventory.fragments.get_copy(scope, fragment).ok_or(Error::FragmentNotFound)?.location;
-            (inventory.segments.pin_segment(location.slot), location.span)
-        };
-        if stored.length == 0 {
-            return Err(Error::Corrupt(format!("{fragment:?} was unreadable when its segment was compacted")));
-        }
-        let spans = locate_ranges(stored, ranges)?;
+        let (pin, spans) = self.pin_ranges(scope, fragment, ranges)?;
         let mut reads = SmallVec::<[PendingRead; 2]>::new();
-        for run in spans.chunk_by(|left, right| right.start - left.get_end() <= MERGE_GAP_BYTES_MAX) {
-            let permit = Arc::clone(&self.read_budget).acquire_owned().await;
-            let (request, read) = PendingRead::prepare(pin.clone(), run.into(), permit);
+        for run in split_runs(&spans) {
+            let (mut request, read) = PendingRead::prepare(pin.clone(), run.into());
+            request.permit = Arc::clone(&self.read_budget).acquire_owned().await.ok();
             self.shared.reader.submit_reads([request]);
             reads.push(read);
         }
@@ -189,6 +183,41 @@ impl Target {
             pieces.push(read.wait_for_bytes().await?);
         }
         Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    /// Like [`Self::read_fragment`], but needs no task, and asks `receiver` for memory only when the device is about to
+    /// be read. It refuses the read if the queue is full, or unless `ranges` need exactly one device request.
+    pub fn submit_read(&self, scope: StripeScope, fragment: FragmentId, ranges: &[Span], receiver: impl ReadReceiver) {
+        let (pin, spans) = match self.pin_ranges(scope, fragment, ranges) {
+            Ok(pinned) => pinned,
+            Err(error) => return receiver.handle_result(Err(error)),
+        };
+        match Arc::clone(&self.read_budget).try_acquire_owned() {
+            Ok(permit) if split_runs(&spans).count() == 1 => {
+                let mut request = ReadRequest::new(pin, spans, receiver);
+                request.permit = Some(permit);
+                self.shared.reader.submit_reads([request]);
+            }
+            _ => receiver.handle_refusal(count_span_bytes(&spans)),
+        }
+    }
+
+    /// Returns the segment of a fragment, and the spans of `ranges` in it.
+    fn pin_ranges(
+        &self,
+        scope: StripeScope,
+        fragment: FragmentId,
+        ranges: &[Span],
+    ) -> Result<(SegmentPin, SmallVec<[Span; 2]>)> {
+        let (pin, stored) = {
+            let inventory = self.shared.inventory.lock();
+            let location = inventory.fragments.get_copy(scope, fragment).ok_or(Error::FragmentNotFound)?.location;
+            (inventory.segments.pin_segment(location.slot), location.span)
+        };
+        if stored.length == 0 {
+            return Err(Error::Corrupt(format!("{fragment:?} was unreadable when its segment was compacted")));
+        }
+        Ok((pin, locate_ranges(stored, ranges)?))
     }
 
     /// Deletes each fragment unless it is stored under a higher generation. A restart may undo this.
@@ -334,6 +363,11 @@ fn validate_options(options: &TargetOptions, tuning: &Tuning) -> Result<()> {
         return Ok(());
     };
     Err(Error::InvalidArgument(problem))
+}
+
+/// Splits ascending `spans` into those that share a device request.
+fn split_runs(spans: &[Span]) -> impl Iterator<Item = &[Span]> {
+    spans.chunk_by(|left, right| right.start - left.get_end() <= MERGE_GAP_BYTES_MAX)
 }
 
 /// Converts ranges of a fragment to non-empty spans of its segment.

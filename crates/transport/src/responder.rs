@@ -1,11 +1,14 @@
 //! The reply to one request, and the bound on a connection's outstanding requests.
+//!
+//! The payload of a fetch is reserved before the disk is read. A service may defer that until the read starts, so that
+//! queued fetches take no share of the reply budget and more of them can merge.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use epochstore_protocol::{Claims, Error, Response, Result};
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use epochstore_protocol::{Claims, Error, PAYLOAD_BYTES_MAX, Response, Result};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 
 use crate::authorization::authorize_response;
 use crate::budget::Budget;
@@ -25,22 +28,32 @@ pub(crate) struct ReplyChannel {
     pub(crate) outbox: Outbox<Option<Charge>>,
     charged_bytes: AtomicUsize,
     window_opened: Notify,
+    reply_budget: Arc<Budget>,
+    /// The part of `charged_bytes` that is taken from `reply_budget`.
+    reserved_bytes: AtomicUsize,
+    /// Its holder is the only waiter of `reservation_released`.
+    reservation_queue: Mutex<()>,
+    reservation_released: Notify,
 }
 
 /// One request's share of its connection's window, held until the reply is sent.
 pub(crate) struct Charge {
     channel: Arc<ReplyChannel>,
     bytes: usize,
-    _permit: Option<OwnedSemaphorePermit>,
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl ReplyChannel {
-    pub(crate) fn new(claims: Claims) -> Arc<Self> {
+    pub(crate) fn new(claims: Claims, reply_budget: Arc<Budget>) -> Arc<Self> {
         Arc::new(Self {
             claims,
             outbox: Outbox::new(),
             charged_bytes: AtomicUsize::new(0),
             window_opened: Notify::new(),
+            reply_budget,
+            reserved_bytes: AtomicUsize::new(0),
+            reservation_queue: Mutex::new(()),
+            reservation_released: Notify::new(),
         })
     }
 
@@ -54,21 +67,32 @@ impl ReplyChannel {
         }
     }
 
-    /// Reserves `byte_count` of `budget` for the payload of a reply.
-    pub(crate) async fn reserve_reply(&self, budget: &Budget, byte_count: usize) -> OwnedSemaphorePermit {
+    fn try_acquire_permit(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let is_window_open = self.reserved_bytes.load(Ordering::Acquire) < WINDOW_BYTES;
+        is_window_open.then(|| self.reply_budget.try_acquire_spare_permit(byte_count))?
+    }
+
+    /// The caller holds `reservation_queue`.
+    async fn acquire_permit(&self, byte_count: usize) -> OwnedSemaphorePermit {
         loop {
-            if let Some(permit) = budget.try_acquire_spare_permit(byte_count) {
+            if let Some(permit) = self.try_acquire_permit(byte_count) {
                 return permit;
             }
-            if self.get_charged_bytes() < REDUCED_WINDOW_BYTES {
-                return budget.acquire_permit(byte_count).await;
+            if self.reserved_bytes.load(Ordering::Acquire) < REDUCED_WINDOW_BYTES {
+                return self.reply_budget.acquire_permit(byte_count).await;
             }
-            self.window_opened.notified().await;
+            self.reservation_released.notified().await;
         }
     }
 }
 
 impl Charge {
+    fn attach_permit(&mut self, permit: OwnedSemaphorePermit) {
+        self.channel.reserved_bytes.fetch_add(permit.num_permits(), Ordering::AcqRel);
+        self.raise_to(REQUEST_CHARGE_BYTES_MIN + permit.num_permits());
+        self.permit = Some(permit);
+    }
+
     fn raise_to(&mut self, bytes: usize) {
         if bytes > self.bytes {
             self.channel.charged_bytes.fetch_add(bytes - self.bytes, Ordering::AcqRel);
@@ -79,7 +103,12 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if self.channel.charged_bytes.fetch_sub(self.bytes, Ordering::AcqRel) >= REDUCED_WINDOW_BYTES {
+        if let Some(byte_count) = self.permit.take().map(|permit| permit.num_permits())
+            && self.channel.reserved_bytes.fetch_sub(byte_count, Ordering::AcqRel) >= REDUCED_WINDOW_BYTES
+        {
+            self.channel.reservation_released.notify_one();
+        }
+        if self.channel.charged_bytes.fetch_sub(self.bytes, Ordering::AcqRel) >= WINDOW_BYTES {
             self.channel.window_opened.notify_one();
         }
     }
@@ -90,19 +119,39 @@ pub struct Responder {
     request_id: u64,
     /// `None` for a notification, and after the reply.
     charge: Option<Charge>,
+    /// Held by a fetch whose payload is not reserved yet. It bounds their count.
+    deferral: Option<OwnedSemaphorePermit>,
 }
 
 impl Responder {
-    /// `permit` covers the expected payload of the reply.
-    pub(crate) fn new(channel: &Arc<ReplyChannel>, request_id: u64, permit: Option<OwnedSemaphorePermit>) -> Self {
-        let bytes = REQUEST_CHARGE_BYTES_MIN + permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        let mut charge = Charge { channel: channel.clone(), bytes: 0, _permit: permit };
-        charge.raise_to(bytes);
-        Self { request_id, charge: Some(charge) }
+    pub(crate) fn new(channel: &Arc<ReplyChannel>, request_id: u64, deferral: Option<OwnedSemaphorePermit>) -> Self {
+        let mut charge = Charge { channel: channel.clone(), bytes: 0, permit: None };
+        charge.raise_to(REQUEST_CHARGE_BYTES_MIN);
+        Self { request_id, charge: Some(charge), deferral }
     }
 
     pub(crate) fn for_notification() -> Self {
-        Self { request_id: 0, charge: None }
+        Self { request_id: 0, charge: None, deferral: None }
+    }
+
+    /// Like [`Self::reserve_payload`], but returns false if it would have to wait.
+    pub fn try_reserve_payload(&mut self, byte_count: usize) -> bool {
+        let Some(charge) = self.charge.as_mut().filter(|charge| charge.permit.is_none()) else { return true };
+        let is_first_in_queue = charge.channel.reservation_queue.try_lock().is_ok();
+        let permit = is_first_in_queue.then(|| charge.channel.try_acquire_permit(byte_count.min(PAYLOAD_BYTES_MAX)));
+        let Some(permit) = permit.flatten() else { return false };
+        charge.attach_permit(permit);
+        self.deferral = None;
+        true
+    }
+
+    /// Reserves memory for a payload of `byte_count` bytes, unless this reply has a reservation already.
+    pub async fn reserve_payload(&mut self, byte_count: usize) {
+        let Some(charge) = self.charge.as_mut().filter(|charge| charge.permit.is_none()) else { return };
+        let channel = charge.channel.clone();
+        let _queue_head = channel.reservation_queue.lock().await;
+        charge.attach_permit(channel.acquire_permit(byte_count.min(PAYLOAD_BYTES_MAX)).await);
+        self.deferral = None;
     }
 
     /// Sends a reply without a payload.

@@ -32,6 +32,8 @@ use crate::socket::{configure_stream, get_open_file_limit};
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
 /// Bound of the fetched bytes that are being read or sent, for all clients. Peer servers have the same again.
 const REPLY_BUDGET_BYTES: usize = 256 << 20;
+/// Bound of the fetches of all clients whose payload is not reserved yet. Peer servers have the same again.
+const DEFERRED_FETCH_COUNT_MAX: usize = 1 << 15;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
 const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
@@ -40,6 +42,10 @@ const _: () = assert!(2 * (MESSAGE_BYTES_MAX + 2 * PAYLOAD_BYTES_MAX) <= RECEIVE
 
 /// Handles the requests that passed authentication and authorization.
 pub trait Service: Send + Sync + 'static {
+    /// Whether the service calls [`Responder::reserve_payload`] or [`Responder::try_reserve_payload`] before it reads
+    /// the payload of a fetch. Otherwise the payload is always reserved before [`Self::handle_request`].
+    const RESERVES_PAYLOADS: bool = false;
+
     /// Handles one request. The connection reads no further frame until this returns, which is the backpressure. Long
     /// work keeps `responder` and returns.
     fn handle_request(
@@ -88,7 +94,8 @@ struct PeerClass {
     connection_count_max: usize,
     connections: Semaphore,
     receive_budget: Budget,
-    reply_budget: Budget,
+    reply_budget: Arc<Budget>,
+    deferrals: Arc<Semaphore>,
 }
 
 impl PeerClass {
@@ -97,7 +104,8 @@ impl PeerClass {
             connection_count_max,
             connections: Semaphore::new(connection_count_max),
             receive_budget: Budget::new("memory for partial frames", RECEIVE_BUDGET_BYTES),
-            reply_budget: Budget::new("memory for unsent replies", REPLY_BUDGET_BYTES),
+            reply_budget: Arc::new(Budget::new("memory for unsent replies", REPLY_BUDGET_BYTES)),
+            deferrals: Arc::new(Semaphore::new(DEFERRED_FETCH_COUNT_MAX)),
         }
     }
 
@@ -155,8 +163,8 @@ impl<S: Service> Server<S> {
 
     async fn serve_connection(&self, stream: &mut TcpStream, identity: Identity) -> Result<()> {
         let class = if identity.claims.role == Role::Server { &self.servers } else { &self.clients };
-        let connection =
-            Connection { service: &*self.service, class, identity, channel: ReplyChannel::new(identity.claims) };
+        let channel = ReplyChannel::new(identity.claims, class.reply_budget.clone());
+        let connection = Connection { service: &*self.service, class, identity, channel };
         let (channel, outbox) = (&connection.channel, &connection.channel.outbox);
         let (read_half, write_half) = stream.split();
         let stream = write_half.as_ref();
@@ -207,11 +215,15 @@ impl<S: Service> Connection<'_, S> {
         let request = self.decode_request(frame.message);
         let responder = match frame.kind {
             FrameKind::Request => {
-                let permit = match request.as_ref().ok().and_then(estimate_reply_payload_bytes) {
-                    Some(bytes) => Some(self.channel.reserve_reply(&self.class.reply_budget, bytes).await),
-                    None => None,
-                };
-                Responder::new(&self.channel, frame.request_id, permit)
+                let payload_bytes = request.as_ref().ok().and_then(estimate_reply_payload_bytes);
+                let may_defer = S::RESERVES_PAYLOADS && payload_bytes.is_some();
+                let deferral = may_defer.then(|| self.class.deferrals.clone().try_acquire_owned().ok()).flatten();
+                let reserved_bytes = payload_bytes.filter(|_| deferral.is_none());
+                let mut responder = Responder::new(&self.channel, frame.request_id, deferral);
+                if let Some(byte_count) = reserved_bytes {
+                    responder.reserve_payload(byte_count).await;
+                }
+                responder
             }
             FrameKind::Notification => Responder::for_notification(),
             kind => return Err(Error::Malformed(format!("expected a request, but received a {kind:?} frame"))),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,6 +51,48 @@ fn concurrent_range_reads_match_with_and_without_io_uring() {
             }
         })));
     }
+}
+
+/// Sends the result of a submitted read, or the byte count of a refused one.
+struct TestReceiver {
+    has_memory: bool,
+    sender: mpsc::Sender<Result<Result<Bytes, Error>, usize>>,
+}
+
+impl crate::ReadReceiver for TestReceiver {
+    fn try_reserve_memory(&mut self, _: usize) -> bool {
+        self.has_memory
+    }
+
+    fn handle_refusal(self, byte_count: usize) {
+        self.sender.send(Err(byte_count)).unwrap();
+    }
+
+    fn handle_result(self, result: Result<Bytes, Error>) {
+        self.sender.send(Ok(result)).unwrap();
+    }
+}
+
+#[test]
+fn a_submitted_read_is_refused_without_memory_and_its_neighbours_are_served() {
+    const LENGTH: usize = 100_000;
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..60, LENGTH);
+    let submit = |number: u32, ranges: &[Span], has_memory| {
+        let (sender, receiver) = mpsc::channel();
+        let fragment = get_copy(number, 1).fragment;
+        target.submit_read(get_scope(number), fragment, ranges, TestReceiver { has_memory, sender });
+        receiver
+    };
+    let receivers: Vec<_> = (0..60).map(|number| submit(number, &[], number % 3 != 0)).collect();
+    for (number, receiver) in (0..).zip(receivers) {
+        let expected = if number % 3 == 0 { Err(LENGTH) } else { Ok(Ok(generate_bytes(number, LENGTH))) };
+        assert!(receiver.recv_timeout(TIMEOUT).unwrap() == expected, "number={number}");
+    }
+    let distant_ranges = [Span { start: 0, length: 3 }, Span { start: 90_000, length: 4 }];
+    assert_eq!(submit(0, &distant_ranges, true).recv_timeout(TIMEOUT), Ok(Err(7)));
+    assert_eq!(submit(60, &[], true).recv_timeout(TIMEOUT), Ok(Ok(Err(Error::FragmentNotFound))));
 }
 
 #[test]

@@ -144,3 +144,45 @@ async fn clients_that_stop_reading_cannot_take_the_whole_reply_budget() {
     let fetched_bytes = server.service.requests.lock().len() * FETCH_BYTES as usize;
     assert!((128 << 20..256 << 20).contains(&fetched_bytes), "fetched_bytes={fetched_bytes}");
 }
+
+/// Keeps the responder of every request, with its payload unreserved.
+#[derive(Default)]
+struct DeferringService(Mutex<Vec<Responder>>);
+
+impl Service for DeferringService {
+    const RESERVES_PAYLOADS: bool = true;
+
+    async fn handle_request(&self, _: &Claims, _: Request, _: &[u8], responder: Responder) {
+        self.0.lock().push(responder);
+    }
+
+    fn is_revoked(&self, _: CredentialId) -> bool {
+        false
+    }
+}
+
+#[tokio::test]
+async fn deferred_fetches_queue_beyond_the_reply_budget_but_reserve_only_a_window() {
+    const FETCH_BYTES: usize = 1 << 20;
+    const FETCH_COUNT: usize = 300;
+    const WINDOW_FETCH_COUNT: usize = 16;
+    let (credential, service) = (Credential::generate_pool(), Arc::new(DeferringService::default()));
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(serve(listener, credential.clone(), service.clone()));
+    let connector = Connector::new(credential.derive(Role::Administrator, None).unwrap());
+    let send_fetch = |_| connector.send_request(&address, &create_fetch(FETCH_BYTES as u32), Payload::new());
+    let replies: Vec<_> = (0..FETCH_COUNT).map(send_fetch).collect();
+    wait_until(|| service.0.lock().len() == FETCH_COUNT).await;
+
+    let mut responders = std::mem::take(&mut *service.0.lock());
+    let reservations = responders.iter_mut().map(|responder| responder.try_reserve_payload(FETCH_BYTES));
+    assert_eq!(reservations.filter(|is_reserved| *is_reserved).count(), WINDOW_FETCH_COUNT);
+    // The responders without a reservation start to wait before the others release theirs.
+    let sends = responders.into_iter().rev().map(async |mut responder| {
+        responder.reserve_payload(FETCH_BYTES).await;
+        responder.send_payload(Response::Done, Bytes::from_static(b"payload"));
+    });
+    limit_time(futures::future::join_all(sends)).await;
+    limit_time(futures::future::try_join_all(replies)).await.unwrap();
+}
