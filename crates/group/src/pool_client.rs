@@ -58,10 +58,16 @@ impl PoolClient {
     }
 
     pub fn report_unreachable(&mut self, instance: ServerInstance) {
-        self.submit_request(RequestKind::Report(instance), |_| PoolRequest::ReportUnreachable {
-            instance,
-            is_refused: false,
-        });
+        self.submit_report(instance, false);
+    }
+
+    /// Has `instance` pinged. Unlike a report of silence, this starts no request that overload could delay.
+    pub fn request_ping(&mut self, instance: ServerInstance) {
+        self.submit_report(instance, true);
+    }
+
+    fn submit_report(&mut self, instance: ServerInstance, is_refused: bool) {
+        self.submit_request(RequestKind::Report(instance), |_| PoolRequest::ReportUnreachable { instance, is_refused });
     }
 
     /// Asks for a horizon up to `limit`, unless this host did so within `interval`.

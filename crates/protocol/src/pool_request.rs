@@ -60,7 +60,7 @@ pub enum PoolRequest {
     ReportUnreachable {
         /// The suspect.
         instance: ServerInstance,
-        /// Whether the connection was refused or reset, rather than silent.
+        /// Whether the connection was refused or reset, rather than silent. Then pings alone decide.
         is_refused: bool,
     },
     /// Answered by `Container`.

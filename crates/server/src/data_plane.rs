@@ -75,6 +75,7 @@ impl DataPlane {
             hosts: hosts.clone(),
             view: view.clone(),
             connector,
+            connection_version: Arc::default(),
             maintenance: maintenance.clone(),
         };
         for ((handle, target), receiver) in hosts.0.iter().zip(&targets).zip(receivers) {

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, Now};
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
-use epochstore_protocol::{GroupId, GroupRequest, Request, Response, Result, ServerId, ServerInstance, get_unix_time};
+use epochstore_protocol::{
+    GroupId, GroupRequest, MapVersion, PoolMap, Request, Response, Result, ServerEntry, ServerId, ServerInstance,
+    get_unix_time,
+};
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Responder};
 use foldhash::HashMap;
@@ -56,7 +59,23 @@ pub(crate) struct DriverContext {
     pub(crate) hosts: Arc<LocalHosts>,
     pub(crate) view: PoolView,
     pub(crate) connector: Connector,
+    /// The newest map version for which [`Self::close_outdated_connections`] has run.
+    pub(crate) connection_version: Arc<Mutex<MapVersion>>,
     pub(crate) maintenance: Maintenance,
+}
+
+impl DriverContext {
+    /// Closes the connections to the servers whose map entry has changed, or to all if this server's has. After a
+    /// partition, TCP would resume those only at its next retransmission, up to as long again as the partition lasted.
+    fn close_outdated_connections(&self, map: &PoolMap) {
+        let mut version = self.connection_version.lock();
+        let is_changed = |entry: &ServerEntry| entry.changed_version > *version;
+        let is_own_changed = map.get_server(self.instance.server).is_some_and(is_changed);
+        for entry in map.servers.iter().filter(|entry| is_own_changed || is_changed(entry)) {
+            self.connector.close_connection(&entry.address);
+        }
+        *version = map.version.max(*version);
+    }
 }
 
 /// The task that owns the I/O of one [`GroupHost`].
@@ -110,6 +129,9 @@ impl GroupDriver {
                 let catalog = catalogs.borrow_and_update();
                 catalog.has_changed().then(|| Event::Catalog(catalog.clone()))
             };
+            if map_event.is_some() {
+                self.context.close_outdated_connections(placement.get_map());
+            }
             let view_inputs = catalog_event.into_iter().chain(map_event).map(Input::Event);
             let deadline = self.process_batch(view_inputs.chain(inputs.drain(..)));
             self.send_outboxes(&placement);

@@ -81,6 +81,9 @@ impl Call {
     pub fn check_timeout(&self, session: &Session) -> Result<(), TimedOut> {
         let timeout = session.shared.options.timeout;
         let wait_duration = session.shared.watchdog.get_active_time().saturating_sub(self.send_time);
+        if !self.is_transfer {
+            session.shared.watchdog.map_check.record_wait(wait_duration);
+        }
         if wait_duration <= timeout {
             return Ok(());
         }
@@ -251,7 +254,10 @@ impl Session {
                 () = shared.events.notified() => {}
             }
             let timeout = shared.options.timeout;
-            if shared.watchdog.get_active_time().saturating_sub(send_time) > timeout {
+            let wait_duration = shared.watchdog.get_active_time().saturating_sub(send_time);
+            // A map that marks the contact down ends this request.
+            shared.watchdog.map_check.record_wait(wait_duration);
+            if wait_duration > timeout {
                 return Err(TimedOut(format!("the pool service did not answer through {address} within {timeout:?}")));
             }
             // A map poll tells a slow pool service from a paused contact, and disconnects the latter.

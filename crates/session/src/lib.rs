@@ -19,6 +19,7 @@ mod connections;
 mod ids;
 #[cfg(feature = "fault-injection")]
 mod injection;
+mod map_check;
 mod maps;
 mod options;
 mod read;

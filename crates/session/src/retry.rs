@@ -100,7 +100,9 @@ impl<'a> Retrier<'a> {
         let shared = &*self.session.shared;
         let required_version = if let Error::StaleMap { current } = error { current } else { MapVersion(0) };
         loop {
-            let delay = self.schedule.handle_failure(shared.watchdog.get_active_time(), &error)?;
+            let now = shared.watchdog.get_active_time();
+            let delay = self.schedule.handle_failure(now, &error)?;
+            shared.watchdog.map_check.record_wait(now.saturating_sub(self.schedule.first_failure_time.unwrap_or(now)));
             let new_map = async {
                 loop {
                     let event = shared.events.notified();

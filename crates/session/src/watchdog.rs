@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
 use crate::Session;
+use crate::map_check::MapCheck;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// A late tick advances active time by at most this.
@@ -38,6 +39,7 @@ pub(crate) struct Watchdog {
     activity_count: AtomicUsize,
     is_running: AtomicBool,
     lagging_servers: RwLock<LaggingServers>,
+    pub map_check: MapCheck,
 }
 
 impl Watchdog {
@@ -106,6 +108,7 @@ impl Session {
             }
             self.check_connections(tick_index);
             self.check_slow_members();
+            self.check_map_version();
             self.shared.events.notify_waiters();
         }
     }
@@ -125,12 +128,14 @@ impl Session {
         let map = placement.get_map();
         let mut lagging_servers = Vec::new();
         let mut suspects = Vec::new();
+        let mut longest_silence = Duration::ZERO;
         for (server, entry) in map.iter_servers() {
             let silence = self.shared.data_connections.get_silence(&entry.address).unwrap_or_default();
             if silence >= LAGGING_SILENCE {
                 lagging_servers.push(server);
             }
             if silence >= SUSPECT_SILENCE && entry.is_reachable() {
+                longest_silence = longest_silence.max(silence);
                 suspects.extend(map.get_instance(server));
             } else if silence >= SUSPECT_SILENCE {
                 self.shared.data_connections.close_connections(&entry.address);
@@ -140,6 +145,7 @@ impl Session {
 
         let is_overload = suspects.len() > SILENT_SERVER_COUNT_MAX;
         if !is_overload {
+            self.shared.watchdog.map_check.record_wait(longest_silence);
             suspects.into_iter().for_each(|instance| self.report_unreachable(instance, false));
         } else if tick_index.is_multiple_of(OVERLOAD_POLL_TICK_COUNT) {
             self.request_map(MapVersion(0));

@@ -12,7 +12,7 @@ use epochstore_protocol::{
 };
 
 use super::commits::iter_receipts;
-use super::{Leader, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
+use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
 use crate::message::{Demand, TransactionMessage};
@@ -20,6 +20,8 @@ use crate::state::are_receipts_valid;
 
 /// Upper bound of the commits that wait for votes.
 const PREPARATION_COUNT_MAX: usize = 1 << 14;
+/// Upper bound of the leaders that one unanswered message has pinged.
+const PINGED_LEADER_COUNT_MAX: usize = 4;
 /// Upper bound of the groups that an error message names.
 const NAMED_GROUP_COUNT_MAX: usize = 8;
 
@@ -279,6 +281,7 @@ impl Leader {
                 return false;
             }
             if is_retry_due(preparation.send_time) {
+                ping_leaders(preparation.awaited_parts.keys(), preparation.send_time, context);
                 preparation.send_prepares(group, context);
             }
             true
@@ -291,12 +294,26 @@ impl Leader {
                 context.send_reply(token, Err(Error::OutcomeUnknown(message)));
             }
             if is_retry_due(resolution.send_time) {
+                ping_leaders(resolution.awaited_groups.iter(), resolution.send_time, context);
                 resolution.send_resolves(group, *id, context);
             }
         }
         if !self.coordinator.finished.is_empty() {
             let finished = std::mem::take(&mut self.coordinator.finished);
             self.append_entry(Entry::Forget(finished), Waiter::Nothing, context);
+        }
+    }
+}
+
+/// Has the leaders of `groups` pinged if they have not answered for an ordinary retry interval since `send_time`. Two
+/// leaders may share no group, so nothing else would reveal a broken link between them.
+fn ping_leaders<'a>(groups: impl Iterator<Item = &'a GroupId>, send_time: Duration, context: &mut Context) {
+    if context.now.monotonic < send_time + TRANSACTION_RETRY_INTERVAL {
+        return;
+    }
+    for group in groups.take(PINGED_LEADER_COUNT_MAX) {
+        if let Some(leader) = context.get_leader(*group).and_then(|leader| context.get_reachable_instance(leader)) {
+            context.pool.request_ping(leader);
         }
     }
 }

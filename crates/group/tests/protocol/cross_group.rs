@@ -176,3 +176,16 @@ fn a_write_that_was_prepared_before_a_container_rollback_cannot_commit_above_it(
     assert!(cluster.get_view(SECOND).unwrap().index.get_intent(commit.id).is_some());
     assert_eq!(retry_commit(&mut cluster, &mut commit), Err(Error::StaleHandle { minimum_epoch }));
 }
+
+#[test]
+fn a_participant_that_its_coordinator_cannot_reach_is_reported() {
+    let mut cluster = Cluster::start(1);
+    let (coordinator, participant) = (cluster.get_leader(FIRST), cluster.get_leader(SECOND));
+    // Ends the short retry interval that follows a failover.
+    cluster.run_for(Duration::from_secs(1));
+    cluster.cut_links.insert((coordinator, participant));
+    let commit = cluster.build_commit(&[FIRST, SECOND], 1);
+    cluster.submit_commit(&commit);
+    cluster.run_for(Duration::from_millis(1200));
+    assert_eq!(cluster.reported_servers, [participant].into());
+}

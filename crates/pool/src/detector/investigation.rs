@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::Result;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Finding;
+use super::{Finding, choose_peers};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
@@ -29,6 +30,8 @@ const CONNECT_DELAY_MAX: Duration = Duration::from_millis(500);
 /// How long a request may wait behind bulk work in the suspect's data thread.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(4);
 const RELAY_ATTEMPT_COUNT: u32 = 3;
+/// The count of servers that both ends of a broken link are asked to ping.
+const LINK_PEER_COUNT: usize = 16;
 /// A later answer is logged, which shows how close a healthy server came to its timeout.
 const SLOW_ANSWER_DURATION_MIN: Duration = Duration::from_millis(300);
 
@@ -67,10 +70,11 @@ impl SchedulingDelay {
         timeout.mul_f64(1.0 + self.get_peak(now).div_duration_f64(DELAY_PER_DOUBLING))
     }
 
-    /// Calls `start_interval` every `PING_INTERVAL`, until this thread has run for the scaled `timeout`.
+    /// Calls `start_interval` every `PING_INTERVAL`, until this thread has run for the scaled `timeout`, rounded to
+    /// the nearest interval.
     async fn wait_for_timeout(&self, timeout: Duration, mut start_interval: impl FnMut(u32)) {
         for interval_index in 0.. {
-            if PING_INTERVAL * interval_index >= self.scale_timeout(Instant::now(), timeout) {
+            if PING_INTERVAL * interval_index + PING_INTERVAL / 2 >= self.scale_timeout(Instant::now(), timeout) {
                 break;
             }
             start_interval(interval_index);
@@ -150,6 +154,22 @@ pub(crate) async fn is_reachable_through(node: &Arc<Node>, relay: &str, target: 
         () = probe.wait_for_acknowledgment() => true,
         () = node.detector.scheduling_delay.wait_for_timeout(PING_INTERVAL * RELAY_ATTEMPT_COUNT, send_ping) => false,
     }
+}
+
+/// Returns the index of the end that reaches fewer other servers, or `None` if the ends reach each other after all.
+pub(crate) async fn examine_link(node: &Arc<Node>, ends: [&str; 2]) -> Option<usize> {
+    let mut peers = choose_peers(node, LINK_PEER_COUNT);
+    peers.retain(|peer| !ends.contains(&peer.as_str()));
+    let count_reached_peers = async |end| {
+        let results = join_all(peers.iter().map(|peer| is_reachable_through(node, end, peer))).await;
+        results.into_iter().filter(|is_reachable| *is_reachable).count()
+    };
+    let (is_link_intact, first_count, second_count) = tokio::join!(
+        is_reachable_through(node, ends[0], ends[1]),
+        count_reached_peers(ends[0]),
+        count_reached_peers(ends[1])
+    );
+    (!is_link_intact).then_some(usize::from(second_count <= first_count))
 }
 
 #[cfg(test)]

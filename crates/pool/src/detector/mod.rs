@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use disk::measure_disk;
 use investigation::SchedulingDelay;
-pub(crate) use investigation::{examine_server, is_reachable_through, is_serving_requests};
+pub(crate) use investigation::{examine_link, examine_server, is_reachable_through, is_serving_requests};
 
 use crate::datagram::{Body, Probe, send_to_all};
 use crate::forwarding::call_leader;

@@ -8,7 +8,7 @@ use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use tokio::time::Instant;
 
 use super::Leader;
-use crate::detector::{Finding, examine_server, is_reachable_through, is_serving_requests};
+use crate::detector::{Finding, examine_link, examine_server, is_reachable_through, is_serving_requests};
 use crate::node::Node;
 use crate::{MembershipChange, PoolState};
 
@@ -119,7 +119,8 @@ impl Leader {
         // Also keeps a deposed leader, which may be the isolated one, from leaving exclusions in its log.
         self.confirm_leadership().await?;
         let Some(address) = node.view.get_reachable_address(suspect) else { return Ok(()) };
-        if node.view.get_reachable_address(reporter).is_none() || !self.is_exclusion_allowed() {
+        let Some(reporter_address) = node.view.get_reachable_address(reporter) else { return Ok(()) };
+        if !self.is_exclusion_allowed() {
             return Ok(());
         }
         let record_link = || self.suspects.lock().record_broken_link(Instant::now(), reporter, suspect);
@@ -130,7 +131,10 @@ impl Leader {
             }
             // The reporter's test was on a new connection, so one more success elsewhere means a broken link.
             Finding::NotServing if self.is_serving(node, &address).await => record_link(),
-            Finding::Unreachable => record_link(),
+            Finding::Unreachable => match record_link() {
+                None => examine_link(node, [&reporter_address, &address]).await.map(|index| [reporter, suspect][index]),
+                end => end,
+            },
             Finding::NotServing | Finding::DiskHung => Some(suspect),
         };
         let Some(failed) = failed.filter(|&failed| node.view.get_reachable_address(failed).is_some()) else {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{Error, ServerId};
-use epochstore_session::SessionOptions;
+use epochstore_protocol::{Error, GroupId, GroupRequest, PoolRequest, ServerId};
+use epochstore_session::{Session, SessionOptions};
+use epochstore_transport::PoolFile;
 use futures::future::join_all;
 
 use crate::mock_pool::*;
@@ -189,5 +190,28 @@ async fn stripes_leave_out_a_slow_member_and_keep_both_parities() {
     assert!(stripe.receipts.iter().all(|receipt| receipt.server != slow_server));
     for epoch in epochs.into_iter().map(Result::unwrap).chain([last_epoch]) {
         assert_eq!(pool.read_write(&session, epoch).await, data);
+    }
+}
+
+#[tokio::test]
+async fn requests_leave_a_minority_whose_contact_keeps_the_old_map() {
+    for is_pool_request in [false, true] {
+        let pool = MockPool::start(20);
+        let leader = pool.lock_state().placement.get_layout(GroupId(0)).replicas[0];
+        // A seed stays the contact if the seeds are over a quarter of the pool.
+        let servers = vec![pool.pool_file.servers[leader.0 as usize].clone(); 20];
+        let pool_file = PoolFile { servers, ..pool.pool_file.clone() };
+        let session = Session::connect(pool_file, SessionOptions::default()).await.unwrap();
+        let old_map = pool.lock_state().placement.get_map().clone();
+        pool.lock_state().minority = Some((vec![leader], old_map));
+        pool.lock_state().mark_down(leader);
+        let call = async {
+            match is_pool_request {
+                true => session.call_pool(PoolRequest::ListContainers).await.map(drop),
+                false => session.call_group(GroupId(0), GroupRequest::GetLastEpoch).await.map(drop),
+            }
+        };
+        let result = tokio::time::timeout(Duration::from_secs(3), call).await;
+        assert_eq!(result, Ok(Ok(())), "is_pool_request={is_pool_request}");
     }
 }

@@ -53,6 +53,8 @@ pub struct PoolState {
     pub is_detection_enabled: bool,
     /// A server that answers clients, but cannot reach the pool service, and the count of requests that it has refused.
     pub isolated_contact: Option<(ServerId, u32)>,
+    /// Servers that keep this map, and hold the requests that need other servers.
+    pub minority: Option<(Vec<ServerId>, Arc<PoolMap>)>,
     pub unreachable_reports: Vec<(ServerId, bool)>,
     pub bad_fragment_reports: Vec<FragmentId>,
     /// The servers that were killed or are paused.
@@ -75,8 +77,15 @@ impl PoolState {
     }
 
     fn handle_request(&mut self, server: ServerId, request: Request, payload: &[u8], responder: Responder) {
-        let map = self.placement.get_map().clone();
+        let minority = self.minority.clone().filter(|(servers, _)| servers.contains(&server));
+        let map = minority.as_ref().map_or(self.placement.get_map(), |(_, map)| map).clone();
         let result = match request {
+            Request::Group { .. } | Request::Pool(_) if minority.is_some() => {
+                return self.held_responders.push(responder);
+            }
+            Request::GetMap { minimum_version, .. } if minimum_version > map.version => {
+                return self.held_responders.push(responder);
+            }
             Request::Fragment { map_version, .. } | Request::Group { map_version, .. } if map_version < map.version => {
                 Err(Error::StaleMap { current: map.version })
             }
@@ -260,6 +269,7 @@ impl MockPool {
             fence: Generation(0),
             is_detection_enabled: true,
             isolated_contact: None,
+            minority: None,
             unreachable_reports: Vec::new(),
             bad_fragment_reports: Vec::new(),
             failed_servers: BTreeSet::new(),
