@@ -94,6 +94,7 @@ impl StripeRead<'_> {
         let (session, scope, location) = (self.session, self.scope, self.location);
         let shared = &*session.shared;
         let queue_head = QueueHead::wait_in_queue(session, &shared.budgets.read_queue).await;
+        let map_version = shared.maps.get_version();
         let mut reader = self.create_reader(down_holders)?;
         let mut slow_indexes = 0;
         if !shared.watchdog.get_lagging_servers().is_empty() {
@@ -139,6 +140,13 @@ impl StripeRead<'_> {
                     shared.read_latency.record_sample(start_time.elapsed());
                 }
                 return result;
+            }
+            // A holder may have been marked down since the pass began.
+            if down_holders == DownHolders::Skip && shared.maps.get_version() > map_version {
+                self.iter_down_indexes().for_each(|index| reader.mark_unavailable(index));
+                if let Some(result) = reader.poll_result() {
+                    return result;
+                }
             }
             while let Some(plan) = reader.poll_fetch() {
                 if decode_permit.is_none() {
