@@ -3,12 +3,16 @@
 //! A checksum stops nearly all random damage before a parser sees it. These tests therefore apply the damage behind the
 //! checksum, and keep it small, so that much of it still decodes and reaches the code that uses the result.
 
-use rand::Rng;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The length of the random input from which a value is decoded.
 const VALUE_BYTES_MAX: usize = 256;
+/// The count of values in a digest.
+const DIGEST_VALUE_COUNT: usize = 5000;
 /// The varint encodings of `u16::MAX`, `u32::MAX` and `u64::MAX`.
 const EXTREME_INTEGERS: [&[u8]; 3] =
     [b"\xff\xff\x03", b"\xff\xff\xff\xff\x0f", b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"];
@@ -50,6 +54,19 @@ pub fn generate_value<T: DeserializeOwned>(rng: &mut impl Rng) -> T {
         }
     }
 }
+
+/// Returns an FNV-1a digest of the encodings of a fixed sequence of generated values. It changes when `T` accepts other
+/// bytes, unless the difference is deeply nested. It does not change when two fields of one type are exchanged.
+pub fn compute_encoding_digest<T: Serialize + DeserializeOwned>() -> u32 {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let encode = |value: T| postcard::to_extend(&value, Vec::new()).expect("serialization into a Vec cannot fail");
+    let bytes = (0..DIGEST_VALUE_COUNT).flat_map(|_| encode(generate_value(rng)));
+    bytes.fold(0x811c_9dc5, |digest, byte| (digest ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}
+
+/// The message of a failed comparison of digests.
+pub const CHANGED_ENCODING_MESSAGE: &str = "the encoding of a message has changed: raise WIRE_FORMAT_VERSION unless it \
+    is unreleased, and record the new digests; a new version of `rand` changes only the digests";
 
 fn choose_extreme_integer(rng: &mut impl Rng) -> &'static [u8] {
     EXTREME_INTEGERS.choose(rng).expect("the list is not empty")

@@ -55,12 +55,20 @@ fn make_instance(server: u32, incarnation: u32) -> ServerInstance {
 
 impl Pool {
     fn start(server_count: u32) -> Self {
+        Self::start_with(server_count, |_| {})
+    }
+
+    fn start_with(server_count: u32, configure_host: impl Fn(&mut HostOptions)) -> Self {
         let mut state = PoolState::new(PoolId(1));
         let make_server = |index| NewServer { address: format!("server-{index}:1"), fault_domain: String::new() };
         let (servers, group_count) =
             ((0..server_count).map(make_server).collect(), choose_group_count(server_count as usize));
         state.execute_request(UNIX_TIME, &PoolRequest::Format { servers, group_count }).expect("the format is valid");
-        let make_host = |server| Some(GroupHost::new(HostOptions::new(make_instance(server, 1), 0, 1), Vec::new()));
+        let make_host = |server| {
+            let mut options = HostOptions::new(make_instance(server, 1), 0, 1);
+            configure_host(&mut options);
+            Some(GroupHost::new(options, Vec::new()))
+        };
         let mut pool = Self {
             placement: Arc::new(Placement::new(state.get_map().expect("the pool is formatted").clone())),
             state,
@@ -131,14 +139,14 @@ impl Pool {
         }
     }
 
-    /// Queues a commit of one 16+2 stripe to each of `part_count` consecutive groups. 8,000 clients take turns.
-    fn submit_commit(&mut self, part_count: u32) {
+    /// Queues a commit of one 16+2 stripe to each of `part_count` consecutive groups among the first `group_count`.
+    /// 8,000 clients take turns.
+    fn submit_commit(&mut self, part_count: u32, group_count: u32) {
         self.commit_count += 1;
         let (client, sequence) = (u64::from(self.commit_count % 8000), self.commit_count);
         let (container, object) = (ContainerId(1), ObjectId(1));
         let build_part = |part_index| {
-            let group =
-                GroupId(((sequence + part_index) % u32::from(self.placement.get_map().parameters.group_count)) as u16);
+            let group = GroupId(((sequence + part_index) % group_count) as u16);
             let id = StripeId { generation: GENERATION, client, sequence: sequence * part_count + part_index };
             let holders = self.placement.get_layout(group).choose_holders(id, SHAPE.get_width());
             let stripe =
@@ -155,6 +163,18 @@ impl Pool {
             Commit { id, completed_below: sequence, container, minimum_epoch: Epoch::ZERO, fence_token: None, parts };
         let leader = self.placement.get_layout(group).replicas[0];
         self.inboxes[leader.0 as usize].push(Event::Request { token: 0, group, request: GroupRequest::Commit(commit) });
+    }
+
+    fn kill_server(&mut self, server: ServerId) {
+        self.hosts[server.0 as usize] = None;
+        self.change_membership(&[MembershipChange::MarkDown(make_instance(server.0, 1))]);
+    }
+
+    /// Runs the timers that are due after `duration`.
+    fn advance_clock(&mut self, duration: Duration) {
+        self.now.monotonic += duration;
+        self.inboxes.iter_mut().for_each(|inbox| inbox.push(Event::Map(self.placement.clone())));
+        self.run_until_idle();
     }
 
     fn print_costs(&mut self, name: &str, operation_count: usize) {
@@ -186,12 +206,31 @@ fn main() {
         let mut pool = Pool::start(36);
         pool.costs = Costs::default();
         for _ in 0..commit_count / concurrency {
-            (0..concurrency).for_each(|_| pool.submit_commit(part_count));
+            (0..concurrency).for_each(|_| pool.submit_commit(part_count, choose_group_count(36).into()));
             pool.run_until_idle();
         }
         pool.print_costs(&format!("commit to {part_count} groups, {concurrency} at a time"), commit_count);
-        pool.hosts[0] = None;
-        pool.change_membership(&[MembershipChange::MarkDown(make_instance(0, 1))]);
+        pool.kill_server(ServerId(0));
         pool.print_costs(&format!("  failover after {commit_count} of them"), 1);
+    }
+    for stripe_count in [25_000, 250_000, 1_000_000].map(|count| count / divisor.max(1)) {
+        [false, true].into_iter().for_each(|is_linked| measure_large_failover(stripe_count, is_linked));
+    }
+}
+
+/// Kills the leader of one group with `stripe_count` stripes.
+fn measure_large_failover(stripe_count: usize, is_linked: bool) {
+    let mut pool = Pool::start_with(36, |options| options.link_bytes_min = if is_linked { 0 } else { usize::MAX });
+    for _ in 0..stripe_count.div_ceil(1000) {
+        (0..1000).for_each(|_| pool.submit_commit(1, 1));
+        pool.run_until_idle();
+    }
+    pool.costs = Costs::default();
+    pool.kill_server(pool.placement.get_layout(GroupId(0)).replicas[0]);
+    let method = if is_linked { "links" } else { "images" };
+    pool.print_costs(&format!("failover of {stripe_count} stripes with {method}"), 1);
+    if is_linked {
+        (0..2).for_each(|_| pool.advance_clock(Duration::from_secs(1)));
+        pool.print_costs("  backfill of the witness", 1);
     }
 }

@@ -7,8 +7,12 @@
 //!
 //! A wrong guess of the predecessor fails in step 4 and harms nothing. A surviving replica therefore starts from the
 //! configuration that it knows, adopts its own log, and serves after one round trip and one swap.
+//!
+//! With a large index and three survivors, steps 1 to 3 copy no state; see [`linking`].
 
-use std::collections::BTreeMap;
+mod linking;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +20,7 @@ use epochstore_protocol::{
     ConfigurationId, ConfigurationSwap, GroupConfiguration, GroupId, ReplicaKey, Result, ServerId, ServerInstance,
 };
 
+use self::linking::Comparison;
 use crate::adoption::{Adoption, LogEnd, NewestSnapshot};
 use crate::context::Context;
 use crate::message::PeerMessage;
@@ -30,8 +35,13 @@ const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(800);
 /// A fetch that makes no progress over this many retries chooses its source again.
 const FETCH_RETRY_COUNT_MAX: u32 = 5;
 
-/// The replicas that this host stores for a group.
+/// The replicas that this host stores for a group, each under its newest configuration.
 pub(crate) type ReplicaSet = BTreeMap<ConfigurationId, Replica>;
+
+/// Returns the replica that has the log of `configuration`, which may be linked to a later one.
+pub(crate) fn find_log(replicas: &mut ReplicaSet, configuration: ConfigurationId) -> Option<&mut Replica> {
+    replicas.values_mut().find(|replica| replica.has_log_of(configuration))
+}
 
 /// One attempt to activate `configuration`.
 pub(crate) struct Activation {
@@ -39,20 +49,28 @@ pub(crate) struct Activation {
     pub configuration: GroupConfiguration,
     /// `None` until the pool service has answered. The group then starts another attempt.
     pub predecessor: Option<GroupConfiguration>,
+    /// The backup that gets no state before the group serves.
+    pub witness: Option<ServerInstance>,
     step: Step,
     retry: Backoff,
 }
 
 enum Step {
     Seal(Adoption),
+    Compare(Comparison),
+    /// `earlier` is the state from the source before this one, and `later_sources` follow it.
     Fetch {
         source: ServerInstance,
+        earlier: Option<Box<GroupState>>,
+        later_sources: VecDeque<ServerInstance>,
         buffer: ImageBuffer,
         retry_count: u32,
     },
-    /// `pending` has the received bytes of each replica that is not yet durable, this host's included.
+    /// `pending` has the received bytes of each replica that is not yet durable, this host's included. Those in
+    /// `links` get that message instead of `image`.
     Install {
         image: Bytes,
+        links: BTreeMap<ServerInstance, PeerMessage>,
         pending: BTreeMap<ServerInstance, u64>,
     },
     Record,
@@ -68,7 +86,7 @@ impl Activation {
         context: &mut Context,
     ) -> Self {
         let retry = Backoff::new(context.now.monotonic, RETRY_INTERVAL_MIN, RETRY_INTERVAL_MAX);
-        let mut activation = Self { group, configuration, predecessor, step: Step::Record, retry };
+        let mut activation = Self { group, configuration, predecessor, witness: None, step: Step::Record, retry };
         activation.begin_seal(replicas, context);
         activation
     }
@@ -123,7 +141,9 @@ impl Activation {
             ),
             (Step::Seal(_), None) | (Step::Record, _) => "waiting for the pool service".to_owned(),
             (Step::Fetch { .. }, _) => format!("copying its index from server {servers}"),
-            (Step::Install { .. }, _) => format!("waiting for servers [{servers}] to store its index"),
+            (Step::Compare(_) | Step::Install { .. }, _) => {
+                format!("waiting for servers [{servers}] to store its index")
+            }
         }
     }
 
@@ -132,6 +152,7 @@ impl Activation {
             Step::Seal(adoption) => {
                 self.iter_old_replicas().map(|old| old.server).filter(|server| !adoption.has_answer(*server)).collect()
             }
+            Step::Compare(comparison) => comparison.pending.iter().map(|survivor| survivor.server).collect(),
             Step::Fetch { source, .. } => vec![source.server],
             Step::Install { pending, .. } => pending.keys().map(|replica| replica.server).collect(),
             Step::Record => Vec::new(),
@@ -142,7 +163,7 @@ impl Activation {
         self.predecessor.iter().flat_map(|predecessor| &predecessor.replicas)
     }
 
-    fn get_predecessor_id(&self) -> ConfigurationId {
+    pub fn get_predecessor_id(&self) -> ConfigurationId {
         self.predecessor.as_ref().map(|predecessor| predecessor.id).unwrap_or_default()
     }
 
@@ -171,13 +192,17 @@ impl Activation {
                     }
                 }
             }
+            Step::Compare(comparison) => self.send_comparison(comparison, context),
             Step::Fetch { source, buffer, .. } => {
                 let message = PeerMessage::Fetch { configuration: predecessor, offset: buffer.get_received_bytes() };
                 context.send_message(source.server, self.group, &message);
             }
-            Step::Install { image, pending } => {
+            Step::Install { image, links, pending } => {
                 for (replica, offset) in pending {
-                    self.send_chunk(*replica, image, *offset, context);
+                    match links.get(replica) {
+                        Some(link) => context.send_message(replica.server, self.group, link),
+                        None => self.send_chunk(*replica, image, *offset, context),
+                    }
                 }
             }
             Step::Record => context.pool.request_swap(ConfigurationSwap {
@@ -200,9 +225,12 @@ impl Activation {
         if self.predecessor.as_ref().is_some_and(|predecessor| predecessor.replicas.is_empty()) {
             return self.begin_install(GroupState::new(self.group), replicas, context);
         }
+        if let Some(comparison) = self.plan_comparison(replicas, context) {
+            return self.enter_step(Step::Compare(comparison), context);
+        }
         let mut adoption = Adoption::default();
-        adoption
-            .add_answer(context.options.instance, replicas.get(&self.get_predecessor_id()).map(Replica::get_log_end));
+        let own_end = find_log(replicas, self.get_predecessor_id()).map(|replica| replica.get_log_end());
+        adoption.add_answer(context.options.instance, own_end);
         self.step = Step::Seal(adoption);
         self.try_adoption(replicas, context);
         if matches!(self.step, Step::Seal(_)) {
@@ -249,14 +277,40 @@ impl Activation {
 
     fn try_adoption(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
         let (Step::Seal(adoption), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
-        let Some(source) = adoption.choose_source(predecessor, context) else { return };
-        if !predecessor.replicas.contains(&source) {
+        let Some(sources) = adoption.choose_sources(predecessor, context) else { return };
+        if !predecessor.replicas.contains(&sources[0]) {
             context.count_rare_event("log of a restarted replica adopted");
         }
-        match replicas.get(&predecessor.id).filter(|_| source == context.options.instance) {
-            Some(replica) => self.begin_install(replica.state.clone(), replicas, context),
-            None => self.enter_step(Step::Fetch { source, buffer: ImageBuffer::default(), retry_count: 0 }, context),
+        if sources.len() > 1 {
+            context.count_rare_event("adopted log continued by a witness");
         }
+        if let Err(error) = self.collect_logs(None, sources, replicas, context) {
+            tracing::error!(group = %self.group, %error, "cannot adopt this server's log");
+        }
+    }
+
+    /// Continues `state` with the logs of `sources` in turn, and installs the result.
+    fn collect_logs(
+        &mut self,
+        mut state: Option<GroupState>,
+        mut sources: VecDeque<ServerInstance>,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) -> Result<()> {
+        while let Some(source) = sources.pop_front() {
+            let own_log = find_log(replicas, self.get_predecessor_id()).filter(|_| source == context.options.instance);
+            let Some(own_log) = own_log else {
+                let (earlier, buffer) = (state.map(Box::new), ImageBuffer::default());
+                self.enter_step(
+                    Step::Fetch { source, earlier, later_sources: sources, buffer, retry_count: 0 },
+                    context,
+                );
+                return Ok(());
+            };
+            state = Some(own_log.continue_state(state, &context.options)?);
+        }
+        state.into_iter().for_each(|state| self.begin_install(state, replicas, context));
+        Ok(())
     }
 
     pub fn handle_fetch_reply(
@@ -268,8 +322,8 @@ impl Activation {
         context: &mut Context,
     ) -> Result<()> {
         let key = ReplicaKey { group: self.group, configuration: self.get_predecessor_id() };
-        let Step::Fetch { source, buffer, retry_count } = &mut self.step else { return Ok(()) };
-        // One instance has one sealed log, so its image is the log whose position it reported.
+        let Step::Fetch { source, earlier, later_sources, buffer, retry_count } = &mut self.step else { return Ok(()) };
+        // One instance has one sealed log, so its image has every committed record of the log that it reported.
         if sender != *source || configuration != key.configuration {
             return Ok(());
         }
@@ -282,8 +336,13 @@ impl Activation {
             }
             TransferStep::Complete(image) => {
                 context.count_rare_event("log fetched from another server");
-                let adopted = Replica::decode_image(key, &image, &context.options)?;
-                self.begin_install(adopted.state, replicas, context);
+                let fetched = Replica::decode_image(key, &image, &context.options)?;
+                let state = match earlier.as_deref() {
+                    None if !fetched.is_witness() => fetched.state,
+                    earlier => fetched.continue_state(earlier.cloned(), &context.options)?,
+                };
+                let sources = later_sources.clone();
+                self.collect_logs(Some(state), sources, replicas, context)?;
             }
         }
         Ok(())
@@ -294,8 +353,12 @@ impl Activation {
         let mut replica = Replica::new(self.configuration.clone(), state);
         let image = replica.write_checkpoint(&[], context);
         replicas.insert(self.configuration.id, replica);
+        self.enter_install(image, BTreeMap::new(), context);
+    }
+
+    fn enter_install(&mut self, image: Bytes, links: BTreeMap<ServerInstance, PeerMessage>, context: &mut Context) {
         let pending = self.configuration.replicas.iter().map(|replica| (*replica, 0)).collect();
-        self.enter_step(Step::Install { image, pending }, context);
+        self.enter_step(Step::Install { image, links, pending }, context);
     }
 
     /// Notes that `replica` has `received_bytes` of the image, or all of it durably.
@@ -306,7 +369,7 @@ impl Activation {
         is_durable: bool,
         context: &mut Context,
     ) {
-        let Step::Install { image, pending } = &mut self.step else { return };
+        let Step::Install { image, pending, .. } = &mut self.step else { return };
         let Some(offset) = pending.get_mut(&replica) else { return };
         if is_durable {
             pending.remove(&replica);

@@ -4,8 +4,10 @@
 //! old disk, so it takes the longest log of at least two, and of all that the map expects to answer. Those can all be
 //! old, which is beyond the failure model. But a snapshot is recorded only after every group has logged its epoch, so a
 //! log that ends below the newest snapshot is provably old, and is refused rather than served.
+//!
+//! A witness counts as a log, but has no state to adopt. If it is the longest, it continues the longest of the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use epochstore_protocol::{ContainerRecord, Epoch, GroupConfiguration, ServerId, ServerInstance};
@@ -18,7 +20,9 @@ use crate::entry::LogPosition;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LogEnd {
     pub position: LogPosition,
+    /// Zero for a witness.
     pub last_epoch: Epoch,
+    pub is_witness: bool,
 }
 
 /// The recorded snapshot with the highest epoch. The default, at epoch zero, stands for none.
@@ -60,8 +64,13 @@ impl Adoption {
         self.answers.contains_key(&server)
     }
 
-    /// Returns a replica of `predecessor` whose log contains every committed record, if the answers prove that of one.
-    pub fn choose_source(&mut self, predecessor: &GroupConfiguration, context: &mut Context) -> Option<ServerInstance> {
+    /// Returns the replicas of `predecessor` that together have every committed record, if the answers prove that: one
+    /// with a state, and then perhaps a witness.
+    pub fn choose_sources(
+        &mut self,
+        predecessor: &GroupConfiguration,
+        context: &mut Context,
+    ) -> Option<VecDeque<ServerInstance>> {
         // A server that restarted after it answered may now have another log.
         self.answers.retain(|server, (instance, _)| {
             context.get_reachable_instance(*server).is_none_or(|current| current <= *instance)
@@ -69,8 +78,9 @@ impl Adoption {
         self.candidate_epoch = None;
         let answers = predecessor.replicas.iter().filter_map(|replica| self.answers.get(&replica.server));
         let logs: Vec<_> = answers.filter_map(|&(instance, end)| Some((instance, end?))).collect();
-        if let Some((survivor, _)) = logs.iter().find(|(instance, _)| predecessor.replicas.contains(instance)) {
-            return Some(*survivor);
+        let iter_states = || logs.iter().filter(|(_, end)| !end.is_witness);
+        if let Some((survivor, _)) = iter_states().find(|(instance, _)| predecessor.replicas.contains(instance)) {
+            return Some([*survivor].into());
         }
         let is_awaited = |replica: &ServerInstance| {
             !self.has_answer(replica.server) && context.get_reachable_instance(replica.server).is_some()
@@ -79,16 +89,18 @@ impl Adoption {
             return None;
         }
         let own_instance = context.options.instance;
-        let &(longest, end) = logs.iter().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
+        let &(longest, end) = iter_states().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
+        let longer_witness = logs.iter().find(|(_, other)| other.position > end.position).map(|(witness, _)| *witness);
+        let sources = [longest].into_iter().chain(longer_witness).collect();
         // With every log present there is nothing to wait for, so an ordinary restart does not ask the pool service.
         if logs.len() == predecessor.replicas.len() {
-            return Some(longest);
+            return Some(sources);
         }
         self.candidate_epoch = Some(end.last_epoch);
         if self.newest_snapshot.is_none() {
             context.pool.request_newest_snapshot();
         }
-        (self.newest_snapshot.as_ref()?.epoch <= end.last_epoch).then_some(longest)
+        (self.newest_snapshot.as_ref()?.epoch <= end.last_epoch).then_some(sources)
     }
 
     /// Asks again while adoption depends on the answer, because deleting the snapshot accepts the loss.

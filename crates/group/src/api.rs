@@ -38,6 +38,10 @@ pub struct HostOptions {
     pub checkpoint_log_bytes_min: usize,
     /// Upper bound of the state bytes in one failover message.
     pub transfer_chunk_bytes: usize,
+    /// A failover keeps the surviving replicas' logs from this size on. Copying a smaller one saves a round trip.
+    pub link_bytes_min: usize,
+    /// A witness gets the index once its group has logged nothing for a twentieth of this, and at the latest after this.
+    pub backfill_delay_max: Duration,
     /// The safety rule to break.
     #[cfg(feature = "fault-injection")]
     pub injected_fault: Option<crate::InjectedFault>,
@@ -54,6 +58,8 @@ impl HostOptions {
             intent_timeout: Duration::from_secs(8),
             checkpoint_log_bytes_min: 256 << 10,
             transfer_chunk_bytes: 1 << 20,
+            link_bytes_min: 1 << 20,
+            backfill_delay_max: Duration::from_secs(20),
             #[cfg(feature = "fault-injection")]
             injected_fault: None,
         }
@@ -166,7 +172,8 @@ pub enum Action {
     RequireMap(MapVersion),
 }
 
-/// The applied state of a group that this host serves. Everything in it is durable on all index replicas.
+/// The applied state of a group that this host serves. Everything in it is durable on all index replicas
+/// but a witness.
 #[derive(Clone, Copy)]
 pub struct LeaderView<'a> {
     /// The version index.
@@ -175,6 +182,8 @@ pub struct LeaderView<'a> {
     pub members: &'a [ServerInstance],
     /// Whether `members` are those of the host's map. If not, [`Action::GroupChanged`] follows.
     pub are_members_current: bool,
+    /// Whether a backup has only the records since the last failover, and still needs the index.
+    pub has_witness: bool,
     /// Ids and copies of a lower generation are refused forever.
     pub expiry_fence: Generation,
     /// No later commit gets an epoch at or below this, except for intents that are already logged.

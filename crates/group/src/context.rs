@@ -181,9 +181,15 @@ impl Context {
         self.silent_peers.remove(&peer);
     }
 
-    /// Queues a write that makes the replica `key` durable up to `position`.
-    pub fn write_replica(&mut self, key: ReplicaKey, write: ReplicaWrite, position: LogPosition) {
-        self.writes.push((key, write));
+    /// Queues a write to `stored_key` that makes the replica `key` durable up to `position`.
+    pub fn write_replica(
+        &mut self,
+        key: ReplicaKey,
+        stored_key: ReplicaKey,
+        write: ReplicaWrite,
+        position: LogPosition,
+    ) {
+        self.writes.push((stored_key, write));
         self.pending_writes.push_back(PendingWrite { sequence: self.last_write_sequence + 1, key, position });
     }
 

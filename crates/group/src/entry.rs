@@ -2,10 +2,13 @@
 //!
 //! A record is one batch: its position, then its entries, each encoded once. The same bytes go to the disk and, behind
 //! a short header, to the backups. This is a stored format: change it only by appending variants.
+//!
+//! A marker is a record about one stored replica. It repeats the position before it, and has one entry.
 
 use epochstore_index::{IndexUpdate, RetentionStep};
 use epochstore_protocol::{
-    CatalogVersion, CommitId, ContainerId, Epoch, Error, Generation, GroupId, Result, ServerInstance,
+    CatalogVersion, CommitId, ContainerId, Epoch, Error, Generation, GroupConfiguration, GroupId, Result,
+    ServerInstance,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -83,6 +86,10 @@ pub(crate) enum Entry {
     DropContainers(ContainerList),
     /// Relocations or swaps.
     Maintain(MaintenanceCommand),
+    /// In a marker: this stored log is also the start of this configuration's log.
+    Link(GroupConfiguration),
+    /// In a marker: this stored log is a witness's, which lacks the state up to here.
+    OmitState,
 }
 
 /// Decodes one value from the start of `bytes`, and returns it with the remaining bytes.

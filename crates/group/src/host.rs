@@ -87,7 +87,7 @@ impl GroupHost {
                 PoolUpdate::Nothing => {}
             },
             Event::RewriteReplica(key) => {
-                self.update_group(key.group, |group, context| group.rewrite_replica(key.configuration, context));
+                self.update_group(key.group, |group, context| group.rewrite_replica(key, context));
             }
             Event::Pressure(shortage) => self.context.shortage = shortage,
         }

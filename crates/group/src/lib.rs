@@ -9,7 +9,7 @@
 //! | `state` | the deterministic function of a group's log: index, deduplication table, intents |
 //! | `replica` | one durable copy of that log |
 //! | `leader` | everything that a serving leader keeps in memory only |
-//! | `activation`, `adoption` | failover: seal, adopt, install, record |
+//! | `activation`, `adoption` | failover: seal, adopt, install or link, record |
 //! | `group` | one group on this host: its replicas and its current role |
 //! | `host` | all groups of a target, with shared timers, disk writes and pool service requests |
 

@@ -37,6 +37,17 @@ pub(crate) enum PeerMessage {
     Recorded(GroupConfiguration),
     /// Two-phase commit.
     Transaction(TransactionEnvelope),
+    /// New leader, whose own log ends at `position`, to another survivor. Seals all below `configuration`. Answered by
+    /// `CompareReply`.
+    Compare { configuration: ConfigurationId, predecessor: ConfigurationId, position: LogPosition },
+    /// The end of the sender's log with its records after the leader's, or `None` if it cannot be linked.
+    CompareReply { configuration: ConfigurationId, tail: Option<LogTail> },
+    /// New leader to a survivor, instead of `Install`. Answered like that, or by `Sealed` if it cannot be linked.
+    Link { configuration: GroupConfiguration, predecessor: ConfigurationId, tail: LogTail },
+    /// Serving leader to its witness. Answered by `BackfillReply`.
+    Backfill { configuration: ConfigurationId, chunk: ImageChunk },
+    /// The progress of a backfill.
+    BackfillReply { configuration: ConfigurationId, received_bytes: u64 },
 }
 
 impl PeerMessage {
@@ -44,7 +55,11 @@ impl PeerMessage {
     pub fn is_reply(&self) -> bool {
         matches!(
             self,
-            Self::Acknowledge { .. } | Self::SealReply { .. } | Self::FetchReply { .. } | Self::InstallReply { .. }
+            Self::Acknowledge { .. }
+                | Self::SealReply { .. }
+                | Self::FetchReply { .. }
+                | Self::InstallReply { .. }
+                | Self::CompareReply { .. }
         )
     }
 
@@ -53,6 +68,14 @@ impl PeerMessage {
         let (message, rest) = crate::entry::decode_prefix(bytes)?;
         Ok((message, bytes.slice_ref(rest)))
     }
+}
+
+/// The last records of a log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogTail {
+    pub end: LogPosition,
+    /// Consecutive, up to `end`.
+    pub records: Vec<Bytes>,
 }
 
 /// What a backup has.
@@ -101,4 +124,24 @@ pub(crate) enum Demand {
     Close(Epoch),
     /// The intent must end.
     Abort,
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_fuzzing::{CHANGED_ENCODING_MESSAGE, compute_encoding_digest};
+    use epochstore_protocol::WIRE_FORMAT_VERSION;
+
+    use super::*;
+    use crate::entry::Entry;
+
+    #[test]
+    fn messages_keep_their_encoding_within_a_wire_format_version() {
+        let digests = [
+            compute_encoding_digest::<PeerMessage>(),
+            compute_encoding_digest::<TransactionMessage>(),
+            compute_encoding_digest::<Entry>(),
+        ];
+        let expected = [3490224879, 3902915329, 486810931];
+        assert_eq!((WIRE_FORMAT_VERSION, digests), (2, expected), "{CHANGED_ENCODING_MESSAGE}");
+    }
 }

@@ -3,18 +3,24 @@
 //! A backup applies each record on arrival, before it is committed. That is safe because a backup answers no request:
 //! its state is used only by a failover, which adopts a replica's whole log. The leader applies committed records only.
 
+mod link;
+mod witness;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use epochstore_index::GroupIndex;
 use epochstore_protocol::{
-    Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, ServerInstance, encode,
+    ConfigurationId, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, ServerInstance,
+    decode, encode,
 };
 
+use self::link::RecentRecords;
+use self::witness::Witness;
 use crate::HostOptions;
 use crate::adoption::LogEnd;
 use crate::context::Context;
-use crate::entry::{LogPosition, decode_prefix, split_record};
+use crate::entry::{Entry, LogPosition, decode_prefix, split_record};
 use crate::message::{BackupProgress, PeerMessage};
 use crate::state::{FreedStripes, GroupState};
 
@@ -32,14 +38,24 @@ pub(crate) struct Replica {
     log_bytes: usize,
     reordered_records: BTreeMap<LogPosition, Bytes>,
     probe_round: u64,
-    /// Kept from the first fetch on, so that all chunks come from one encoding.
-    sealed_image: Option<Bytes>,
+    /// The configuration under which the disk knows this replica: the first of those that were linked.
+    stored_id: ConfigurationId,
+    /// The configuration that `configuration` was linked to. Until the next record, this is that one's log too.
+    predecessor: Option<ConfigurationId>,
+    recent_records: RecentRecords,
+    /// Whether the disk has records that a leader dropped from memory when it stepped down.
+    has_dropped_records: bool,
+    /// If present, `state` has only its group and position.
+    witness: Option<Witness>,
+    /// Kept from the first fetch of a configuration's log on, so that all chunks come from one encoding.
+    sealed_images: BTreeMap<ConfigurationId, Bytes>,
 }
 
 impl Replica {
     /// Returns a replica that is not yet on disk.
     pub fn new(configuration: GroupConfiguration, state: GroupState) -> Self {
         Self {
+            stored_id: configuration.id,
             configuration,
             state,
             durable_position: None,
@@ -47,51 +63,72 @@ impl Replica {
             log_bytes: 0,
             reordered_records: BTreeMap::new(),
             probe_round: 0,
-            sealed_image: None,
+            predecessor: None,
+            recent_records: RecentRecords::default(),
+            has_dropped_records: false,
+            witness: None,
+            sealed_images: BTreeMap::new(),
         }
     }
 
-    /// Restores the replica `key` from the result of [`Self::encode_image`].
+    /// Restores the log of `key` from the result of [`Self::encode_image`].
     pub fn decode_image(key: ReplicaKey, image: &[u8], options: &HostOptions) -> Result<Self> {
-        let (version, rest) = decode_prefix::<u8>(image)?;
-        if version != IMAGE_FORMAT_VERSION {
-            let message = format!("the replica image has format version {version}, expected {IMAGE_FORMAT_VERSION}");
-            return Err(Error::Malformed(message));
-        }
-        let ((configuration, state, records), index) = decode_prefix::<(_, GroupState, Vec<Bytes>)>(rest)?;
-        let mut replica = Self::new(configuration, GroupState { index: GroupIndex::decode(index)?, ..state });
-        if replica.get_key() != key {
+        let replica = Self::decode_any_image(image, options)?;
+        if replica.state.group != key.group || !replica.has_log_of(key.configuration) {
             return Err(Error::Malformed(format!("the image of {:?} was given as {key:?}", replica.get_key())));
         }
-        records.iter().try_for_each(|record| replica.apply_record(record, options))?;
+        Ok(replica)
+    }
+
+    fn decode_any_image(image: &[u8], options: &HostOptions) -> Result<Self> {
+        let ((configuration, state, records), index) = split_image(image)?;
+        let mut replica = Self::new(configuration, GroupState { index: GroupIndex::decode(index)?, ..state });
+        records.iter().try_for_each(|record| replica.apply_stored_record(record, options))?;
         Ok(replica)
     }
 
     pub fn recover(recovered: &RecoveredReplica, options: &HostOptions) -> Result<Self> {
-        let mut replica = Self::decode_image(recovered.key, &recovered.checkpoint, options)?;
-        recovered.records.iter().try_for_each(|record| replica.apply_record(record, options))?;
-        replica.durable_position = Some(replica.state.position);
+        let (key, mut replica) = (recovered.key, Self::decode_any_image(&recovered.checkpoint, options)?);
+        recovered.records.iter().try_for_each(|record| replica.apply_stored_record(record, options))?;
+        if replica.state.group != key.group || replica.configuration.id < key.configuration {
+            return Err(Error::Malformed(format!("the image of {:?} was stored as {key:?}", replica.get_key())));
+        }
+        (replica.stored_id, replica.durable_position) = (key.configuration, Some(replica.state.position));
         Ok(replica)
     }
 
-    pub fn get_key(&self) -> ReplicaKey {
+    fn get_key(&self) -> ReplicaKey {
         ReplicaKey { group: self.state.group, configuration: self.configuration.id }
     }
 
+    pub fn get_stored_key(&self) -> ReplicaKey {
+        ReplicaKey { group: self.state.group, configuration: self.stored_id }
+    }
+
+    pub fn has_log_of(&self, configuration: ConfigurationId) -> bool {
+        self.configuration.id == configuration || self.predecessor == Some(configuration)
+    }
+
     pub fn get_log_end(&self) -> LogEnd {
-        LogEnd { position: self.state.position, last_epoch: self.state.last_epoch }
+        LogEnd { position: self.state.position, last_epoch: self.state.last_epoch, is_witness: self.is_witness() }
     }
 
     /// Encodes the state, with the records that a leader has written but not yet applied.
-    fn encode_image(&self, unapplied_records: &[Bytes]) -> Bytes {
-        let mut image = encode(&(IMAGE_FORMAT_VERSION, &self.configuration, &self.state, unapplied_records));
-        image.extend_from_slice(&self.state.index.encode());
-        image.into()
+    pub fn encode_image(&self, unapplied_records: &[Bytes]) -> Bytes {
+        if let Some(witness) = &self.witness {
+            return witness.encode_image(self.state.group, &self.configuration);
+        }
+        let index = self.state.index.encode();
+        let Some(id) = self.predecessor else {
+            return join_image(&self.configuration, &self.state, unapplied_records, &index);
+        };
+        let marker = encode_marker(self.state.position, &Entry::Link(self.configuration.clone()));
+        join_image(&GroupConfiguration { id, replicas: Vec::new() }, &self.state, &[marker], &index)
     }
 
-    pub fn get_sealed_image(&mut self) -> &Bytes {
-        let image = self.sealed_image.take().unwrap_or_else(|| self.encode_image(&[]));
-        self.sealed_image.insert(image)
+    pub fn get_sealed_image(&mut self, configuration: ConfigurationId) -> &Bytes {
+        let image = self.sealed_images.remove(&configuration).unwrap_or_else(|| self.encode_image(&[]));
+        self.sealed_images.entry(configuration).or_insert(image)
     }
 
     /// Replaces the stored image and log in one atomic write, and returns the image.
@@ -104,29 +141,48 @@ impl Replica {
     /// Stores `image`, which must encode this replica's log up to `position`.
     pub fn write_image(&mut self, image: Bytes, position: LogPosition, context: &mut Context) {
         (self.image_bytes, self.log_bytes) = (image.len(), 0);
-        context.write_replica(self.get_key(), ReplicaWrite::Checkpoint(image), position);
+        context.write_replica(self.get_key(), self.get_stored_key(), ReplicaWrite::Checkpoint(image), position);
     }
 
     pub fn write_record(&mut self, record: Bytes, position: LogPosition, context: &mut Context) {
         self.log_bytes += record.len();
-        context.write_replica(self.get_key(), ReplicaWrite::Append(record), position);
+        context.write_replica(self.get_key(), self.get_stored_key(), ReplicaWrite::Append(record), position);
     }
 
     /// The log grows in proportion to the image between checkpoints, so they cost a constant per logged byte.
     pub fn is_checkpoint_due(&self, options: &HostOptions) -> bool {
-        self.log_bytes > options.checkpoint_log_bytes_min.max(2 * self.image_bytes)
+        !self.is_witness() && self.log_bytes > options.checkpoint_log_bytes_min.max(2 * self.image_bytes)
+    }
+
+    /// Applies the next record or a marker.
+    fn apply_stored_record(&mut self, record: &Bytes, options: &HostOptions) -> Result<()> {
+        let (position, entries) = split_record(record)?;
+        if position != self.state.position {
+            return self.apply_record(record, options);
+        }
+        match decode(entries)? {
+            Entry::Link(configuration) if !self.is_witness() => self.set_linked_configuration(configuration),
+            Entry::OmitState => self.witness = Some(Witness::new(position)),
+            _ => return Err(Error::Malformed(format!("a log record repeats {position:?}, but is no valid marker"))),
+        }
+        Ok(())
     }
 
     /// Applies the next record. After an error the state may have part of it, so the replica must be discarded.
     ///
     /// Each entry is dropped before the next is decoded, which lets the allocator reuse its memory while that is cached.
-    fn apply_record(&mut self, record: &[u8], options: &HostOptions) -> Result<()> {
+    fn apply_record(&mut self, record: &Bytes, options: &HostOptions) -> Result<()> {
         let (position, mut entries) = split_record(record)?;
         let expected = self.state.position.get_next();
         if position != expected {
             return Err(Error::Malformed(format!("a log record has {position:?}, expected {expected:?}")));
         }
         self.state.position = position;
+        self.forget_predecessor();
+        if let Some(witness) = &mut self.witness {
+            witness.add_record(record.clone());
+            return Ok(());
+        }
         while !entries.is_empty() {
             let (entry, rest) = decode_prefix(entries)?;
             entries = rest;
@@ -153,13 +209,19 @@ impl Replica {
         }
         let mut next_record = (position > self.state.position).then_some(record);
         while let Some(record) = next_record {
-            self.apply_record(&record, &context.options)?;
-            self.write_record(record, self.state.position, context);
+            self.append_record(record, context)?;
             next_record = self.reordered_records.remove(&self.state.position.get_next());
         }
         if self.is_checkpoint_due(&context.options) {
             self.write_checkpoint(&[], context);
         }
+        Ok(())
+    }
+
+    fn append_record(&mut self, record: Bytes, context: &mut Context) -> Result<()> {
+        self.apply_record(&record, &context.options)?;
+        self.keep_record(&record, &context.options);
+        self.write_record(record, self.state.position, context);
         Ok(())
     }
 
@@ -175,4 +237,26 @@ impl Replica {
             context.send_message(leader.server, self.state.group, &message);
         }
     }
+}
+
+/// What precedes the index in an image: the configuration, the rest of the state, and the records after it.
+type ImageHeader = (GroupConfiguration, GroupState, Vec<Bytes>);
+
+fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: &[u8]) -> Bytes {
+    let mut image = encode(&(IMAGE_FORMAT_VERSION, configuration, state, records));
+    image.extend_from_slice(index);
+    image.into()
+}
+
+fn split_image(image: &[u8]) -> Result<(ImageHeader, &[u8])> {
+    let (version, rest) = decode_prefix::<u8>(image)?;
+    if version != IMAGE_FORMAT_VERSION {
+        let message = format!("the replica image has format version {version}, expected {IMAGE_FORMAT_VERSION}");
+        return Err(Error::Malformed(message));
+    }
+    decode_prefix(rest)
+}
+
+fn encode_marker(position: LogPosition, entry: &Entry) -> Bytes {
+    encode(&(position, entry)).into()
 }

@@ -79,6 +79,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     context
         .read_group(group, |view| {
             status.last_epoch = view.last_epoch;
+            status.unverified_holder_count += u32::from(view.has_witness);
             for (_, holders, stripe_count) in view.index.iter_holder_lists() {
                 record_unreadable(&mut status, count_unreadable_fragments(map, holders, &[]), stripe_count);
                 if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {

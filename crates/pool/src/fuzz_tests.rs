@@ -5,7 +5,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_fuzzing::{damage_bytes, generate_value, get_iteration_count};
+use epochstore_fuzzing::{
+    CHANGED_ENCODING_MESSAGE, compute_encoding_digest, damage_bytes, generate_value, get_iteration_count,
+};
 use epochstore_protocol::{
     ContainerId, ContainerOptions, Incarnation, NewServer, PoolId, PoolRequest, Response, ServerId, ServerInstance,
     decode, encode,
@@ -93,4 +95,36 @@ fn a_damaged_update_never_changes_the_map() {
         damaged.into_iter().chain([generate_value(&mut rng)]).for_each(|update| _ = view.apply_update(update));
         assert!(view.get_map().is_none_or(|actual| actual == map));
     }
+}
+
+#[test]
+fn messages_keep_their_encoding_within_a_wire_format_version() {
+    use epochstore_protocol::{
+        Commit, Error, FragmentRequest, GroupReply, GroupRequest, GroupStatus, Mutation, PoolReply, Query, QueryResult,
+        Request, ServerStatus, WIRE_FORMAT_VERSION,
+    };
+    let digests = [
+        compute_encoding_digest::<Request>(),
+        compute_encoding_digest::<Response>(),
+        compute_encoding_digest::<Error>(),
+        compute_encoding_digest::<FragmentRequest>(),
+        compute_encoding_digest::<GroupRequest>(),
+        compute_encoding_digest::<GroupReply>(),
+        compute_encoding_digest::<Commit>(),
+        compute_encoding_digest::<Mutation>(),
+        compute_encoding_digest::<Query>(),
+        compute_encoding_digest::<QueryResult>(),
+        compute_encoding_digest::<ServerStatus>(),
+        compute_encoding_digest::<GroupStatus>(),
+        compute_encoding_digest::<PoolRequest>(),
+        compute_encoding_digest::<PoolReply>(),
+        compute_encoding_digest::<PeerRequest>(),
+        compute_encoding_digest::<LeaderResponse>(),
+        compute_encoding_digest::<Datagram>(),
+    ];
+    let expected = [
+        2119859555, 2912429356, 2847145748, 2535010136, 3063380549, 2989390302, 4258331898, 2623921117, 2876596234,
+        2062443031, 742368523, 2628522290, 1247837371, 1663513452, 3499565045, 1283610547, 2269536390,
+    ];
+    assert_eq!((WIRE_FORMAT_VERSION, digests), (2, expected), "{CHANGED_ENCODING_MESSAGE}");
 }

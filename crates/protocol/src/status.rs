@@ -82,7 +82,8 @@ pub struct GroupStatus {
     pub misplaced_stripe_count: u64,
     /// The most fragments that any one stripe lacks.
     pub missing_fragment_count_max: u8,
-    /// Count of holders whose inventory has not been compared with the index since they or the leader started.
+    /// Count of holders whose inventory has not been compared with the index since they or the leader started,
+    /// and of index replicas that have yet to receive the index.
     pub unverified_holder_count: u32,
     /// Count of unreferenced fragments whose holders have not yet confirmed the delete.
     pub pending_delete_count: u64,

@@ -42,7 +42,10 @@ pub(crate) fn verify_durability(world: &World) -> Result<(), String> {
 }
 
 fn get_served_view(cluster: &Cluster, group: GroupId) -> Result<LeaderView<'_>, String> {
-    cluster.get_view(group).filter(|view| view.are_members_current).ok_or(format!("group {group} is not served"))
+    cluster
+        .get_view(group)
+        .filter(|view| view.are_members_current && !view.has_witness)
+        .ok_or(format!("group {group} is not served"))
 }
 
 /// Checks an idle pool without faults: every group serves, with full redundancy on its members and no pending work.

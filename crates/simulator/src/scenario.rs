@@ -121,10 +121,20 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
     let [expiry_window, intent_timeout, history_window] = [[300, 2000, 60_000], [100, 1000, 8000], [0, 1000, 10_000]]
         .map(|milliseconds| Duration::from_millis(choose_value(rng, &milliseconds)));
     let (transfer_chunk_bytes, add_bug) = (choose_value(rng, &[4 << 10, 1 << 20]), bugs.configure_host.clone());
+    // With 4 KiB, some replicas of a group are large enough to be linked and others are not.
+    let link_bytes_min = choose_value(rng, &[0, 0, 4 << 10, 1 << 20]);
+    let backfill_delay_max = Duration::from_millis(choose_value(rng, &[200, 2000, 20_000]));
     let configure_host = move |options: &mut HostOptions| {
         let checkpoint_log_bytes_min = 512;
-        *options =
-            HostOptions { expiry_window, intent_timeout, checkpoint_log_bytes_min, transfer_chunk_bytes, ..*options };
+        *options = HostOptions {
+            expiry_window,
+            intent_timeout,
+            checkpoint_log_bytes_min,
+            transfer_chunk_bytes,
+            link_bytes_min,
+            backfill_delay_max,
+            ..*options
+        };
         add_bug.iter().for_each(|add_bug| add_bug(options));
     };
     let options = ClusterOptions {

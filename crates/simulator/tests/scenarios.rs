@@ -28,6 +28,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "error: epoch reclaimed",
     "error: fenced",
     "error: outcome unknown",
+    "expiry fence moved early",
     "failover started from a replaced configuration",
     "fault: client death",
     "fault: clock step",
@@ -36,6 +37,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "fault: power loss with servers that never return",
     "fragment repaired in place",
     "latest read restarted above the horizon",
+    "log extended from another survivor",
     "log fetched from another server",
     "log of a restarted replica adopted",
     "lost record sent again",
@@ -49,6 +51,9 @@ const EXPECTED_EVENTS: &[&str] = &[
     "stale receipt refused",
     "stripe encoded again for a narrower group",
     "stripe rewritten narrower",
+    "survivors linked",
+    "too few survivors to link",
+    "witness backfilled",
 ];
 
 #[test]

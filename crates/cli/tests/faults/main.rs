@@ -8,6 +8,7 @@ pub mod common;
 mod harness;
 #[cfg(feature = "fault-injection")]
 mod injection;
+mod large_index;
 mod partitions;
 mod redundancy;
 mod resumption;

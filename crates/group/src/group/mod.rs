@@ -28,7 +28,7 @@ use crate::timer::{Backoff, find_earliest};
 use crate::transfer::ImageBuffer;
 
 /// A configuration with fewer replicas would not survive two failures.
-const REPLICA_COUNT_MIN: usize = PARITY_FRAGMENT_COUNT + 1;
+pub(crate) const REPLICA_COUNT_MIN: usize = PARITY_FRAGMENT_COUNT + 1;
 /// Bounds of the interval at which the pool service is asked about replicas that are not known to be current.
 const CLEANUP_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL_MAX: Duration = Duration::from_secs(8);
@@ -77,9 +77,12 @@ impl Group {
     }
 
     pub fn recover_replica(&mut self, recovered: &RecoveredReplica, context: &mut Context) {
-        let configuration = recovered.key.configuration;
+        let mut configuration = recovered.key.configuration;
         match Replica::recover(recovered, &context.options) {
-            Ok(replica) => _ = self.replicas.insert(configuration, replica),
+            Ok(replica) => {
+                configuration = replica.configuration.id;
+                self.replicas.insert(configuration, replica);
+            }
             Err(error) => {
                 tracing::error!(group = %self.id, ?configuration, %error, "an index replica is unreadable");
                 self.undecodable_replicas.push(configuration);
@@ -115,7 +118,8 @@ impl Group {
         self.seal_below(recorded_id, context);
         self.update_role(context);
         let current = self.replicas.split_off(&recorded_id);
-        let obsolete = std::mem::replace(&mut self.replicas, current).into_keys();
+        let obsolete = std::mem::replace(&mut self.replicas, current).into_values();
+        let obsolete = obsolete.map(|replica| replica.get_stored_key().configuration);
         for configuration in obsolete.chain(self.undecodable_replicas.extract_if(.., |id| *id < recorded_id)) {
             context.remove_replica(ReplicaKey { group: self.id, configuration });
         }
@@ -146,8 +150,8 @@ impl Group {
         }
     }
 
-    pub fn rewrite_replica(&mut self, configuration: ConfigurationId, context: &mut Context) {
-        match (&mut self.role, self.replicas.get_mut(&configuration)) {
+    pub fn rewrite_replica(&mut self, stored_key: ReplicaKey, context: &mut Context) {
+        match (&mut self.role, self.replicas.values_mut().find(|replica| replica.get_stored_key() == stored_key)) {
             (_, Some(replica)) => _ = replica.write_checkpoint(&[], context),
             (Role::Serving(leader), None) => leader.write_checkpoint(context),
             _ => {}
@@ -297,7 +301,7 @@ impl Group {
             }
             tracing::debug!(group = %self.id, ?configuration, "serving");
             context.actions.push_back(Action::GroupChanged(self.id));
-            return Role::Serving(Box::new(Leader::new(replica, context)));
+            return Role::Serving(Box::new(Leader::new(replica, activation.witness, context)));
         }
         if activation.predecessor.is_some() {
             context.count_rare_event("failover started from a replaced configuration");

@@ -7,8 +7,10 @@ use epochstore_protocol::{
 
 use super::requests::Input;
 use super::{Group, Role, get_successor};
+use crate::activation::find_log;
 use crate::context::Context;
-use crate::message::PeerMessage;
+use crate::entry::LogPosition;
+use crate::message::{LogTail, PeerMessage};
 use crate::replica::Replica;
 use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
 
@@ -65,6 +67,35 @@ impl Group {
             {
                 activation.handle_install_progress(sender, received_bytes, is_durable, context);
             }
+            (PeerMessage::Compare { configuration, predecessor, position }, _) => {
+                self.handle_compare(sender, configuration, predecessor, position, context);
+            }
+            (PeerMessage::CompareReply { configuration, tail }, Role::Activating(activation))
+                if configuration == self.minimum_open =>
+            {
+                let predecessor = activation.get_predecessor_id();
+                activation.handle_compare_reply(sender, tail, &mut self.replicas, context).inspect_err(|_| {
+                    self.discard_replica(context.options.instance, predecessor, context);
+                })?;
+            }
+            (PeerMessage::Link { configuration, predecessor, tail }, _) => {
+                self.handle_link(sender, configuration, predecessor, tail, context)
+                    .inspect_err(|_| self.discard_replica(sender, predecessor, context))?;
+            }
+            (PeerMessage::Backfill { configuration, chunk }, _) => {
+                if let Some(replica) = self.get_backup_replica(sender, configuration, context) {
+                    let received_bytes = replica
+                        .handle_backfill(&chunk, context)
+                        .inspect_err(|_| self.discard_replica(sender, configuration, context))?;
+                    let reply = PeerMessage::BackfillReply { configuration, received_bytes };
+                    context.send_message(sender.server, self.id, &reply);
+                }
+            }
+            (PeerMessage::BackfillReply { configuration, received_bytes }, Role::Serving(leader))
+                if configuration == self.minimum_open =>
+            {
+                leader.handle_backfill_reply(sender, received_bytes, context);
+            }
             // A reply to a role that has ended.
             _ => {}
         }
@@ -89,10 +120,86 @@ impl Group {
 
     /// Treats a replica whose record was malformed as empty, and makes `leader` install a new configuration.
     fn discard_replica(&mut self, leader: ServerInstance, configuration: ConfigurationId, context: &mut Context) {
-        self.replicas.remove(&configuration);
-        self.undecodable_replicas.push(configuration);
-        self.seal_below(get_successor(configuration), context);
+        let discarded = self.replicas.remove(&configuration);
+        self.undecodable_replicas.extend(discarded.map(|replica| replica.get_stored_key().configuration));
+        self.refuse_open_configuration(leader, context);
+    }
+
+    /// Makes `leader`, which may be this host, start another attempt.
+    fn refuse_open_configuration(&mut self, leader: ServerInstance, context: &mut Context) {
+        self.seal_below(get_successor(self.minimum_open), context);
         self.send_sealed(leader.server, context);
+        self.update_role(context);
+    }
+
+    fn handle_compare(
+        &mut self,
+        sender: ServerInstance,
+        configuration: ConfigurationId,
+        predecessor: ConfigurationId,
+        position: LogPosition,
+        context: &mut Context,
+    ) {
+        self.handle_seal(configuration, configuration.map_version, context);
+        if configuration < self.minimum_open {
+            return self.send_sealed(sender.server, context);
+        }
+        let replica = self.replicas.get(&predecessor).filter(|replica| replica.is_linkable(context.options.instance));
+        let tail = replica.and_then(|replica| replica.get_tail(position));
+        context.send_message(sender.server, self.id, &PeerMessage::CompareReply { configuration, tail });
+    }
+
+    /// After an error the replica of `predecessor` must be discarded.
+    fn handle_link(
+        &mut self,
+        sender: ServerInstance,
+        configuration: GroupConfiguration,
+        predecessor: ConfigurationId,
+        tail: LogTail,
+        context: &mut Context,
+    ) -> Result<()> {
+        let (id, own_instance) = (configuration.id, context.options.instance);
+        if predecessor >= id || !self.admit_configuration(sender, &configuration, context) {
+            return Ok(());
+        }
+        if id == self.minimum_open && !self.replicas.contains_key(&id) {
+            if let Some(replica) =
+                self.replicas.get_mut(&predecessor).filter(|replica| replica.is_linkable(own_instance))
+            {
+                replica.extend_log(tail.records, context)?;
+            }
+            let is_equal = |replica: &Replica| replica.is_linkable(own_instance) && replica.state.position == tail.end;
+            let Some((_, mut replica)) =
+                self.replicas.extract_if(predecessor..=predecessor, |_, replica| is_equal(replica)).next()
+            else {
+                self.refuse_open_configuration(sender, context);
+                return Ok(());
+            };
+            replica.link_configuration(configuration, context);
+            self.replicas.insert(id, replica);
+            self.update_role(context);
+        }
+        if id < self.minimum_open {
+            self.send_sealed(sender.server, context);
+        } else {
+            self.send_install_reply(id, context);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `sender` leads `configuration` and this process is a backup of it. If so, seals all below it.
+    fn admit_configuration(
+        &mut self,
+        sender: ServerInstance,
+        configuration: &GroupConfiguration,
+        context: &mut Context,
+    ) -> bool {
+        let is_backup = (configuration.replicas.split_first())
+            .is_some_and(|(leader, backups)| *leader == sender && backups.contains(&context.options.instance));
+        if is_backup {
+            self.handle_seal(configuration.id, configuration.id.map_version, context);
+        }
+        is_backup
     }
 
     fn handle_seal(&mut self, minimum_open: ConfigurationId, map_version: MapVersion, context: &mut Context) {
@@ -108,8 +215,8 @@ impl Group {
         context.send_message(server, self.id, &PeerMessage::Sealed { minimum_open: self.minimum_open, map_version });
     }
 
-    fn send_seal_reply(&self, server: ServerId, configuration: ConfigurationId, context: &mut Context) {
-        let end = self.replicas.get(&configuration).map(Replica::get_log_end);
+    fn send_seal_reply(&mut self, server: ServerId, configuration: ConfigurationId, context: &mut Context) {
+        let end = find_log(&mut self.replicas, configuration).map(|replica| replica.get_log_end());
         context.send_message(server, self.id, &PeerMessage::SealReply { configuration, end });
     }
 
@@ -117,10 +224,11 @@ impl Group {
         if configuration >= self.minimum_open {
             return;
         }
-        let Some(replica) = self.replicas.get_mut(&configuration) else {
+        let Some(replica) = find_log(&mut self.replicas, configuration) else {
             return self.send_seal_reply(server, configuration, context);
         };
-        let chunk = ImageChunk::new(replica.get_sealed_image(), offset, context.options.transfer_chunk_bytes);
+        let chunk =
+            ImageChunk::new(replica.get_sealed_image(configuration), offset, context.options.transfer_chunk_bytes);
         context.send_message(server, self.id, &PeerMessage::FetchReply { configuration, chunk });
     }
 
@@ -132,11 +240,9 @@ impl Group {
         context: &mut Context,
     ) -> Result<()> {
         let id = configuration.id;
-        let Some((leader, backups)) = configuration.replicas.split_first() else { return Ok(()) };
-        if *leader != sender || !backups.contains(&context.options.instance) {
+        if !self.admit_configuration(sender, configuration, context) {
             return Ok(());
         }
-        self.handle_seal(id, id.map_version, context);
         if id == self.minimum_open && !self.replicas.contains_key(&id) {
             let buffer = self.incoming_image.get_or_insert_with(ImageBuffer::default);
             if let TransferStep::Complete(image) = buffer.add_chunk(chunk) {

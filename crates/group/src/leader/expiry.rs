@@ -73,6 +73,7 @@ impl Leader {
         let fence_max = self.get_current_generation(context).0.saturating_sub(EARLY_FENCE_LAG);
         let fence = Generation(generation.0.saturating_add(1).min(fence_max));
         if fence > self.replica.state.outcomes.get_fence() {
+            context.count_rare_event("expiry fence moved early");
             self.append_entry(Entry::Expire { fence, position: LogPosition(0) }, Waiter::Nothing, context);
         }
     }

@@ -13,6 +13,7 @@ use epochstore_protocol::{
 };
 
 use super::Waiter;
+use crate::HostOptions;
 use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
 use crate::message::{BackupProgress, PeerMessage};
@@ -247,10 +248,16 @@ impl ReplicatedLog {
         self.backups.iter().filter(|backup| self.is_lagging(backup)).map(|backup| backup.instance.server)
     }
 
-    /// Ends the log, and returns all waiters.
-    pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
-        let entries = self.batches.into_iter().flat_map(|batch| batch.entries).chain(self.open_entries);
-        let confirmations = self.confirmations.into_iter().map(|confirmation| confirmation.waiter);
-        entries.map(|(_, waiter)| waiter).chain(confirmations)
+    /// Leaves the uncommitted records to `replica`, and returns all waiters.
+    pub fn end_log(self, replica: &mut Replica, options: &HostOptions) -> Vec<Waiter> {
+        let mut waiters = Vec::new();
+        for batch in self.batches {
+            let (entries, batch_waiters): (Vec<_>, Vec<_>) = batch.entries.into_iter().unzip();
+            replica.add_uncommitted_record(&batch.message.slice(self.header_bytes..), entries, options);
+            waiters.extend(batch_waiters);
+        }
+        waiters.extend(self.open_entries.into_iter().map(|(_, waiter)| waiter));
+        waiters.extend(self.confirmations.into_iter().map(|confirmation| confirmation.waiter));
+        waiters
     }
 }

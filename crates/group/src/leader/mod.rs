@@ -4,6 +4,7 @@
 //! committed and applied. All that a leader says therefore follows from committed state. What it keeps beyond that
 //! state is only progress and timers, which a successor rebuilds or clients repeat.
 
+mod backfill;
 mod commits;
 mod coordinator;
 mod expiry;
@@ -19,6 +20,7 @@ use epochstore_protocol::{
     StripeScope,
 };
 
+use self::backfill::Backfill;
 use self::coordinator::Coordinator;
 use self::expiry::ExpirySchedule;
 use self::log::ReplicatedLog;
@@ -61,6 +63,8 @@ pub(crate) struct Leader {
     last_change_time: Duration,
     expiry: ExpirySchedule,
     retention: RetentionSchedule,
+    /// Present until the witness, if any, has the index durably.
+    backfill: Option<Backfill>,
 }
 
 /// What continues once an entry is applied, or leadership is confirmed.
@@ -109,13 +113,16 @@ enum Waiter {
     RetentionStep(ContainerId),
     DroppedContainers,
     Expiry,
+    Backfill,
     Nothing,
 }
 
 impl Leader {
-    /// Starts to serve. `replica` is installed on all replicas of its recorded configuration.
-    pub fn new(replica: Replica, context: &mut Context) -> Self {
+    /// Starts to serve. `replica` is installed on all replicas of its recorded configuration but `witness`.
+    pub fn new(mut replica: Replica, witness: Option<ServerInstance>, context: &mut Context) -> Self {
+        replica.forget_predecessor();
         let mut leader = Self {
+            backfill: witness.map(|witness| Backfill::new(witness, replica.state.position, context)),
             group: replica.state.group,
             log: ReplicatedLog::new(&replica),
             members: replica.state.members.clone(),
@@ -146,6 +153,7 @@ impl Leader {
             index: &state.index,
             members: &state.members,
             are_members_current: self.pending_member_change_count == 0,
+            has_witness: self.backfill.is_some(),
             expiry_fence: state.outcomes.get_fence(),
             last_epoch: state.last_epoch,
         }
@@ -221,6 +229,7 @@ impl Leader {
             self.check_transactions(retry_interval, context);
         }
         self.check_expiry(context);
+        self.check_backfill(context);
     }
 
     /// Applies the committed records, continues what waited for them, and sends the entries that are new.
@@ -239,7 +248,8 @@ impl Leader {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let (expiry, retention) = (self.expiry.get_deadline(), self.retention.get_deadline());
-        find_earliest([self.log.get_deadline(), self.transaction_deadline, expiry, retention])
+        let backfill = self.backfill.as_ref().and_then(Backfill::get_deadline);
+        find_earliest([self.log.get_deadline(), self.transaction_deadline, expiry, retention, backfill])
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
@@ -250,14 +260,14 @@ impl Leader {
         self.log.write_checkpoint(&mut self.replica, context);
     }
 
-    /// Answers every pending request, and returns the replica with the applied records only. The others had no effect
-    /// yet, so a successor is free to adopt them from a backup or to drop them.
+    /// Answers every pending request, and returns the replica. The uncommitted records had no effect yet, so a successor
+    /// is free to adopt or to drop them.
     pub fn step_down(self: Box<Self>, context: &mut Context) -> Replica {
-        let Self { group, replica, log, coordinator, participant, .. } = *self;
+        let Self { group, mut replica, log, coordinator, participant, .. } = *self;
         let lagging = format_servers(log.list_lagging_servers());
         let reason = format!("its replicas are being reconfigured; it was waiting for servers [{lagging}]");
         let in_doubt = Error::OutcomeUnknown(format!("group {group} may have logged the update, but {reason}"));
-        let waiters = log.into_waiters().chain(participant.into_waiters());
+        let waiters = log.end_log(&mut replica, &context.options).into_iter().chain(participant.into_waiters());
         for waiter in waiters.chain(coordinator.into_waiters()) {
             let error = match waiter {
                 Waiter::Commit { .. } | Waiter::Maintenance { .. } => in_doubt.clone(),
@@ -352,6 +362,7 @@ impl Leader {
             Waiter::RetentionStep(container) => self.finish_retention_step(container, context),
             Waiter::DroppedContainers => self.finish_container_drop(context),
             Waiter::Expiry => self.resume_expiry(context),
+            Waiter::Backfill => self.backfill = None,
             Waiter::Nothing => {}
         }
     }

@@ -108,6 +108,7 @@ impl GroupState {
                 }
             }
             Entry::DropContainers(containers) => self.drop_containers(containers),
+            Entry::Link(_) | Entry::OmitState => {}
         }
         Outcome::Done
     }

@@ -16,7 +16,10 @@ const SETTLE_DURATION: Duration = Duration::from_millis(200);
 
 /// Returns a pool that has been through commits and a failover, with the messages that those took.
 fn start_recorded_cluster(seed: u64) -> (Cluster, Vec<(ServerId, Event)>) {
-    let mut cluster = Cluster::start_with(seed, |options| options.checkpoint_log_bytes_min = 256);
+    let mut cluster = Cluster::start_with(seed, move |options| {
+        options.checkpoint_log_bytes_min = 256;
+        options.link_bytes_min = if seed.is_multiple_of(3) { 0 } else { usize::MAX };
+    });
     cluster.message_log = Some(Vec::new());
     cluster.write(&[FIRST, SECOND], 1);
     cluster.kill_server(cluster.get_leader(FIRST));

@@ -4,5 +4,6 @@ mod commits;
 mod cross_group;
 mod failover;
 mod fuzzing;
+mod links;
 mod maintenance;
 mod requests;

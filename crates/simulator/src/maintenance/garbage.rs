@@ -13,6 +13,7 @@ use crate::world::World;
 
 const ALL_GENERATIONS: Generation = Generation(0);
 const PUSH_ATTEMPT_COUNT_MAX: usize = 8;
+const EARLY_EXPIRY_PROBABILITY: f64 = 0.3;
 
 impl Maintenance {
     pub(super) fn push_deletes(self: &Rc<Self>, group: GroupId, stripes: &[StripeLocation]) {
@@ -97,6 +98,14 @@ impl Maintenance {
             return Some(first_generation);
         };
         delete_copies(&self.world, server, group, &garbage, "copy deleted by a sweep");
+        // As in a requested sweep, which does not wait for the expiry window.
+        if let Some(generation) = undecided.iter().map(|copy| copy.generation).max()
+            && self.world.is_fault_phase.get()
+            && self.world.draw_bool(EARLY_EXPIRY_PROBABILITY)
+            && self.session.call_group(group, GroupRequest::Expire(generation)).await.is_ok()
+        {
+            self.world.count_event("early expiry requested");
+        }
         if !is_member && garbage.len() < copy_count {
             return Some(ALL_GENERATIONS);
         }

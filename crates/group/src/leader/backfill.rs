@@ -1,0 +1,113 @@
+//! Sends the index to a witness while the group serves.
+//!
+//! Encoding and decoding the index stall both hosts for a time that grows with its size. The transfer therefore waits
+//! for an interval without records, so that it normally falls after the checkpoint in which a server failed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{Epoch, ServerInstance};
+
+use super::{Leader, Waiter};
+use crate::context::Context;
+use crate::entry::{Entry, LogPosition};
+use crate::message::PeerMessage;
+use crate::timer::Backoff;
+use crate::transfer::ImageChunk;
+
+/// The group counts as idle after `backfill_delay_max` divided by this without a record.
+const IDLE_INTERVAL_COUNT: u32 = 20;
+/// Bounds of the interval at which an unanswered chunk is repeated.
+const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL_MAX: Duration = Duration::from_secs(1);
+
+pub(super) struct Backfill {
+    witness: ServerInstance,
+    step: Step,
+}
+
+enum Step {
+    /// `position` is that of the log one interval before `deadline`.
+    Wait {
+        deadline: Duration,
+        position: LogPosition,
+        interval_count: u32,
+    },
+    Send {
+        image: Bytes,
+        offset: u64,
+        retry: Backoff,
+    },
+    /// An entry follows the image on the witness's disk, so its commit proves that the image is durable.
+    Synchronize,
+}
+
+impl Backfill {
+    pub fn new(witness: ServerInstance, position: LogPosition, context: &Context) -> Self {
+        Self { witness, step: Step::begin_wait(position, 1, context) }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        match &self.step {
+            Step::Wait { deadline, .. } => Some(*deadline),
+            Step::Send { retry, .. } => Some(retry.get_deadline()),
+            Step::Synchronize => None,
+        }
+    }
+}
+
+impl Step {
+    fn begin_wait(position: LogPosition, interval_count: u32, context: &Context) -> Self {
+        let deadline = context.now.monotonic + context.options.backfill_delay_max / IDLE_INTERVAL_COUNT;
+        Self::Wait { deadline, position, interval_count }
+    }
+
+    fn begin_chunk(image: Bytes, offset: u64, context: &Context) -> Self {
+        Self::Send { image, offset, retry: Backoff::new(context.now.monotonic, RETRY_INTERVAL_MIN, RETRY_INTERVAL_MAX) }
+    }
+}
+
+impl Leader {
+    pub(super) fn check_backfill(&mut self, context: &mut Context) {
+        let (now, current_position) = (context.now.monotonic, self.replica.state.position);
+        let is_due = |backfill: &&mut Backfill| backfill.get_deadline().is_some_and(|deadline| deadline <= now);
+        let Some(Backfill { step, .. }) = self.backfill.as_mut().filter(is_due) else { return };
+        match step {
+            &mut Step::Wait { position, interval_count, .. } => {
+                *step = if position == current_position || interval_count == IDLE_INTERVAL_COUNT {
+                    Step::begin_chunk(self.replica.encode_image(&[]), 0, context)
+                } else {
+                    Step::begin_wait(current_position, interval_count + 1, context)
+                };
+            }
+            Step::Send { retry, .. } => _ = retry.advance_if_due(now),
+            Step::Synchronize => {}
+        }
+        self.send_backfill_chunk(context);
+    }
+
+    pub fn handle_backfill_reply(&mut self, sender: ServerInstance, received_bytes: u64, context: &mut Context) {
+        let Some(Backfill { step, .. }) = self.backfill.as_mut().filter(|backfill| backfill.witness == sender) else {
+            return;
+        };
+        match step {
+            Step::Send { .. } if received_bytes == u64::MAX => {
+                *step = Step::Synchronize;
+                self.append_entry(Entry::Close(Epoch::ZERO), Waiter::Backfill, context);
+            }
+            Step::Send { image, offset, .. } if received_bytes > *offset => {
+                *step = Step::begin_chunk(image.clone(), received_bytes, context);
+                self.send_backfill_chunk(context);
+            }
+            _ => {}
+        }
+    }
+
+    fn send_backfill_chunk(&self, context: &mut Context) {
+        if let Some(Backfill { witness, step: Step::Send { image, offset, .. } }) = &self.backfill {
+            let chunk = ImageChunk::new(image, *offset, context.options.transfer_chunk_bytes);
+            let message = PeerMessage::Backfill { configuration: self.replica.configuration.id, chunk };
+            context.send_message(witness.server, self.group, &message);
+        }
+    }
+}

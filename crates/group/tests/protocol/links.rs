@@ -1,0 +1,146 @@
+//! Failovers that link the survivors' logs, and the witness that joins them.
+
+use std::time::Duration;
+
+use epochstore_group::Event;
+use epochstore_protocol::{Error, ServerId};
+use epochstore_simulator::Cluster;
+
+use crate::requests::{FIRST, LATEST, Requests, Version};
+
+fn start_linking_cluster() -> Cluster {
+    Cluster::start_with(1, |options| (options.link_bytes_min, options.transfer_chunk_bytes) = (0, 1000))
+}
+
+/// Writes before and after the death of the leader, and returns the second version.
+fn start_with_witness() -> (Cluster, Version) {
+    let mut cluster = start_linking_cluster();
+    cluster.write(&[FIRST], 1);
+    cluster.kill_server(cluster.get_leader(FIRST));
+    let version = cluster.write(&[FIRST], 2);
+    assert!(cluster.get_view(FIRST).unwrap().has_witness);
+    (cluster, version)
+}
+
+/// Crashes the replicas of `FIRST`, and restarts all but `lost`.
+fn lose_power(cluster: &mut Cluster, lost: &[ServerId]) {
+    let mut replicas = cluster.get_replicas(FIRST);
+    replicas.iter().for_each(|server| cluster.crash_server(*server));
+    replicas.retain(|server| !lost.contains(server));
+    cluster.start_servers(&replicas);
+    cluster.mark_down(lost);
+}
+
+#[test]
+fn the_cost_of_a_failover_does_not_depend_on_the_size_of_the_index() {
+    for replica_index in 0..4 {
+        let [small, large] = [10, 1000].map(|write_count| {
+            let mut cluster = start_linking_cluster();
+            (0..write_count).for_each(|content| _ = cluster.write(&[FIRST], content));
+            let before = (cluster.now, cluster.message_bytes + cluster.written_bytes);
+            cluster.kill_server(cluster.get_replicas(FIRST)[replica_index]);
+            let version = cluster.write(&[FIRST], 0);
+            let cost = (cluster.now - before.0, cluster.message_bytes + cluster.written_bytes - before.1);
+            cluster.run_until_idle();
+            assert!(!cluster.get_view(FIRST).unwrap().has_witness);
+            cluster.assert_no_obsolete_replicas();
+            // Only the former witness survives.
+            let victims = &cluster.get_replicas(FIRST)[..3];
+            victims.iter().for_each(|server| cluster.crash_server(*server));
+            cluster.mark_down(&victims[..2]);
+            cluster.start_servers(&victims[2..]);
+            assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+            cost
+        });
+        assert!(large.0 == small.0 && large.1 < small.1 * 11 / 10, "small={small:?} large={large:?}");
+    }
+}
+
+#[test]
+fn power_loss_before_the_backfill_is_survived_if_any_two_replicas_never_return() {
+    for (first, second) in (0..4).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let (mut cluster, version) = start_with_witness();
+        let replicas = cluster.get_replicas(FIRST);
+        lose_power(&mut cluster, &[replicas[first], replicas[second]]);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    }
+}
+
+#[test]
+fn a_witness_supplies_the_records_that_an_old_disk_has_lost() {
+    for old_index in 0..3 {
+        let (mut cluster, _) = start_with_witness();
+        let mut lost = cluster.get_replicas(FIRST)[..3].to_vec();
+        let old_server = lost.remove(old_index);
+        let old_disk = cluster.get_server(old_server).disk.clone();
+        let version = cluster.write(&[FIRST], 3);
+        cluster.crash_server(old_server);
+        cluster.get_server(old_server).disk = old_disk;
+        lose_power(&mut cluster, &lost);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+        assert!(cluster.counters.contains_key("adopted log continued by a witness"));
+    }
+}
+
+#[test]
+fn a_witness_alone_is_not_adopted() {
+    let (mut cluster, version) = start_with_witness();
+    let victims = &cluster.get_replicas(FIRST)[..3];
+    victims.iter().for_each(|server| cluster.crash_server(*server));
+    cluster.mark_down(&victims[..2]);
+    cluster.get_server(victims[2]).disk.clear();
+    cluster.start_servers(&victims[2..]);
+    assert!(matches!(cluster.read(FIRST, LATEST), Err(Error::GroupNotReady { .. })));
+    cluster.start_servers(&victims[..1]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[test]
+fn survivors_agree_on_a_record_that_only_one_of_them_received() {
+    for receiver_index in 1..4 {
+        let mut cluster = start_linking_cluster();
+        let (replicas, commit) = (cluster.get_replicas(FIRST), cluster.build_commit(&[FIRST], 1));
+        cluster.cut_links.extend(replicas[1..].iter().map(|backup| (replicas[0], *backup)));
+        cluster.cut_links.remove(&(replicas[0], replicas[receiver_index]));
+        cluster.submit_commit(&commit);
+        cluster.run_for(Duration::from_millis(5));
+        cluster.kill_server(replicas[0]);
+        let version = cluster.read(FIRST, LATEST).unwrap();
+        assert!(version.is_some() && cluster.get_view(FIRST).unwrap().has_witness);
+        lose_power(&mut cluster, &replicas[receiver_index..=receiver_index]);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(version));
+    }
+}
+
+#[test]
+fn a_linked_log_still_serves_as_its_predecessors_if_the_successor_is_never_recorded() {
+    let mut cluster = start_linking_cluster();
+    let version = cluster.write(&[FIRST], 1);
+    cluster.is_pool_available = false;
+    cluster.kill_server(cluster.get_leader(FIRST));
+    cluster.run_for(Duration::from_millis(50));
+    assert!(cluster.counters.contains_key("survivors linked"));
+    // A checkpoint must keep the link too.
+    for server in cluster.get_replicas(FIRST) {
+        for key in cluster.get_server(server).disk.keys().copied().collect::<Vec<_>>() {
+            cluster.deliver_event(server, Event::RewriteReplica(key));
+        }
+    }
+    cluster.run_for(Duration::from_millis(10));
+    lose_power(&mut cluster, &[]);
+    cluster.is_pool_available = true;
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    cluster.run_until_idle();
+    cluster.assert_no_obsolete_replicas();
+}
+
+#[test]
+fn a_busy_group_delays_the_backfill_up_to_its_limit() {
+    let (mut cluster, _) = start_with_witness();
+    let start = cluster.now;
+    while cluster.get_view(FIRST).unwrap().has_witness {
+        cluster.write(&[FIRST], 3);
+        cluster.run_for(Duration::from_millis(100));
+    }
+    assert_eq!((cluster.now - start).as_secs(), 20);
+}
