@@ -25,6 +25,8 @@ use crate::segments::SegmentPin;
 /// Upper bound of the distance from a request's first byte to its last.
 pub const READ_BYTES_MAX: u32 = STORED_FRAGMENT_BYTES_MAX as u32;
 const QUEUE_DEPTH: usize = 64;
+/// Submitting blocks while the device's queue is full, so completions are handled after this many reads have started.
+const SUBMISSION_READ_COUNT_MAX: usize = 8;
 const BUFFER_COUNT_MAX: usize = 4;
 
 #[derive(Default)]
@@ -211,17 +213,18 @@ impl ReaderThread {
         }
     }
 
-    /// Starts reads until the ring or the buffers are exhausted, and returns whether it started any.
+    /// Starts a few reads unless the ring or the buffers are exhausted, and returns whether it started any.
     fn start_reads(&mut self) -> bool {
-        let mut has_started = false;
-        while !self.unused_indexes.is_empty()
+        let mut started_count = 0;
+        while started_count < SUBMISSION_READ_COUNT_MAX
+            && !self.unused_indexes.is_empty()
             && let Some(read) = self.blocked_read.take().or_else(|| self.scheduler.take_read())
         {
             let Some(lease) = self.arena.lease_range(read.get_length()) else {
                 self.blocked_read = Some(read);
                 break;
             };
-            has_started = true;
+            started_count += 1;
             self.state.disk.counters.read_count.fetch_add(1, Ordering::Relaxed);
             // Opening costs little beside a read, and needs no cache of descriptors that would keep deleted files alive.
             match self.state.disk.open_for_reading(FileId::Segment(read.slot)) {
@@ -229,7 +232,7 @@ impl ReaderThread {
                 Err(error) => read.requests.into_iter().for_each(|request| request.complete(Err(error.clone()))),
             }
         }
-        has_started
+        started_count > 0
     }
 
     fn start_read(&mut self, started: StartedRead) {
