@@ -25,9 +25,9 @@ pub(crate) struct Budgets {
     /// Scales the charges in `in_flight`.
     pub store_rate: StoreRate,
     pub read_queue: Mutex<()>,
-    /// Held for the fetches that a read plans at its start.
+    /// Held for the blocks that contain a read's result.
     pub fetch: ByteBudget,
-    /// Held for the fetches that a read adds after a failure or a hedge.
+    /// Held for the fetches that a read adds to decode around a holder that is down, has failed or is hedged.
     pub decode: ByteBudget,
 }
 

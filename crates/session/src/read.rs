@@ -105,9 +105,18 @@ impl StripeRead<'_> {
         }
         let plans: Vec<FetchPlan> = std::iter::from_fn(|| reader.poll_fetch()).collect();
         let fetch_bytes: u32 = plans.iter().flat_map(|plan| &plan.ranges).map(|range| range.length).sum();
+        let required_bytes = reader.count_required_bytes();
         let _fetch_permit =
-            queue_head.acquire_bytes(&shared.budgets.fetch, fetch_bytes.max(BLOCK_BYTES as u32)).await?;
+            queue_head.acquire_bytes(&shared.budgets.fetch, required_bytes.max(BLOCK_BYTES as u32)).await?;
         drop(queue_head);
+        // A read waits for the decode budget only once, so its permit must cover any later failure too.
+        let decode_bytes =
+            required_bytes.saturating_mul(location.shape.data_count.into()).min(location.shape.payload_bytes);
+        let mut decode_permit = None;
+        if fetch_bytes > required_bytes {
+            let added_bytes = decode_bytes.max(fetch_bytes) - required_bytes;
+            decode_permit = Some(shared.budgets.decode.acquire_bytes(added_bytes).await);
+        }
 
         let fetch = |plan: FetchPlan| async move {
             let fragment = FragmentId { stripe: location.id, index: plan.index };
@@ -116,7 +125,6 @@ impl StripeRead<'_> {
             (session.call_holder(holder, scope, request, Payload::new()).await, plan)
         };
         let mut fetches: FuturesUnordered<_> = plans.into_iter().map(fetch).collect();
-        let mut decode_permit = None;
         let start_time = Instant::now();
         let hedge_delay = shared.options.hedge_delay;
         let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
@@ -150,8 +158,6 @@ impl StripeRead<'_> {
             }
             while let Some(plan) = reader.poll_fetch() {
                 if decode_permit.is_none() {
-                    let decode_bytes = fetch_bytes.saturating_mul(location.shape.data_count.into());
-                    let decode_bytes = decode_bytes.min(location.shape.payload_bytes);
                     decode_permit = Some(shared.budgets.decode.acquire_bytes(decode_bytes).await);
                 }
                 fetches.push(fetch(plan));

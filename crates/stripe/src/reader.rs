@@ -91,6 +91,14 @@ impl StripeReader {
         Ok(Self { id, geometry, ranges: payload_ranges.into(), fragments })
     }
 
+    /// Returns the stored bytes that the read fetches if it has to decode nothing.
+    pub fn count_required_bytes(&self) -> u32 {
+        let count_bytes = |(index, fragment): (usize, &FragmentState)| -> usize {
+            iter_blocks(fragment.required).map(|block| self.geometry.get_stored_range(index, block).len()).sum()
+        };
+        self.fragments.iter().enumerate().map(count_bytes).sum::<usize>() as u32
+    }
+
     /// Stops asking for fragment `index`, and decodes what it has not delivered.
     pub fn mark_unavailable(&mut self, index: u8) {
         self.degrade_fragment(usize::from(index), Health::Unavailable);

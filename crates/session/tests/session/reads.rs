@@ -115,6 +115,17 @@ async fn down_holders_are_tried_only_if_too_few_others_remain() {
 }
 
 #[tokio::test]
+async fn degraded_reads_beyond_the_memory_bound_complete_when_another_holder_fails() {
+    let mut stripe = StoredStripe::store(SessionOptions { memory_bytes_max: 512 << 10, ..Default::default() }).await;
+    let holders = stripe.location.holders.clone();
+    stripe.pool.lock_state().mark_down(holders[0]);
+    stripe.session.refresh_map().await.unwrap();
+    stripe.pool.kill_server(holders[1]).await;
+    let reads = (0..40).map(|index| stripe.verify_range(index * 5_000, 1 + index % 3 * 400_000));
+    futures::future::try_join_all(reads).await.unwrap();
+}
+
+#[tokio::test]
 async fn three_lost_fragments_give_an_error_that_names_their_servers() {
     let mut stripe = StoredStripe::store(SessionOptions::default()).await;
     let victims = [0, 5, 17].map(|index| stripe.location.holders[index]);
