@@ -16,6 +16,7 @@ mod budget;
 mod call;
 mod clock;
 mod connections;
+mod fetches;
 mod ids;
 #[cfg(feature = "fault-injection")]
 mod injection;

@@ -1,22 +1,22 @@
 //! Verified stripe reads, which decode around holders that are down, silent or wrong.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, FragmentId, FragmentRequest, PARITY_FRAGMENT_COUNT, Result, ServerEntry, Span, StripeLocation, StripeScope,
+    Error, FragmentId, PARITY_FRAGMENT_COUNT, Result, ServerEntry, Span, StripeLocation, StripeScope,
 };
 use epochstore_stripe::{BLOCK_BYTES, FetchPlan, StripeReader};
-use epochstore_transport::Payload;
-use futures::stream::{FuturesUnordered, StreamExt};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep};
 
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::describe_server;
+use crate::fetches::Fetches;
 
 /// A holder is hedged only if it has been silent for this many times the duration of recent reads.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
@@ -118,28 +118,32 @@ impl StripeRead<'_> {
             decode_permit = Some(shared.budgets.decode.acquire_bytes(added_bytes).await);
         }
 
-        let fetch = |plan: FetchPlan| async move {
-            let fragment = FragmentId { stripe: location.id, index: plan.index };
-            let request = FragmentRequest::Fetch { fragment, ranges: plan.ranges.clone() };
-            let holder = location.holders[usize::from(plan.index)];
-            (session.call_holder(holder, scope, request, Payload::new()).await, plan)
-        };
-        let mut fetches: FuturesUnordered<_> = plans.into_iter().map(fetch).collect();
+        let mut fetches = Fetches::start(session, scope, location, plans);
+        let mut event = pin!(shared.events.notified());
         let start_time = Instant::now();
         let hedge_delay = shared.options.hedge_delay;
         let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
         loop {
+            if slow_indexes != 0 || !self.failures.is_empty() || down_holders == DownHolders::Try {
+                fetches.await_all();
+            }
             tokio::select! {
                 biased;
-                next = fetches.next() => {
-                    let (reply, plan) = next.expect("a reader without a result has an outstanding fetch");
+                (plan, reply) = poll_fn(|context| fetches.poll_reply(context)) => {
                     if let Err(error) = reply.and_then(|reply| reader.handle_fetch(&plan, reply.payload)) {
                         reader.mark_unavailable(plan.index);
                         self.record_failure(plan.index, error)?;
                     }
                 }
+                () = &mut event => {
+                    event.set(shared.events.notified());
+                    fetches.check_timeouts();
+                }
                 () = &mut hedge_timer, if hedge_delay.is_some() => {
-                    let threshold = self.hedge_silent_holders(&mut reader, &mut slow_indexes);
+                    let (threshold, placement) = (self.compute_hedge_threshold(), session.get_placement());
+                    if fetches.iter_awaited_holders().any(|holder| session.get_silence(&placement, holder) >= threshold) {
+                        self.hedge_silent_holders(&mut reader, &mut slow_indexes);
+                    }
                     hedge_timer.set(sleep(threshold / 4));
                 }
             }
@@ -160,7 +164,7 @@ impl StripeRead<'_> {
                 if decode_permit.is_none() {
                     decode_permit = Some(shared.budgets.decode.acquire_bytes(decode_bytes).await);
                 }
-                fetches.push(fetch(plan));
+                fetches.send_fetch(&session.get_placement(), plan);
             }
         }
     }
@@ -179,12 +183,17 @@ impl StripeRead<'_> {
         Ok(reader)
     }
 
-    /// Decodes around the holders that have been silent for too long, and returns that threshold. `slow_indexes` has
-    /// a bit for each fragment that is hedged already.
-    fn hedge_silent_holders(&self, reader: &mut StripeReader, slow_indexes: &mut u32) -> Duration {
+    /// Returns for how long a holder must have been silent to be hedged.
+    fn compute_hedge_threshold(&self) -> Duration {
         let shared = &*self.session.shared;
-        let Some(hedge_delay) = shared.options.hedge_delay else { return Duration::MAX };
-        let threshold = hedge_delay.max(shared.read_latency.get_average() * HEDGE_LATENCY_FACTOR);
+        let hedge_delay = shared.options.hedge_delay.unwrap_or(Duration::MAX);
+        hedge_delay.max(shared.read_latency.get_average() * HEDGE_LATENCY_FACTOR)
+    }
+
+    /// Decodes around the holders that have been silent for too long. `slow_indexes` has a bit for each fragment that is
+    /// hedged already.
+    fn hedge_silent_holders(&self, reader: &mut StripeReader, slow_indexes: &mut u32) {
+        let threshold = self.compute_hedge_threshold();
         let placement = self.session.get_placement();
         let is_silent =
             |index: &u8| self.session.get_silence(&placement, self.location.holders[usize::from(*index)]) >= threshold;
@@ -198,7 +207,6 @@ impl StripeRead<'_> {
                 }
             }
         }
-        threshold
     }
 
     /// Fails if no other holder can do better.

@@ -1,0 +1,104 @@
+//! The outstanding fetches of one stripe read.
+//!
+//! A healthy read needs every reply, so it waits for one fetch at a time, in the order of sending. It is then woken
+//! about three times for 16 replies, and a watchdog tick visits one fetch. Once the read decodes around a holder, any
+//! reply may complete it, and it waits for all.
+
+use std::collections::VecDeque;
+use std::future::ready;
+use std::task::{Context, Poll};
+
+use epochstore_placement::Placement;
+use epochstore_protocol::{Error, FragmentId, FragmentRequest, Request, Result, ServerId, StripeLocation, StripeScope};
+use epochstore_stripe::FetchPlan;
+use epochstore_transport::{Payload, Reply};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::Session;
+use crate::call::Call;
+
+enum PendingReply<'a> {
+    Sent(Call),
+    /// An error, or the repetitions of a request whose map was stale.
+    Other(BoxFuture<'a, Result<Reply>>),
+}
+
+/// Its owner keeps the watchdog ticking, and calls [`Self::check_timeouts`] on each tick.
+pub(crate) struct Fetches<'a> {
+    session: &'a Session,
+    scope: StripeScope,
+    location: &'a StripeLocation,
+    pending: VecDeque<(FetchPlan, PendingReply<'a>)>,
+    /// How many of the first pending fetches are waited for.
+    awaited_count: usize,
+}
+
+impl<'a> Fetches<'a> {
+    pub fn start(session: &'a Session, scope: StripeScope, location: &'a StripeLocation, plans: Vec<FetchPlan>) -> Self {
+        let pending = VecDeque::with_capacity(plans.len());
+        let mut fetches = Self { session, scope, location, pending, awaited_count: 1 };
+        let placement = session.get_placement();
+        plans.into_iter().for_each(|plan| fetches.send_fetch(&placement, plan));
+        fetches
+    }
+
+    pub fn send_fetch(&mut self, placement: &Placement, plan: FetchPlan) {
+        let (holder, request) = create_request(self.location, &plan);
+        let request = Request::Fragment { map_version: placement.get_map().version, scope: self.scope, request };
+        let call = Call::start(self.session, placement, holder, &request, Payload::new());
+        let reply = call.map_or_else(|error| PendingReply::Other(ready(Err(error)).boxed()), PendingReply::Sent);
+        self.pending.push_back((plan, reply));
+    }
+
+    /// From now on, takes the replies in any order.
+    pub fn await_all(&mut self) {
+        self.awaited_count = usize::MAX;
+    }
+
+    pub fn iter_awaited_holders(&self) -> impl Iterator<Item = ServerId> {
+        let awaited = self.pending.iter().take(self.awaited_count);
+        awaited.map(|(plan, _)| self.location.holders[usize::from(plan.index)])
+    }
+
+    /// Removes and returns the next awaited fetch that has ended.
+    pub fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<(FetchPlan, Result<Reply>)> {
+        assert!(!self.pending.is_empty(), "a read without a result has an outstanding fetch");
+        let Self { session, scope, location, .. } = *self;
+        for (index, (plan, pending)) in self.pending.iter_mut().enumerate().take(self.awaited_count) {
+            let poll = match pending {
+                PendingReply::Sent(call) => match call.poll_reply(session, context) {
+                    Poll::Ready(Err(Error::StaleMap { .. })) => {
+                        let (holder, request) = create_request(location, plan);
+                        let mut repetition = session.call_holder(holder, scope, request, Payload::new()).boxed();
+                        let poll = repetition.poll_unpin(context);
+                        *pending = PendingReply::Other(repetition);
+                        poll
+                    }
+                    poll => poll,
+                },
+                PendingReply::Other(reply) => reply.poll_unpin(context),
+            };
+            if let Poll::Ready(reply) = poll {
+                return Poll::Ready((self.pending.remove(index).expect("the index is in the queue").0, reply));
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Makes the awaited fetches fail whose holders have been silent for the session's timeout.
+    pub fn check_timeouts(&mut self) {
+        for (_, pending) in self.pending.iter_mut().take(self.awaited_count) {
+            if let PendingReply::Sent(call) = pending
+                && let Err(timed_out) = call.check_timeout(self.session)
+            {
+                *pending = PendingReply::Other(ready(Err(timed_out.into())).boxed());
+            }
+        }
+    }
+}
+
+fn create_request(location: &StripeLocation, plan: &FetchPlan) -> (ServerId, FragmentRequest) {
+    let fragment = FragmentId { stripe: location.id, index: plan.index };
+    (location.holders[usize::from(plan.index)], FragmentRequest::Fetch { fragment, ranges: plan.ranges.clone() })
+}
