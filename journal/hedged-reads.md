@@ -15,7 +15,7 @@ A read decodes around a holder if all of these are true:
 - The silence is at least four times the moving average of recent reads, which rises under saturation.
 - At most two of the stripe's holders are that silent. More cannot be decoded around anyway.
 
-Because the test is on the connection, later reads hedge at their start once the watchdog has seen the silence. The
+A read waits for its fetches in order, and applies this test when the holder that it is waiting for is silent. Because the test is on the connection, later reads hedge at their start once the watchdog has seen the silence. The
 slow holder's answer is still accepted. The additional fetches come from a separate quarter of the memory bound, so that
 reads that already hold memory never wait for each other in a cycle.
 

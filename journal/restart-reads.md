@@ -56,13 +56,56 @@ memory are the same. A fetch also no longer has a task of its own.
 I expected fewer reads in flight to win, because the queue then builds and merges more. It does merge more, but the rate fell.
 Four times the reply budget and window gave the same 25,200 reads as the change, for four times the memory.
 
+## Smaller changes
+
+From here on the data was written once, and the servers were restarted for each run of each variant, alternately. The disk's
+rate moved between 3.4 and 6.2 GiB/s from second to second, so a difference in rate under 10% means little.
+
+| change, each alone | case | without | with | kept |
+|---|---|---|---|---|
+| handling completions after 8 submissions, because `io_uring_enter` blocks while the device's queue is full | standard, GiB/s | 3.98, 3.75, 4.12 | 4.12, 5.02, 4.49 | yes |
+| charging the sources for a known failure to the decode budget, which was unused | two down, device reads | 39,600, 37,500, 41,100 | 27,600, 34,700, 28,000 | yes |
+| | the same, GiB/s | 3.02, 2.85, 2.57 | 3.04, 2.62, 2.98 | |
+| waiting for a stripe's fetches one at a time, without a future for each | standard, client CPU s/GiB, 22 runs | 1.77 (1.40-1.91) | 1.62 (1.32-1.69) | yes |
+| | the same, mean GiB/s | 3.71 | 3.67 | |
+| | 64 KiB pieces, client CPU s/GiB | 5.83, 5.09, 5.10 | 4.52, 4.54, 4.12 | |
+| replies as slices of up to 8 read buffers | standard, server CPU s/GiB | 1.12, 1.11, 1.03 | 1.24, 1.02, 1.18 | no |
+| the client's reply buffers from huge pages (with the slices) | standard, client CPU s/GiB | 1.72, 1.79 | 4.53, 4.29 | no |
+| the same from `MADV_POPULATE_WRITE` | standard, client CPU s/GiB | 1.57, 1.46, 1.55 | 1.52, 1.43, 1.89 | no |
+| reads aligned to 512 bytes instead of 4 KiB | 64 KiB pieces, device bytes per byte | 1.66 | 1.46 | no |
+| | the same, GiB/s | 1.06, 1.12, 1.18 | 0.99, 1.09, 1.02 | |
+
+Page faults are a quarter of a client's time, because a read that spans stripes holds the first until the last arrives. Huge
+pages looked like the obvious cure and were the worst result. Their first touch is expensive in this virtual machine.
+Opening the segment for every read is 2 to 3% of a server's time, and stays.
+
+## 64 KiB pieces
+
+A piece lies in about five fragments on five servers, and the trace asks for a random eighth of the data at a time, so few
+reads have a neighbour. 260,000 requests take 2.6 s and 6.6 GiB take 1.5 s, which is the whole restart: it runs at the limit
+of this layout on this disk. No scheduling changed that. Single runs:
+
+| variant | GiB/s | device reads | device bytes per byte |
+|---|---|---|---|
+| 64 reads in flight | 1.10 | 254,000 | 1.70 |
+| 6 and 2 in flight | 1.06 and 0.97 | 249,000 and 251,000 | 1.72 and 1.75 |
+| 4 in flight, gaps of 64 KiB | 1.00 | 173,000 | 2.56 |
+| written with `fragment_bytes_min` of 16 KiB | 1.48 | 193,000 | 1.33 |
+| written with 32 KiB | 2.07 | 115,000 | 1.11 |
+| written and read in the order of the arrays | 2.77 (2.27 before these changes) | 34,000 | 1.14 |
+
+Larger fragments cost space, since a lone 64 KiB write becomes 4+2 or 2+2. A third of the servers' CPU time in the random case is
+the kernel's contention for the 256 request slots that 36 servers share.
+
 ## Not built
 
 - **Read-ahead with a cache.** A fragment's neighbours belong to other ranks and are read at unrelated times, so the cache
   would have to hold about half of the server's share. That works only for a small benchmark.
 - **Admitting a client's fetches in the order of their writes**, so that all clients sweep the logs together with small
   budgets. Lookups do not return epochs, and the first budgetful would still be in random order.
-- **Replies as slices of the I/O buffers.** The copy is about 4% of a restart's CPU time, and the disk is the limit.
+- **Keeping the gaps of merged reads.** In random order its hit rate follows the cache's share of the data, so it has the same flaw.
+- **Storing a batch's parity behind its data.** Parity of over 32 KiB splits about 7,000 of a restart's 23,000 reads, and smaller
+  parity is read and discarded. By that estimate it would gain 5%.
 
 ## Rebuild
 

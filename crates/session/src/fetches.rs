@@ -35,7 +35,12 @@ pub(crate) struct Fetches<'a> {
 }
 
 impl<'a> Fetches<'a> {
-    pub fn start(session: &'a Session, scope: StripeScope, location: &'a StripeLocation, plans: Vec<FetchPlan>) -> Self {
+    pub fn start(
+        session: &'a Session,
+        scope: StripeScope,
+        location: &'a StripeLocation,
+        plans: Vec<FetchPlan>,
+    ) -> Self {
         let pending = VecDeque::with_capacity(plans.len());
         let mut fetches = Self { session, scope, location, pending, awaited_count: 1 };
         let placement = session.get_placement();

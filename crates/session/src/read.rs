@@ -156,6 +156,7 @@ impl StripeRead<'_> {
             // A holder may have been marked down since the pass began.
             if down_holders == DownHolders::Skip && shared.maps.get_version() > map_version {
                 self.iter_down_indexes().for_each(|index| reader.mark_unavailable(index));
+                fetches.await_all();
                 if let Some(result) = reader.poll_result() {
                     return result;
                 }

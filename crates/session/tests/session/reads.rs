@@ -115,6 +115,20 @@ async fn down_holders_are_tried_only_if_too_few_others_remain() {
 }
 
 #[tokio::test]
+async fn without_hedging_a_read_stops_waiting_for_a_holder_that_is_marked_down() {
+    let options = SessionOptions { hedge_delay: None, timeout: std::time::Duration::MAX, ..Default::default() };
+    let stripe = StoredStripe::store(options).await;
+    let holder = stripe.location.holders[0];
+    stripe.pool.pause_server(holder);
+    let mark_down = async {
+        stripe.pool.wait_until(|state| state.fetch_count >= 15).await;
+        stripe.pool.lock_state().mark_down(holder);
+        stripe.session.refresh_map().await
+    };
+    tokio::try_join!(stripe.verify_range(0, PAYLOAD_BYTES), mark_down).unwrap();
+}
+
+#[tokio::test]
 async fn degraded_reads_beyond_the_memory_bound_complete_when_another_holder_fails() {
     let mut stripe = StoredStripe::store(SessionOptions { memory_bytes_max: 512 << 10, ..Default::default() }).await;
     let holders = stripe.location.holders.clone();
