@@ -29,6 +29,7 @@ current ones.
 
 - [group-log](group-log.md): requests as log entries, retransmission, and the cost of a commit.
 - [group-failover](group-failover.md): sealing, adopting and installing a log in few round trips.
+- [linked-failover](linked-failover.md): a failover that copies no index, and why its fourth replica is a witness.
 - [cross-group-commit](cross-group-commit.md): a two-phase commit in which nobody waits for a client.
 - [expiry-fence](expiry-fence.md): when results and uncommitted fragments can be dropped, under clock skew.
 - [version-index](version-index.md): lookups whose cost does not depend on hidden versions.
@@ -37,6 +38,7 @@ current ones.
 
 - [placement](placement.md): an even load with about one group per server.
 - [pool-service](pool-service.md): Raft, voter replacement, and voters with old disks.
+- [partition-resumption](partition-resumption.md): where the time went after a partition, and a client that kept an old map.
 - [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.
 
 ## Storage

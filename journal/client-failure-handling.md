@@ -90,4 +90,4 @@ run had 3.2 s. The run was not traced, but the code explains it: a client kept i
 requests, and a contact in the minority takes 5 to 8 s to fail each. That could exceed the 30 s timeout, so two failed
 servers could have caused a client error. A request now changes its contact after every failure, which a test with mock
 servers checks. Three further runs gave 2.0, 2.3 and 3.3 s. They do not prove the cause, because a client has such a
-contact only by chance. Asking a second contact after a second of silence would remove the remaining 5 s; it is not built.
+contact only by chance. Asking a second contact after a second of silence would remove the remaining 5 s; it is not built. `partition-resumption.md` has the actual cause of such calls, and its fix.

@@ -16,7 +16,7 @@ leader. A missed ping or a report starts an investigation, and the leader checks
 |---|---|---|
 | crashed | a TCP connect is refused | its own connect |
 | silent | 1.1 s without a direct or relayed answer, while the relays answer | 200 ms of its own pings |
-| unreachable | only relayed pings are answered | the end with two broken links; after a repeated report, either end |
+| unreachable | only relayed pings are answered | the end with two broken links; else, after its own relayed pings, the end that reaches fewer servers |
 | not serving | pings are answered, but a request on a new connection is not, for 4 s | its own request |
 | disk hung | its own stall is 2 s, and peers finish a durable write 10 times sooner | none |
 

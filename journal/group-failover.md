@@ -59,7 +59,7 @@ An install carries the whole state, also to the three replicas that have nearly 
 failover, return and first activation, and no replica ever truncates a log. The cost is linear: about 4 us of critical
 path per stripe in a group, so by extrapolation it alone reaches 0.5 s near 120,000 stripes per group. One retained 120 TB
 checkpoint of 1 MiB pieces on 512 groups is about twice that. The remedy is to let a survivor continue its stored state
-under the new id and receive only the missing records, which needs a way to link stored replicas. It is not built.
+under the new id and receive only the missing records, which needs a way to link stored replicas. It was not built at first.
 
 Linking alone would not shorten a failover, because the replacement backup has nothing and the swap waits for it. The
-group would have to serve on its three survivors and add the fourth in the background.
+group would have to serve on its three survivors and add the fourth in the background. `linked-failover.md` continues this.
