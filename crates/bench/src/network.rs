@@ -35,6 +35,10 @@ pub(crate) struct NetworkOptions {
     /// Count of streams from this host to each server host
     #[arg(long, value_name = "N", default_value = "1")]
     streams: NonZeroUsize,
+    /// Send to only this many server hosts, which differ between client hosts. Few streams show the network's capacity
+    /// without the cost of all-to-all traffic [default: all]
+    #[arg(long, value_name = "N")]
+    fan_out: Option<NonZeroUsize>,
     /// Stop sending after this long
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "10")]
     duration: Duration,
@@ -87,7 +91,10 @@ pub(crate) fn measure_network(pool_path: &Path, options: &NetworkOptions) -> Res
         Ok(names.map(|name| format!("{name}:{}", options.port)).collect())
     })?;
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-    let addresses = || sinks.iter().cycle().take(sinks.len() * options.streams.get());
+    let sinks = Vec::from_iter(sinks);
+    let sink_indexes = list_sink_indexes(hosts.host_index, hosts.host_count, sinks.len(), options.fan_out);
+    let sink_indexes = sink_indexes.repeat(options.streams.get());
+    let addresses = || sink_indexes.iter().map(|&index| &sinks[index]);
     let streams = runtime.block_on(try_join_all(addresses().map(async |address| {
         TcpStream::connect(address).await.with_context(|| format!("cannot connect to `bench sink` at {address}"))
     })))?;
@@ -104,12 +111,13 @@ pub(crate) fn measure_network(pool_path: &Path, options: &NetworkOptions) -> Res
         async move { task.await?.with_context(|| format!("the stream to {address} failed")) }
     });
     let stream_bytes = runtime.block_on(try_join_all(senders))?;
+    let stream_bytes: Vec<_> = sink_indexes.into_iter().zip(stream_bytes).collect();
     if !hosts.is_root() {
         return hosts.send_to_root("bytes", &stream_bytes).map(|()| None);
     }
     let mut sink_bytes = vec![0u64; sinks.len()];
-    for host_bytes in hosts.gather::<Vec<u64>>("bytes")?.into_iter().chain([stream_bytes]) {
-        host_bytes.into_iter().enumerate().for_each(|(index, count)| sink_bytes[index % sinks.len()] += count);
+    for host_bytes in hosts.gather::<Vec<(usize, u64)>>("bytes")?.into_iter().chain([stream_bytes]) {
+        host_bytes.into_iter().for_each(|(index, count)| sink_bytes[index] += count);
     }
     let (seconds, received_bytes) = (start_time.elapsed().as_secs_f64(), sink_bytes.iter().sum());
     Ok(Some(NetworkReport {
@@ -121,6 +129,13 @@ pub(crate) fn measure_network(pool_path: &Path, options: &NetworkOptions) -> Res
         sink_bytes_min: sink_bytes.iter().copied().min().unwrap_or(0),
         sink_bytes_max: sink_bytes.iter().copied().max().unwrap_or(0),
     }))
+}
+
+/// Returns the sinks of one host. The hosts' first sinks are evenly spaced, so that all sinks get about as many streams.
+fn list_sink_indexes(host_index: u32, host_count: u32, sink_count: usize, fan_out: Option<NonZeroUsize>) -> Vec<usize> {
+    let first_index = host_index as usize * sink_count / host_count as usize;
+    let index_count = fan_out.map_or(sink_count, |fan_out| fan_out.get().min(sink_count));
+    (first_index..first_index + index_count).map(|index| index % sink_count).collect()
 }
 
 /// Sends until `bytes_max` or `deadline`, and returns the sink's count.
@@ -136,4 +151,19 @@ async fn send_stream(mut stream: TcpStream, buffer: bytes::Bytes, bytes_max: u64
         stream.read_u64().await
     };
     Ok(tokio::time::timeout_at((deadline + DRAIN_TIMEOUT).into(), send).await??)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_sink_gets_the_same_stream_count() {
+        for (fan_out, expected_count) in [(2, 1), (4, 2), (0, 10), (99, 10)] {
+            let mut stream_counts = [0; 20];
+            let indexes = (0..10).flat_map(|host| list_sink_indexes(host, 10, 20, NonZeroUsize::new(fan_out)));
+            indexes.for_each(|index| stream_counts[index] += 1);
+            assert_eq!(stream_counts, [expected_count; 20], "fan_out={fan_out}");
+        }
+    }
 }
