@@ -19,6 +19,8 @@ const MESSAGE_OBJECT: ObjectId = ObjectId(u128::from_be_bytes(*b"\0epochstorehos
 /// A barrier is late by at most this, plus one write and one read.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CONTAINER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// In a large job the interval is this per host, which bounds the rate of lookups.
+const CONTAINER_POLL_INTERVAL_PER_HOST: Duration = Duration::from_millis(20);
 const DEFAULT_HOST_TIMEOUT: Duration = Duration::from_secs(600);
 const ROOT_INDEX: u32 = 0;
 
@@ -62,7 +64,8 @@ impl<'a> HostGroup<'a> {
             pool.block_on(pool.create_container(&name, ContainerOptions::default()))
                 .with_context(|| format!("cannot start job {job:?}; if an earlier run was killed, use another --job"))?
         } else {
-            group.poll_until("host 0 to start the job", CONTAINER_POLL_INTERVAL, || {
+            let interval = CONTAINER_POLL_INTERVAL.max(CONTAINER_POLL_INTERVAL_PER_HOST * host_count);
+            group.poll_until("host 0 to start the job", interval, || {
                 match pool.block_on(pool.open_container(&name)) {
                     Err(Error::NotFound(_)) => Ok(None),
                     result => Ok(Some(result?)),

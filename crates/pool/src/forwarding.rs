@@ -1,5 +1,5 @@
-//! Passes requests to the pool service's leader. Requests that all ranks or all groups send at once are coalesced, so
-//! that the leader sees at most one of each kind per server.
+//! Passes requests to the pool service's leader. Requests that all ranks or all groups send at once are merged on their
+//! way; see `relay`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +8,10 @@ use epochstore_protocol::{ContainerId, Epoch, Error, MapVersion, PoolMap, PoolRe
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::leader::HorizonLimits;
 use crate::message::{LeaderRequest, LeaderResponse, PeerRequest};
 use crate::node::{LEADER_TIMEOUT, Node, run_with_timeout};
+use crate::relay::{MergeableRequest, PARENT_TIMEOUT, merge_request};
 use crate::state::VersionedCatalog;
 use crate::view::LeaderHint;
 use crate::{detector, format};
@@ -90,9 +92,9 @@ async fn call_once<T: DeserializeOwned>(node: &Arc<Node>, leader: &LeaderHint, r
 
 /// Makes the view include every change that completed before this call.
 async fn synchronize_view(node: &Arc<Node>) -> Result<()> {
-    let round = node.synchronization.join_round(|()| (), |()| call_leader(node, LeaderRequest::Synchronize));
+    let round = merge_request(node, MergeableRequest::Synchronize);
     // The margin lets a round's more specific error arrive first.
-    run_with_timeout(REQUEST_TIMEOUT + RETRY_DELAY_MAX, round).await
+    run_with_timeout(PARENT_TIMEOUT + REQUEST_TIMEOUT + RETRY_DELAY_MAX, round).await
 }
 
 async fn read_catalog(
@@ -106,11 +108,9 @@ async fn read_catalog(
 async fn advance_horizon(node: &Arc<Node>, container: ContainerId, limit: Epoch, is_urgent: bool) -> Result<PoolReply> {
     let get_record = || node.view.get_state().publication.catalog.get_record(container).cloned();
     if !get_record().is_ok_and(|record| record.retention.horizon >= limit) {
-        let round = node.horizon_advances.join_round(
-            |limits| limits.add_limit(container, limit, is_urgent),
-            |limits| call_leader(node, LeaderRequest::AdvanceHorizons(limits)),
-        );
-        run_with_timeout(REQUEST_TIMEOUT, round).await?;
+        let mut limits = HorizonLimits::default();
+        limits.add_limit(container, limit, is_urgent);
+        run_with_timeout(REQUEST_TIMEOUT, merge_request(node, MergeableRequest::AdvanceHorizons(limits))).await?;
     }
     match get_record() {
         Ok(record) => Ok(PoolReply::Container(record)),
@@ -125,8 +125,8 @@ pub(crate) async fn fetch_map(node: &Arc<Node>, version: MapVersion) -> Result<A
     });
     let fetch = async {
         sleep(MAP_FETCH_DELAY).await;
-        // After an error, the map can still arrive from another server.
-        let _ = synchronize_view(node).await;
+        // The old map may name a failed relay. After an error, the map can still arrive from another server.
+        let _ = node.map_fetches.join_round(|()| (), |()| call_leader(node, LeaderRequest::Synchronize)).await;
         std::future::pending::<()>().await
     };
     tokio::select! {

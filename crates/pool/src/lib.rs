@@ -19,6 +19,7 @@ mod message;
 mod node;
 mod raft;
 mod registration;
+mod relay;
 mod state;
 mod view;
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::detector::Finding;
 use crate::leader::HorizonLimits;
 use crate::raft::{LogId, VoterId, VoterRequest};
+use crate::relay::MergeableRequest;
 use crate::view::{MapStamp, Update, Versions};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +34,8 @@ pub(crate) enum PeerRequest {
     Voter(VoterId, VoterRequest),
     /// Refused unless the server leads the pool service. Answered by `LeaderResponse`.
     Leader { known: Versions, request: LeaderRequest },
+    /// Asks the sender's parent to merge the request with others. Answered by `Update`.
+    Relay { child: ServerId, known: Versions, request: MergeableRequest },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The state that the control thread's tasks share, and the dispatch of peers' requests.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,26 +8,31 @@ use epochstore_protocol::{Error, Result, decode};
 use epochstore_transport::Connector;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use crate::coalescer::Coalescer;
 use crate::datagram::{self, DatagramSocket};
 use crate::detector::{self, Detector};
-use crate::leader::HorizonLimits;
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
 use crate::raft::{Voter, VoterSlot};
+use crate::relay::{self, Relay};
 use crate::view::{Publication, Versions, View};
 use crate::{PoolNodeOptions, dissemination, format, registration};
 
 /// Upper bound of the time for which the leader works on one request.
 pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Lower bound of the lifetime of the connections of `call_server`.
+const CONNECTOR_LIFETIME_MIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Node {
     pub options: PoolNodeOptions,
     pub view: Arc<View>,
-    /// For traffic with the leader and among the voters.
+    /// For traffic among the voters.
     pub connector: Connector,
+    /// For `call_server`. It is dropped when idle, so that the leader keeps no connection per server.
+    call_connector: Mutex<Weak<Connector>>,
     pub socket: DatagramSocket,
     pub detector: Detector,
     pub voter: VoterSlot,
@@ -35,8 +40,8 @@ pub(crate) struct Node {
     pub identity_file: tokio::sync::Mutex<()>,
     /// The last peer that announced a newer map or catalog.
     pub newer_peer: watch::Sender<(String, Versions)>,
-    pub synchronization: Coalescer,
-    pub horizon_advances: Coalescer<HorizonLimits>,
+    pub relay: Relay,
+    pub map_fetches: Coalescer,
     failure: watch::Sender<Option<Error>>,
 }
 
@@ -45,13 +50,14 @@ impl Node {
         Self {
             view: Arc::new(View::new(publication)),
             connector: Connector::new(options.credential.clone()),
+            call_connector: Mutex::default(),
             socket: DatagramSocket::new(socket),
             detector: Detector::default(),
             voter: VoterSlot::default(),
             identity_file: tokio::sync::Mutex::default(),
             newer_peer: watch::Sender::default(),
-            synchronization: Coalescer::default(),
-            horizon_advances: Coalescer::default(),
+            relay: Relay::default(),
+            map_fetches: Coalescer::default(),
             failure: watch::Sender::default(),
             options,
         }
@@ -105,7 +111,18 @@ impl Node {
         if address == self.get_address() {
             return decode(&run_with_timeout(timeout, self.handle_request(request)).await?);
         }
-        call_peer(&self.connector, address, &request, timeout).await
+        call_peer(&self.acquire_call_connector(), address, &request, timeout).await
+    }
+
+    fn acquire_call_connector(&self) -> Arc<Connector> {
+        let mut current = self.call_connector.lock();
+        current.upgrade().unwrap_or_else(|| {
+            let connector = Arc::new(self.create_connector());
+            *current = Arc::downgrade(&connector);
+            let retained = connector.clone();
+            tokio::spawn(tokio::time::sleep(CONNECTOR_LIFETIME_MIN).map(move |()| drop(retained)));
+            connector
+        })
     }
 
     /// The future is boxed because a handler can call this server again.
@@ -131,6 +148,10 @@ impl Node {
                     let result = run_with_timeout(LEADER_TIMEOUT, leader.handle_request(self, request)).await;
                     let update = self.view.get_state().publication.compute_update(known);
                     encode_reply(&LeaderResponse { result, update })
+                }
+                PeerRequest::Relay { child, known, request } => {
+                    let update = relay::relay_request(self, child, known, request);
+                    encode_reply(&run_with_timeout(LEADER_TIMEOUT, update).await?)
                 }
             })
         };

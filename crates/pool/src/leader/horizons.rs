@@ -26,6 +26,10 @@ impl HorizonLimits {
         *highest = limit.max(*highest);
     }
 
+    pub fn add_limits(&mut self, other: &Self) {
+        other.iter_limits().for_each(|(container, limit, is_urgent)| self.add_limit(container, limit, is_urgent));
+    }
+
     fn iter_limits(&self) -> impl Iterator<Item = (ContainerId, Epoch, bool)> {
         self.0.iter().map(|(&(container, is_urgent), &limit)| (container, limit, is_urgent))
     }

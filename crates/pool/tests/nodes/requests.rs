@@ -1,5 +1,6 @@
 //! Formatting, registration, requests and dissemination in a healthy pool.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_pool::PoolNode;
@@ -57,15 +58,38 @@ async fn catalog_changes_reach_every_server() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookups_are_current_and_bypass_failed_relays() {
+    let mut cluster = Cluster::start(30).await;
+    let voters = cluster.list_voters().await;
+    // The two servers after the leader are relays with eight children each.
+    let [hung, killed] = [1, 2].map(|rank| (voters[0] + rank) % 30);
+    for round in 0..6 {
+        match round {
+            2 => cluster.get_faults(hung).is_ignoring_requests.store(true, Ordering::Relaxed),
+            4 => cluster.kill_servers([killed]).await,
+            _ => {}
+        }
+        let name = format!("storm-{round}");
+        let expected = Ok(PoolReply::Container(cluster.create_container(&name).await));
+        let open = |index| cluster.get_node(index).execute_request(PoolRequest::OpenContainer(name.clone()));
+        for reply in join_all(cluster.list_running().into_iter().map(open)).await {
+            assert_eq!(reply, expected, "round={round}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn horizon_advances_are_merged_and_snapshots_expire() {
-    let cluster = Cluster::start(6).await;
+    let cluster = Cluster::start(20).await;
     let container = cluster.create_container("storm").await.id;
     let lifetime = Some(Duration::from_millis(300));
     let request = PoolRequest::RecordSnapshot { token: 1, container, name: "reader".into(), epoch: Epoch(1), lifetime };
     cluster.execute(0, request).await.unwrap();
     let advances = (1..=600).map(|limit| {
-        cluster
-            .execute(limit % 6, PoolRequest::AdvanceHorizon { container, limit: Epoch(limit as u64), is_urgent: false })
+        cluster.execute(
+            limit % 20,
+            PoolRequest::AdvanceHorizon { container, limit: Epoch(limit as u64), is_urgent: false },
+        )
     });
     for (limit, reply) in (1..).zip(join_all(advances).await) {
         assert!(matches!(reply, Ok(PoolReply::Container(record)) if record.retention.horizon >= Epoch(limit)));

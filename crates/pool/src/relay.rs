@@ -1,0 +1,180 @@
+//! Merges the requests that all servers make at once along a tree, so that no server receives them from more than
+//! [`CHILD_COUNT_MAX`] others. `journal/pool-leader-load.md` has the measurements.
+//!
+//! The tree spans the reachable servers, and its root is the pool service's leader. A relay answers after a round of its
+//! own that started after the request arrived, so a read stays linearizable. Servers may disagree about the tree, and a
+//! relay may fail: the leader is then asked directly.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, PoolMap, Result, ServerId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+
+use crate::coalescer::Coalescer;
+use crate::forwarding::call_leader;
+use crate::leader::HorizonLimits;
+use crate::message::{LeaderRequest, PeerRequest};
+use crate::node::Node;
+use crate::view::{Update, Versions, ViewState};
+
+const CHILD_COUNT_MAX: usize = 8;
+/// The leader is asked directly if the parent has not answered within this time.
+pub(crate) const PARENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for horizons, which the leader delays on purpose.
+const HORIZON_PARENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// While several children are active, a relay passes their requests on once per this interval.
+const MERGE_INTERVAL: Duration = Duration::from_millis(40);
+
+/// A request whose only result is a current view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MergeableRequest {
+    Synchronize,
+    AdvanceHorizons(HorizonLimits),
+}
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    synchronization: Coalescer,
+    horizon_advances: Coalescer<HorizonLimits>,
+    /// The sender of the last relayed request, and the time at which it is or was passed on.
+    last_release: Mutex<Option<(ServerId, Instant)>>,
+}
+
+impl Relay {
+    /// Returns when to pass on a request. A child that is the only active one is not delayed.
+    fn schedule_release(&self, now: Instant, child: ServerId) -> Instant {
+        let mut last_release = self.last_release.lock();
+        let release_time = match *last_release {
+            Some((_, time)) if time > now => time,
+            Some((last_child, time)) if last_child != child => now.max(time + MERGE_INTERVAL),
+            _ => now,
+        };
+        *last_release = Some((child, release_time));
+        release_time
+    }
+}
+
+/// Returns once the leader has executed `request` in a round that started after this call, and the view has its update.
+pub(crate) async fn merge_request(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
+    match request {
+        MergeableRequest::Synchronize => {
+            let run_round = |()| send_upward(node, MergeableRequest::Synchronize);
+            node.relay.synchronization.join_round(|()| (), run_round).await
+        }
+        MergeableRequest::AdvanceHorizons(limits) => {
+            let run_round = |batch| send_upward(node, MergeableRequest::AdvanceHorizons(batch));
+            node.relay.horizon_advances.join_round(|batch| batch.add_limits(&limits), run_round).await
+        }
+    }
+}
+
+/// Answers `PeerRequest::Relay`.
+pub(crate) async fn relay_request(
+    node: &Arc<Node>,
+    child: ServerId,
+    known: Versions,
+    request: MergeableRequest,
+) -> Result<Update> {
+    if node.view.get_instance().is_none() {
+        return Err(Error::Unavailable(format!("server {} is not registered in a pool yet", node.get_address())));
+    }
+    let now = Instant::now();
+    let release_time = node.relay.schedule_release(now, child);
+    if release_time > now {
+        sleep_until(release_time).await;
+    }
+    merge_request(node, request).await?;
+    Ok(node.view.get_state().publication.compute_update(known))
+}
+
+async fn send_upward(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
+    if let Some((child, parent)) = find_relay(node) {
+        let relayed = PeerRequest::Relay { child, known: node.view.get_versions(), request: request.clone() };
+        let timeout = match request {
+            MergeableRequest::Synchronize => PARENT_TIMEOUT,
+            MergeableRequest::AdvanceHorizons(_) => HORIZON_PARENT_TIMEOUT,
+        };
+        // A new map or leader means that the parent, or a server above it, may have failed.
+        let tree_change = node.view.wait_for_state({
+            let known = get_tree_version(&node.view.get_state());
+            move |state| (get_tree_version(state) != known).then_some(())
+        });
+        let result = tokio::select! {
+            result = node.call_server(&parent, relayed, timeout) => result,
+            () = tree_change => Err(Error::Unavailable("the map or the leader has changed".into())),
+        };
+        match result.and_then(|update| node.view.apply_update(update)) {
+            Ok(()) => return Ok(()),
+            Err(error) => tracing::debug!(parent, %error, "bypassing a relay"),
+        }
+    }
+    match request {
+        MergeableRequest::Synchronize => call_leader(node, LeaderRequest::Synchronize).await,
+        MergeableRequest::AdvanceHorizons(limits) => call_leader(node, LeaderRequest::AdvanceHorizons(limits)).await,
+    }
+}
+
+fn get_tree_version(state: &ViewState) -> impl PartialEq + use<> {
+    (state.publication.get_versions().map, state.leader.as_ref().map(|leader| leader.leadership))
+}
+
+/// Returns this server's id and its parent's address, unless the parent is the leader.
+fn find_relay(node: &Node) -> Option<(ServerId, String)> {
+    let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
+    let leader = map.find_server(&node.view.get_leader()?.address)?.0;
+    let parent = find_parent(&map, leader, server).filter(|&parent| parent != leader)?;
+    Some((server, map.get_server(parent)?.address.clone()))
+}
+
+/// Ranks start at the leader and ascend with the ids. Returns `None` for the leader and for an unreachable server.
+fn find_parent(map: &PoolMap, leader: ServerId, server: ServerId) -> Option<ServerId> {
+    let reachable = map.iter_servers().filter(|(id, entry)| *id == leader || entry.is_reachable());
+    let mut ranking: Vec<_> = reachable.map(|(id, _)| id).collect();
+    let leader_index = ranking.binary_search(&leader).ok()?;
+    ranking.rotate_left(leader_index);
+    let rank = ranking.iter().position(|&id| id == server)?;
+    Some(ranking[rank.checked_sub(1)? / CHILD_COUNT_MAX])
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{Incarnation, MapVersion, PoolId, PoolParameters, ServerEntry, ServerState};
+
+    use super::*;
+
+    #[test]
+    fn tree_has_bounded_degree_and_depth_and_no_unreachable_server() {
+        let make_entry = |index| ServerEntry {
+            address: format!("host-{index}:1"),
+            fault_domain: String::new(),
+            state: if index % 10 == 4 { ServerState::Down } else { ServerState::Up },
+            incarnation: Incarnation(1),
+            changed_version: MapVersion(1),
+        };
+        let mut map = PoolMap::new(PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: 1000 });
+        map.servers = (0..1000).map(make_entry).collect();
+        let (leader, mut child_counts) = (ServerId(333), [0; 1000]);
+        for (server, _) in map.iter_servers().filter(|(_, entry)| entry.is_reachable()) {
+            let path = std::iter::successors(Some(server), |&server| find_parent(&map, leader, server));
+            let path: Vec<_> = path.take(5).collect();
+            assert_eq!(path.last(), Some(&leader), "path={path:?}");
+            assert!(path.iter().all(|server| server.0 % 10 != 4), "path={path:?}");
+            path.get(1).into_iter().for_each(|parent| child_counts[parent.0 as usize] += 1);
+        }
+        assert_eq!(child_counts.into_iter().max(), Some(CHILD_COUNT_MAX));
+    }
+
+    #[test]
+    fn only_requests_of_different_children_are_delayed() {
+        let (relay, start) = (Relay::default(), Instant::now());
+        let get_delay = |milliseconds, child| {
+            let now = start + Duration::from_millis(milliseconds);
+            (relay.schedule_release(now, ServerId(child)) - now).as_millis()
+        };
+        let requests = [(0, 1), (1, 1), (2, 2), (5, 2), (6, 3), (100, 1)];
+        assert_eq!(requests.map(|(milliseconds, child)| get_delay(milliseconds, child)), [0, 0, 39, 36, 35, 0]);
+    }
+}
