@@ -54,7 +54,7 @@ impl SchedulingDelay {
         self.record_delay(Instant::now(), deadline.elapsed());
     }
 
-    fn record_delay(&self, now: Instant, delay: Duration) {
+    pub(super) fn record_delay(&self, now: Instant, delay: Duration) {
         let peak = self.get_peak(now).max(delay.min(DELAY_MAX));
         *self.peak.lock() = Some((peak, now));
     }

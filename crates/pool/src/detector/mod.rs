@@ -6,6 +6,7 @@
 
 mod disk;
 mod investigation;
+mod timer;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 pub(crate) use disk::measure_disk;
 use investigation::SchedulingDelay;
 pub(crate) use investigation::{examine_link, examine_server, is_reachable_through, is_serving_requests};
+use timer::KernelTimer;
 
 use crate::datagram::{Body, Probe, send_to_all};
 use crate::forwarding::call_leader;
@@ -27,6 +29,8 @@ use crate::message::LeaderRequest;
 use crate::node::Node;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A voter probes the leader once per this many intervals, in case the leader's predecessor is cut off with it.
+const LEADER_PROBE_TICK_COUNT: u64 = 8;
 /// How long a server must answer nobody before it is reported, on a host that is not overloaded.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1100);
 /// For this long after its own start, a server does not suspect the instances from before: the whole pool may be
@@ -89,6 +93,7 @@ impl Detector {
 pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
     let start_time = Instant::now();
     let stored_version = node.view.get_versions().map;
+    let timer = KernelTimer::new()?;
     for tick in 0_u64.. {
         let (map, instance) = (node.view.get_map(), node.view.get_instance());
         let mut targets = Vec::new();
@@ -96,7 +101,8 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
             let own_server = instance.map(|instance| instance.server).filter(|_| tick % 2 == 0);
             targets.extend(choose_target(&node, map, own_server));
             // The voters watch the leader, because they can replace it sooner than Raft's election timeout does.
-            let leader = node.view.get_leader().filter(|_| node.voter.get_voter().is_some());
+            let is_due = tick % LEADER_PROBE_TICK_COUNT == 0 && node.voter.get_voter().is_some();
+            let leader = node.view.get_leader().filter(|_| is_due);
             targets.extend(leader.and_then(|leader| Some(map.find_server(&leader.address)?.0)));
         }
         let entries = targets.iter().filter_map(|&server| Some((server, map.as_ref()?.get_server(server)?)));
@@ -110,7 +116,9 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
             Some(instance) => disk::check_stall(&node, instance),
             None => ping_seeds(&node),
         }
-        node.detector.scheduling_delay.sleep_and_measure(PROBE_INTERVAL).await;
+        let deadline = Instant::now() + PROBE_INTERVAL;
+        timer.sleep(PROBE_INTERVAL).await?;
+        node.detector.scheduling_delay.record_delay(Instant::now(), deadline.elapsed());
 
         let is_starting = start_time.elapsed() < STARTUP_GRACE_PERIOD;
         let exempt_version = if is_starting { stored_version } else { MapVersion::default() };

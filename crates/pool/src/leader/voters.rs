@@ -11,14 +11,17 @@ use epochstore_protocol::{PoolMap, Result, ServerId, ServerState, VOTER_COUNT};
 use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Leader;
 use crate::message::PeerRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::raft::{VoterHost, VoterId, convert_raft_error};
+use crate::view::ViewState;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The further delay after a check that found five healthy voters. A new map or a lost voter ends it.
+const HEALTHY_CHECK_DELAY: Duration = Duration::from_secs(4);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Upper bound of one attempt, which can otherwise wait forever for a quorum.
@@ -36,30 +39,44 @@ impl Leader {
         loop {
             attempt_times.retain(|_, time: &mut Instant| time.elapsed() < CANDIDATE_PENALTY_PERIOD);
             let is_new_pool = start_time.elapsed() < FIRST_REGISTRATION_TIMEOUT;
+            let map_version = node.view.get_versions().map;
             let repair = self.repair_voters(node, is_new_pool, &mut attempt_times);
-            if let Err(error) = run_with_timeout(REPAIR_TIMEOUT, repair).await {
+            let result = run_with_timeout(REPAIR_TIMEOUT, repair).await;
+            if let Err(error) = &result {
                 tracing::warn!(%error, "cannot replace a pool service voter");
             }
             self.publish_hint(node);
-            let _ = timeout(CHECK_INTERVAL, self.health.wait_for_loss()).await;
+            let wait_for_next_check = async {
+                sleep(CHECK_INTERVAL).await;
+                if result == Ok(true) && !is_new_pool {
+                    let is_newer = |state: &ViewState| state.publication.get_versions().map > map_version;
+                    let map_change = node.view.wait_for_state(|state| is_newer(state).then_some(()));
+                    let _ = timeout(HEALTHY_CHECK_DELAY, map_change).await;
+                }
+            };
+            tokio::select! {
+                () = wait_for_next_check => {}
+                () = self.health.wait_for_loss() => {}
+            }
         }
     }
 
+    /// Returns whether no repair was needed.
     async fn repair_voters(
         &self,
         node: &Arc<Node>,
         is_new_pool: bool,
         attempt_times: &mut HashMap<ServerId, Instant>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (map, membership) = (self.get_map()?, self.get_membership());
         self.health.retain_voters(|id| membership.get_node(&id).is_some());
         // First finish or undo whatever an interrupted attempt has left.
         if let [_, voters] = membership.get_joint_config().as_slice() {
-            return self.change_voters(ChangeMembers::ReplaceAllVoters(voters.clone())).await;
+            return self.change_voters(ChangeMembers::ReplaceAllVoters(voters.clone())).await.map(|()| false);
         }
         let learners: BTreeSet<_> = membership.membership().non_write_voter_ids().collect();
         if !learners.is_empty() {
-            return self.change_voters(ChangeMembers::RemoveNodes(learners)).await;
+            return self.change_voters(ChangeMembers::RemoveNodes(learners)).await.map(|()| false);
         }
 
         // Registration starts only once there are five voters, so the first ones are on servers that are not up yet.
@@ -72,11 +89,11 @@ impl Leader {
         };
         let (healthy, mut unhealthy): (Vec<_>, Vec<_>) = membership.nodes().partition(is_healthy);
         if healthy.len() >= VOTER_COUNT {
-            return Ok(());
+            return Ok(true);
         }
         if unhealthy.iter().any(|(id, _)| **id == self.leadership.1) && !healthy.is_empty() {
             let successor = *healthy[rand::random_range(0..healthy.len())].0;
-            return self.raft.trigger().transfer_leader(successor).await.map_err(convert_raft_error);
+            return self.raft.trigger().transfer_leader(successor).await.map(|()| false).map_err(convert_raft_error);
         }
 
         let mut servers: Vec<_> = healthy.iter().map(|(_, host)| host.server).collect();
@@ -90,7 +107,7 @@ impl Leader {
         }
         let candidates = &servers[healthy.len()..];
         if candidates.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         attempt_times.extend(candidates.iter().map(|&server| (server, Instant::now())));
         let learners = self.recruit_learners(node, &map, candidates).await?;
@@ -103,7 +120,7 @@ impl Leader {
         let voters = voters.copied().take(VOTER_COUNT).collect();
         self.change_voters(ChangeMembers::ReplaceAllVoters(voters)).await?;
         tracing::info!(voters = ?super::list_voter_servers(&self.get_membership(), |_| true), "changed the pool service's voters");
-        Ok(())
+        Ok(false)
     }
 
     /// Returns those of `candidates` that have joined and caught up, or an error if none has joined.

@@ -70,9 +70,9 @@ fn create_config() -> openraft::Config {
     openraft::Config {
         // The timers are slow, which costs an idle pool little and survives overload. The failure detector starts the
         // elections that matter; see `election`.
-        heartbeat_interval: 500,
-        election_timeout_min: 1500,
-        election_timeout_max: 3000,
+        heartbeat_interval: 1500,
+        election_timeout_min: 2000,
+        election_timeout_max: 3500,
         enable_pre_vote: Some(true),
         // Enabled once the voter has caught up; see `recovery`.
         enable_elect: false,
