@@ -55,6 +55,10 @@ impl Budget {
         self.permits.clone().acquire_many_owned(amount as u32).await.expect("the semaphore is never closed")
     }
 
+    pub(crate) fn get_used_amount(&self) -> usize {
+        self.capacity - self.permits.available_permits()
+    }
+
     /// Returns a permit only if half of the budget stays free.
     pub(crate) fn try_acquire_spare_permit(&self, amount: usize) -> Option<OwnedSemaphorePermit> {
         let is_spare = self.permits.available_permits() >= self.capacity / 2 + amount;

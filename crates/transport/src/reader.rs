@@ -28,6 +28,10 @@ use crate::socket::{convert_io_error, wait_for_received_bytes};
 const BATCH_BYTES: usize = 192 << 10;
 /// Fits a batch and the rest of a 256 KiB fragment that starts at its end.
 const BATCH_BUFFER_BYTES: usize = 512 << 10;
+/// While a server's readers hold this much, further ones get smaller buffers. Each keeps its buffer while it waits for
+/// the disk or for the rest of a frame, so the memory grows with the client count. See `journal/separate-machines.md`.
+const UNCONTENDED_BYTES_MAX: usize = 16 * BATCH_BUFFER_BYTES;
+const CONTENDED_BUFFER_BYTES: usize = 32 << 10;
 /// The size of a buffer that needs no budget, and of the read past the end of a large frame.
 const SMALL_BUFFER_BYTES: usize = 2 << 10;
 
@@ -117,7 +121,8 @@ impl<'a> FrameReader<'a> {
     }
 
     async fn grow_buffer(&mut self, frame_bytes: usize) -> Result<()> {
-        let preferred_bytes = frame_bytes.max(BATCH_BUFFER_BYTES);
+        let is_contended = self.budget.is_some_and(|budget| budget.get_used_amount() >= UNCONTENDED_BYTES_MAX);
+        let preferred_bytes = frame_bytes.max(if is_contended { CONTENDED_BUFFER_BYTES } else { BATCH_BUFFER_BYTES });
         let (length, permit) = match self.budget {
             None => (preferred_bytes, None),
             Some(budget) => match budget.try_acquire_spare_permit(preferred_bytes) {
