@@ -38,6 +38,7 @@ current ones.
 
 - [placement](placement.md): an even load with about one group per server.
 - [pool-service](pool-service.md): Raft, voter replacement, and voters with old disks.
+- [pool-leader-load](pool-leader-load.md): merging lookups along a tree, so that the leader does not hear from every server.
 - [partition-resumption](partition-resumption.md): where the time went after a partition, and a client that kept an old map.
 - [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.
 
@@ -47,7 +48,7 @@ current ones.
 - [storage-replica-log](storage-replica-log.md): one log or two for fragments and index records.
 - [storage-reads-and-reclamation](storage-reads-and-reclamation.md): merged reads and segment compaction.
 - [storage-recovery](storage-recovery.md): fast restarts, the fragment index, and the detection of lost records.
-- [idle-servers](idle-servers.md): returning free memory after a burst of work.
+- [idle-servers](idle-servers.md): returning free memory after a burst of work, and the wakeups of voters.
 
 ## Background work
 

@@ -60,7 +60,7 @@ voters, which now takes 6.4 s on 20 servers. Servers with a newer map refuse a s
 
 ## Elections
 
-Short Raft timers cost idle CPU and cause elections under load. With heartbeats every 500 ms, openraft's lease and
+Short Raft timers cost idle CPU and cause elections under load. With the first heartbeat of 500 ms, openraft's lease and
 timeout add up to 4.5 to 6 s (from the configuration, not measured), and a crash must be handled in 0.5 s. So the failure
 detector starts the election: the voter with the longest log sends itself a leadership transfer in the dead leader's
 name, which overrides the lease. Reads never use the lease, so a wrong suspicion is harmless. The new leader was in
