@@ -54,8 +54,8 @@ SIGKILL of the leader, in three alternating runs. The group stays busy, so these
 
 ## Evidence of safety
 
-Seeds 0 to 13,999 passed on the first attempt, with 140,000 links, 68,000 backfills and 235 logs that a witness continued. Five
-rules were then broken in turn, for 1,000 seeds each.
+Seeds 0 to 13,999 passed on the first attempt, with 140,000 links, 68,000 backfills and 235 logs that a witness continued. So did
+seeds 14,000 to 33,999 on the final code. Five rules were then broken in turn, for 1,000 seeds each.
 
 | broken rule | failing seeds |
 |---|---|
