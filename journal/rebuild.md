@@ -37,6 +37,11 @@ Yielding saves about 0.9 s per checkpoint here, and rebuild still advances. Stri
 a time under load, but without pauses and before all other work. The pause factors (1 for aggregation, 3 for rebuild, 9
 for scrub) were not tuned.
 
+A client's fetch counts as activity when it arrives and again when it ends. A holder can queue a whole restart at once, and
+would otherwise look idle while it serves that queue. With two servers down and one piece per rank (5 GiB), alternating runs
+read 2.69, 2.56 and 3.12 GiB/s with this rule and 2.43, 2.39 and 2.48 without. On the standard trace, whose requests keep
+arriving, it gains nothing: 3.09, 2.92 and 2.94 against 2.95, 3.32 and 2.99.
+
 ## Speed on an idle pool
 
 Device bytes read and written per second, from the end of the 5 s grace period to a clean status. The machine was

@@ -79,6 +79,22 @@ Page faults are a quarter of a client's time, because a read that spans stripes 
 pages looked like the obvious cure and were the worst result. Their first touch is expensive in this virtual machine.
 Opening the segment for every read is 2 to 3% of a server's time, and stays.
 
+## The changes together
+
+`bench/run_suite.py`, alternating, without link-time optimization, on a machine shared with builds (load average 35 to 45).
+The read limit was 3.5 to 4.8 GiB/s. The rule of `rebuild.md` about queued fetches came later.
+
+| case | | before | after |
+|---|---|---|---|
+| `healthy` | share of the limit | 73%, 82%, 82% | 74%, 96%, 71%: no gain that these runs can show, and a **miss** of 85% |
+| | client + server CPU s/GiB, median | 1.89 + 1.62 | 1.74 + 1.44 |
+| `two-down` | share of the limit | 62%, 58%, 64% | 68%, 51%, 73%: a **miss** of 70% |
+| | device bytes per byte | 1.19, 1.20, 1.20 | 1.11, 1.28, 1.09 |
+| `readers`, four runs of its trace | p99, ms | 591, 639, 438, 689 | 594, 589, 406, 526 |
+
+The counts allow about 87% for `healthy`: 23,000 requests and 1.02 bytes per byte. About 8,000 of the requests are the second
+pieces of 600 ranks, which are asked for after the sweep has passed their neighbours.
+
 ## 64 KiB pieces
 
 A piece lies in about five fragments on five servers, and the trace asks for a random eighth of the data at a time, so few

@@ -1,6 +1,7 @@
 //! Serves the requests that a server gets as a holder of fragments.
 
 use bytes::Bytes;
+use epochstore_maintenance::Maintenance;
 use epochstore_placement::locate_target;
 use epochstore_protocol::{CopyId, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope};
 use epochstore_storage::{Priority, ReadReceiver, Target};
@@ -25,12 +26,18 @@ impl DataPlane {
         match request {
             FragmentRequest::Store(copy) => self.store_fragment(is_client, scope, copy, payload, responder).await,
             FragmentRequest::Fetch { fragment, ranges } => {
-                if is_client {
-                    self.maintenance.handle_client_read();
-                }
+                let maintenance = is_client.then(|| self.maintenance.clone());
+                maintenance.iter().for_each(Maintenance::handle_client_read);
                 let target = self.get_target(fragment);
-                let (target_clone, runtime) = (target.clone(), Handle::current());
-                let fetch = Fetch { target: target_clone, runtime, scope, fragment, ranges: ranges.clone(), responder };
+                let fetch = Fetch {
+                    target: target.clone(),
+                    runtime: Handle::current(),
+                    maintenance,
+                    scope,
+                    fragment,
+                    ranges: ranges.clone(),
+                    responder,
+                };
                 target.submit_read(scope, fragment, &ranges, fetch);
             }
             FragmentRequest::Delete(copies) => {
@@ -72,6 +79,8 @@ impl DataPlane {
 struct Fetch {
     target: Target,
     runtime: Handle,
+    /// Set for a client's fetch. Background work must yield while a long queue drains, although no request arrives.
+    maintenance: Option<Maintenance>,
     scope: StripeScope,
     fragment: FragmentId,
     ranges: SmallVec<[Span; 2]>,
@@ -92,6 +101,7 @@ impl ReadReceiver for Fetch {
     }
 
     fn handle_result(self, result: Result<Bytes>) {
+        self.maintenance.iter().for_each(Maintenance::handle_client_read);
         match result {
             Ok(bytes) => self.responder.send_payload(Response::Done, bytes),
             Err(error) => self.responder.send(Err(error)),
