@@ -82,6 +82,10 @@ millisecond showed three losses. The machine was shared with builds, so the coun
 - **A shallow device queue costs flushes.** With 2 reads in flight per server instead of 64, stores committed sooner and in
   smaller groups: 5,904 flushes and 1.92 s.
 
+All together, five alternating runs took 1.59, 1.81, 1.87, 1.80 and 1.61 s, against 2.05, 1.80, 2.08, 2.34 and 2.24 s before. The
+last two pairs had `bench/disk_limit.sh` around them: 86% and 85% of what the bytes allow, against 66% and 60%. The disk read only
+3.0 and 3.4 GiB/s then. On a faster one the 36,000 requests weigh more, and the share will be lower.
+
 The scan is in commit order already, so sorting it by location was not needed.
 
 ## Wrong guesses
