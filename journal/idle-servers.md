@@ -43,4 +43,6 @@ idled side by side on a busy host, for 15 s:
 - **Tokio's timer wheel** wakes a thread twice for a sleep above 64 ms: at the start of the coarse slot, and at the deadline.
 
 With the voter timers alone, the leader went from 0.42% to 0.23% and the other voters from 0.23% to 0.17%. The `timerfd`
-saves another 0.03 points on every server. `docs/scaling.md` has the figures from idle machines.
+saves another 0.03 points on every server. In three runs with 1,000 servers on a busy host, the median server used 0.11 to
+0.13%, the busiest other voter 0.18 to 0.21%, and the leader 0.23 to 0.25%, which still misses the target. Half of its
+wakeups are the probes that every server has. Counting the shared 14 MiB, it misses 20 MiB too.

@@ -30,7 +30,8 @@ relays for 256 servers, three for 1,000.
 
 A relay that refuses, is silent for 0.5 s, or loses its position in a new map is bypassed. A server that lacks a map version
 asks the leader directly, because its own tree may contain the failed server. Connections to the leader and to relays now
-close after 5 s without use; that change was not measured alone.
+close after 5 s unless a call is in progress. In an idle pool of 200 the leader has 40 descriptors instead of 238. I
+expected its memory to fall too, and it did not: 3.4 MiB against 3.0, and 9.4 MiB with 1,000 servers.
 
 ## What still grows
 

@@ -22,21 +22,62 @@ Later runs have two cores. A bound of 16 MiB in flight instead of 64 gave 1.6 GB
 of two 1.8 to 1.9 GB/s, against 2.0.
 
 At 256 servers plain TCP delivered less than the checkpoint: 31 and 41 MB/s per server with two streams per pair, 46 and 52
-with one, against 68 on the wire for epochstore. Fewer streams did better, which points to congestion. A paced baseline would
-be the right limit there, and was not built. One unconstrained run on 64 servers took 19 s instead of 5 to drain, for a
+with one, against 68 on the wire for epochstore. Fewer streams did better, which points to congestion. One unconstrained run on 64 servers took 19 s instead of 5 to drain, for a
 reason that I did not find.
+
+## Why the rate per server falls
+
+The first series gave 116, 94 and 61 MB/s per server. I sampled every machine's counters once a second, during replays and
+during plain TCP, and found two causes. Neither is in the pool.
+
+1. **The slowest machine sets the time.** With 256 servers, nearly all clients send for 4 to 5 s, and the last few finish
+   alone. The hypervisor takes up to 0.9 of their 2 cores, and it is a different machine each time. In two checkpoints one
+   client sent at 27 to 44 MB/s for half a minute, so that they took 33 and 43 s. Plain TCP took 72 s once, in the same way. I
+   first blamed BBR, but the sender was busy on all its streams.
+2. **A packet costs more in a larger cluster.** The machines tunnel their traffic on their own cores. On a server of 64, the
+   tunnel and its kernel threads took twice as much time as the server process, and the top symbol was a search through the
+   list of connected peers. The same bytes of plain TCP cost a server machine 2.7 to 3.2, 4.1 and 5.5 CPU seconds with 20, 64
+   and 256 servers. A checkpoint cost 1.3 to 1.5 times that at every size.
+
+So the control experiment limits each server's link to a rate that the tunnels can carry at every size. Then the limit is the
+same for 20 and 256 servers, as it is on a switched network, and any loss is the pool's own.
+
+Pairs of machines are no use as a baseline: one stream per server gave 46 MB/s, and 8 streams of equal size per client 34 MB/s,
+because one slow link holds up the run.
+
+| tried | result | kept |
+|---|---|---|
+| CUBIC instead of BBR | 20 servers, three alternating replays: 143 to 169 against 148 to 165 MB/s, with 17% less client CPU. 256 servers, single replays: 66 to 76 against 64 to 67. | for the measurements; it is the administrator's setting |
+| 16 or 32 MiB in flight per process | 64 servers: 56 and 74 against 60 and 75. 256 servers: 67 and 76 against 66 and 70. | no |
+| queue depth 4 | 64 servers, one replay: 74 and 83 against 60 and 75, within the spread of the runs | no |
+| waiting 4 ms before each small group commit | 20 servers, three alternating replays: 140 to 171 against 149 to 166 MB/s. Flushes fell from 3,200-4,100 to 900, and the server's CPU time by 17%. | no: it adds 8 ms to a lone writer's latency |
+| the same, and 2 ms of sleep in the data thread | 129 to 166 MB/s, and no further saving | no |
 
 ## What grows with the pool
 
-Requests per server stayed within 3% from 20 to 256 servers, but CPU and memory grew 1.7 times. The likely cause is that the
-same requests arrive on 256 connections instead of 20, with fewer per system call; it was not profiled. The pool service's
-leader got 139, 517 and 3,354 requests per replay. They were not counted by kind: every process opens the container in every
-phase, and every server asks for horizons. Both could be answered or merged by the forwarding server.
+In the first series a server's CPU time and memory grew 1.7 times, and the requests to the pool service's leader 24 times.
+`pool-leader-load.md` covers the leader.
 
-One machine of the 256 had packet delays of 0.3 to 1.3 s under any load, plain TCP included. Clients reported it to their
-own contacts, each of which probed it, up to 1,600 datagrams a second. It was marked down as unreachable three times. No
-client saw an error, but two checkpoints took 10.4 and 9.2 s instead of 7.6 to 9.0. Sending all reports about one server to
-a few fixed investigators would bound that traffic.
+**CPU time per byte follows the arrival rate.** I had blamed the count of connections. But a slower arrival makes smaller
+group commits and more wakeups: the same 20 servers and bytes took 2.0 CPU seconds and 3,900 flushes at full speed, and 5.7 s
+and 14,100 flushes behind links of 400 Mbit/s. Only runs at the same rate can be compared.
+
+**Memory follows the count of clients.** A reader keeps its 512 KiB buffer while it waits for the disk or for the rest of a
+frame. With 256 clients that reached the limit of 64 MiB, at which slow but healthy clients were evicted.
+
+| option | result |
+|---|---|
+| leave a frame in the kernel until it is complete, once 8 buffers are in use | no gain on 256 servers (median 57 against 60 MiB, maximum 123 against 135), since readers that wait for the disk have complete frames |
+| a buffer that just fits the frame, at least 32 KiB, once 16 are in use (chosen) | 20 local servers, three alternating runs. 256 clients: 90 to 94 against 102 to 104 MiB. 64 clients with 64 KiB pieces: 39 to 41 against 45. No more CPU time. |
+
+One frame per blocked client remains, up to the receive budget.
+
+One machine of the first 256 had packet delays of 0.3 to 1.3 s under any load. Clients reported it to their own contacts, each
+of which probed it, up to 1,600 datagrams a second. Sending all reports about one server to a few fixed investigators would
+bound that traffic; it was not built.
+
+A mistake cost two runs: I wiped the servers and started them again with the same keys while some old ones were still
+running. The new ones learned the old leader's address, and `pool format` then timed out.
 
 ## Destroying a machine at 40%
 
