@@ -1,18 +1,21 @@
 //! The format and durability rules of the pool directory's files.
 //!
 //! A file is a sequence of records: length (u32), CRC-32C (u32), then a postcard value. The first record holds the
-//! disk format version. Reading stops at the first invalid record. All functions block.
+//! file format version. Reading stops at the first invalid record. All functions block.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use epochstore_protocol::{DISK_FORMAT_VERSION, Error, Result, compute_crc32c, decode, encode};
+use epochstore_protocol::{Error, Result, compute_crc32c, decode, encode};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+/// The last disk format version that changed these files. The superblock has the version of the whole directory.
+const FILE_FORMAT_VERSION: u16 = 1;
 
 pub(crate) fn append_record(buffer: &mut Vec<u8>, value: &impl Serialize) {
     let bytes = encode(value);
@@ -24,7 +27,7 @@ pub(crate) fn append_record(buffer: &mut Vec<u8>, value: &impl Serialize) {
 /// Returns the contents of a file with one record.
 pub(crate) fn encode_file(value: &impl Serialize) -> Vec<u8> {
     let mut buffer = Vec::new();
-    append_record(&mut buffer, &DISK_FORMAT_VERSION);
+    append_record(&mut buffer, &FILE_FORMAT_VERSION);
     append_record(&mut buffer, value);
     buffer
 }
@@ -45,10 +48,10 @@ pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     };
     let mut bytes = contents.as_slice();
     let records: Vec<T> = match take_record::<u16>(&mut bytes) {
-        Some(DISK_FORMAT_VERSION) => std::iter::from_fn(|| take_record(&mut bytes)).collect(),
+        Some(FILE_FORMAT_VERSION) => std::iter::from_fn(|| take_record(&mut bytes)).collect(),
         Some(version) => {
             return Err(Error::InvalidArgument(format!(
-                "{} has disk format version {version}; this release reads version {DISK_FORMAT_VERSION}",
+                "{} has file format version {version}; this release reads version {FILE_FORMAT_VERSION}",
                 path.display()
             )));
         }

@@ -7,8 +7,9 @@ use crate::{Error, Result};
 
 /// Version of frames and messages. Peers compare it in the handshake.
 pub const WIRE_FORMAT_VERSION: u16 = 2;
-/// Version of everything in a target directory.
-pub const DISK_FORMAT_VERSION: u16 = 1;
+/// Version of a target directory, which its superblock stores. Raise it for anything that the previous release cannot
+/// read, a new enum variant in a stored record included.
+pub const DISK_FORMAT_VERSION: u16 = 2;
 
 /// Serializes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

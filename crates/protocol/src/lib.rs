@@ -1,7 +1,7 @@
 //! Identifiers, epochs, extents, errors and messages shared by all epochstore crates.
 //!
-//! Messages and records use postcard, which has no field tags. A released layout therefore changes only by appending
-//! enum variants, or together with [`WIRE_FORMAT_VERSION`] or [`DISK_FORMAT_VERSION`].
+//! Messages and records use postcard, which has no field tags. A released layout therefore changes only together
+//! with [`WIRE_FORMAT_VERSION`] or [`DISK_FORMAT_VERSION`], and a stored one only by appending enum variants.
 
 mod catalog;
 mod claims;

@@ -3,6 +3,8 @@
 //! Each is one checksummed frame. Decoders return `None` for anything invalid, because every caller treats all kinds of
 //! damage alike.
 
+use std::ops::RangeInclusive;
+
 use bytes::{Buf, BufMut};
 use epochstore_protocol::{
     ConfigurationId, ContainerId, CopyId, DISK_FORMAT_VERSION, FragmentId, Generation, GroupId, MapVersion, PoolId,
@@ -21,6 +23,13 @@ pub const SEGMENT_BYTES_MIN: u32 = 2 << 20;
 pub const SEGMENT_BYTES_MAX: u32 = 1 << 30;
 /// Size of a frame's checksum, magic, version, body length and salt.
 pub const FRAME_HEADER_BYTES: usize = 24;
+
+/// The superblock versions that this release opens. Each is a subset of the next.
+pub const READABLE_DISK_FORMAT_VERSIONS: RangeInclusive<u16> = 1..=DISK_FORMAT_VERSION;
+
+/// The version of the frames in a segment. It changes only with their layouts, so that an earlier release which finds
+/// no superblock still keeps the fragments.
+const SEGMENT_FRAME_VERSION: u16 = 1;
 
 const SUPERBLOCK_MAGIC: [u8; 6] = *b"EPSUPR";
 const SEGMENT_MAGIC: [u8; 6] = *b"EPSEGM";
@@ -150,13 +159,13 @@ struct Frame<'a> {
     body: &'a [u8],
 }
 
-fn encode_frame(magic: [u8; 6], salt: u64, write_body: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+fn encode_frame(magic: [u8; 6], version: u16, salt: u64, write_body: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let mut frame = vec![0; FRAME_HEADER_BYTES];
     write_body(&mut frame);
     let body_bytes = (frame.len() - FRAME_HEADER_BYTES) as u32;
     let mut header = &mut frame[4..];
     header.put_slice(&magic);
-    header.put_u16_le(DISK_FORMAT_VERSION);
+    header.put_u16_le(version);
     header.put_u32_le(body_bytes);
     header.put_u64_le(salt);
     let checksum = compute_crc32c(&frame[4..]);
@@ -178,8 +187,8 @@ fn decode_frame(magic: [u8; 6], expected_salt: Option<u64>, bytes: &[u8]) -> Opt
     is_valid.then(|| Frame { version: (&frame[10..]).get_u16_le(), salt, body: &frame[FRAME_HEADER_BYTES..] })
 }
 
-fn decode_current_frame(magic: [u8; 6], expected_salt: Option<u64>, bytes: &[u8]) -> Option<Frame<'_>> {
-    decode_frame(magic, expected_salt, bytes).filter(|frame| frame.version == DISK_FORMAT_VERSION)
+fn decode_segment_frame(magic: [u8; 6], expected_salt: Option<u64>, bytes: &[u8]) -> Option<Frame<'_>> {
+    decode_frame(magic, expected_salt, bytes).filter(|frame| frame.version == SEGMENT_FRAME_VERSION)
 }
 
 impl Identity {
@@ -204,7 +213,7 @@ impl Identity {
 
 impl Superblock {
     pub fn encode(&self) -> Vec<u8> {
-        encode_frame(SUPERBLOCK_MAGIC, 0, |body| {
+        encode_frame(SUPERBLOCK_MAGIC, DISK_FORMAT_VERSION, 0, |body| {
             self.identity.encode(body);
             body.put_u64_le(self.watermark.generation);
             body.put_u32_le(self.watermark.offset);
@@ -217,7 +226,8 @@ impl Superblock {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut body = decode_current_frame(SUPERBLOCK_MAGIC, None, bytes)?.body;
+        let frame = decode_frame(SUPERBLOCK_MAGIC, None, bytes);
+        let mut body = frame.filter(|frame| READABLE_DISK_FORMAT_VERSIONS.contains(&frame.version))?.body;
         let identity = Identity::decode(&mut body)?;
         let watermark = LogPosition { generation: decode_generation(&mut body)?, offset: body.try_get_u32_le().ok()? };
         Some(Self { identity, watermark })
@@ -241,7 +251,7 @@ impl SegmentHeader {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode_frame(SEGMENT_MAGIC, self.salt, |body| {
+        encode_frame(SEGMENT_MAGIC, SEGMENT_FRAME_VERSION, self.salt, |body| {
             self.identity.encode(body);
             body.put_u64_le(self.generation);
             body.put_u32_le(self.segment_bytes);
@@ -250,7 +260,7 @@ impl SegmentHeader {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let Frame { salt, mut body, .. } = decode_current_frame(SEGMENT_MAGIC, None, bytes)?;
+        let Frame { salt, mut body, .. } = decode_segment_frame(SEGMENT_MAGIC, None, bytes)?;
         let identity = Identity::decode(&mut body)?;
         let generation = decode_generation(&mut body)?;
         let segment_bytes = body.try_get_u32_le().ok().filter(|&bytes| is_segment_size_valid(bytes.into()))?;
@@ -276,7 +286,7 @@ impl BatchDirectory {
     }
 
     pub fn encode(&self, salt: u64) -> Vec<u8> {
-        encode_frame(BATCH_MAGIC, salt, |body| {
+        encode_frame(BATCH_MAGIC, SEGMENT_FRAME_VERSION, salt, |body| {
             body.put_u32_le(self.span.start);
             body.put_u32_le(self.span.length);
             self.entries.iter().for_each(|entry| entry.encode(body));
@@ -285,7 +295,7 @@ impl BatchDirectory {
 
     /// Decodes the directory at `offset` of `segment`, if it was written there under `salt`.
     pub fn decode(segment: &[u8], offset: usize, salt: u64) -> Option<Self> {
-        let mut body = decode_current_frame(BATCH_MAGIC, Some(salt), segment.get(offset..)?)?.body;
+        let mut body = decode_segment_frame(BATCH_MAGIC, Some(salt), segment.get(offset..)?)?.body;
         let span = Span { start: body.try_get_u32_le().ok()?, length: body.try_get_u32_le().ok()? };
         let is_span_valid = span.start as usize == offset
             && (1..=SEGMENT_BYTES_MAX).contains(&span.length)
@@ -296,8 +306,9 @@ impl BatchDirectory {
 
 /// Encodes the last blocks of a full segment: a frame that repeats all data entries, padding, and the length of both.
 pub fn encode_summary(salt: u64, entries: &[DataEntry]) -> Vec<u8> {
-    let mut summary =
-        encode_frame(SUMMARY_MAGIC, salt, |body| entries.iter().for_each(|&entry| Entry::Data(entry).encode(body)));
+    let mut summary = encode_frame(SUMMARY_MAGIC, SEGMENT_FRAME_VERSION, salt, |body| {
+        entries.iter().for_each(|&entry| Entry::Data(entry).encode(body))
+    });
     let summary_bytes = align_up(summary.len() + 4);
     summary.resize(summary_bytes - 4, 0);
     summary.put_u32_le(summary_bytes as u32);
@@ -312,7 +323,7 @@ pub fn get_summary_bytes(suffix: &[u8]) -> Option<usize> {
 /// Decodes the summary at the end of `suffix`, the last bytes of the segment with `header`.
 pub fn decode_summary(suffix: &[u8], header: &SegmentHeader) -> Option<Vec<DataEntry>> {
     let start = suffix.len().checked_sub(get_summary_bytes(suffix)?)?;
-    let body = decode_current_frame(SUMMARY_MAGIC, Some(header.salt), &suffix[start..])?.body;
+    let body = decode_segment_frame(SUMMARY_MAGIC, Some(header.salt), &suffix[start..])?.body;
     let entries = decode_entries(body, Span::from_bounds(0, header.segment_bytes))?;
     Some(entries.iter().filter_map(Entry::get_data).collect())
 }

@@ -6,20 +6,22 @@ use epochstore_protocol::{DISK_FORMAT_VERSION, Error, Result};
 
 use crate::buffer::IoBuffer;
 use crate::disk::{Disk, DiskFile, FileId, tolerate_damage};
-use crate::format::{BLOCK_BYTES, LogPosition, Superblock};
+use crate::format::{BLOCK_BYTES, LogPosition, READABLE_DISK_FORMAT_VERSIONS, Superblock};
 
 const COPY_COUNT: usize = 2;
 
-/// Returns the newest valid copy. An intact copy of another format version is an error.
+/// Returns the newest valid copy. An intact copy of an unknown format version is an error.
 pub fn read_superblock(disk: &Disk) -> Result<Option<Superblock>> {
     let Some(file) = tolerate_damage(disk.open_for_reading(FileId::Superblock))? else { return Ok(None) };
     let mut copies = Vec::new();
     for copy_index in 0..COPY_COUNT {
         let mut block = IoBuffer::new(BLOCK_BYTES);
         tolerate_damage(disk.read_blocks(&file, (copy_index * BLOCK_BYTES) as u64, &mut block))?;
-        if let Some(version) = Superblock::decode_version(&block).filter(|&version| version != DISK_FORMAT_VERSION) {
+        if let Some(version) = Superblock::decode_version(&block)
+            && !READABLE_DISK_FORMAT_VERSIONS.contains(&version)
+        {
             return Err(Error::InvalidArgument(format!(
-                "data directory {} has disk format version {version}, but this release reads version \
+                "data directory {} has disk format version {version}, but this release reads versions up to \
                  {DISK_FORMAT_VERSION}",
                 disk.path.display()
             )));
@@ -38,6 +40,9 @@ pub struct SuperblockFile {
 
 impl SuperblockFile {
     /// Durably writes both copies, one after the other, which also repairs a damaged one.
+    ///
+    /// This also upgrades the directory to [`DISK_FORMAT_VERSION`]. It precedes every write to the log, so an earlier
+    /// release refuses the directory before there is a record that it would take for corrupt.
     pub fn create(disk: &Disk, superblock: Superblock) -> Result<Self> {
         let file = disk.open_for_writing(FileId::Superblock, (COPY_COUNT * BLOCK_BYTES) as u64)?;
         let mut created = Self { superblock, file, next_copy_index: 0 };

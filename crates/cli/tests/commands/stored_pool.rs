@@ -8,16 +8,20 @@ use epochstore_client::{ObjectId, Pool, ReadPosition, Selection};
 use epochstore_dataset::CheckpointSelector::Latest;
 use epochstore_dataset::MemoryLayout::Dense;
 use epochstore_dataset::{Attribute, AttributeValue, DataType, Run, VariableDefinition};
-use epochstore_local_cluster::ClusterOptions;
-use epochstore_protocol::DISK_FORMAT_VERSION;
+use epochstore_local_cluster::{ClusterOptions, LocalCluster};
+use epochstore_placement::locate_dkey;
+use epochstore_protocol::{DISK_FORMAT_VERSION, INLINE_VALUE_BYTES_MAX};
 
 use crate::common::create_cluster;
 use crate::support::Shell;
 
 /// The pool map stores addresses, so a fixture's ports are fixed. They are below those that other tests choose.
 const BASE_PORT: u16 = 9310;
+const GROUP_COUNT: u16 = 12;
 /// The second write to `storm/log` crosses this chunk boundary, and so two groups.
 const CHUNK_BOUNDARY: usize = 16 << 20;
+/// This many inline values make a group's index large enough for a failover to link its replicas.
+const LARGE_INDEX_VALUE_COUNT: usize = 600;
 
 fn get_fixture_path(version: u16) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/pool-format-{version}.tar.gz"))
@@ -59,8 +63,12 @@ fn run_tar(directory: &Path, flags: &str, archive: &Path, members: &[&str]) {
 async fn write_fixture() {
     let (_lock, archive) = (lock_ports(), get_fixture_path(DISK_FORMAT_VERSION));
     assert!(!archive.exists(), "{} is released and must not change", archive.display());
-    let options =
-        ClusterOptions { server_count: 6, base_port: Some(BASE_PORT), group_count: Some(12), ..Default::default() };
+    let options = ClusterOptions {
+        server_count: 6,
+        base_port: Some(BASE_PORT),
+        group_count: Some(GROUP_COUNT),
+        ..Default::default()
+    };
     let cluster = create_cluster(&options);
     let shell = Shell(cluster.get_directory());
     shell.get_text("cluster start --dir .");
@@ -87,9 +95,34 @@ async fn write_fixture() {
     checkpoint.set_attributes(&[make_attribute()]).await.unwrap();
     checkpoint.commit().await.unwrap();
 
-    shell.get_text("cluster stop --dir .");
+    write_rollback(&shell);
+    write_linked_replicas(&cluster).await;
     let members = ["--exclude=log", "--exclude=pid", "--owner=0", "--group=0", "."];
     run_tar(cluster.get_directory(), "-cSzf", &archive, &members);
+}
+
+fn write_rollback(shell: &Shell) {
+    shell.get_text("container create restored");
+    shell.put_bytes("restored/kept", b"before");
+    shell.get_text("snapshot create restored first");
+    shell.put_bytes("restored/kept", b"after the snapshot");
+    shell.put_bytes("restored/removed", b"after the snapshot");
+    shell.get_text("snapshot rollback restored first");
+}
+
+/// Leaves link markers and a witness in the logs, with a record after them, and all servers dead.
+async fn write_linked_replicas(cluster: &LocalCluster) {
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let container = pool.create_container("linked", Default::default()).await.unwrap();
+    let object = container.open_object(ObjectId(1)).unwrap();
+    for index in 0..LARGE_INDEX_VALUE_COUNT {
+        object.put(b"dkey", index.to_string().as_bytes(), vec![index as u8; INLINE_VALUE_BYTES_MAX]).await.unwrap();
+    }
+    let group = locate_dkey(GROUP_COUNT, container.get_id(), object.get_id(), b"dkey");
+    let leader = pool.get_session().get_placement().get_layout(group).get_leader().unwrap();
+    cluster.kill_server(leader.0 as usize).unwrap();
+    object.put(b"dkey", b"last", "after the failover").await.unwrap();
+    cluster.kill_servers(0..cluster.get_server_count()).unwrap();
 }
 
 struct StopOnDrop<'a>(Shell<'a>);
@@ -102,8 +135,17 @@ impl Drop for StopOnDrop<'_> {
 
 #[tokio::test]
 async fn pool_of_format_1_opens_whole() {
+    verify_fixture(1).await;
+}
+
+#[tokio::test]
+async fn pool_of_format_2_opens_whole() {
+    verify_fixture(2).await;
+}
+
+async fn verify_fixture(version: u16) {
     let (_lock, directory) = (lock_ports(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-    run_tar(directory.path(), "-xzf", &get_fixture_path(1), &[]);
+    run_tar(directory.path(), "-xzf", &get_fixture_path(version), &[]);
     let StopOnDrop(shell) = &StopOnDrop(Shell(directory.path()));
     // Without two servers, the reads also decode the stored parities.
     for start in ["cluster start --dir . --skip 1,4", "cluster start --dir ."] {
@@ -117,9 +159,26 @@ async fn pool_of_format_1_opens_whole() {
         expected.extend(make_pattern(2, 10_000));
         assert!(shell.get_bytes("get storm/log") == expected);
         verify_values_and_checkpoint(&directory.path().join("pool.toml")).await;
+        if version >= 2 {
+            assert_eq!(shell.get_text("get restored/kept"), "before");
+            shell.assert_failure("get restored/removed", "not found");
+            verify_linked_replicas(&directory.path().join("pool.toml")).await;
+        }
     }
     shell.put_bytes("storm/new", b"still writable");
     assert_eq!(shell.get_text("get storm/new"), "still writable");
+}
+
+async fn verify_linked_replicas(pool_path: &Path) {
+    let container = Pool::connect(pool_path).await.unwrap().open_container("linked").await.unwrap();
+    let mut expected: Vec<_> = (0..LARGE_INDEX_VALUE_COUNT)
+        .map(|index| (index.to_string(), vec![index as u8; INLINE_VALUE_BYTES_MAX]))
+        .collect();
+    expected.push(("last".into(), b"after the failover".to_vec()));
+    let keys: Vec<_> = expected.iter().map(|(akey, _)| ("dkey", akey)).collect();
+    let values =
+        container.open_object(ObjectId(1)).unwrap().get_many(&keys, &ReadPosition::Latest).await.unwrap().value;
+    assert!(values.into_iter().map(|value| value.unwrap().value).eq(expected.iter().map(|(_, value)| &value[..])));
 }
 
 async fn verify_values_and_checkpoint(pool_path: &Path) {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use epochstore_protocol::{PoolId, Span, compute_crc32c};
+use epochstore_protocol::{DISK_FORMAT_VERSION, PoolId, Span, compute_crc32c};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -45,6 +45,11 @@ fn repair_checksum(bytes: &mut [u8]) {
     }
 }
 
+fn set_frame_version(frame: &mut [u8], version: u16) {
+    frame[10..12].copy_from_slice(&version.to_le_bytes());
+    repair_checksum(frame);
+}
+
 fn mutate_frame(frame: &[u8], random: &mut StdRng) -> Vec<u8> {
     let mut mutated = frame.to_vec();
     for _ in 0..random.random_range(0..4) {
@@ -66,7 +71,8 @@ fn assemble_segment(header: &[u8], batch: &[u8], segment_bytes: usize) -> Vec<u8
 #[test]
 fn version_1_layouts_do_not_change() {
     let (header, batch, data) = create_frames();
-    let frames = [SUPERBLOCK.encode(), header.encode(), batch.encode(SALT), encode_summary(SALT, &data)];
+    let mut frames = [SUPERBLOCK.encode(), header.encode(), batch.encode(SALT), encode_summary(SALT, &data)];
+    set_frame_version(&mut frames[0], 1);
     let expected = [(64, 767_366_568), (104, 1_532_373_951), (192, 2_402_385_702), (4096, 747_096_846)];
     assert_eq!(frames.each_ref().map(|frame| (frame.len(), compute_crc32c(frame))), expected);
     assert_eq!(Superblock::decode(&frames[0]), Some(SUPERBLOCK));
@@ -79,14 +85,40 @@ fn version_1_layouts_do_not_change() {
 }
 
 #[test]
-fn another_format_version_is_refused() {
+fn a_later_format_version_is_refused() {
     let fixture = Fixture::new();
     let mut superblock = SUPERBLOCK.encode();
-    superblock[10] = 2;
-    repair_checksum(&mut superblock);
+    set_frame_version(&mut superblock, DISK_FORMAT_VERSION + 1);
     fs::create_dir(&fixture.options.directory).unwrap();
     fs::write(fixture.get_superblock_path(), superblock).unwrap();
-    assert!(fixture.try_open().err().unwrap().to_string().contains("format version 2"));
+    let expected = format!("format version {}", DISK_FORMAT_VERSION + 1);
+    assert!(fixture.try_open().err().unwrap().to_string().contains(&expected));
+}
+
+#[test]
+fn opening_upgrades_both_superblock_copies() {
+    let (header, batch, _) = create_frames();
+    // A crash during the upgrade leaves different versions. `None` is a damaged copy.
+    for versions in [[Some(1), Some(1)], [Some(2), Some(1)], [None, Some(1)], [Some(2), None]] {
+        let fixture = Fixture::new();
+        let mut copies = vec![0; 2 * BLOCK_BYTES];
+        for (copy, version) in copies.chunks_mut(BLOCK_BYTES).zip(versions) {
+            let Some(version) = version else { continue };
+            let frame = SUPERBLOCK.encode();
+            copy[..frame.len()].copy_from_slice(&frame);
+            set_frame_version(copy, version);
+        }
+        fs::create_dir(&fixture.options.directory).unwrap();
+        fs::write(fixture.get_superblock_path(), copies).unwrap();
+        let segment = assemble_segment(&header.encode(), &batch.encode(SALT), header.segment_bytes as usize);
+        fs::write(fixture.options.directory.join("segment-00000000"), segment).unwrap();
+
+        let (_target, replicas) = fixture.open_target();
+        assert_eq!(Vec::from_iter(replicas.iter().map(|replica| replica.key)), [get_replica_key(1)], "{versions:?}");
+        let copies = fs::read(fixture.get_superblock_path()).unwrap();
+        let actual = Vec::from_iter(copies.chunks(BLOCK_BYTES).map(Superblock::decode_version));
+        assert_eq!(actual, [Some(DISK_FORMAT_VERSION); 2], "{versions:?}");
+    }
 }
 
 #[test]
