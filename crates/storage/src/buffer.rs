@@ -5,7 +5,8 @@
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::VecDeque;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{ptr, slice};
 
@@ -20,6 +21,12 @@ pub const BUFFER_RETENTION: Duration = Duration::from_secs(5);
 /// Buffers hold about this much time of traffic.
 const DEMAND_WINDOW: Duration = Duration::from_millis(200);
 
+/// Block-aligned zeros, for writes that need no buffer of their own.
+pub static ZEROS: Zeros = Zeros([0; _]);
+
+#[repr(align(4096))]
+pub struct Zeros(pub [u8; 8 * BLOCK_BYTES]);
+
 /// A zero-initialized, block-aligned memory mapping.
 pub struct IoBuffer {
     mapping: *mut u8,
@@ -30,6 +37,8 @@ pub struct IoBuffer {
 
 // SAFETY: the buffer owns its mapping, and no other value refers to it.
 unsafe impl Send for IoBuffer {}
+// SAFETY: a shared reference only reads, unless its holder uses `get_pointer` in unsafe code of its own.
+unsafe impl Sync for IoBuffer {}
 
 impl IoBuffer {
     /// Maps `bytes`, rounded up to whole blocks. At least [`HUGE_PAGE_BYTES`] get huge pages if the kernel has any.
@@ -88,6 +97,52 @@ impl Drop for IoBuffer {
     }
 }
 
+/// Exclusive access to a range of a buffer, so that one thread can fill a part while another writes the rest to disk.
+pub struct BufferPart {
+    buffer: Arc<IoBuffer>,
+    range: Range<usize>,
+}
+
+impl BufferPart {
+    pub fn new(buffer: IoBuffer) -> Self {
+        Self { range: 0..buffer.len(), buffer: Arc::new(buffer) }
+    }
+
+    /// Keeps the first `length` bytes, and returns the rest.
+    pub fn split_off(&mut self, length: usize) -> Self {
+        assert!(length <= self.range.len(), "length={length} exceeds {:?}", self.range);
+        let rest = self.range.start + length..self.range.end;
+        self.range.end = rest.start;
+        Self { buffer: Arc::clone(&self.buffer), range: rest }
+    }
+
+    /// Returns whether no other part of the buffer exists.
+    pub fn is_last_part(&self) -> bool {
+        Arc::strong_count(&self.buffer) == 1
+    }
+
+    /// Returns the whole buffer if this is its last part.
+    pub fn into_buffer(self) -> Option<IoBuffer> {
+        Arc::into_inner(self.buffer)
+    }
+}
+
+impl Deref for BufferPart {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the range is inside the buffer, and the ranges of its parts are disjoint.
+        unsafe { slice::from_raw_parts(self.buffer.start.add(self.range.start), self.range.len()) }
+    }
+}
+
+impl DerefMut for BufferPart {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+        unsafe { slice::from_raw_parts_mut(self.buffer.start.add(self.range.start), self.range.len()) }
+    }
+}
+
 /// Estimates how much buffer memory is useful, from the recent transfer rate.
 ///
 /// The first touch of a huge page is expensive, in a virtual machine above all. A target that shares its disk with a
@@ -130,9 +185,9 @@ impl BufferPool {
         self.buffers.push_back((Instant::now() + BUFFER_RETENTION, buffer));
     }
 
-    /// Unmaps the expired buffers, and returns when the next one expires.
+    /// Unmaps the expired buffers but the last, and returns when the next one expires.
     pub fn release_expired(&mut self, now: Instant) -> Option<Instant> {
-        while self.buffers.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
-        self.buffers.front().map(|&(expiry, _)| expiry)
+        while self.buffers.len() > 1 && self.buffers.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
+        self.buffers.front().filter(|_| self.buffers.len() > 1).map(|&(expiry, _)| expiry)
     }
 }

@@ -101,6 +101,8 @@ pub struct FragmentIndex {
     scopes: BTreeMap<StripeScope, Pages>,
     pub fragment_count: u64,
     pub stored_bytes: u64,
+    /// No stored copy has a higher generation.
+    pub generation_max: Generation,
 }
 
 impl FragmentIndex {
@@ -114,6 +116,7 @@ impl FragmentIndex {
     pub fn insert_copy(&mut self, scope: StripeScope, copy: CopyId, location: Location) -> Option<Location> {
         let mut entry = PackedEntry::new(copy.fragment, StoredCopy { generation: copy.generation, location });
         self.stored_bytes += u64::from(location.span.length);
+        self.generation_max = self.generation_max.max(copy.generation);
         let Some(pages) = self.scopes.get_mut(&scope) else {
             self.scopes.insert(scope, vec![vec![entry]]);
             self.fragment_count += 1;

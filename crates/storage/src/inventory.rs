@@ -118,6 +118,9 @@ impl Inventory {
 
     /// Returns `copy` with the highest generation under which its fragment is stored.
     pub fn raise_generation(&self, scope: StripeScope, copy: CopyId) -> CopyId {
+        if copy.generation >= self.fragments.generation_max {
+            return copy;
+        }
         let stored = self.fragments.get_copy(scope, copy.fragment);
         CopyId { generation: stored.map_or(copy.generation, |stored| stored.generation.max(copy.generation)), ..copy }
     }

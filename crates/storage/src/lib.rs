@@ -17,6 +17,7 @@ mod fragment_index;
 mod inventory;
 mod log;
 mod options;
+mod pacing;
 mod read_request;
 mod read_scheduler;
 mod reader;

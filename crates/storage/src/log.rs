@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result, Span, draw_random_id};
 
-use crate::buffer::IoBuffer;
+use crate::buffer::{IoBuffer, ZEROS};
 use crate::disk::{Disk, DiskFile, FileId};
 use crate::format::{
     BLOCK_BYTES, BatchDirectory, DataEntry, ENTRY_BYTES, Entry, LogPosition, SEGMENT_BYTES_MIN, SegmentHeader,
@@ -26,7 +26,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A batch up to this size is small.
 const SMALL_BATCH_BYTES_MAX: u32 = 2 * BLOCK_BYTES as u32;
 /// The zeros that are written ahead of a run of small batches.
-const ZERO_FILL_BYTES: u32 = 8 * BLOCK_BYTES as u32;
+const ZERO_FILL_BYTES: u32 = ZEROS.0.len() as u32;
 
 /// The segment that receives batches.
 pub struct Head {
@@ -50,13 +50,13 @@ impl Head {
     ///
     /// The first write to an allocated block changes the file's extents, which `fdatasync` must then write too. Zeros
     /// ahead of a run of small batches spare most of them that second write. See `journal/snapshots.md`.
-    fn plan_zero_fill(&mut self, span: Span) -> Option<IoBuffer> {
+    fn plan_zero_fill(&mut self, span: Span) -> Option<&'static [u8]> {
         let is_small = span.length <= SMALL_BATCH_BYTES_MAX;
         let is_in_run = std::mem::replace(&mut self.is_last_batch_small, is_small) && is_small;
         let is_filled =
             is_in_run && span.get_end() > self.written_end && self.segment_bytes - span.get_end() >= ZERO_FILL_BYTES;
         self.written_end = self.written_end.max(span.get_end() + if is_filled { ZERO_FILL_BYTES } else { 0 });
-        is_filled.then(|| IoBuffer::new(ZERO_FILL_BYTES as usize))
+        is_filled.then_some(&ZEROS.0)
     }
 }
 
@@ -183,7 +183,7 @@ impl Log {
     fn open_erased(&self, free: &FreeSegment) -> Result<Option<DiskFile>> {
         let file = self.open_segment(free.pin.get_slot(), free.segment_bytes)?;
         if let Some(file) = file.as_ref().filter(|_| !free.is_erased) {
-            self.shared.disk.write_slices(file, 0, &mut [IoSlice::new(&IoBuffer::new(BLOCK_BYTES))])?;
+            self.shared.disk.write_slices(file, 0, &mut [IoSlice::new(&ZEROS.0[..BLOCK_BYTES])])?;
             self.shared.disk.sync_file(file)?;
         }
         Ok(file)
@@ -196,7 +196,7 @@ impl Log {
         let offset = if header.is_some() { 0 } else { directory.span.start };
         let zeros = head.plan_zero_fill(directory.span);
         let mut slices: Vec<_> = header.as_deref().map(IoSlice::new).into_iter().chain(slices).collect();
-        slices.extend(zeros.as_deref().map(IoSlice::new));
+        slices.extend(zeros.map(IoSlice::new));
         self.shared.disk.write_slices(&head.file, offset.into(), &mut slices)?;
         self.shared.disk.sync_file(&head.file)?;
         head.position.offset = directory.span.get_end();

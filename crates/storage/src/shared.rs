@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
 use crate::compaction::Relocation;
 use crate::disk::{Disk, FileSystemSpace};
@@ -16,7 +16,7 @@ use crate::options::Tuning;
 use crate::reader::Reader;
 use crate::replica_queue::ReplicaRequest;
 use crate::space::Space;
-use crate::staging::{STAGING_BYTES_MIN, Staging};
+use crate::staging::Staging;
 
 /// How long a measurement of the file system's free space is used. Other processes change it.
 const FILE_SYSTEM_SPACE_LIFETIME: Duration = Duration::from_millis(50);
@@ -44,11 +44,13 @@ pub struct Shared {
     pub inventory: Mutex<Inventory>,
     pub queues: Mutex<Queues>,
     pub work_queued: Condvar,
-    /// One permit per byte of staging cost. Waiters are served in order.
-    pub staging_budget: Semaphore,
+    /// Wakes the writer while it lets a batch grow.
+    pub batch_filled: Condvar,
+    /// Held by the first store that waits for a staging page, so that stores are served in order.
+    pub staging_queue: tokio::sync::Mutex<()>,
     /// The length of the fragments that are staged or being written.
     pub staged_bytes: AtomicU64,
-    /// Wakes the stores that wait for compaction.
+    /// Wakes the stores that wait for a staging page or for compaction.
     pub space_changed: Notify,
     /// Asks the writer to store the superblock again and to leave the head segment. The scrub sets it.
     pub is_renewal_requested: AtomicBool,
@@ -78,7 +80,8 @@ impl Shared {
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),
             work_queued: Condvar::new(),
-            staging_budget: Semaphore::new(STAGING_BYTES_MIN),
+            batch_filled: Condvar::new(),
+            staging_queue: tokio::sync::Mutex::new(()),
             staged_bytes: AtomicU64::new(0),
             space_changed: Notify::new(),
             is_renewal_requested: AtomicBool::new(false),
@@ -98,6 +101,17 @@ impl Shared {
         drop(queues);
         self.work_queued.notify_one();
         result
+    }
+
+    /// Returns whether the staged fragments fill a batch.
+    pub fn is_batch_full(&self) -> bool {
+        self.staged_bytes.load(Ordering::Relaxed) >= u64::from(self.tuning.batch_bytes_max)
+    }
+
+    /// Blocks until the next batch cannot grow, or until `deadline`, and returns whether it cannot.
+    pub fn wait_for_full_batch(&self, deadline: Instant) -> bool {
+        let is_growing = |queues: &mut Queues| !(queues.staging.is_full || self.is_batch_full());
+        !self.batch_filled.wait_while_until(&mut self.queues.lock(), is_growing, deadline).timed_out()
     }
 
     pub fn get_space(&self) -> Space {

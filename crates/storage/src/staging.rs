@@ -5,21 +5,14 @@ use std::ops::Range;
 
 use epochstore_protocol::{CopyId, Result, StripeScope};
 
-use crate::buffer::{BufferPool, HUGE_PAGE_BYTES, IoBuffer};
+use crate::buffer::{BufferDemand, BufferPart, BufferPool, HUGE_PAGE_BYTES};
+use crate::format::align_up;
 
-/// The memory of a staged fragment apart from its bytes, which bounds the count of tiny fragments.
-const FRAGMENT_OVERHEAD_BYTES: usize = 256;
-
-/// The staging budget of a target with little traffic. It admits the largest fragment, and needs two or three pages.
-pub const STAGING_BYTES_MIN: usize = HUGE_PAGE_BYTES;
+/// Bounds the memory that tiny fragments take apart from their bytes.
+const PAGE_FRAGMENT_COUNT_MAX: usize = 8192;
 
 /// Receives the outcome of storing a fragment.
 pub type FragmentCallback = Box<dyn FnOnce(Result<()>) + Send>;
-
-/// Returns the share of the staging budget that a fragment of `length` bytes takes.
-pub fn get_staging_cost(length: usize) -> usize {
-    length + FRAGMENT_OVERHEAD_BYTES
-}
 
 /// A fragment without its bytes.
 pub struct FragmentWrite {
@@ -29,9 +22,9 @@ pub struct FragmentWrite {
     pub on_durable: FragmentCallback,
 }
 
-/// A huge page of adjacent fragments.
+/// Adjacent fragments in a part of a huge page, which starts at a block boundary.
 pub struct StagingBuffer {
-    pub buffer: IoBuffer,
+    pub buffer: BufferPart,
     /// The unwritten fragments and their ranges in `buffer`, in ascending order.
     pub fragments: VecDeque<(FragmentWrite, Range<usize>)>,
 }
@@ -47,23 +40,99 @@ impl StagingBuffer {
     }
 }
 
-/// The buffers that callers fill.
-#[derive(Default)]
+/// The huge pages that callers fill. Their count follows the transfer rate, and a slow target uses one.
 pub struct Staging {
-    /// In submission order. Only the last one gets more fragments.
-    pub buffers: VecDeque<StagingBuffer>,
+    /// In submission order. Only the last one gets more fragments, and only it can be empty.
+    buffers: VecDeque<StagingBuffer>,
     pub pool: BufferPool,
+    /// The pages that have a part here or in the writer's backlog.
+    page_count: usize,
+    page_count_max: usize,
+    last_page_fragment_count: usize,
+    demand: BufferDemand,
+    /// Whether a fragment has found no room since a page was last freed.
+    pub is_full: bool,
+}
+
+impl Default for Staging {
+    /// Touches one page now, because in a virtual machine that can take longer than many commits.
+    fn default() -> Self {
+        let mut pool = BufferPool::default();
+        let mut buffer = pool.take_buffer();
+        std::hint::black_box(&mut buffer[..]).fill(0);
+        pool.return_buffer(buffer);
+        Self {
+            buffers: VecDeque::new(),
+            pool,
+            page_count: 0,
+            page_count_max: 1,
+            last_page_fragment_count: 0,
+            demand: BufferDemand::new(),
+            is_full: false,
+        }
+    }
 }
 
 impl Staging {
+    /// Returns whether a fragment of `length` bytes can be added without exceeding the page count.
+    pub fn check_room(&mut self, length: usize) -> bool {
+        let has_room = self.page_count < self.page_count_max || self.fits_in_last_page(length);
+        self.is_full |= !has_room;
+        has_room
+    }
+
+    fn fits_in_last_page(&self, length: usize) -> bool {
+        self.last_page_fragment_count < PAGE_FRAGMENT_COUNT_MAX
+            && self.buffers.back().is_some_and(|last| last.get_end() + length <= last.buffer.len())
+    }
+
+    /// Takes another page if need be, also beyond the bound: each thread may have passed [`Self::check_room`].
     pub fn add_fragment(&mut self, write: FragmentWrite, bytes: &[u8]) {
-        if self.buffers.back().is_none_or(|last| last.get_end() + bytes.len() > HUGE_PAGE_BYTES) {
-            self.buffers.push_back(StagingBuffer { buffer: self.pool.take_buffer(), fragments: VecDeque::new() });
+        if !self.fits_in_last_page(bytes.len()) {
+            if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty()) {
+                self.release_part(unused.buffer);
+            }
+            let buffer = BufferPart::new(self.pool.take_buffer());
+            self.buffers.push_back(StagingBuffer { buffer, fragments: VecDeque::new() });
+            (self.page_count, self.last_page_fragment_count) = (self.page_count + 1, 0);
         }
         let last = self.buffers.back_mut().expect("a buffer was just added");
         let range = last.get_end()..last.get_end() + bytes.len();
         copy_uncached(&mut last.buffer[range.clone()], bytes);
         last.fragments.push_back((write, range));
+        self.last_page_fragment_count += 1;
+    }
+
+    /// Removes the oldest fragments. Callers keep filling the rest of the last page.
+    pub fn take_buffer(&mut self) -> Option<StagingBuffer> {
+        let mut staged = self.buffers.pop_front_if(|first| !first.fragments.is_empty())?;
+        if self.buffers.is_empty() {
+            let buffer = staged.buffer.split_off(align_up(staged.get_end()));
+            self.buffers.push_back(StagingBuffer { buffer, fragments: VecDeque::new() });
+        }
+        Some(staged)
+    }
+
+    /// Takes back a part that has been written. A page without fragments starts over.
+    pub fn return_part(&mut self, part: BufferPart) {
+        self.release_part(part);
+        if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty() && last.buffer.is_last_part()) {
+            self.release_part(unused.buffer);
+        }
+    }
+
+    fn release_part(&mut self, part: BufferPart) {
+        if let Some(buffer) = part.into_buffer() {
+            self.pool.return_buffer(buffer);
+            self.page_count -= 1;
+            self.is_full = false;
+        }
+    }
+
+    /// Adapts the page count to the rate at which fragments are written, up to `bytes_max`.
+    pub fn record_transfer(&mut self, bytes: usize, bytes_max: usize) {
+        self.page_count_max = (self.demand.record_transfer(bytes).min(bytes_max) / HUGE_PAGE_BYTES).max(1);
+        self.is_full &= self.page_count >= self.page_count_max;
     }
 }
 
@@ -103,6 +172,43 @@ fn copy_uncached(destination: &mut [u8], source: &[u8]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tests::fixture::{get_copy, get_scope};
+
+    fn add_fragment(staging: &mut Staging, bytes: &[u8]) {
+        let write =
+            FragmentWrite { scope: get_scope(0), copy: get_copy(0, 1), checksum: 0, on_durable: Box::new(drop) };
+        staging.add_fragment(write, bytes);
+    }
+
+    #[test]
+    fn callers_fill_the_rest_of_a_page_that_is_being_written() {
+        let mut staging = Staging::default();
+        add_fragment(&mut staging, &[1; 5000]);
+        let first = staging.take_buffer().unwrap();
+        assert!(staging.take_buffer().is_none());
+        assert!(staging.check_room(HUGE_PAGE_BYTES - 8192) && !staging.is_full);
+        assert!(!staging.check_room(HUGE_PAGE_BYTES - 8191) && staging.is_full);
+        add_fragment(&mut staging, &[2; 100]);
+        let second = staging.take_buffer().unwrap();
+        assert_eq!(second.buffer.as_ptr(), first.buffer.as_ptr().wrapping_add(8192));
+        assert_eq!((&first.buffer[..5000], &second.buffer[..100]), (&[1; 5000][..], &[2; 100][..]));
+
+        staging.return_part(first.buffer);
+        assert!(!staging.check_room(HUGE_PAGE_BYTES));
+        staging.return_part(second.buffer);
+        assert!(!staging.is_full && staging.check_room(HUGE_PAGE_BYTES));
+    }
+
+    #[test]
+    fn the_page_count_follows_the_rate_and_bounds_tiny_fragments() {
+        let mut staging = Staging::default();
+        let fill_pages = |staging: &mut Staging| {
+            std::iter::from_fn(|| staging.check_room(1).then(|| add_fragment(staging, &[1]))).count()
+        };
+        assert_eq!(fill_pages(&mut staging), PAGE_FRAGMENT_COUNT_MAX);
+        staging.record_transfer(1 << 30, 3 * HUGE_PAGE_BYTES);
+        assert_eq!(fill_pages(&mut staging), 2 * PAGE_FRAGMENT_COUNT_MAX);
+    }
 
     #[test]
     fn an_uncached_copy_is_exact_at_every_alignment() {

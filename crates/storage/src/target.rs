@@ -12,7 +12,7 @@ use epochstore_protocol::{
     StorageStatus, StripeScope, compute_crc32c,
 };
 use smallvec::SmallVec;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::disk::Disk;
 use crate::format::{Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
@@ -27,7 +27,7 @@ use crate::scrub;
 use crate::segments::SegmentPin;
 use crate::shared::Shared;
 use crate::space::CAPACITY_BYTES_MIN;
-use crate::staging::{FragmentWrite, get_staging_cost};
+use crate::staging::FragmentWrite;
 use crate::writer::Writer;
 
 /// Upper bound of the queued fragment reads. They take no buffer until they start, and a longer queue merges better.
@@ -116,10 +116,8 @@ impl Target {
         priority: Priority,
         on_durable: impl FnOnce(Result<()>) + Send + 'static,
     ) {
-        match self.admit_fragment(bytes.len(), priority).await {
-            // The writer returns the permits.
-            Ok(permit) => permit.forget(),
-            Err(error) => return on_durable(Err(error)),
+        if let Err(error) = self.admit_fragment(bytes.len(), priority).await {
+            return on_durable(Err(error));
         }
         let write = FragmentWrite { scope, copy, checksum: compute_crc32c(bytes), on_durable: Box::new(on_durable) };
         let refusal = self.shared.signal_writer(|queues| match &queues.stop_reason {
@@ -132,18 +130,38 @@ impl Target {
         });
         if let Some((write, reason)) = refusal {
             (write.on_durable)(Err(reason));
+        } else if self.shared.is_batch_full() {
+            self.shared.batch_filled.notify_one();
         }
     }
 
-    async fn admit_fragment(&self, length: usize, priority: Priority) -> Result<SemaphorePermit<'_>> {
+    /// Waits until a staging page has room for `length` bytes, or the target has stopped.
+    async fn wait_for_staging(&self, length: usize) -> Result<()> {
+        let _queue_head = self.shared.staging_queue.lock().await;
+        loop {
+            let space_changed = self.shared.space_changed.notified();
+            {
+                let mut queues = self.shared.queues.lock();
+                if let Some(reason) = &queues.stop_reason {
+                    return Err(reason.clone());
+                } else if queues.staging.check_room(length) {
+                    return Ok(());
+                }
+            }
+            self.shared.batch_filled.notify_one();
+            space_changed.await;
+        }
+    }
+
+    async fn admit_fragment(&self, length: usize, priority: Priority) -> Result<()> {
         if !(1..=STORED_FRAGMENT_BYTES_MAX).contains(&length) {
             return Err(Error::InvalidArgument(format!(
                 "a fragment must have 1 to {STORED_FRAGMENT_BYTES_MAX} bytes, got {length}"
             )));
         }
-        let permit = self.shared.staging_budget.acquire_many(get_staging_cost(length) as u32).await;
         let mut first_attempt_at = None;
         loop {
+            self.wait_for_staging(length).await?;
             let space_changed = pin!(self.shared.space_changed.notified());
             let space = self.shared.get_space();
             let available_bytes = space.get_available_bytes(priority);
@@ -151,7 +169,7 @@ impl Target {
                 return Err(failure);
             }
             if available_bytes > length as u64 {
-                return permit.map_err(|_| Error::Unavailable("the target is closed".to_owned()));
+                return Ok(());
             }
             let is_settled = self.shared.inventory.lock().segments.settled_pressure >= Some(space.get_pressure());
             let is_final = is_settled && self.shared.staged_bytes.load(Ordering::Relaxed) == 0;

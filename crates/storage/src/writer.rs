@@ -1,8 +1,7 @@
 //! The writer thread: group commit, and the background work that needs the log.
 //!
 //! One batch is in flight at a time, so only the last batch of the log can be torn. Whatever arrives during a commit
-//! forms the next batch. Only a small batch on a congested disk waits for more. Without work the thread blocks with no
-//! timeout.
+//! forms the next batch. On a congested disk it waits for more (`pacing`). Without work the thread blocks with no timeout.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,12 +12,13 @@ use std::time::{Duration, Instant};
 use epochstore_protocol::{Error, Result};
 
 use crate::batch::Batch;
-use crate::buffer::{BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
+use crate::buffer::{HUGE_PAGE_BYTES, IoBuffer};
 use crate::compaction::Compactor;
 use crate::log::Log;
+use crate::pacing::Pacer;
 use crate::replica_queue::ReplicaQueue;
 use crate::shared::Shared;
-use crate::staging::{STAGING_BYTES_MIN, StagingBuffer, get_staging_cost};
+use crate::staging::StagingBuffer;
 
 /// Work that would delay a batch starts after this time without one.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
@@ -26,16 +26,6 @@ const IDLE_DELAY: Duration = Duration::from_millis(500);
 const ALLOCATION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A batch prefix up to this size uses ordinary pages, so that small commits need no huge page.
 const SMALL_PREFIX_BYTES: usize = 160 << 10;
-/// With this many staged bytes, the fixed cost of a commit is too small to be worth a delay.
-const DELAYED_BATCH_BYTES_MAX: u64 = 1 << 20;
-/// A small batch waits for the expected duration of a commit divided by this, within the two bounds below.
-const BATCH_DELAY_DIVISOR: u32 = 4;
-const BATCH_DELAY_MIN: Duration = Duration::from_micros(300);
-const BATCH_DELAY_MAX: Duration = Duration::from_millis(5);
-/// Fewer callers per batch are limited by latency, so nothing is delayed to share work among them.
-const CONCURRENT_CALLER_COUNT_MIN: usize = 3;
-/// The commit latency is averaged over about this many batches.
-const LATENCY_SAMPLE_COUNT: u64 = 8;
 
 /// The writer thread's state.
 pub struct Writer {
@@ -46,27 +36,19 @@ pub struct Writer {
     /// Staging buffers that callers no longer fill.
     backlog: VecDeque<StagingBuffer>,
     small_prefix: IoBuffer,
-    demand: BufferDemand,
-    /// The permits of the staging budget, available and acquired.
-    staging_bytes: usize,
-    last_commit_at: Instant,
-    /// The expected duration of a commit that follows the last one, or zero if that one had few callers.
-    expected_commit_duration: Duration,
+    pacer: Pacer,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>, log: Log, replicas: ReplicaQueue) -> Self {
         Self {
             compactor: Compactor::new(Arc::clone(&shared)),
+            pacer: Pacer::new(Arc::clone(&shared)),
             shared,
             log,
             replicas,
             backlog: VecDeque::new(),
             small_prefix: IoBuffer::new(SMALL_PREFIX_BYTES),
-            demand: BufferDemand::new(),
-            staging_bytes: STAGING_BYTES_MIN,
-            last_commit_at: Instant::now(),
-            expected_commit_duration: Duration::ZERO,
         }
     }
 
@@ -86,26 +68,21 @@ impl Writer {
         };
         let mut queues = self.shared.queues.lock();
         queues.stop_reason = Some(reason.clone());
-        self.backlog.append(&mut queues.staging.buffers);
+        self.backlog.extend(std::iter::from_fn(|| queues.staging.take_buffer()));
         self.replicas.requests.append(&mut queues.replica_requests);
         drop(queues);
         self.fail_backlog(&reason);
-        self.shared.staging_budget.close();
         self.shared.space_changed.notify_waiters();
     }
 
     fn run_until_closed(&mut self) -> Result<()> {
         loop {
-            if self.last_commit_at.elapsed() > self.expected_commit_duration {
-                self.expected_commit_duration = Duration::ZERO;
-            }
-            self.publish_expected_duration(self.expected_commit_duration);
-            self.delay_small_batch();
+            self.pacer.wait_for_batch();
             let is_closing = self.collect_work();
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             let has_work = self.has_work() || self.shared.is_renewal_requested.load(Ordering::Relaxed);
             let is_blocked = has_work && !self.commit_batch()?;
-            self.publish_expected_duration(Duration::ZERO);
+            self.pacer.publish_expected_duration(Duration::ZERO);
             let now = Instant::now();
             if is_closing && (is_blocked || !has_work) {
                 self.log.advance_watermark()?;
@@ -122,18 +99,6 @@ impl Writer {
         }
     }
 
-    /// Lets a small batch grow while the disk is congested. See `journal/write-tuning.md`.
-    fn delay_small_batch(&self) {
-        let delay = (self.expected_commit_duration / BATCH_DELAY_DIVISOR).min(BATCH_DELAY_MAX);
-        let staged_bytes = self.shared.staged_bytes.load(Ordering::Relaxed);
-        if delay >= BATCH_DELAY_MIN
-            && staged_bytes < DELAYED_BATCH_BYTES_MAX
-            && (staged_bytes > 0 || !self.shared.queues.lock().replica_requests.is_empty())
-        {
-            std::thread::sleep(delay);
-        }
-    }
-
     /// Takes over the queued work, and returns whether the target is closing.
     fn collect_work(&mut self) -> bool {
         let mut queues = self.shared.queues.lock();
@@ -144,16 +109,12 @@ impl Writer {
         let get_staged_bytes = |staged: &StagingBuffer| staged.get_range(staged.fragments.len()).len();
         let mut backlog_bytes: usize = self.backlog.iter().map(get_staged_bytes).sum();
         while backlog_bytes < self.shared.tuning.batch_bytes_max as usize
-            && let Some(staged) = queues.staging.buffers.pop_front()
+            && let Some(staged) = queues.staging.take_buffer()
         {
             backlog_bytes += get_staged_bytes(&staged);
             self.backlog.push_back(staged);
         }
         queues.is_closing
-    }
-
-    fn publish_expected_duration(&self, duration: Duration) {
-        self.shared.expected_commit_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
     }
 
     fn has_work(&self) -> bool {
@@ -173,7 +134,7 @@ impl Writer {
 
     /// Does a bounded amount of reclamation, and returns when more is due.
     fn run_background_step(&mut self, now: Instant) -> Result<Option<Instant>> {
-        let idle_at = self.last_commit_at + IDLE_DELAY;
+        let idle_at = self.pacer.last_commit_at + IDLE_DELAY;
         let idle_deadline = if now < idle_at {
             Some(idle_at)
         } else {
@@ -245,17 +206,8 @@ impl Writer {
             self.shared.queues.lock().staging.pool.return_buffer(buffer);
         }
 
-        self.last_commit_at = Instant::now();
-        let sample = (self.last_commit_at - started_at).as_micros() as u64;
-        let average = match self.shared.commit_latency_microseconds.load(Ordering::Relaxed) {
-            0 => sample,
-            average => (average * (LATENCY_SAMPLE_COUNT - 1) + sample) / LATENCY_SAMPLE_COUNT,
-        };
-        self.shared.commit_latency_microseconds.store(average, Ordering::Relaxed);
-        // One slow commit does not raise the estimate, and one fast commit lowers it at once.
         let caller_count = batch.replica_callbacks.len() + batch.staged_counts.iter().sum::<usize>();
-        let is_concurrent = caller_count >= CONCURRENT_CALLER_COUNT_MIN;
-        self.expected_commit_duration = Duration::from_micros(if is_concurrent { average.min(sample) } else { 0 });
+        self.pacer.record_commit(started_at, caller_count);
         Ok(())
     }
 
@@ -265,25 +217,18 @@ impl Writer {
         }
     }
 
-    /// Reports `result` for the first `count` fragments of the first backlog buffer, and releases their budget.
+    /// Reports `result` for the first `count` fragments of the first backlog buffer, and releases their memory.
     fn complete_fragments(&mut self, count: usize, result: &Result<()>) {
         let Some(staged) = self.backlog.front_mut() else { return };
         let completed: Vec<_> = staged.fragments.drain(..count).collect();
+        let completed_bytes: usize = completed.iter().map(|(_, range)| range.len()).sum();
+        let mut queues = self.shared.queues.lock();
         if let Some(emptied) = self.backlog.pop_front_if(|staged| staged.fragments.is_empty()) {
-            self.shared.queues.lock().staging.pool.return_buffer(emptied.buffer);
+            queues.staging.return_part(emptied.buffer);
         }
-        let lengths = || completed.iter().map(|(_, range)| range.len());
-        self.shared.staged_bytes.fetch_sub(lengths().sum::<usize>() as u64, Ordering::Relaxed);
-        self.release_budget(lengths().map(get_staging_cost).sum());
+        queues.staging.record_transfer(completed_bytes, 2 * self.shared.tuning.batch_bytes_max as usize);
+        drop(queues);
+        self.shared.staged_bytes.fetch_sub(completed_bytes as u64, Ordering::Relaxed);
         completed.into_iter().for_each(|(write, _)| (write.on_durable)(result.clone()));
-    }
-
-    /// Returns `cost` to the staging budget, plus or minus what moves the budget towards the demand.
-    fn release_budget(&mut self, cost: usize) {
-        let bytes_max = 2 * self.shared.tuning.batch_bytes_max as usize;
-        let useful_bytes = self.demand.record_transfer(cost).clamp(STAGING_BYTES_MIN, bytes_max);
-        let retained_bytes = self.staging_bytes - cost;
-        self.staging_bytes = useful_bytes.max(retained_bytes);
-        self.shared.staging_budget.add_permits(self.staging_bytes - retained_bytes);
     }
 }

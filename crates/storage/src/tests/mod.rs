@@ -2,7 +2,7 @@
 
 mod crash;
 mod damage;
-mod fixture;
+pub(crate) mod fixture;
 mod format;
 mod interface;
 mod reclamation;

@@ -1,0 +1,94 @@
+//! Decides when the next group commit starts.
+//!
+//! Every commit costs the device a fixed time. On a congested device, a batch that starts at once only waits in the
+//! device's queue, where it cannot grow. So it waits here instead. `journal/commit-pacing.md` has the measurements.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use crate::shared::Shared;
+
+/// With this many staged bytes, the fixed cost of a commit is too small to be worth a delay.
+const DELAYED_BATCH_BYTES_MAX: u64 = 1 << 20;
+/// A small batch waits for the expected duration of a commit divided by this, within the two bounds below.
+const BATCH_DELAY_DIVISOR: u32 = 4;
+const BATCH_DELAY_MIN: Duration = Duration::from_micros(300);
+const BATCH_DELAY_MAX: Duration = Duration::from_millis(5);
+/// Fewer callers per batch are limited by latency, so nothing is delayed to share work among them.
+const CONCURRENT_CALLER_COUNT_MIN: usize = 3;
+/// The commit latency is averaged over about this many batches.
+const LATENCY_SAMPLE_COUNT: u64 = 8;
+
+/// A batch that finds this many writes of other targets on the device waits until fewer than the second count remain.
+const LONG_QUEUE_WRITE_COUNT: u32 = 64;
+const SHORT_QUEUE_WRITE_COUNT: u32 = 8;
+/// The device's queue is checked again after this time per write in it, within the bound below.
+const POLL_DELAY_PER_WRITE: Duration = Duration::from_micros(250);
+const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
+/// Upper bound of the wait for a short queue. It is well below the silence after which a server is reported.
+const QUEUE_WAIT_MAX: Duration = Duration::from_millis(400);
+
+/// The writer thread's view of the device's load.
+pub struct Pacer {
+    shared: Arc<Shared>,
+    pub last_commit_at: Instant,
+    /// The expected duration of a commit that follows the last one, or zero if that one had few callers.
+    expected_commit_duration: Duration,
+}
+
+impl Pacer {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, last_commit_at: Instant::now(), expected_commit_duration: Duration::ZERO }
+    }
+
+    /// Updates the estimates with a commit that has just ended.
+    pub fn record_commit(&mut self, started_at: Instant, caller_count: usize) {
+        self.last_commit_at = Instant::now();
+        let sample = (self.last_commit_at - started_at).as_micros() as u64;
+        let average = match self.shared.commit_latency_microseconds.load(Ordering::Relaxed) {
+            0 => sample,
+            average => (average * (LATENCY_SAMPLE_COUNT - 1) + sample) / LATENCY_SAMPLE_COUNT,
+        };
+        self.shared.commit_latency_microseconds.store(average, Ordering::Relaxed);
+        // One slow commit does not raise the estimate, and one fast commit lowers it at once.
+        let is_concurrent = caller_count >= CONCURRENT_CALLER_COUNT_MIN;
+        self.expected_commit_duration = Duration::from_micros(if is_concurrent { average.min(sample) } else { 0 });
+    }
+
+    pub fn publish_expected_duration(&self, duration: Duration) {
+        self.shared.expected_commit_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Lets the queued work grow into a larger batch while the device is congested.
+    pub fn wait_for_batch(&mut self) {
+        if self.last_commit_at.elapsed() > self.expected_commit_duration {
+            self.expected_commit_duration = Duration::ZERO;
+        }
+        self.publish_expected_duration(self.expected_commit_duration);
+        let staged_bytes = self.shared.staged_bytes.load(Ordering::Relaxed);
+        if staged_bytes == 0 && self.shared.queues.lock().replica_requests.is_empty() {
+            return;
+        }
+        let delay = (self.expected_commit_duration / BATCH_DELAY_DIVISOR).min(BATCH_DELAY_MAX);
+        if delay >= BATCH_DELAY_MIN && staged_bytes < DELAYED_BATCH_BYTES_MAX {
+            self.shared.wait_for_full_batch(Instant::now() + delay);
+        }
+        self.wait_for_short_queue();
+    }
+
+    /// Only a device that very many targets share has a long queue.
+    fn wait_for_short_queue(&self) {
+        let started_at = Instant::now();
+        let mut write_count_min = LONG_QUEUE_WRITE_COUNT;
+        while let Some(write_count) = self.shared.disk.count_device_writes().filter(|&count| count >= write_count_min)
+            && started_at.elapsed() < QUEUE_WAIT_MAX
+        {
+            let delay = (POLL_DELAY_PER_WRITE * write_count).max(started_at.elapsed() / 4).min(POLL_DELAY_MAX);
+            if self.shared.wait_for_full_batch(Instant::now() + delay) {
+                return;
+            }
+            write_count_min = SHORT_QUEUE_WRITE_COUNT;
+        }
+    }
+}
