@@ -1,8 +1,8 @@
 //! The receiving half of a connection.
 //!
-//! A reader takes a buffer only when its socket is readable, and returns it when no partial frame is left. One system
-//! call reads a batch of frames. If the batch ends inside a large frame, the next call reads only slightly past that
-//! frame's end, so the bytes that must be moved to the front of the buffer are few.
+//! One system call reads a batch of frames. If the batch ends inside a large frame, the next call reads only slightly
+//! past that frame's end. The reader then returns its buffer before it lets other connections run, so that they all use
+//! the same one, which stays in the CPU cache.
 //!
 //! On a server, buffers are charged to a [`Budget`]. When it is short, a frame stays in the kernel until all of it has
 //! arrived and then gets a buffer that just fits, so a peer that pauses mid-frame takes no budget. Small frames such as
@@ -70,11 +70,9 @@ impl<'a> FrameReader<'a> {
 
     /// Receives more bytes. Call it after [`FrameReader::take_frame`] has returned `None`.
     pub(crate) async fn receive_bytes(&mut self) -> Result<()> {
-        if self.unyielded_bytes >= BATCH_BYTES {
+        if self.unyielded_bytes >= BATCH_BYTES && self.end - self.start <= SMALL_BUFFER_BYTES {
             self.unyielded_bytes = 0;
-            if self.start == self.end {
-                self.replace_buffer(Buffer::default(), None);
-            }
+            self.replace_buffer(Buffer::from(vec![0; self.end - self.start]), None);
             // A connection that always has data must not delay the others, nor its own replies.
             tokio::task::yield_now().await;
         }
