@@ -12,9 +12,10 @@
 use std::time::Duration;
 
 use epochstore_protocol::{Error, Result, WIRE_FORMAT_VERSION, decode, encode};
+use rustix::net::{SendFlags, send};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::TcpStream;
 
 use crate::credential::{Credential, Identity, Purpose, SECRET_BYTES, generate_random_bytes};
@@ -44,13 +45,15 @@ struct Challenge {
 /// Runs the client's side of the handshake.
 pub(crate) async fn authenticate_server(stream: &mut TcpStream, credential: &Credential) -> Result<()> {
     let hello = Hello { identity: credential.get_identity(), nonce: generate_random_bytes() };
-    write_message(stream, FrameKind::Handshake, &hello).await?;
+    write_message(stream, FrameKind::Handshake, &hello, SendFlags::empty()).await?;
     let challenge: Challenge = read_message(stream).await?;
     let transcript = encode_transcript(&hello, challenge.nonce);
     if !credential.secret.verify_tag(Purpose::ServerProof, &transcript, &challenge.proof) {
         return Err(create_proof_error(&hello.identity));
     }
-    write_message(stream, FrameKind::Handshake, &credential.secret.compute_tag(Purpose::ClientProof, &transcript)).await
+    // A connection is opened for a request, so the proof shares a TCP segment and the server's wakeup with that.
+    let proof = credential.secret.compute_tag(Purpose::ClientProof, &transcript);
+    write_message(stream, FrameKind::Handshake, &proof, SendFlags::MORE).await
 }
 
 /// Runs the server's side of the handshake, and tells a client that fails it why.
@@ -58,7 +61,7 @@ pub(crate) async fn authenticate_client(stream: &mut TcpStream, credential: &Cre
     let result = challenge_client(stream, credential).await;
     if let Err(error) = &result {
         // The client may have disconnected, and `error` is the cause to report in either case.
-        let _ = write_message(stream, FrameKind::Refusal, error).await;
+        let _ = write_message(stream, FrameKind::Refusal, error, SendFlags::empty()).await;
     }
     result
 }
@@ -69,7 +72,7 @@ async fn challenge_client(stream: &mut TcpStream, credential: &Credential) -> Re
     let nonce = generate_random_bytes();
     let transcript = encode_transcript(&hello, nonce);
     let challenge = Challenge { nonce, proof: secret.compute_tag(Purpose::ServerProof, &transcript) };
-    write_message(stream, FrameKind::Handshake, &challenge).await?;
+    write_message(stream, FrameKind::Handshake, &challenge, SendFlags::empty()).await?;
     let proof: Proof = read_message(stream).await?;
     if !secret.verify_tag(Purpose::ClientProof, &transcript, &proof) {
         return Err(create_proof_error(&hello.identity));
@@ -85,9 +88,14 @@ fn create_proof_error(identity: &Identity) -> Error {
     Error::PermissionDenied(format!("the secret of credential {} does not match the server's key", identity.claims.id))
 }
 
-async fn write_message(stream: &mut TcpStream, kind: FrameKind, message: &impl Serialize) -> Result<()> {
+async fn write_message(stream: &TcpStream, kind: FrameKind, message: &impl Serialize, flags: SendFlags) -> Result<()> {
     let frame = EncodedFrame::new(kind, 0, message, Payload::new())?;
-    stream.write_all(&frame.head).await.map_err(convert_io_error)
+    let mut unsent = &frame.head[..];
+    while !unsent.is_empty() {
+        let sent = stream.async_io(Interest::WRITABLE, || Ok(send(stream, unsent, flags | SendFlags::NOSIGNAL)?));
+        unsent = &unsent[sent.await.map_err(convert_io_error)?..];
+    }
+    Ok(())
 }
 
 /// Reads exactly one frame, so that the requests after the handshake stay in the socket.

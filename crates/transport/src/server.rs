@@ -26,7 +26,7 @@ use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_client};
 use crate::reader::FrameReader;
 use crate::responder::{ReplyChannel, Responder};
-use crate::socket::{configure_stream, get_open_file_limit};
+use crate::socket::get_open_file_limit;
 
 /// Bound of the receive buffers of all clients. Peer servers have the same again.
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
@@ -60,7 +60,8 @@ pub trait Service: Send + Sync + 'static {
     fn is_revoked(&self, credential: CredentialId) -> bool;
 }
 
-/// Serves `listener` with the pool's server credential. It never returns; dropping the future closes every connection.
+/// Serves a `listener` from [`bind_listener`](crate::bind_listener) with the pool's server credential. It never returns;
+/// dropping the future closes every connection.
 pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, service: Arc<S>) {
     let open_file_limit = get_open_file_limit();
     let server = Arc::new(Server {
@@ -155,7 +156,6 @@ impl<S: Service> Server<S> {
     }
 
     async fn run_handshake(&self, stream: &mut TcpStream, _permit: OwnedSemaphorePermit) -> Result<Identity> {
-        configure_stream(stream)?;
         let handshake = self.handshakes.wait_for_peer(|| 1, authenticate_client(stream, &self.credential));
         let timeout_error = |_| Error::Unavailable(format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timeout_error)?

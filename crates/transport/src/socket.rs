@@ -21,11 +21,13 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// All ranks of a job connect at the same instant. The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 
-/// Binds a listener with a backlog for thousands of simultaneous connects. Call it inside a tokio runtime.
+/// Binds a listener with a backlog for thousands of simultaneous connects. Its connections inherit the options of
+/// [`configure_stream`]. Call it inside a tokio runtime.
 pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        set_options(SockRef::from(&socket))?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
@@ -46,8 +48,11 @@ pub(crate) fn get_open_file_limit() -> usize {
 
 /// Sets the socket options of every connection.
 pub fn configure_stream(stream: &TcpStream) -> Result<()> {
-    let socket = SockRef::from(stream);
-    socket.set_tcp_nodelay(true).map_err(convert_io_error)?;
+    set_options(SockRef::from(stream)).map_err(convert_io_error)
+}
+
+fn set_options(socket: SockRef<'_>) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
     // These options only improve latency and cleanup, and some sandboxed kernels lack them.
     for result in [socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX), socket.set_tcp_keepalive(&keepalive)] {
@@ -84,5 +89,21 @@ pub(crate) fn convert_io_error(error: io::Error) -> Error {
     match error.kind() {
         io::ErrorKind::UnexpectedEof => Error::Io("the peer closed the connection".to_owned()),
         _ => Error::Io(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_accepted_connection_inherits_the_options() {
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        let socket = SockRef::from(&stream);
+        assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
+        assert_eq!(socket.tcp_keepalive_time().unwrap(), KEEPALIVE_IDLE_TIME);
+        assert_eq!(socket.tcp_notsent_lowat().unwrap(), KERNEL_UNSENT_BYTES_MAX);
     }
 }
