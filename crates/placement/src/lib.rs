@@ -22,7 +22,7 @@ pub use crate::layout::GroupLayout;
 use crate::table::PreferenceTable;
 
 /// A new pool has at least this many groups, so that it can grow to this many servers with a leader on each.
-const GROUP_COUNT_MIN: usize = 128;
+const GROUP_COUNT_MIN: usize = 64;
 
 /// Returns the group count of a new pool: a multiple of `server_count`, which makes the balance exact, and otherwise
 /// small, because a snapshot logs an entry in every group.

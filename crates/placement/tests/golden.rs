@@ -21,9 +21,10 @@ fn keys_map_to_the_released_groups() {
 #[test]
 fn groups_map_to_the_released_servers() {
     let stripe = StripeId { generation: Generation(7), client: 8, sequence: 9 };
-    let pools = [(5, 5, 0), (5, 30, 0), (36, 36, 0), (36, 45, 9), (1000, 1000, 40)];
-    let checksums = pools.map(|(initial_count, server_count, domain_count)| {
+    let pools = [(5, 5, 0, 130), (5, 30, 0, 130), (36, 36, 0, 144), (36, 45, 9, 144), (1000, 1000, 40, 1000)];
+    let checksums = pools.map(|(initial_count, server_count, domain_count, group_count)| {
         let mut map = create_map(initial_count, server_count, domain_count);
+        map.parameters.group_count = group_count;
         map.servers[2].state = ServerState::Down;
         let layouts = compute_layouts(&map);
         let servers: Vec<(Vec<_>, _)> =
