@@ -33,6 +33,8 @@ class Case:
     container_arguments: str = ""
     replay_arguments: str = ""
     is_ceph_comparable: bool = False
+    # Pins the servers to this many cores, and the clients to the last cores of the machine.
+    server_core_count: int | None = None
 
 
 def make_checkpoint_case(
@@ -54,11 +56,12 @@ def make_irregular_case(name: str, trace_arguments: str) -> Case:
 
 
 def make_target_case(name: str, target_count: int) -> Case:
-    """Return a case on the smallest pool, so that each server gets a large share of the load. It stores 3+2 stripes."""
+    """Return a case on the smallest pool, with one core per target. It stores 3+2 stripes."""
     return Case(
         rows=(Row(name, (0,), coding_overhead=5 / 3),),
         trace_arguments="--checkpoints 1 --bytes 4GiB",
         cluster_arguments=f"--servers 5 --targets {target_count}",
+        server_core_count=5 * target_count,
     )
 
 
@@ -97,6 +100,7 @@ CASES: dict[str, Case] = {
     "processes": make_checkpoint_case("processes", replay_arguments="--processes 8000"),
     "one-rank": make_checkpoint_case("one-rank", "--ranks 1", "--queue-depth 1024"),
     "targets-1": make_target_case("targets-1", 1),
+    "targets-2": make_target_case("targets-2", 2),
     "targets-4": make_target_case("targets-4", 4),
     "mixed-sizes": make_irregular_case("mixed-sizes", "--ranks 500 --min-piece 8 --max-piece 64MiB"),
     "tiny-pieces": make_irregular_case("tiny-pieces", "--bytes 1GiB --min-piece 8 --max-piece 64KiB"),

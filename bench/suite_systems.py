@@ -17,6 +17,7 @@ from suite_cases import Case
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 GIBIBYTE = 1 << 30
+PINNED_CLIENT_CORE_COUNT = 12
 
 # The numeric fields of one phase, under the names of `epochstore bench replay --json`.
 Phase = dict[str, float]
@@ -30,6 +31,15 @@ def run_command(arguments: Sequence[str | Path], environment: dict[str, str] | N
     if result.returncode:
         raise RuntimeError(f"{shlex.join(map(str, arguments))} exited with {result.returncode}: {result.stderr[-600:]}")
     return result.stdout
+
+
+def build_pinning_commands(case: Case) -> tuple[list[str], list[str]]:
+    """Return the command prefixes of the servers and of the clients."""
+    if case.server_core_count is None:
+        return [], []
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    server_cores, client_cores = cores[: case.server_core_count], cores[-PINNED_CLIENT_CORE_COUNT:]
+    return ["taskset", "-c", ",".join(server_cores)], ["taskset", "-c", ",".join(client_cores)]
 
 
 def write_trace(case: Case, path: Path) -> None:
@@ -72,10 +82,11 @@ class Epochstore:
         start = ["cluster", "start", "--dir", str(cluster_directory), *shlex.split(case.cluster_arguments)]
         create = ["container", "create", "bench", *shlex.split(case.container_arguments)]
         replay = ["bench", "replay", str(trace_path), "--json", *shlex.split(case.replay_arguments)]
+        pin_servers, pin_clients = build_pinning_commands(case)
         try:
-            run_command([self.binary, *start, *self.cluster_arguments])
+            run_command([*pin_servers, self.binary, *start, *self.cluster_arguments])
             run_command([self.binary, *create, *self.container_arguments], environment)
-            report = json.loads(run_command([self.binary, *replay, *self.replay_arguments], environment))
+            report = json.loads(run_command([*pin_clients, self.binary, *replay, *self.replay_arguments], environment))
         finally:
             if cluster_directory.exists():
                 run_command([self.binary, "cluster", "stop", "--dir", cluster_directory])
