@@ -1,7 +1,8 @@
 //! Log entries and the records that carry them.
 //!
 //! A record is one batch: its position, then its entries, each encoded once. The same bytes go to the disk and, behind
-//! a short header, to the backups. This is a stored format: change it only by appending variants.
+//! a short header, to the backups. This is a stored format: change it only by appending variants, with a new
+//! `DISK_FORMAT_VERSION`.
 //!
 //! A marker is a record about one stored replica. It repeats the position before it, and has one entry.
 

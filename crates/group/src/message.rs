@@ -70,6 +70,9 @@ impl PeerMessage {
     }
 }
 
+/// The `received_bytes` of a replica that has the whole image.
+pub(crate) const ALL_BYTES_RECEIVED: u64 = u64::MAX;
+
 /// The last records of a log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogTail {
@@ -129,7 +132,7 @@ pub(crate) enum Demand {
 #[cfg(test)]
 mod tests {
     use epochstore_fuzzing::{CHANGED_ENCODING_MESSAGE, compute_encoding_digest};
-    use epochstore_protocol::WIRE_FORMAT_VERSION;
+    use epochstore_protocol::{DISK_FORMAT_VERSION, WIRE_FORMAT_VERSION};
 
     use super::*;
     use crate::entry::Entry;
@@ -143,5 +146,14 @@ mod tests {
         ];
         let expected = [3490224879, 3902915329, 486810931];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (2, expected), "{CHANGED_ENCODING_MESSAGE}");
+    }
+
+    #[test]
+    fn log_entries_keep_their_encoding_within_a_disk_format_version() {
+        assert_eq!(
+            (DISK_FORMAT_VERSION, compute_encoding_digest::<Entry>()),
+            (2, 486810931),
+            "the encoding of a log entry has changed: raise DISK_FORMAT_VERSION unless it is unreleased, and add a fixture"
+        );
     }
 }

@@ -48,7 +48,7 @@ impl GroupIndex {
                 Mutation::LegacyRollback { epoch, .. } => (QueryScope::Container, *epoch),
                 Mutation::Rollback { object, epoch } => {
                     let intents = self.intents.iter().filter(|(_, intent)| intent.update.container == update.container);
-                    ids.extend(intents.filter(|(_, intent)| intent.destroys_object(*object)).map(|(id, _)| *id));
+                    ids.extend(intents.filter(|(_, intent)| intent.update.destroys_object(*object)).map(|(id, _)| *id));
                     (QueryScope::Container, *epoch)
                 }
                 _ => continue,

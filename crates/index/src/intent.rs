@@ -30,22 +30,14 @@ impl Intent {
                 let scope = QueryScope::Keys([key].into());
                 update.iter_mutations().any(|mutation| scope.overlaps(mutation))
             }
-            Mutation::Rollback { object, .. } => update.iter_mutations().any(|mutation| match mutation {
-                Mutation::DestroyObject(destroyed) => object.is_none_or(|object| object == *destroyed),
-                // The rollback may remove the array's name.
-                Mutation::WriteExtents { .. } => object.is_none(),
-                _ => false,
-            }),
+            Mutation::Rollback { object, .. } => {
+                // A rollback of the container may remove the name of an array that `update` writes to.
+                let is_extent_write = |mutation: &Mutation| matches!(mutation, Mutation::WriteExtents { .. });
+                update.destroys_object(*object) || (object.is_none() && update.iter_mutations().any(is_extent_write))
+            }
             _ => false,
         };
         self.update.container == update.container && self.update.iter_mutations().any(is_blocking)
-    }
-
-    /// Returns whether this intent destroys `object`, or any object for `None`.
-    pub fn destroys_object(&self, object: Option<ObjectId>) -> bool {
-        self.update.iter_mutations().any(|mutation| {
-            matches!(mutation, Mutation::DestroyObject(destroyed) if object.is_none_or(|object| object == *destroyed))
-        })
     }
 }
 

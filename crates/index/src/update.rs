@@ -50,6 +50,13 @@ impl IndexUpdate {
         self.writes.iter().flatten()
     }
 
+    /// Returns whether the update destroys `object`, or any object for `None`.
+    pub(crate) fn destroys_object(&self, object: Option<ObjectId>) -> bool {
+        self.iter_mutations().any(|mutation| {
+            matches!(mutation, Mutation::DestroyObject(destroyed) if object.is_none_or(|object| object == *destroyed))
+        })
+    }
+
     /// Returns the epochs that the update's rollbacks restore.
     pub fn iter_rollback_epochs(&self) -> impl Iterator<Item = Epoch> {
         self.iter_mutations().filter_map(|mutation| match mutation {

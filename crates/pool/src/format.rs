@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 
 use crate::PoolState;
 use crate::datagram::{Body, send_datagram};
-use crate::forwarding::call_leader;
+use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
 

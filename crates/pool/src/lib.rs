@@ -15,6 +15,7 @@ mod forwarding;
 mod fuzz_tests;
 mod handle;
 mod leader;
+mod leader_call;
 mod message;
 mod node;
 mod raft;

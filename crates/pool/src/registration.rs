@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::PoolNodeOptions;
 use crate::files::{encode_file, read_records, replace_file_in_background};
-use crate::forwarding::call_leader;
+use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, Registration};
 use crate::node::Node;
 use crate::view::{MapStamp, Publication};

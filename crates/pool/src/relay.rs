@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use crate::coalescer::Coalescer;
-use crate::forwarding::call_leader;
 use crate::leader::HorizonLimits;
+use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest};
 use crate::node::Node;
 use crate::view::{Update, Versions, ViewState};
@@ -61,11 +61,11 @@ impl Relay {
 pub(crate) async fn merge_request(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
     match request {
         MergeableRequest::Synchronize => {
-            let run_round = |()| send_upward(node, MergeableRequest::Synchronize);
+            let run_round = |()| send_to_parent(node, MergeableRequest::Synchronize);
             node.relay.synchronization.join_round(|()| (), run_round).await
         }
         MergeableRequest::AdvanceHorizons(limits) => {
-            let run_round = |batch| send_upward(node, MergeableRequest::AdvanceHorizons(batch));
+            let run_round = |batch| send_to_parent(node, MergeableRequest::AdvanceHorizons(batch));
             node.relay.horizon_advances.join_round(|batch| batch.add_limits(&limits), run_round).await
         }
     }
@@ -90,7 +90,7 @@ pub(crate) async fn relay_request(
     Ok(node.view.get_state().publication.compute_update(known))
 }
 
-async fn send_upward(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
+async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
     if let Some((child, parent)) = find_relay(node) {
         let relayed = PeerRequest::Relay { child, known: node.view.get_versions(), request: request.clone() };
         let timeout = match request {

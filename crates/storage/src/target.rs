@@ -69,8 +69,8 @@ impl Drop for WriterHandle {
 impl Target {
     /// Creates or recovers a target, and returns its intact replicas in ascending order. This blocks on the disk.
     ///
-    /// It refuses a directory that is in use, belongs to another pool or target, has a later format version, or holds only foreign
-    /// files. Damage is never an error. Deleted fragments may reappear.
+    /// It refuses a directory that is in use, belongs to another pool or target, has a later format version, or holds
+    /// only foreign files. Damage is never an error. Deleted fragments may reappear.
     pub fn open(options: TargetOptions) -> Result<(Self, Vec<RecoveredReplica>)> {
         Self::open_with_tuning(options, Tuning::default())
     }

@@ -10,7 +10,7 @@ use super::{Group, Role, get_successor};
 use crate::activation::find_log;
 use crate::context::Context;
 use crate::entry::LogPosition;
-use crate::message::{LogTail, PeerMessage};
+use crate::message::{ALL_BYTES_RECEIVED, LogTail, PeerMessage};
 use crate::replica::Replica;
 use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
 
@@ -271,7 +271,7 @@ impl Group {
         let Some(replica) = self.replicas.get(&configuration) else { return };
         let Some(leader) = replica.get_leader() else { return };
         let is_durable = replica.durable_position.is_some();
-        let reply = PeerMessage::InstallReply { configuration, received_bytes: u64::MAX, is_durable };
+        let reply = PeerMessage::InstallReply { configuration, received_bytes: ALL_BYTES_RECEIVED, is_durable };
         context.send_message(leader.server, self.id, &reply);
     }
 }

@@ -11,7 +11,7 @@ use epochstore_protocol::{Epoch, ServerInstance};
 use super::{Leader, Waiter};
 use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
-use crate::message::PeerMessage;
+use crate::message::{ALL_BYTES_RECEIVED, PeerMessage};
 use crate::timer::Backoff;
 use crate::transfer::ImageChunk;
 
@@ -91,7 +91,7 @@ impl Leader {
             return;
         };
         match step {
-            Step::Send { .. } if received_bytes == u64::MAX => {
+            Step::Send { .. } if received_bytes == ALL_BYTES_RECEIVED => {
                 *step = Step::Synchronize;
                 self.append_entry(Entry::Close(Epoch::ZERO), Waiter::Backfill, context);
             }

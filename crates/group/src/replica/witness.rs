@@ -11,6 +11,7 @@ use super::{Replica, encode_marker, join_image, split_image};
 use crate::HostOptions;
 use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
+use crate::message::ALL_BYTES_RECEIVED;
 use crate::state::GroupState;
 use crate::transfer::{ImageBuffer, ImageChunk, TransferStep};
 
@@ -69,10 +70,10 @@ impl Replica {
         }
     }
 
-    /// Adds a chunk of the leader's image, and returns the count of received bytes. That is `u64::MAX` once this is no
-    /// witness, from when on each write follows the image. After an error the replica must be discarded.
+    /// Adds a chunk of the leader's image, and returns the count of received bytes. That is [`ALL_BYTES_RECEIVED`] once
+    /// this is no witness, from when on each write follows the image. After an error the replica must be discarded.
     pub fn handle_backfill(&mut self, chunk: &ImageChunk, context: &mut Context) -> Result<u64> {
-        let Some(witness) = &mut self.witness else { return Ok(u64::MAX) };
+        let Some(witness) = &mut self.witness else { return Ok(ALL_BYTES_RECEIVED) };
         let TransferStep::Complete(image) = witness.incoming_image.add_chunk(chunk) else {
             return Ok(witness.incoming_image.get_received_bytes());
         };
@@ -88,6 +89,6 @@ impl Replica {
         context.count_rare_event("witness backfilled");
         (self.state, self.witness) = (complete.state, None);
         self.write_image(complete_image, self.state.position, context);
-        Ok(u64::MAX)
+        Ok(ALL_BYTES_RECEIVED)
     }
 }

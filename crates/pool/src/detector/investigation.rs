@@ -49,12 +49,18 @@ pub(super) struct SchedulingDelay {
 
 impl SchedulingDelay {
     pub async fn sleep_and_measure(&self, duration: Duration) {
-        let deadline = Instant::now() + duration;
-        tokio::time::sleep_until(deadline).await;
-        self.record_delay(Instant::now(), deadline.elapsed());
+        self.measure_sleep(duration, sleep(duration)).await;
     }
 
-    pub(super) fn record_delay(&self, now: Instant, delay: Duration) {
+    /// Awaits `timer`, which is to end after `duration`, and records how late it ends.
+    pub(super) async fn measure_sleep<T>(&self, duration: Duration, timer: impl Future<Output = T>) -> T {
+        let deadline = Instant::now() + duration;
+        let output = timer.await;
+        self.record_delay(Instant::now(), deadline.elapsed());
+        output
+    }
+
+    fn record_delay(&self, now: Instant, delay: Duration) {
         let peak = self.get_peak(now).max(delay.min(DELAY_MAX));
         *self.peak.lock() = Some((peak, now));
     }

@@ -24,7 +24,7 @@ pub(crate) use investigation::{examine_link, examine_server, is_reachable_throug
 use timer::KernelTimer;
 
 use crate::datagram::{Body, Probe, send_to_all};
-use crate::forwarding::call_leader;
+use crate::leader_call::call_leader;
 use crate::message::LeaderRequest;
 use crate::node::Node;
 
@@ -116,9 +116,7 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
             Some(instance) => disk::check_stall(&node, instance),
             None => ping_seeds(&node),
         }
-        let deadline = Instant::now() + PROBE_INTERVAL;
-        timer.sleep(PROBE_INTERVAL).await?;
-        node.detector.scheduling_delay.record_delay(Instant::now(), deadline.elapsed());
+        node.detector.scheduling_delay.measure_sleep(PROBE_INTERVAL, timer.sleep(PROBE_INTERVAL)).await?;
 
         let is_starting = start_time.elapsed() < STARTUP_GRACE_PERIOD;
         let exempt_version = if is_starting { stored_version } else { MapVersion::default() };

@@ -21,8 +21,8 @@ use super::{
     election,
 };
 use crate::format::is_formatted;
-use crate::forwarding::call_leader;
 use crate::leader::Leader;
+use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, encode_reply};
 use crate::node::Node;
 
