@@ -1,0 +1,67 @@
+//! One request to the pool service's leader, repeated across failures and changes of the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{Error, Result, decode};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use crate::detector;
+use crate::message::{LeaderRequest, LeaderResponse, PeerRequest};
+use crate::node::{LEADER_TIMEOUT, Node};
+use crate::view::LeaderHint;
+
+/// Upper bound of the time that one request takes, retries included.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// The delay before a retry at the same leader doubles from the minimum to the maximum.
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// Sends `request` until a leader answers it, and applies the update in the response.
+pub(crate) async fn call_leader<T: DeserializeOwned>(node: &Arc<Node>, request: LeaderRequest) -> Result<T> {
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    let mut retry_delay = RETRY_DELAY_MIN;
+    let mut cause = "this server knows no leader: the pool is not formatted, or too few voters are running".to_owned();
+    let retry_request = async {
+        loop {
+            let leader = node.view.wait_for_state(|state| state.leader.clone()).await;
+            cause = format!("its last known leader {} does not answer", leader.address);
+            let attempt = async {
+                match call_once(node, &leader, request.clone()).await {
+                    Err(Error::Unavailable(reason)) => cause = reason,
+                    Err(error @ Error::Disconnected { .. }) => {
+                        cause = error.to_string();
+                        detector::suspect_address(node, &leader.address);
+                    }
+                    result => return Some(result),
+                }
+                sleep(retry_delay).await;
+                retry_delay = RETRY_DELAY_MAX.min(retry_delay * 2);
+                None
+            };
+            let leader_change = node.view.wait_for_state(|state| {
+                state.leader.as_ref().is_some_and(|current| current.leadership != leader.leadership).then_some(())
+            });
+            tokio::select! {
+                result = attempt => if let Some(result) = result {
+                    return result;
+                },
+                () = leader_change => {}
+            }
+        }
+    };
+    let result = tokio::time::timeout_at(deadline, retry_request).await;
+    result.map_err(|_| {
+        Error::Unavailable(format!("no answer from the pool service within {REQUEST_TIMEOUT:?}: {cause}"))
+    })?
+}
+
+async fn call_once<T: DeserializeOwned>(node: &Arc<Node>, leader: &LeaderHint, request: LeaderRequest) -> Result<T> {
+    let request = PeerRequest::Leader { known: node.view.get_versions(), request };
+    // The margin lets the leader's own timeout expire first.
+    let timeout = LEADER_TIMEOUT + Duration::from_secs(1);
+    let response: LeaderResponse = node.call_server(&leader.address, request, timeout).await?;
+    node.view.apply_update(response.update)?;
+    decode(&response.result?)
+}
