@@ -17,12 +17,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ConfigurationId, ConfigurationSwap, GroupConfiguration, GroupId, ReplicaKey, Result, ServerId, ServerInstance,
+    ConfigurationId, ConfigurationSwap, Epoch, GroupConfiguration, GroupId, ReplicaKey, Result, ServerId,
+    ServerInstance,
 };
 
 use self::linking::Comparison;
-use crate::adoption::{Adoption, LogEnd, NewestSnapshot};
+use crate::adoption::{Adoption, LogEnd, NewestSnapshot, Sources};
 use crate::context::Context;
+use crate::entry::LogPosition;
 use crate::message::PeerMessage;
 use crate::replica::Replica;
 use crate::state::GroupState;
@@ -51,6 +53,10 @@ pub(crate) struct Activation {
     pub predecessor: Option<GroupConfiguration>,
     /// The backup that gets no state before the group serves.
     pub witness: Option<ServerInstance>,
+    /// That of the last [`Sources`].
+    required_epoch: Epoch,
+    /// The position and last epoch of a collected state that was below `required_epoch`.
+    refused_end: Option<(LogPosition, Epoch)>,
     step: Step,
     retry: Backoff,
 }
@@ -86,7 +92,16 @@ impl Activation {
         context: &mut Context,
     ) -> Self {
         let retry = Backoff::new(context.now.monotonic, RETRY_INTERVAL_MIN, RETRY_INTERVAL_MAX);
-        let mut activation = Self { group, configuration, predecessor, witness: None, step: Step::Record, retry };
+        let mut activation = Self {
+            group,
+            configuration,
+            predecessor,
+            witness: None,
+            required_epoch: Epoch::ZERO,
+            refused_end: None,
+            step: Step::Record,
+            retry,
+        };
         activation.begin_seal(replicas, context);
         activation
     }
@@ -228,7 +243,7 @@ impl Activation {
         if let Some(comparison) = self.plan_comparison(replicas, context) {
             return self.enter_step(Step::Compare(comparison), context);
         }
-        let mut adoption = Adoption::default();
+        let mut adoption = Adoption::new(self.refused_end);
         let own_end = find_log(replicas, self.get_predecessor_id()).map(|replica| replica.get_log_end());
         adoption.add_answer(context.options.instance, own_end);
         self.step = Step::Seal(adoption);
@@ -277,7 +292,10 @@ impl Activation {
 
     fn try_adoption(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
         let (Step::Seal(adoption), Some(predecessor)) = (&mut self.step, &self.predecessor) else { return };
-        let Some(sources) = adoption.choose_sources(predecessor, context) else { return };
+        let Some(Sources { replicas: sources, required_epoch }) = adoption.choose_sources(predecessor, context) else {
+            return;
+        };
+        self.required_epoch = required_epoch;
         if !predecessor.replicas.contains(&sources[0]) {
             context.count_rare_event("log of a restarted replica adopted");
         }
@@ -309,7 +327,14 @@ impl Activation {
             };
             state = Some(own_log.continue_state(state, &context.options)?);
         }
-        state.into_iter().for_each(|state| self.begin_install(state, replicas, context));
+        match state {
+            Some(state) if state.last_epoch < self.required_epoch => {
+                self.refused_end = Some((state.position, state.last_epoch));
+                self.begin_seal(replicas, context);
+            }
+            Some(state) => self.begin_install(state, replicas, context),
+            None => {}
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 //! log that ends below the newest snapshot is provably old, and is refused rather than served.
 //!
 //! A witness counts as a log, but has no state to adopt. If it is the longest, it continues the longest of the others.
+//! Its last epoch is known only after that, so the snapshot is then compared with the result.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -42,6 +43,14 @@ impl NewestSnapshot {
     }
 }
 
+/// The replicas whose logs a failover adopts.
+pub(crate) struct Sources {
+    /// One with a state, and then perhaps a witness.
+    pub replicas: VecDeque<ServerInstance>,
+    /// The resulting state is old, and must be refused, if its last epoch is below this.
+    pub required_epoch: Epoch,
+}
+
 /// What a new leader has learned about the replicas of the predecessor.
 #[derive(Default)]
 pub(crate) struct Adoption {
@@ -51,9 +60,15 @@ pub(crate) struct Adoption {
     pub newest_snapshot: Option<NewestSnapshot>,
     /// The last epoch of the log that is adopted if it reaches the newest snapshot.
     candidate_epoch: Option<Epoch>,
+    /// The position and last epoch of a state that a witness continued, and that was refused.
+    refused_end: Option<(LogPosition, Epoch)>,
 }
 
 impl Adoption {
+    pub fn new(refused_end: Option<(LogPosition, Epoch)>) -> Self {
+        Self { refused_end, ..Self::default() }
+    }
+
     pub fn add_answer(&mut self, sender: ServerInstance, end: Option<LogEnd>) {
         if self.answers.get(&sender.server).is_none_or(|(instance, _)| *instance <= sender) {
             self.answers.insert(sender.server, (sender, end));
@@ -64,13 +79,8 @@ impl Adoption {
         self.answers.contains_key(&server)
     }
 
-    /// Returns the replicas of `predecessor` that together have every committed record, if the answers prove that: one
-    /// with a state, and then perhaps a witness.
-    pub fn choose_sources(
-        &mut self,
-        predecessor: &GroupConfiguration,
-        context: &mut Context,
-    ) -> Option<VecDeque<ServerInstance>> {
+    /// Returns the replicas of `predecessor` that together have every committed record, if the answers prove that.
+    pub fn choose_sources(&mut self, predecessor: &GroupConfiguration, context: &mut Context) -> Option<Sources> {
         // A server that restarted after it answered may now have another log.
         self.answers.retain(|server, (instance, _)| {
             context.get_reachable_instance(*server).is_none_or(|current| current <= *instance)
@@ -80,7 +90,7 @@ impl Adoption {
         let logs: Vec<_> = answers.filter_map(|&(instance, end)| Some((instance, end?))).collect();
         let iter_states = || logs.iter().filter(|(_, end)| !end.is_witness);
         if let Some((survivor, _)) = iter_states().find(|(instance, _)| predecessor.replicas.contains(instance)) {
-            return Some([*survivor].into());
+            return Some(Sources { replicas: [*survivor].into(), required_epoch: Epoch::ZERO });
         }
         let is_awaited = |replica: &ServerInstance| {
             !self.has_answer(replica.server) && context.get_reachable_instance(replica.server).is_some()
@@ -90,17 +100,21 @@ impl Adoption {
         }
         let own_instance = context.options.instance;
         let &(longest, end) = iter_states().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
-        let longer_witness = logs.iter().find(|(_, other)| other.position > end.position).map(|(witness, _)| *witness);
-        let sources = [longest].into_iter().chain(longer_witness).collect();
+        let longer_witness = logs.iter().find(|(_, other)| other.position > end.position);
+        let replicas = [longest].into_iter().chain(longer_witness.map(|(witness, _)| *witness)).collect();
         // With every log present there is nothing to wait for, so an ordinary restart does not ask the pool service.
         if logs.len() == predecessor.replicas.len() {
-            return Some(sources);
+            return Some(Sources { replicas, required_epoch: Epoch::ZERO });
         }
-        self.candidate_epoch = Some(end.last_epoch);
+        let last_epoch = longer_witness.map_or(Some(end.last_epoch), |(_, witness_end)| {
+            self.refused_end.filter(|(position, _)| *position == witness_end.position).map(|(_, epoch)| epoch)
+        });
+        self.candidate_epoch = last_epoch.or(Some(end.last_epoch));
         if self.newest_snapshot.is_none() {
             context.pool.request_newest_snapshot();
         }
-        (self.newest_snapshot.as_ref()?.epoch <= end.last_epoch).then_some(sources)
+        let required_epoch = self.newest_snapshot.as_ref()?.epoch;
+        last_epoch.is_none_or(|epoch| required_epoch <= epoch).then_some(Sources { replicas, required_epoch })
     }
 
     /// Asks again while adoption depends on the answer, because deleting the snapshot accepts the loss.

@@ -138,6 +138,7 @@ impl Context {
     }
 
     pub fn count_rare_event(&mut self, name: &'static str) {
+        tracing::debug!(name, "rare event");
         *self.rare_events.entry(name).or_default() += 1;
     }
 

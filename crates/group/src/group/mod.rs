@@ -80,6 +80,9 @@ impl Group {
         let mut configuration = recovered.key.configuration;
         match Replica::recover(recovered, &context.options) {
             Ok(replica) => {
+                if replica.is_witness() {
+                    context.count_rare_event("witness restarted before its backfill");
+                }
                 configuration = replica.configuration.id;
                 self.replicas.insert(configuration, replica);
             }

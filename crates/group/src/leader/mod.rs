@@ -263,6 +263,9 @@ impl Leader {
     /// Answers every pending request, and returns the replica. The uncommitted records had no effect yet, so a successor
     /// is free to adopt or to drop them.
     pub fn step_down(self: Box<Self>, context: &mut Context) -> Replica {
+        if self.backfill.is_some() {
+            context.count_rare_event("leader stepped down before the backfill");
+        }
         let Self { group, mut replica, log, coordinator, participant, .. } = *self;
         let lagging = format_servers(log.list_lagging_servers());
         let reason = format!("its replicas are being reconfigured; it was waiting for servers [{lagging}]");

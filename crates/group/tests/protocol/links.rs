@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use epochstore_group::Event;
-use epochstore_protocol::{Error, ServerId};
-use epochstore_simulator::Cluster;
+use epochstore_protocol::{Epoch, Error, PoolRequest, Result, ServerId};
+use epochstore_simulator::{CONTAINER, Cluster};
 
 use crate::requests::{FIRST, LATEST, Requests, Version};
 
@@ -143,4 +143,102 @@ fn a_busy_group_delays_the_backfill_up_to_its_limit() {
         cluster.run_for(Duration::from_millis(100));
     }
     assert_eq!((cluster.now - start).as_secs(), 20);
+}
+
+fn record_snapshot(cluster: &mut Cluster, epoch: Epoch) {
+    let request =
+        PoolRequest::RecordSnapshot { token: 1, container: CONTAINER, name: "s".into(), epoch, lifetime: None };
+    cluster.call_pool(&request).unwrap();
+}
+
+#[test]
+fn an_old_witness_does_not_replace_a_recorded_snapshot() {
+    let (mut cluster, _) = start_with_witness();
+    let replicas = cluster.get_replicas(FIRST);
+    let old_disks = [(replicas[0], 3), (replicas[3], 4)].map(|(server, content)| {
+        cluster.write(&[FIRST], content);
+        (server, cluster.get_server(server).disk.clone())
+    });
+    let version = cluster.write(&[FIRST], 5);
+    record_snapshot(&mut cluster, version.0);
+    for (server, disk) in old_disks {
+        cluster.crash_server(server);
+        cluster.get_server(server).disk = disk;
+    }
+    lose_power(&mut cluster, &replicas[1..3]);
+    let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
+    assert!(error.contains(r#"snapshot "s""#), "{error}");
+    assert_eq!(cluster.counters["adopted log continued by a witness"], 1);
+    cluster.start_servers(&replicas[1..2]);
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum ReplicaFault {
+    None,
+    Restart,
+    Down,
+    EmptyDisk,
+    DiskBeforeLink,
+    DiskAfterLink,
+}
+
+/// Applies `faults` to the three linked replicas and the witness, after a write that a snapshot covers. Returns that
+/// write's version and the result of a read.
+fn read_after_faults(faults: [ReplicaFault; 4]) -> (Version, Result<Option<Version>>) {
+    let list_disks = |cluster: &mut Cluster| -> Vec<_> {
+        cluster.list_servers().into_iter().map(|server| cluster.get_server(server).disk.clone()).collect()
+    };
+    let mut cluster = start_linking_cluster();
+    cluster.write(&[FIRST], 1);
+    let disks_before_link = list_disks(&mut cluster);
+    cluster.kill_server(cluster.get_leader(FIRST));
+    cluster.write(&[FIRST], 2);
+    let disks_after_link = list_disks(&mut cluster);
+    let version = cluster.write(&[FIRST], 3);
+    record_snapshot(&mut cluster, version.0);
+    assert!(cluster.get_view(FIRST).unwrap().has_witness);
+    let (mut restarted, mut down) = (Vec::new(), Vec::new());
+    for (server, fault) in cluster.get_replicas(FIRST).into_iter().zip(faults) {
+        if fault == ReplicaFault::None {
+            continue;
+        }
+        cluster.crash_server(server);
+        let disk = &mut cluster.get_server(server).disk;
+        match fault {
+            ReplicaFault::EmptyDisk => disk.clear(),
+            ReplicaFault::DiskBeforeLink => disk.clone_from(&disks_before_link[server.0 as usize]),
+            ReplicaFault::DiskAfterLink => disk.clone_from(&disks_after_link[server.0 as usize]),
+            _ => {}
+        }
+        if fault == ReplicaFault::Down { &mut down } else { &mut restarted }.push(server);
+    }
+    cluster.start_servers(&restarted);
+    cluster.mark_down(&down);
+    (version, cluster.read(FIRST, LATEST))
+}
+
+#[test]
+fn every_combination_of_faults_before_the_backfill_gives_the_last_write_or_an_error() {
+    use ReplicaFault::{DiskAfterLink, DiskBeforeLink, Down, EmptyDisk, Restart};
+    let kinds = [ReplicaFault::None, Restart, Down, EmptyDisk, DiskBeforeLink, DiskAfterLink];
+    for combination in 0..kinds.len().pow(4) {
+        let faults = [0, 1, 2, 3].map(|index| kinds[combination / kinds.len().pow(index) % kinds.len()]);
+        // Four old disks are not detected.
+        if faults == [DiskAfterLink; 4] {
+            continue;
+        }
+        let is_intact = faults.map(|fault| matches!(fault, ReplicaFault::None | Restart));
+        let has_log = |fault: &&ReplicaFault| matches!(fault, ReplicaFault::None | Restart | DiskAfterLink);
+        let is_recoverable = faults[..3].contains(&ReplicaFault::None)
+            || (is_intact.contains(&true)
+                && faults[..3].iter().any(|fault| has_log(&fault))
+                && faults.iter().filter(has_log).count() >= 2);
+        assert!(is_recoverable || is_intact.iter().filter(|is_intact| **is_intact).count() < 2);
+        let (version, result) = read_after_faults(faults);
+        // Automatic exclusion pauses before a third replica is marked down.
+        let is_available = is_recoverable && faults.iter().filter(|fault| **fault == Down).count() <= 2;
+        let is_refused = matches!(result, Err(Error::GroupNotReady { .. } | Error::Unavailable(_)));
+        assert!(result == Ok(Some(version)) || (is_refused && !is_available), "faults={faults:?} result={result:?}");
+    }
 }
