@@ -31,6 +31,12 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--redundancy", default="16+2", help="as for `epochstore container create`")
     record.add_argument("--replicate-below", default="0", help="as for `epochstore container create`")
     record.add_argument(
+        "--large-index",
+        action="store_true",
+        help="fill every group's index until failovers link logs; a local pool then has one group per server, "
+        "and a failover just before each server fault, so that the fault meets witnesses",
+    )
+    record.add_argument(
         "--faults", nargs="*", choices=CLIENT_FAULTS + SERVER_FAULTS, help="default: all; partitions need root and nft"
     )
     check = commands.add_parser("check", help="check a recorded run")
@@ -71,6 +77,7 @@ def run_audit() -> int:
             arguments.duration,
             arguments.seed,
             ("--redundancy", arguments.redundancy, "--replicate-below", arguments.replicate_below),
+            arguments.large_index,
         )
         try:
             record_history(settings)

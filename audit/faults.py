@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import random
 import time
+from collections.abc import Iterator
 
 from audit.clients import ClientProcesses
 from audit.history import CallLog
@@ -11,14 +13,30 @@ from audit.servers import PARTITION_KINDS, LocalServers
 
 CLIENT_FAULTS = ("kill-client", "pause-client", "kill-job", "replace-job")
 DISK_FAULTS = ("empty-disk", "old-disk", "corrupt-disk")
-SERVER_FAULTS = ("kill", "pause", "kill-twice", "drain", "kill-all", "kill-many", *DISK_FAULTS, *PARTITION_KINDS)
+SERVER_FAULTS = (
+    "kill",
+    "pause",
+    "kill-twice",
+    "staggered",
+    "drain",
+    "kill-all",
+    "kill-many",
+    *DISK_FAULTS,
+    *PARTITION_KINDS,
+)
 CLIENT_PAUSE_SECONDS = 6.0
 
 
 class FaultInjector:
-    """Injects one fault at a time. Without `servers`, it has client faults only."""
+    """Injects one fault at a time. Without `servers`, it has client faults only.
 
-    def __init__(self, log: CallLog, clients: ClientProcesses, servers: LocalServers | None, seed: int) -> None:
+    With `has_prior_failover`, another server restarts or starts to drain just before each server fault.
+    """
+
+    def __init__(
+        self, log: CallLog, clients: ClientProcesses, servers: LocalServers | None, seed: int, has_prior_failover: bool
+    ) -> None:
+        self._has_prior_failover = has_prior_failover
         self._log, self._clients, self._servers = log, clients, servers
         self._generator = random.Random(seed)
 
@@ -34,8 +52,29 @@ class FaultInjector:
         if self._generator.random() < 0.5:
             self._generator.shuffle(indexes)
         with self._log.record_call("fault", name=name, first_indexes=indexes[:4]):
-            self._inject_server_fault(self._servers, name, indexes)
+            with self._start_prior_failover(self._servers, name, indexes[2]):
+                self._inject_server_fault(self._servers, name, indexes)
             self._servers.wait_for_recovery()
+
+    @contextlib.contextmanager
+    def _start_prior_failover(self, servers: LocalServers, name: str, index: int) -> Iterator[None]:
+        """Change some groups' replicas, and enter the block before their backfills, with no server down."""
+        if not self._has_prior_failover:
+            yield
+            return
+        # A drain leaves a pool with one server less, which the other faults and the smallest pools cannot spare.
+        is_drain = servers.count > 8 and name not in ("drain", "kill-twice") and self._generator.random() < 0.5
+        if is_drain:
+            servers.run_pool_command("drain", servers.get_address(index))
+        else:
+            servers.kill_servers([index])
+            servers.wait_for_down_count(1)
+            servers.start_servers([index])
+            servers.wait_for_down_count(0)
+        time.sleep(self._generator.uniform(0.5, 2))
+        yield
+        if is_drain:
+            servers.run_pool_command("reintegrate", servers.get_address(index))
 
     def _inject_client_fault(self, name: str) -> None:
         role = "job" if name.endswith("job") else self._generator.choice(["objects", "objects", "analyst"])
@@ -67,6 +106,8 @@ class FaultInjector:
             servers.kill_servers(later_indexes)
             time.sleep(seconds)
             servers.start_servers(pair + later_indexes)
+        elif name == "staggered":
+            self._fail_in_turn(servers, pair, seconds)
         elif name == "kill-all":
             with self._log.record_call("outage"):
                 servers.kill_servers(indexes)
@@ -87,6 +128,19 @@ class FaultInjector:
                 servers.wait_for_recovery()
         else:
             self._restart_pair(servers, name, pair, seconds)
+
+    def _fail_in_turn(self, servers: LocalServers, pair: list[int], seconds: float) -> None:
+        """Kill the second server during or just after the first one's failover. Their disks become old or empty."""
+        for index in pair:
+            servers.save_disk(index)
+        for index, delay in zip(pair, [self._generator.choice([0.05, 0.1, 0.3, 2.0]), seconds], strict=True):
+            servers.kill_servers([index])
+            time.sleep(delay)
+        for index in pair:
+            servers.restore_disk(index)
+            if self._generator.random() < 0.5:
+                servers.erase_disk(index)
+        servers.start_servers(pair)
 
     def _restart_pair(self, servers: LocalServers, name: str, pair: list[int], seconds: float) -> None:
         if name == "old-disk":

@@ -14,15 +14,14 @@ from typing import Any
 import epochstore
 from audit.history import load_calls, select_calls
 from audit.payload import ZERO_TAG, encode_runs, generate_bytes
-from audit.workload import Client, draw_tag
+from audit.workload import CHUNK_BYTES, Client, draw_tag
 
 HOT_ARRAY_NAMES = ("hot-0", "hot-1")
 COLD_ARRAY_NAME = "cold"
 """Its writes are never overwritten, so the final read notices the loss of any of them."""
-_CHUNK_BYTES = 16 << 20
 _WINDOW_BYTES = 1 << 20
 # All clients overwrite these ranges, each of which has a chunk boundary at its centre.
-_WINDOW_OFFSETS = [index * _CHUNK_BYTES - _WINDOW_BYTES // 2 for index in (1, 2, 7, 2**30 + 3)]
+_WINDOW_OFFSETS = [index * CHUNK_BYTES - _WINDOW_BYTES // 2 for index in (1, 2, 7, 2**30 + 3)]
 _VALUE_KEYS = [f"dkey-{dkey_index}/akey-{akey_index}" for dkey_index in range(6) for akey_index in range(2)]
 _THREAD_COUNT = 3
 _MEAN_DELAY_SECONDS = 0.02

@@ -13,10 +13,11 @@ from pathlib import Path
 import epochstore
 from audit.clients import ClientProcesses
 from audit.faults import FaultInjector
+from audit.filler import verify_filler, write_filler
 from audit.history import CallLog, load_calls, select_calls
 from audit.object_client import COLD_ARRAY_NAME, HOT_ARRAY_NAMES
-from audit.servers import PARTITION_KINDS, LocalServers, run_command, wait_for_recovery
-from audit.workload import HISTORY_WINDOW_SECONDS, KEEP_COUNT, STOP_FILE_NAME
+from audit.servers import PARTITION_KINDS, LocalServers, get_status, run_command, wait_for_recovery
+from audit.workload import HISTORY_WINDOW_SECONDS, KEEP_COUNT, STOP_FILE_NAME, Client
 
 _CLIENT_COUNTS = {"objects": 3, "job": 1, "analyst": 2}
 _FIRST_CHECKPOINT_TIMEOUT_SECONDS = 60.0
@@ -35,6 +36,7 @@ class Settings:
     duration: float
     seed: int
     container_flags: tuple[str, ...] = ()
+    has_large_index: bool = False
 
 
 def record_history(settings: Settings) -> None:
@@ -49,16 +51,21 @@ def record_history(settings: Settings) -> None:
         if pool_path is None:
             has_partitions = not set(settings.faults).isdisjoint(PARTITION_KINDS)
             directory = settings.directory / "pool"
-            servers = LocalServers(log, settings.binary, directory, settings.server_count, has_partitions)
+            flags = ["--groups", settings.server_count] * settings.has_large_index
+            servers = LocalServers(log, settings.binary, directory, settings.server_count, has_partitions, *flags)
             stack.callback(servers.close)
             servers.start_servers(range(servers.count))
             servers.wait_for_recovery()
             pool_path = servers.pool_path
         container_prefix = _create_containers(settings, pool_path)
+        own_client = Client(settings.directory, pool_path, container_prefix, settings.seed, log)
+        filled_group_count = get_status(settings.binary, pool_path)["group_count"] if settings.has_large_index else 0
+        write_filler(own_client, filled_group_count)
         clients = ClientProcesses(log, settings.directory, pool_path, container_prefix, settings.seed)
         stack.callback(clients.close)
         _wait_for_first_checkpoint(clients, settings.directory)
-        _inject_faults(settings, clients, FaultInjector(log, clients, servers, settings.seed))
+        injector = FaultInjector(log, clients, servers, settings.seed, settings.has_large_index)
+        _inject_faults(settings, clients, injector)
 
         (settings.directory / STOP_FILE_NAME).touch()
         for name in clients.list_running():
@@ -66,6 +73,7 @@ def record_history(settings: Settings) -> None:
         wait_for_recovery(log, settings.binary, pool_path)
         for role in ("final_objects", "final_checkpoints"):
             clients.wait_for_exit(clients.start_client(role))
+        verify_filler(own_client, filled_group_count)
 
 
 def _create_containers(settings: Settings, pool_path: Path) -> str:

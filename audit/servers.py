@@ -4,16 +4,20 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 from audit.history import CallLog
 
@@ -22,6 +26,9 @@ _CLONE_NEWNET = 0x4000_0000
 _FIRST_GROUP_ID = 60_000
 _RECOVERY_TIMEOUT_SECONDS = 120
 _CORRUPT_BYTES_PER_FILE = 20
+_VOTER_COUNT = 5
+_LOG_FILTER = "info,openraft=off,epochstore_group::context=debug"
+_RARE_EVENT_PATTERN = re.compile(r'rare event name="([^"]+)"')
 
 _PARTITION_RULES = {
     "isolate": ["meta skgid {groups}", "th sport {ports}", "th dport {ports}"],
@@ -32,11 +39,16 @@ _PARTITION_RULES = {
 PARTITION_KINDS = tuple(_PARTITION_RULES)
 
 
-def run_command(binary: Path, *arguments: object) -> None:
-    """Run the command line, and raise its error message if it fails."""
+def run_command(binary: Path, *arguments: object) -> str:
+    """Run the command line, and return its output or raise its error message."""
     result = subprocess.run([binary, *map(str, arguments)], capture_output=True, text=True, check=False)
     if result.returncode != 0:
         raise RuntimeError(f"{arguments} ended with status {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+def get_status(binary: Path, pool_path: Path) -> Any:
+    return json.loads(run_command(binary, "--pool", pool_path, "status", "--json"))
 
 
 def wait_for_recovery(log: CallLog, binary: Path, pool_path: Path, *flags: str) -> None:
@@ -51,7 +63,9 @@ class LocalServers:
     filters affect nothing else.
     """
 
-    def __init__(self, log: CallLog, binary: Path, directory: Path, count: int, is_partitionable: bool) -> None:
+    def __init__(
+        self, log: CallLog, binary: Path, directory: Path, count: int, is_partitionable: bool, *cluster_flags: object
+    ) -> None:
         self.count = count
         self.pool_path = directory / "pool.toml"
         self._log, self._binary, self._directory = log, binary, directory
@@ -61,7 +75,7 @@ class LocalServers:
             if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET) != 0:
                 raise OSError(ctypes.get_errno(), "partitions need the privilege to create a network namespace")
             subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        run_command(binary, "cluster", "start", "--dir", directory, "--servers", count)
+        run_command(binary, "cluster", "start", "--dir", directory, "--servers", count, *cluster_flags)
         run_command(binary, "cluster", "stop", "--dir", directory)
 
     def start_servers(self, indexes: Iterable[int]) -> None:
@@ -72,6 +86,7 @@ class LocalServers:
                     [self._binary, "server", "--config", self._get_path(index, "server.toml")],
                     stdout=output,
                     stderr=output,
+                    env={"EPOCHSTORE_LOG": _LOG_FILTER, **os.environ},
                     group=_FIRST_GROUP_ID + index if self._is_partitionable else None,
                 )
 
@@ -135,10 +150,27 @@ class LocalServers:
         """Wait for full redundancy, and for the return of all servers if all are running."""
         wait_for_recovery(self._log, self._binary, self.pool_path, *["--all-up"] * (len(self._processes) == self.count))
 
+    def wait_for_down_count(self, expected_count: int) -> None:
+        """Wait until that many servers are down, and for all voters if none is. Rebuild is not awaited."""
+        deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            status = get_status(self._binary, self.pool_path)
+            has_voters = expected_count > 0 or len(status["service_voters"]) == _VOTER_COUNT
+            if status["servers_down"] == expected_count and has_voters:
+                return
+            time.sleep(0.1)
+        raise TimeoutError(f"servers_down did not reach {expected_count} within {_RECOVERY_TIMEOUT_SECONDS} s")
+
+    def get_address(self, index: int) -> str:
+        return str(tomllib.loads(self._get_path(index, "server.toml").read_text())["listen"])
+
     def close(self) -> None:
         self.kill_servers(list(self._processes))
+        event_counts: Counter[str] = Counter()
         for index in range(self.count):
             self._record_pressure(index)
+            event_counts.update(_RARE_EVENT_PATTERN.findall(self._get_path(index, "log").read_text()))
+        self._log.record_event("server_events", counts=event_counts)
 
     def _record_pressure(self, index: int) -> None:
         """Log the Unix times in which the server was short of space, which suspends the history window."""
@@ -156,4 +188,4 @@ class LocalServers:
         return self._directory / f"server-{index}" / name
 
     def _get_port(self, index: int) -> int:
-        return int(tomllib.loads(self._get_path(index, "server.toml").read_text())["listen"].rpartition(":")[2])
+        return int(self.get_address(index).rpartition(":")[2])

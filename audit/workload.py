@@ -12,6 +12,7 @@ from audit.history import CallLog
 
 HISTORY_WINDOW_SECONDS = 2.0
 """Short, so that aggregation runs throughout."""
+CHUNK_BYTES = 16 << 20
 KEEP_COUNT = 3
 VARIABLE_SHAPE = (24, 40, 52)
 FILL_VALUE = 0xF111
