@@ -68,6 +68,9 @@ seeds 14,000 to 33,999 on the final code. Five rules were then broken in turn, f
 The last needs an old disk from after the link with both other survivors down, which those seeds did not reach. The directed test
 `a_witness_supplies_the_records_that_an_old_disk_has_lost` covers it. The model checks have no links.
 
+The [independent check](independent-check.md) then found that a failover compared the newest snapshot with the old log alone,
+before the witness had continued it, and so refused a complete log. A directed test now tries every combination of faults.
+
 ## Not solved
 
 A leader that returns has no replica, so its groups fetch and install images while they do not serve. A paused server that is
