@@ -80,8 +80,6 @@ pub struct Disk {
     #[cfg(any(test, feature = "fault-injection"))]
     pub faults: crate::faults::Faults,
     directory: File,
-    /// The kernel's counts of the block device's outstanding requests. Some file systems have no such device.
-    in_flight_file: Option<File>,
 }
 
 impl Disk {
@@ -96,10 +94,7 @@ impl Disk {
             }
             TryLockError::Error(error) => convert(error),
         })?;
-        let device = rustix::fs::fstat(&directory).map_err(|error| convert(error.into()))?.st_dev;
-        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
         Ok(Self {
-            in_flight_file: File::open(format!("/sys/dev/block/{major}:{minor}/inflight")).ok(),
             path: path.to_owned(),
             counters: DiskCounters::default(),
             #[cfg(any(test, feature = "fault-injection"))]
@@ -234,13 +229,6 @@ impl Disk {
             .map_err(|error| self.convert_error("read", file.id.get_name(), error.into()))?;
         self.counters.read_bytes.fetch_add(read_bytes as u64, Ordering::Relaxed);
         Ok(read_bytes)
-    }
-
-    /// Returns how many writes of all processes are outstanding on the block device, if the kernel reports that.
-    pub fn count_device_writes(&self) -> Option<u32> {
-        let mut text = [0; 32];
-        let length = rustix::io::pread(self.in_flight_file.as_ref()?, &mut text, 0).ok()?;
-        str::from_utf8(&text[..length]).ok()?.split_whitespace().nth(1)?.parse().ok()
     }
 
     pub fn measure_space(&self) -> Result<FileSystemSpace> {

@@ -1,7 +1,8 @@
 //! Decides when the next group commit starts.
 //!
-//! Every commit costs the device a fixed time. On a congested device, a batch that starts at once only waits in the
-//! device's queue, where it cannot grow. So it waits here instead. `journal/commit-pacing.md` has the measurements.
+//! Every commit costs the device a fixed time. On a congested device, a small batch that starts at once only waits in
+//! the device's queue, where it cannot grow. So it first waits here, briefly. `journal/commit-pacing.md` has the
+//! measurements.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -19,15 +20,6 @@ const BATCH_DELAY_MAX: Duration = Duration::from_millis(5);
 const CONCURRENT_CALLER_COUNT_MIN: usize = 3;
 /// The commit latency is averaged over about this many batches.
 const LATENCY_SAMPLE_COUNT: u64 = 8;
-
-/// A batch that finds this many writes of other targets on the device waits until fewer than the second count remain.
-const LONG_QUEUE_WRITE_COUNT: u32 = 64;
-const SHORT_QUEUE_WRITE_COUNT: u32 = 8;
-/// The device's queue is checked again after this time per write in it, within the bound below.
-const POLL_DELAY_PER_WRITE: Duration = Duration::from_micros(250);
-const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
-/// Upper bound of the wait for a short queue. It is well below the silence after which a server is reported.
-const QUEUE_WAIT_MAX: Duration = Duration::from_millis(400);
 
 /// The writer thread's view of the device's load.
 pub struct Pacer {
@@ -66,29 +58,13 @@ impl Pacer {
             self.expected_commit_duration = Duration::ZERO;
         }
         self.publish_expected_duration(self.expected_commit_duration);
-        let staged_bytes = self.shared.staged_bytes.load(Ordering::Relaxed);
-        if staged_bytes == 0 && self.shared.queues.lock().replica_requests.is_empty() {
-            return;
-        }
         let delay = (self.expected_commit_duration / BATCH_DELAY_DIVISOR).min(BATCH_DELAY_MAX);
-        if delay >= BATCH_DELAY_MIN && staged_bytes < DELAYED_BATCH_BYTES_MAX {
-            self.shared.wait_for_full_batch(Instant::now() + delay);
-        }
-        self.wait_for_short_queue();
-    }
-
-    /// Only a device that very many targets share has a long queue.
-    fn wait_for_short_queue(&self) {
-        let started_at = Instant::now();
-        let mut write_count_min = LONG_QUEUE_WRITE_COUNT;
-        while let Some(write_count) = self.shared.disk.count_device_writes().filter(|&count| count >= write_count_min)
-            && started_at.elapsed() < QUEUE_WAIT_MAX
+        let staged_bytes = self.shared.staged_bytes.load(Ordering::Relaxed);
+        if delay >= BATCH_DELAY_MIN
+            && staged_bytes < DELAYED_BATCH_BYTES_MAX
+            && (staged_bytes > 0 || !self.shared.queues.lock().replica_requests.is_empty())
         {
-            let delay = (POLL_DELAY_PER_WRITE * write_count).max(started_at.elapsed() / 4).min(POLL_DELAY_MAX);
-            if self.shared.wait_for_full_batch(Instant::now() + delay) {
-                return;
-            }
-            write_count_min = SHORT_QUEUE_WRITE_COUNT;
+            std::thread::sleep(delay);
         }
     }
 }

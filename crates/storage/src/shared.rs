@@ -44,8 +44,6 @@ pub struct Shared {
     pub inventory: Mutex<Inventory>,
     pub queues: Mutex<Queues>,
     pub work_queued: Condvar,
-    /// Wakes the writer while it lets a batch grow.
-    pub batch_filled: Condvar,
     /// Held by the first store that waits for a staging page, so that stores are served in order.
     pub staging_queue: tokio::sync::Mutex<()>,
     /// The length of the fragments that are staged or being written.
@@ -80,7 +78,6 @@ impl Shared {
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),
             work_queued: Condvar::new(),
-            batch_filled: Condvar::new(),
             staging_queue: tokio::sync::Mutex::new(()),
             staged_bytes: AtomicU64::new(0),
             space_changed: Notify::new(),
@@ -101,17 +98,6 @@ impl Shared {
         drop(queues);
         self.work_queued.notify_one();
         result
-    }
-
-    /// Returns whether the staged fragments fill a batch.
-    pub fn is_batch_full(&self) -> bool {
-        self.staged_bytes.load(Ordering::Relaxed) >= u64::from(self.tuning.batch_bytes_max)
-    }
-
-    /// Blocks until the next batch cannot grow, or until `deadline`, and returns whether it cannot.
-    pub fn wait_for_full_batch(&self, deadline: Instant) -> bool {
-        let is_growing = |queues: &mut Queues| !(queues.staging.is_full || self.is_batch_full());
-        !self.batch_filled.wait_while_until(&mut self.queues.lock(), is_growing, deadline).timed_out()
     }
 
     pub fn get_space(&self) -> Space {

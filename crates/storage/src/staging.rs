@@ -50,8 +50,6 @@ pub struct Staging {
     page_count_max: usize,
     last_page_fragment_count: usize,
     demand: BufferDemand,
-    /// Whether a fragment has found no room since a page was last freed.
-    pub is_full: bool,
 }
 
 impl Default for Staging {
@@ -68,17 +66,14 @@ impl Default for Staging {
             page_count_max: 1,
             last_page_fragment_count: 0,
             demand: BufferDemand::new(),
-            is_full: false,
         }
     }
 }
 
 impl Staging {
     /// Returns whether a fragment of `length` bytes can be added without exceeding the page count.
-    pub fn check_room(&mut self, length: usize) -> bool {
-        let has_room = self.page_count < self.page_count_max || self.fits_in_last_page(length);
-        self.is_full |= !has_room;
-        has_room
+    pub fn has_room(&self, length: usize) -> bool {
+        self.page_count < self.page_count_max || self.fits_in_last_page(length)
     }
 
     fn fits_in_last_page(&self, length: usize) -> bool {
@@ -86,7 +81,7 @@ impl Staging {
             && self.buffers.back().is_some_and(|last| last.get_end() + length <= last.buffer.len())
     }
 
-    /// Takes another page if need be, also beyond the bound: each thread may have passed [`Self::check_room`].
+    /// Takes another page if need be, also beyond the bound: each thread may have passed [`Self::has_room`].
     pub fn add_fragment(&mut self, write: FragmentWrite, bytes: &[u8]) {
         if !self.fits_in_last_page(bytes.len()) {
             if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty()) {
@@ -125,14 +120,12 @@ impl Staging {
         if let Some(buffer) = part.into_buffer() {
             self.pool.return_buffer(buffer);
             self.page_count -= 1;
-            self.is_full = false;
         }
     }
 
     /// Adapts the page count to the rate at which fragments are written, up to `bytes_max`.
     pub fn record_transfer(&mut self, bytes: usize, bytes_max: usize) {
         self.page_count_max = (self.demand.record_transfer(bytes).min(bytes_max) / HUGE_PAGE_BYTES).max(1);
-        self.is_full &= self.page_count >= self.page_count_max;
     }
 }
 
@@ -186,24 +179,24 @@ mod tests {
         add_fragment(&mut staging, &[1; 5000]);
         let first = staging.take_buffer().unwrap();
         assert!(staging.take_buffer().is_none());
-        assert!(staging.check_room(HUGE_PAGE_BYTES - 8192) && !staging.is_full);
-        assert!(!staging.check_room(HUGE_PAGE_BYTES - 8191) && staging.is_full);
+        assert!(staging.has_room(HUGE_PAGE_BYTES - 8192));
+        assert!(!staging.has_room(HUGE_PAGE_BYTES - 8191));
         add_fragment(&mut staging, &[2; 100]);
         let second = staging.take_buffer().unwrap();
         assert_eq!(second.buffer.as_ptr(), first.buffer.as_ptr().wrapping_add(8192));
         assert_eq!((&first.buffer[..5000], &second.buffer[..100]), (&[1; 5000][..], &[2; 100][..]));
 
         staging.return_part(first.buffer);
-        assert!(!staging.check_room(HUGE_PAGE_BYTES));
+        assert!(!staging.has_room(HUGE_PAGE_BYTES));
         staging.return_part(second.buffer);
-        assert!(!staging.is_full && staging.check_room(HUGE_PAGE_BYTES));
+        assert!(staging.has_room(HUGE_PAGE_BYTES));
     }
 
     #[test]
     fn the_page_count_follows_the_rate_and_bounds_tiny_fragments() {
         let mut staging = Staging::default();
         let fill_pages = |staging: &mut Staging| {
-            std::iter::from_fn(|| staging.check_room(1).then(|| add_fragment(staging, &[1]))).count()
+            std::iter::from_fn(|| staging.has_room(1).then(|| add_fragment(staging, &[1]))).count()
         };
         assert_eq!(fill_pages(&mut staging), PAGE_FRAGMENT_COUNT_MAX);
         staging.record_transfer(1 << 30, 3 * HUGE_PAGE_BYTES);

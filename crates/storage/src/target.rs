@@ -130,8 +130,6 @@ impl Target {
         });
         if let Some((write, reason)) = refusal {
             (write.on_durable)(Err(reason));
-        } else if self.shared.is_batch_full() {
-            self.shared.batch_filled.notify_one();
         }
     }
 
@@ -141,14 +139,13 @@ impl Target {
         loop {
             let space_changed = self.shared.space_changed.notified();
             {
-                let mut queues = self.shared.queues.lock();
+                let queues = self.shared.queues.lock();
                 if let Some(reason) = &queues.stop_reason {
                     return Err(reason.clone());
-                } else if queues.staging.check_room(length) {
+                } else if queues.staging.has_room(length) {
                     return Ok(());
                 }
             }
-            self.shared.batch_filled.notify_one();
             space_changed.await;
         }
     }

@@ -1,7 +1,8 @@
 //! The writer thread: group commit, and the background work that needs the log.
 //!
 //! One batch is in flight at a time, so only the last batch of the log can be torn. Whatever arrives during a commit
-//! forms the next batch. On a congested disk it waits for more (`pacing`). Without work the thread blocks with no timeout.
+//! forms the next batch. Only a small batch on a congested disk waits for more (`pacing`). Without work the thread
+//! blocks with no timeout.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
