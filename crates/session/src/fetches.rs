@@ -57,7 +57,7 @@ impl<'a> Fetches<'a> {
     }
 
     /// From now on, takes the replies in any order.
-    pub fn await_all(&mut self) {
+    pub fn await_all_replies(&mut self) {
         self.awaited_count = usize::MAX;
     }
 

@@ -125,7 +125,7 @@ impl StripeRead<'_> {
         let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
         loop {
             if slow_indexes != 0 || !self.failures.is_empty() || down_holders == DownHolders::Try {
-                fetches.await_all();
+                fetches.await_all_replies();
             }
             tokio::select! {
                 biased;
@@ -156,7 +156,7 @@ impl StripeRead<'_> {
             // A holder may have been marked down since the pass began.
             if down_holders == DownHolders::Skip && shared.maps.get_version() > map_version {
                 self.iter_down_indexes().for_each(|index| reader.mark_unavailable(index));
-                fetches.await_all();
+                fetches.await_all_replies();
                 if let Some(result) = reader.poll_result() {
                     return result;
                 }

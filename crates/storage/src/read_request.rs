@@ -78,7 +78,7 @@ impl ReadRequest {
     }
 
     /// Returns the request if its receiver has memory for the result, and refuses it otherwise.
-    pub fn admit(mut self) -> Option<Self> {
+    pub fn admit_read(mut self) -> Option<Self> {
         let byte_count = count_span_bytes(&self.spans);
         if self.receiver.try_reserve_memory(byte_count) {
             return Some(self);

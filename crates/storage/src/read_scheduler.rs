@@ -80,13 +80,13 @@ impl ReadScheduler {
     /// Removes the next request of the round together with its neighbours. Requests without memory are refused.
     pub fn take_read(&mut self) -> Option<MergedRead> {
         let first = loop {
-            if let Some(request) = self.take_next_request()?.admit() {
+            if let Some(request) = self.take_next_request()?.admit_read() {
                 break request;
             }
         };
         let mut read = MergedRead { slot: self.cursor.slot, bounds: first.get_bounds(), requests: smallvec![first] };
         while let Some((key, bounds)) = self.find_neighbour(&read) {
-            if let Some(request) = self.requests.remove(&key).and_then(ReadRequest::admit) {
+            if let Some(request) = self.requests.remove(&key).and_then(ReadRequest::admit_read) {
                 read.bounds = bounds;
                 read.requests.push(request);
             }

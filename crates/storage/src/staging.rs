@@ -72,7 +72,7 @@ impl Default for Staging {
 
 impl Staging {
     /// Returns whether a fragment of `length` bytes can be added without exceeding the page count.
-    pub fn has_room(&self, length: usize) -> bool {
+    pub fn has_capacity(&self, length: usize) -> bool {
         self.page_count < self.page_count_max || self.fits_in_last_page(length)
     }
 
@@ -81,7 +81,7 @@ impl Staging {
             && self.buffers.back().is_some_and(|last| last.get_end() + length <= last.buffer.len())
     }
 
-    /// Takes another page if need be, also beyond the bound: each thread may have passed [`Self::has_room`].
+    /// Takes another page if need be, also beyond the bound: each thread may have passed [`Self::has_capacity`].
     pub fn add_fragment(&mut self, write: FragmentWrite, bytes: &[u8]) {
         if !self.fits_in_last_page(bytes.len()) {
             if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty()) {
@@ -179,24 +179,24 @@ mod tests {
         add_fragment(&mut staging, &[1; 5000]);
         let first = staging.take_buffer().unwrap();
         assert!(staging.take_buffer().is_none());
-        assert!(staging.has_room(HUGE_PAGE_BYTES - 8192));
-        assert!(!staging.has_room(HUGE_PAGE_BYTES - 8191));
+        assert!(staging.has_capacity(HUGE_PAGE_BYTES - 8192));
+        assert!(!staging.has_capacity(HUGE_PAGE_BYTES - 8191));
         add_fragment(&mut staging, &[2; 100]);
         let second = staging.take_buffer().unwrap();
         assert_eq!(second.buffer.as_ptr(), first.buffer.as_ptr().wrapping_add(8192));
         assert_eq!((&first.buffer[..5000], &second.buffer[..100]), (&[1; 5000][..], &[2; 100][..]));
 
         staging.return_part(first.buffer);
-        assert!(!staging.has_room(HUGE_PAGE_BYTES));
+        assert!(!staging.has_capacity(HUGE_PAGE_BYTES));
         staging.return_part(second.buffer);
-        assert!(staging.has_room(HUGE_PAGE_BYTES));
+        assert!(staging.has_capacity(HUGE_PAGE_BYTES));
     }
 
     #[test]
     fn the_page_count_follows_the_rate_and_bounds_tiny_fragments() {
         let mut staging = Staging::default();
         let fill_pages = |staging: &mut Staging| {
-            std::iter::from_fn(|| staging.has_room(1).then(|| add_fragment(staging, &[1]))).count()
+            std::iter::from_fn(|| staging.has_capacity(1).then(|| add_fragment(staging, &[1]))).count()
         };
         assert_eq!(fill_pages(&mut staging), PAGE_FRAGMENT_COUNT_MAX);
         staging.record_transfer(1 << 30, 3 * HUGE_PAGE_BYTES);

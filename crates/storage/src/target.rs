@@ -133,7 +133,7 @@ impl Target {
         }
     }
 
-    /// Waits until a staging page has room for `length` bytes, or the target has stopped.
+    /// Waits until a staging page has capacity for `length` bytes, or the target has stopped.
     async fn wait_for_staging(&self, length: usize) -> Result<()> {
         let _queue_head = self.shared.staging_queue.lock().await;
         loop {
@@ -142,7 +142,7 @@ impl Target {
                 let queues = self.shared.queues.lock();
                 if let Some(reason) = &queues.stop_reason {
                     return Err(reason.clone());
-                } else if queues.staging.has_room(length) {
+                } else if queues.staging.has_capacity(length) {
                     return Ok(());
                 }
             }
