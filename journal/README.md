@@ -10,6 +10,8 @@ current ones.
 - [roofline](roofline.md): the limits that the disk, memory and messages set on one machine.
 - [write-tuning](write-tuning.md): sweeps of the in-flight window, packing, fragment size, chunk size and group count.
 - [wakeup-coalescing](wakeup-coalescing.md): the cost of waking server threads, and how a short sleep reduces it.
+- [commit-pacing](commit-pacing.md): attempts at fewer commits, the staging pages, and the default group count.
+- [memory-traffic](memory-traffic.md): why copies slow the virtual disk, and the attempts to avoid them.
 - [replicate-then-encode](replicate-then-encode.md): a stripe per write, compared with three copies that are encoded later.
 - [restart-reads](restart-reads.md): the count of device reads in a restart and a rebuild.
 - [large-pools](large-pools.md): group commits when 1,000 servers share a disk.

@@ -58,7 +58,7 @@ then move the data of servers that are down or excluded.
 servers that it displaces stay next on the list. Otherwise its slots would pass to unrelated spares first, and the data
 would move twice.
 
-**Group count** is the first multiple of the server count from 128 on. It was chosen from the snapshot targets by
+**Group count** is the first multiple of the server count from 128 on (later 64: `commit-pacing.md`). It was chosen from the snapshot targets by
 counting messages, not by measurement. One group per server means that the 18 replacements of a failed server carry
 5.6% more load; two would halve that and double the cost of a snapshot.
 
