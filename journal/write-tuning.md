@@ -94,5 +94,4 @@ alternated with the baseline, whose single runs (`baseline.md`) were on a machin
 from 1.3 and 1.65 to 2.4 GiB/s, one rank from 1.17 to 2.67 (at queue depth 1,024 instead of 256), and 8,000 processes from
 1.51 to 2.13.
 
-Not tried: deriving the log's checksum from the verified block checksums (one pass, about 0.1 s/GiB), receiving straight
-into the staging buffer, a faster allocator (10% of the samples with tiny pieces), and keeping tiny writes in the commit.
+`commit-pacing.md` and `memory-traffic.md` continue from here. Keeping tiny writes in the commit was not tried.
