@@ -81,6 +81,11 @@ CASES: dict[str, Case] = {
         trace_arguments="--bytes 3GiB --checkpoints 10 --keep 1 --readers 0",
         container_arguments="--history-window 0",
     ),
+    # With the default history window, back-to-back checkpoints keep 10 s of data before their space is reused.
+    "steady-default": Case(
+        rows=(Row("steady-default", tuple(range(14, 20)), "write_reused"),),
+        trace_arguments="--bytes 2GiB --checkpoints 20 --keep 1 --readers 0",
+    ),
     "aligned": make_checkpoint_case("aligned", "--bytes 4GiB --max-piece 64KiB"),
     "unaligned": make_checkpoint_case("unaligned", "--bytes 4GiB --min-piece 65544 --max-piece 65544"),
     "healthy": make_checkpoint_case("healthy"),

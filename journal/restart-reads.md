@@ -120,8 +120,8 @@ the kernel's contention for the 256 request slots that 36 servers share.
 - **Admitting a client's fetches in the order of their writes**, so that all clients sweep the logs together with small
   budgets. Lookups do not return epochs, and the first budgetful would still be in random order.
 - **Keeping the gaps of merged reads.** In random order its hit rate follows the cache's share of the data, so it has the same flaw.
-- **Storing a batch's parity behind its data.** Parity of over 32 KiB splits about 7,000 of a restart's 23,000 reads, and smaller
-  parity is read and discarded. By that estimate it would gain 5%.
+
+Storing parity apart from the data was built, and gained nothing (`memory-traffic.md`).
 
 ## Rebuild
 
