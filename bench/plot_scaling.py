@@ -15,6 +15,7 @@ DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
 CODING_OVERHEAD = 1.125
 # The label of each plotted measurement, and the divisor that turns its bytes into user bytes.
 SERIES = {
+    "tcp_fan_out_20": ("TCP, 20 servers per client / 1.125", CODING_OVERHEAD),
     "tcp_unconstrained": ("TCP, unconstrained / 1.125", CODING_OVERHEAD),
     "tcp_equal_shares": ("TCP, equal shares / 1.125", CODING_OVERHEAD),
     "checkpoint": ("checkpoint", 1.0),
@@ -45,7 +46,7 @@ def main() -> None:
         totals = [count * rate / 1000 for count, rate in zip(server_counts, summaries, strict=True)]
         pool_axes.plot(server_counts, totals, marker="o", color=line.get_color())
     for axes, unit in ((server_axes, "user MB/s per server"), (pool_axes, "user GB/s, whole pool")):
-        axes.set(xscale="log", xlabel="server machines", ylabel=unit, ylim=(0, 1.2 * axes.get_ylim()[1]))
+        axes.set(xscale="log", xlabel="server machines", ylabel=unit, ylim=(0, 1.4 * axes.get_ylim()[1]))
         axes.set_xticks(server_counts, [str(count) for count in server_counts])
         axes.minorticks_off()
     server_axes.legend(loc="upper right", fontsize="small")

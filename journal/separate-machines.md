@@ -28,7 +28,7 @@ reason that I did not find.
 ## Why the rate per server falls
 
 The first series gave 116, 94 and 61 MB/s per server. I sampled every machine's counters once a second, during replays and
-during plain TCP, and found two causes. Neither is in the pool.
+during plain TCP, and found two causes in the machines.
 
 1. **The slowest machine sets the time.** With 256 servers, nearly all clients send for 4 to 5 s, and the last few finish
    alone. The hypervisor takes up to 0.9 of their 2 cores, and it is a different machine each time. In two checkpoints one
@@ -39,8 +39,14 @@ during plain TCP, and found two causes. Neither is in the pool.
    list of connected peers. The same bytes of plain TCP cost a server machine 2.7 to 3.2, 4.1 and 5.5 CPU seconds with 20, 64
    and 256 servers. A checkpoint cost 1.3 to 1.5 times that at every size.
 
-So the control experiment limits each server's link to a rate that the tunnels can carry at every size. Then the limit is the
-same for 20 and 256 servers, as it is on a switched network, and any loss is the pool's own.
+The pool's own part is that it sends twice as many packets as plain TCP, and more in a larger pool, where a connection rarely
+has two fragments to send together. A client that held fragments back and served its connections in turn could merge them;
+that was not built.
+
+As a control I limited each server's link to 400 Mbit/s, and expected the same rate at every size. That was wrong: plain TCP
+fell from 50 to 22 MB/s per server, with 10,000 retransmissions per client, and the checkpoint from 42 to 24. The run exposed a
+defect instead. With 256 servers, healthy ones were marked down 44 times as not serving: they answered pings, but a request on
+a new connection took over 4 s. It is not fixed. The check should pass a server that is completing other requests.
 
 Pairs of machines are no use as a baseline: one stream per server gave 46 MB/s, and 8 streams of equal size per client 34 MB/s,
 because one slow link holds up the run.
@@ -70,7 +76,8 @@ frame. With 256 clients that reached the limit of 64 MiB, at which slow but heal
 | leave a frame in the kernel until it is complete, once 8 buffers are in use | no gain on 256 servers (median 57 against 60 MiB, maximum 123 against 135), since readers that wait for the disk have complete frames |
 | a buffer that just fits the frame, at least 32 KiB, once 16 are in use (chosen) | 20 local servers, three alternating runs. 256 clients: 90 to 94 against 102 to 104 MiB. 64 clients with 64 KiB pieces: 39 to 41 against 45. No more CPU time. |
 
-One frame per blocked client remains, up to the receive budget.
+One frame per blocked client remains, up to the receive budget. Together with other changes to the write path, memory on
+separate machines now grows from 44 to 57 MiB, instead of 53 to 92.
 
 One machine of the first 256 had packet delays of 0.3 to 1.3 s under any load. Clients reported it to their own contacts, each
 of which probed it, up to 1,600 datagrams a second. Sending all reports about one server to a few fixed investigators would
@@ -83,7 +90,8 @@ running. The new ones learned the old leader's address, and `pool format` then t
 
 The first attempt, on 64 servers, hit at about 90% of the bytes, because the trigger took 2 s and most bytes are written in
 3 s. The run on 256 used a checkpoint three times as large. A peer's device counter stood at 42% about 1.9 s before the
-machine was marked down, which is the usual detection time, so the 42% is an estimate.
+machine was marked down, which is the usual detection time, so the 42% is an estimate. That run took 25.9 s against 24.9 s healthy. A later one hit at
+about 33%, and its healthy partner had a slow client machine, so one run each cannot resolve the cost of the failure.
 
 ## Following the operations page
 
