@@ -46,7 +46,13 @@ that was not built.
 As a control I limited each server's link to 400 Mbit/s, and expected the same rate at every size. That was wrong: plain TCP
 fell from 50 to 22 MB/s per server, with 10,000 retransmissions per client, and the checkpoint from 42 to 24. The run exposed a
 defect instead. With 256 servers, healthy ones were marked down 44 times as not serving: they answered pings, but a request on
-a new connection took over 4 s. It is not fixed. The check should pass a server that is completing other requests.
+a new connection took over 4 s. It is not fixed.
+
+A more tolerant check was tried: eight connections at intervals of 0.5 s, of which one had to succeed. With 20% to 40% of one
+server's TCP packets dropped (36 servers on one host), a 1 GiB checkpoint then exceeded 25 s in five of six runs, presumably
+because that server stayed in the pool. With the strict check all six finished. One bad link that stalls every checkpoint is
+worse than a few seconds of exclusion on a saturated network, so the strict check stays. A fix must compare a suspect's link
+with those of its peers, as the disk check does.
 
 Pairs of machines are no use as a baseline: one stream per server gave 46 MB/s, and 8 streams of equal size per client 34 MB/s,
 because one slow link holds up the run.
