@@ -11,6 +11,7 @@ Names in the last column are those under which `python -m audit` reports a viola
 |---|---|---|
 | P1: an acknowledged write survives any two server failures | One array is never overwritten, and each of its writes is read at the end, as are all snapshots and checkpoints. Pairs of servers are killed, or return with empty, old or corrupt disks. | P2, P1 |
 | P1: acknowledged means durable, also if all servers lose power and two never return | SIGKILL keeps the page cache, so this needs the run on separate machines below. | P2 |
+| P1 with a witness: any two failures are survived before the backfill too | `--large-index` writes 120,000 extents per group, which are read at the end. A server restarts or starts to drain 0.5 to 2 s before each fault. `staggered` kills a second server 0.05 to 2 s after the first, and both return with old or empty disks. The summary counts links and witnesses from the servers' logs. | P2, availability |
 | P2: a read at an epoch or snapshot is exactly the writes up to it, and is repeatable | Every received byte is compared with a model built from the returned epochs. A snapshot's epoch never changes. | P2 |
 | P3: a latest read, write or snapshot is ordered after earlier acknowledged writes | Epochs are compared with the start and end times of overlapping calls. | P3, I6 |
 | A write is atomic across chunks and groups, and applied at most once | 30% of the extents cross a chunk boundary, and a quarter of the writes have three extents. A write without a result needs one epoch that explains all reads. | I4, P2 |
@@ -35,9 +36,10 @@ Not checked here:
 | promise | why |
 |---|---|
 | checkpoint time, scale, space overhead, bounded memory and index | These are measurements, not properties of a history. `bench/` has them. |
+| calls resume within 3 s of a partition; a linked failover's time does not depend on the index | measurements too; `faults partitions` and `faults resumption` print them |
 | parity is never updated in place; fragments are immutable; frame limits | not observable through the interfaces |
 | a hung disk, a full pool, extension, fault domains, expiry of snapshots and credentials | The recorder has no such fault. The Rust suites test them. |
-| rollback, diff, array deletion, background commits, other element types, C, Fortran, Zarr, xarray, NetCDF | Their own tests cover them, mostly without faults. Rollback, diff and credentials were only tried by hand. |
+| rollback (also that an array without a name accepts no write), diff, array deletion, background commits, other element types, C, Fortran, Zarr, xarray, NetCDF | Their own tests cover them, mostly without faults. Rollback, diff and credentials were only tried by hand. |
 
 ## Design
 
@@ -108,10 +110,74 @@ every server down it fails at once, while the calls of connected clients waited 
 had 17 s. Once per run that was too short for aggregation under load, with no stripe degraded, and the next power loss came
 anyway.
 
+## The check after linked failovers
+
+### Review
+
+A model-labelled review read the changes to the product from `a4dc0e08` to `6fcd3ff`: links and witnesses, partitions in
+clients, rollback, reads, rebuild, relays, staging, pacing and socket reading. Its author wrote none of them. It found nothing
+that loses data or returns wrong bytes, and this:
+
+| finding | cause | change |
+|---|---|---|
+| With one old disk, an intact witness and both other replicas down, a group refused to serve, and advised deleting snapshots whose data the witness had. | The newest snapshot was compared with the old log before the witness had continued it. The existing test had no snapshot. | The comparison follows the continuation. A test tries 1,295 combinations of six states of the four replicas, and failed before the change. Another requires that an old witness is still refused. |
+| The protocol's limits omitted that an intact witness cannot serve when the three other replicas are down or have lost the state. | This takes three failures. | documented |
+
+That change was written by the reviewer, and had no second review. The checks of the audit are unchanged.
+
+The audit did not reach a linked failover before: with a million extents over the default 132 groups, the servers logged none.
+`--large-index` therefore also uses one group per server.
+
+### Local runs
+
+Data was on a memory file system, with the dev profile on 12 shared cores. Each run had all 17 faults once, and none had a
+violation. The last two columns count the leaders that stepped down, and the witnesses that restarted, before a backfill.
+
+| code | servers, seed | `--large-index` | calls | links | leaders | witnesses |
+|---|---|---|---|---|---|---|
+| `18d864e` with the change above | 20, 101 | yes | 144,491 | 206 | 112 | 9 |
+| the same | 6, 102 | yes | 115,253 | 142 | 88 | 9 |
+| the same | 10, 103 | yes | 114,848 | 172 | 93 | 8 |
+| `8c65b88` | 20, 111 | no | 73,827 | 0 | 0 | 0 |
+| `8c65b88`, with `3x` | 7, 112 | yes | 178,834 | 161 | 107 | 8 |
+| `8c65b88` | 18, 113 | yes | 182,812 | 221 | 120 | 5 |
+| `6fcd3ff` | 20, 121 | yes | 140,873 | 226 | 119 | 4 |
+| `6fcd3ff` | 8, 122 | yes | 131,096 | 182 | 108 | 6 |
+| `6fcd3ff` | 20, 123 | no | 95,365 | 0 | 0 | 0 |
+
+No run continued an old log with a witness's records. That needs three failures, so only the directed tests and the simulator
+reach it. Also at `6fcd3ff`:
+
+| check | result |
+|---|---|
+| `epochstore check`, seeds 201 to 206, 60 s each, 6 to 20 servers | 323,515 operations, 132 faults of servers and 197 of single clients, no violation |
+| simulator, seeds 20,000 to 21,499 | no violation |
+| `faults -- --ignored`, all 8 tests at once | passed. Beside the 9 GB checkpoints, two partitions missed the target of 3 s: 6.6 s for one link, and 4.0 s for a minority. Alone they took 2.7 and 2.2 s. |
+
+### On separate machines, with witnesses
+
+The same machines as above ran `6fcd3ff` with 20 groups, `--large-index` and seed 131, for 325 s. The faults were, in order:
+
+1. power loss of two servers;
+2. two servers cut off for 10 s, and then two others in one direction;
+3. a drain, and 3 s later a power loss of all servers, of which two lost their disks and stayed down for 40 s;
+4. a restart after a power loss, and 5 s later a power loss of all servers;
+5. two servers cut off from the other servers, but not from the clients;
+6. power loss of two servers 3 s apart, which returned with old disks, under the packet faults above;
+7. as 4, but two servers lost their disks and stayed down for 32 s.
+
+| calls | bytes compared | checkpoints | client faults | links | backfills | result |
+|---|---|---|---|---|---|---|
+| 82,561 | 7.6 GB | 243 | 72 | 86 | 28 | no violation |
+
+After each of the three total power losses, three witnesses restarted without their backfill. The 10 s after each were declared
+as outages, as above. One `connect` failed in them, while every server was down.
+
 ## Limits of the audit
 
 - The load is light: about 300 calls per second, and writes of at most 1 MiB per extent. It looks for wrong orderings, not
   for faults that need thousands of clients.
+- Links and witnesses have no model check.
 - It has not been run against the deliberate bugs of the `fault-injection` feature, only against altered histories.
 - With `--pool` it cannot read the servers' logs, so it reports early `EpochReclaimed` errors on a pool that is short of
   space. It does not judge P6 there.
