@@ -54,7 +54,7 @@ servers: 1.47, 1.31 against 1.50, 1.34).
 
 On a virtual machine that returns free memory to its host, the first touch of a huge page took about 11 ms. That was 28% of
 the CPU time of 1,000 servers, each of which touched two or three pages to stage 2 MiB. The writer and the callers now share
-a page, and a target touches its first page when it starts and keeps it, for 2 MiB more idle memory.
+a page. In the runs below a target also touched that page when it started, and kept it.
 
 | 1,000 servers, server CPU s/GiB | before | after |
 |---|---|---|
@@ -62,7 +62,9 @@ a page, and a target touches its first page when it starts and keeps it, for 2 M
 | C, a machine that keeps its memory, medians of four | 7.3 | 7.1 |
 
 The first row's "after" also let data threads sleep for up to 50 ms instead of 8. Alone, that saved about 10% of the CPU
-time in series C and slowed the snapshot, so it was not kept.
+time in series C and slowed the snapshot, so it was not kept. Nor was the permanent page: it took an idle server's resident
+memory, the shared binary included, from 17.9 to 21.8 MiB together with other growth, against a target of 20. So the first row
+overstates the gain of what remains, by one first touch per server.
 
 ## Kept: fewer groups
 

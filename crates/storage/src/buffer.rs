@@ -185,9 +185,9 @@ impl BufferPool {
         self.buffers.push_back((Instant::now() + BUFFER_RETENTION, buffer));
     }
 
-    /// Unmaps the expired buffers but the last, and returns when the next one expires.
+    /// Unmaps the expired buffers, and returns when the next one expires.
     pub fn release_expired(&mut self, now: Instant) -> Option<Instant> {
-        while self.buffers.len() > 1 && self.buffers.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
-        self.buffers.front().filter(|_| self.buffers.len() > 1).map(|&(expiry, _)| expiry)
+        while self.buffers.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
+        self.buffers.front().map(|&(expiry, _)| expiry)
     }
 }

@@ -53,15 +53,10 @@ pub struct Staging {
 }
 
 impl Default for Staging {
-    /// Touches one page now, because in a virtual machine that can take longer than many commits.
     fn default() -> Self {
-        let mut pool = BufferPool::default();
-        let mut buffer = pool.take_buffer();
-        std::hint::black_box(&mut buffer[..]).fill(0);
-        pool.return_buffer(buffer);
         Self {
             buffers: VecDeque::new(),
-            pool,
+            pool: BufferPool::default(),
             page_count: 0,
             page_count_max: 1,
             last_page_fragment_count: 0,
