@@ -43,3 +43,24 @@ of files put the disk into its slow tier, but fio overwrote 9 GiB of those files
 Why the earlier run was slower is unknown. Two biases remain: Ceph overwrites allocated blocks while a new pool
 allocates them (fio, after the files were deleted: 3.67 against 2.52 GiB/s), and the virtual CPUs waited for the host's
 for 139 s in total during the 189 s that included Ceph's runs, against at most 29 s in the other periods.
+
+## Commit `6fcd3ff` against the baseline
+
+Three alternating pairs, spread over 25 minutes on one machine, with `6fcd3ff` first in each pair.
+
+| GiB/s, and the limit | pair 1 | pair 2 | pair 3 |
+|---|---|---|---|
+| `healthy`: `6fcd3ff` | 3.10, 4.04 | 1.62, 1.97 | 1.86, 2.09 |
+| `12f6900` | 2.94, 3.87 | 1.57, 2.10 | 1.72, 2.04 |
+| its restart: `6fcd3ff` | 2.54, 4.66 | 2.32, 3.61 | 2.98, 4.37 |
+| `12f6900` | 2.65, 4.65 | 2.04, 3.57 | 2.50, 4.34 |
+| `unaligned`: `6fcd3ff` | 2.45, 3.78 | 1.36, 2.10 | 1.57, 2.06 |
+| `12f6900` | 2.21, 3.62 | 1.32, 2.08 | 1.54, 2.06 |
+
+The write rates differ by less than the disk drifts. What is clear is the CPU time (18% less on servers for `healthy`, 42%
+for `unaligned`), and a restart in 64 KiB pieces that is twice as fast. A machine's first restart is slow, at twice the CPU
+time or more, probably for first touches of memory; pair 1 of `6fcd3ff` was that one.
+
+On a second machine Ceph alternated with `6fcd3ff`, and wrote 0.52, 0.34 and 0.36 GiB/s against 3.27, 2.90 and 2.57. This time each
+of its runs followed the creation of its block files and a replay of ours. I do not know why it reached 0.92 above, so
+both ratios are published.

@@ -86,6 +86,9 @@ All together, five alternating runs took 1.59, 1.81, 1.87, 1.80 and 1.61 s, agai
 last two pairs had `bench/disk_limit.sh` around them: 86% and 85% of what the bytes allow, against 66% and 60%. The disk read only
 3.0 and 3.4 GiB/s then. On a faster one the 36,000 requests weigh more, and the share will be lower.
 
+On an idle machine, three runs of `6fcd3ff` gave only 59%, 66% and 60% (2.29, 1.64 and 2.29 s), so **the target of 70% is still
+missed**. That machine's host was busy during the first and the last.
+
 The scan is in commit order already, so sorting it by location was not needed.
 
 ## Wrong guesses

@@ -60,6 +60,8 @@ A rank that writes alone pays two `fdatasync` rounds per write, whatever the ban
 
 ## Where the standard trace loses its remainder
 
+`memory-traffic.md` has a later finding: copies on other cores slow this disk.
+
 A trace of every `pwritev` and `fdatasync` (idle machine, 2.83 s) gave these MiB per 100 ms:
 
     31 186 273 394 284 357 326 305 315 392 338 327 399 362 293 366 339 328 370 381 304 317 484 331 320 372 410 288 61
