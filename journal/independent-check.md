@@ -173,6 +173,11 @@ The same machines as above ran `6fcd3ff` with 20 groups, `--large-index` and see
 After each of the three total power losses, three witnesses restarted without their backfill. The 10 s after each were declared
 as outages, as above. One `connect` failed in them, while every server was down.
 
+## After the last change
+
+Commit `304ca4a` releases an idle target's last staging page. On it, the local audit with seed 901 (93,584 calls, release build of
+the servers) and `epochstore check` with seeds 901 and 902 (109,196 operations) found no violation.
+
 ## Limits of the audit
 
 - The load is light: about 300 calls per second, and writes of at most 1 MiB per extent. It looks for wrong orderings, not
