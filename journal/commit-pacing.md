@@ -66,6 +66,12 @@ time in series C and slowed the snapshot, so it was not kept. Nor was the perman
 memory, the shared binary included, from 17.9 to 21.8 MiB together with other growth, against a target of 20. So the first row
 overstates the gain of what remains, by one first touch per server.
 
+## Kept: less work in the writer thread
+
+With 64 KiB pieces, searches of the fragment index took 5% of the servers' samples, and each fragment needed two. The first, for
+a stored copy's generation, is now skipped unless some copy has a higher generation than the new one. Zeros now come from a static
+block instead of a new mapping per write. Neither change was timed alone, so no gain is claimed for either.
+
 ## Kept: fewer groups
 
 A pack holds writes for one group, so fewer groups make larger packs, and a log record holds more commits.
