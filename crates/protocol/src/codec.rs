@@ -6,10 +6,10 @@ use serde::de::DeserializeOwned;
 use crate::{Error, Result};
 
 /// Version of frames and messages. Peers compare it in the handshake.
-pub const WIRE_FORMAT_VERSION: u16 = 2;
+pub const WIRE_FORMAT_VERSION: u16 = 3;
 /// Version of a target directory, which its superblock stores. Raise it for anything that the previous release cannot
 /// read, a new enum variant in a stored record included.
-pub const DISK_FORMAT_VERSION: u16 = 2;
+pub const DISK_FORMAT_VERSION: u16 = 3;
 
 /// Serializes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
