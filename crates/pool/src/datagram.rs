@@ -5,13 +5,13 @@
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochstore_protocol::{Result, ServerInstance, WIRE_FORMAT_VERSION, decode, encode};
+use epochstore_transport::resolve_address;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::detector;
 use crate::node::Node;
@@ -20,10 +20,6 @@ use crate::view::{LeaderHint, Update, Versions};
 /// A larger update is left out, so that a datagram fits into one Ethernet frame. The receiver fetches it over TCP.
 const DATAGRAM_BYTES_MAX: usize = 1400;
 const RECEIVE_BUFFER_BYTES: usize = 2048;
-/// How long a resolved host name is used before it is resolved again.
-const RESOLUTION_LIFETIME: Duration = Duration::from_secs(60);
-/// The delay between attempts to resolve a name that has never been resolved.
-const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Datagram {
@@ -48,22 +44,15 @@ pub(crate) enum Body {
     Suspicion(ServerInstance),
 }
 
-struct Resolution {
-    address: Option<SocketAddr>,
-    next_attempt_time: Instant,
-}
-
 pub(crate) struct DatagramSocket {
     socket: UdpSocket,
-    /// By host name and port. Bounded by the count of seeds and map entries.
-    resolutions: Mutex<HashMap<String, Resolution>>,
     /// The count of acknowledgments, by the nonce of each live `Probe`.
     probes: Mutex<HashMap<u64, watch::Sender<u32>>>,
 }
 
 impl DatagramSocket {
     pub fn new(socket: UdpSocket) -> Self {
-        Self { socket, resolutions: Mutex::default(), probes: Mutex::default() }
+        Self { socket, probes: Mutex::default() }
     }
 
     /// A datagram that cannot be sent counts as lost.
@@ -139,31 +128,20 @@ pub(crate) fn send_datagram(node: &Arc<Node>, address: &str, body: Body) {
 pub(crate) fn send_to_all<'a>(node: &Arc<Node>, addresses: impl IntoIterator<Item = &'a str>, body: Body) {
     let bytes = seal_body(node, body);
     for address in addresses {
-        if let Some(resolved) = address.parse().ok().or_else(|| resolve_host(node, address, &bytes)) {
-            node.socket.send_bytes(&bytes, resolved);
+        if resolve_and_send(node, address, &bytes).now_or_never().is_none() {
+            let (node, address, bytes) = (node.clone(), address.to_owned(), bytes.clone());
+            tokio::spawn(async move { resolve_and_send(&node, &address, &bytes).await });
         }
     }
 }
 
-/// Returns the cached address, and refreshes it if it is old. Without one, the background task sends `bytes`.
-fn resolve_host(node: &Arc<Node>, host: &str, bytes: &[u8]) -> Option<SocketAddr> {
-    let now = Instant::now();
-    let mut resolutions = node.socket.resolutions.lock();
-    let resolution = resolutions.entry(host.into()).or_insert(Resolution { address: None, next_attempt_time: now });
-    if resolution.next_attempt_time <= now {
-        resolution.next_attempt_time = now + resolution.address.map_or(RESOLUTION_RETRY_DELAY, |_| RESOLUTION_LIFETIME);
-        let (node, host, unsent) =
-            (node.clone(), host.to_owned(), resolution.address.is_none().then(|| bytes.to_vec()));
-        tokio::spawn(async move {
-            let is_ipv4 = node.options.bind_address.is_ipv4();
-            let mut addresses = tokio::net::lookup_host(host.clone()).await.ok()?;
-            let address = addresses.find(|address| address.is_ipv4() == is_ipv4)?;
-            let resolution = Resolution { address: Some(address), next_attempt_time: now + RESOLUTION_LIFETIME };
-            node.socket.resolutions.lock().insert(host, resolution);
-            unsent.map(|bytes| node.socket.send_bytes(&bytes, address))
-        });
+/// A datagram to a host that cannot be resolved counts as lost.
+async fn resolve_and_send(node: &Node, address: &str, bytes: &[u8]) {
+    let is_ipv4 = node.options.bind_address.is_ipv4();
+    let resolved = resolve_address(address).await.unwrap_or_default();
+    if let Some(destination) = resolved.into_iter().find(|address| address.is_ipv4() == is_ipv4) {
+        node.socket.send_bytes(bytes, destination);
     }
-    resolution.address
 }
 
 pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSocket) -> Result<()> {

@@ -25,6 +25,7 @@ use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
+use crate::resolver::{refresh_address, resolve_address};
 use crate::socket::{configure_stream, convert_io_error};
 
 /// A new attempt notices the end of a partition sooner than the kernel's exponential backoff does.
@@ -110,11 +111,12 @@ impl Connector {
         let (sender, receiver) = oneshot::channel();
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
         let connection = self.get_or_open_connection(address);
+        let has_payload = !payload.is_empty();
         match EncodedFrame::new(FrameKind::Request, request_id, request, payload) {
             Ok(frame) => connection.queue_request(frame, sender),
             Err(error) => drop(sender.send(Err(error))),
         }
-        ReplyFuture { receiver, request_id, connection, is_complete: false, _connector: self.clone() }
+        ReplyFuture { receiver, request_id, connection, has_payload, is_complete: false, _connector: self.clone() }
     }
 
     /// Queues a request that gets no reply. Notifications arrive in order, but are lost if the queue is full or the
@@ -267,7 +269,11 @@ impl ConnectionTask {
     }
 
     async fn open_stream(&self) -> Result<TcpStream> {
-        let connect = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.connection.address)).await;
+        let socket_addresses = resolve_address(&self.connection.address).await.map_err(convert_io_error)?;
+        let connect = timeout(CONNECT_TIMEOUT, TcpStream::connect(&socket_addresses[..])).await;
+        if !matches!(connect, Ok(Ok(_))) {
+            refresh_address(&self.connection.address);
+        }
         let connect = connect.map_err(|_| Error::Io(format!("no TCP connection within {CONNECT_TIMEOUT:?}")))?;
         let mut stream = connect.map_err(convert_io_error)?;
         // A connect to a closed local port in the ephemeral range can reach its own socket.
@@ -315,12 +321,14 @@ impl Drop for ConnectionTask {
     }
 }
 
-/// The reply to a request. Dropping it cancels the request if that is still queued.
+/// The reply to a request. Dropping it cancels the request if that is still queued, and releases the payload even if
+/// the peer has stopped reading.
 #[must_use = "dropping the future cancels the request"]
 pub struct ReplyFuture {
     receiver: oneshot::Receiver<Result<Reply>>,
     request_id: u64,
     connection: Arc<Connection>,
+    has_payload: bool,
     is_complete: bool,
     /// Keeps the connection open.
     _connector: Connector,
@@ -338,8 +346,13 @@ impl Future for ReplyFuture {
 
 impl Drop for ReplyFuture {
     fn drop(&mut self) {
-        if !self.is_complete && self.connection.outbox.cancel_frame(self.request_id) {
+        if self.is_complete {
+            return;
+        }
+        if self.connection.outbox.cancel_frame(self.request_id) {
             self.connection.requests.lock().outstanding.remove(&self.request_id);
+        } else if self.has_payload {
+            self.connection.outbox.release_batch();
         }
     }
 }

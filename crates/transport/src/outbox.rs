@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 
 use crate::frame::EncodedFrame;
 use crate::socket::convert_io_error;
@@ -30,6 +31,7 @@ type Entry<T> = (EncodedFrame, T);
 
 pub(crate) struct Outbox<T> {
     state: Mutex<OutboxState<T>>,
+    release_request: Notify,
 }
 
 struct OutboxState<T> {
@@ -43,7 +45,8 @@ struct OutboxState<T> {
 impl<T> Outbox<T> {
     pub(crate) fn new() -> Self {
         let (control, bulk) = (VecDeque::new(), VecDeque::new());
-        Self { state: Mutex::new(OutboxState { control, bulk, control_bytes: 0, waker: None, is_closed: false }) }
+        let state = OutboxState { control, bulk, control_bytes: 0, waker: None, is_closed: false };
+        Self { state: Mutex::new(state), release_request: Notify::new() }
     }
 
     /// Queues `frame`, or discards it if the outbox is closed.
@@ -84,6 +87,12 @@ impl<T> Outbox<T> {
         remove(&mut state.bulk).is_some()
     }
 
+    /// Makes the task drop the payloads of its current batch without waiting for the peer. It copies the unsent bytes,
+    /// because a frame cannot be cut short without closing the connection, which other requests share.
+    pub(crate) fn release_batch(&self) {
+        self.release_request.notify_one();
+    }
+
     /// Discards the queued and all later frames. Returns the request ids of the queued ones.
     pub(crate) fn close_queue(&self) -> Vec<u64> {
         let state = &mut *self.state.lock();
@@ -103,12 +112,15 @@ impl<T> Outbox<T> {
             let mut slices = Vec::with_capacity(batch.iter().map(|(frame, _)| 1 + frame.payload.len()).sum());
             slices.extend(batch.iter().flat_map(|(frame, _)| frame.iter_parts()).map(IoSlice::new));
             let mut unsent = &mut slices[..];
-            while !unsent.is_empty() {
-                match send_slices(stream, &unsent[..unsent.len().min(SLICE_COUNT_MAX)]) {
-                    Ok(byte_count) => IoSlice::advance_slices(&mut unsent, byte_count),
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => wait_until_writable().await?,
-                    Err(error) => return Err(convert_io_error(error)),
-                }
+            tokio::select! {
+                biased;
+                result = send_all_slices(stream, &mut unsent, &wait_until_writable) => result?,
+                () = self.release_request.notified() => {}
+            }
+            if !unsent.is_empty() {
+                let copy = unsent.iter().map(|slice| &**slice).collect::<Vec<_>>().concat();
+                drop(batch);
+                send_all_slices(stream, &mut &mut [IoSlice::new(&copy)][..], &wait_until_writable).await?;
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -146,6 +158,22 @@ impl<T> Outbox<T> {
         }
         Poll::Ready(Some(batch))
     }
+}
+
+/// Advances `unsent` until it is empty. If the future is dropped, `unsent` holds exactly the remaining bytes.
+async fn send_all_slices<F: Future<Output = Result<()>>>(
+    stream: &TcpStream,
+    unsent: &mut &mut [IoSlice<'_>],
+    wait_until_writable: impl Fn() -> F,
+) -> Result<()> {
+    while !unsent.is_empty() {
+        match send_slices(stream, &unsent[..unsent.len().min(SLICE_COUNT_MAX)]) {
+            Ok(byte_count) => IoSlice::advance_slices(unsent, byte_count),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => wait_until_writable().await?,
+            Err(error) => return Err(convert_io_error(error)),
+        }
+    }
+    Ok(())
 }
 
 /// `writev` would raise SIGPIPE, which terminates C and Fortran programs that link the client.

@@ -186,3 +186,34 @@ async fn deferred_fetches_queue_beyond_the_reply_budget_but_reserve_only_a_windo
     limit_time(futures::future::join_all(sends)).await;
     limit_time(futures::future::try_join_all(replies)).await.unwrap();
 }
+
+#[tokio::test]
+async fn cancelled_requests_release_their_payloads_while_the_server_is_paused() {
+    let server = TestServer::start_new_pool();
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (proxy_address, server_address) = (proxy.local_addr().unwrap().to_string(), server.address.clone());
+    let connector = Connector::new(server.derive_administrator());
+    // The proxy forwards bytes only while this future is polled.
+    let mut forwarding = Box::pin(async {
+        let mut client = proxy.accept().await.unwrap().0;
+        tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(server_address).await.unwrap()).await
+    });
+    let mut store_through_proxy = async || {
+        tokio::select! {
+            result = &mut forwarding => panic!("the connection ended: {result:?}"),
+            reply = limit_time(connector.send_request(&proxy_address, &create_store(), create_payload(b"data"))) => {
+                assert_eq!(reply.unwrap().payload, "data");
+            }
+        }
+    };
+    store_through_proxy().await;
+
+    let buffer: Arc<[u8]> = vec![7; PAYLOAD_BYTES_MAX].into();
+    let payload = Payload::from_iter([Bytes::from_owner(buffer.clone())]);
+    let replies =
+        Vec::from_iter((0..256).map(|_| connector.send_request(&proxy_address, &create_store(), payload.clone())));
+    wait_until(|| connector.get_silence(&proxy_address) > Some(Duration::from_millis(100))).await;
+    drop((replies, payload));
+    wait_until(|| Arc::strong_count(&buffer) == 1).await;
+    store_through_proxy().await;
+}
