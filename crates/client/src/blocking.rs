@@ -3,12 +3,12 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use epochstore_protocol::{Error, Result};
+use epochstore_protocol::Result;
 use epochstore_session::SessionOptions;
 use epochstore_transport::PoolFile;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 
-use crate::Pool;
+use crate::{Pool, start_runtime};
 
 /// A handle together with the runtime that drives its connections. Any number of threads can call it at once, but not
 /// from inside an asynchronous task.
@@ -33,8 +33,7 @@ pub struct Blocking<T> {
 impl Blocking<Pool> {
     /// Starts a runtime with one background thread and connects to a pool.
     pub fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
-        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("epochstore").enable_all().build();
-        let runtime = runtime.map_err(|error| Error::Io(format!("cannot start the client's runtime: {error}")))?;
+        let runtime = start_runtime(1)?;
         let handle = runtime.block_on(Pool::connect_with(pool_file, options))?;
         Ok(Self { handle, runtime: Arc::new(runtime) })
     }

@@ -28,6 +28,7 @@ mod coalescer;
 mod container;
 mod directory;
 mod history;
+mod host;
 mod object;
 mod pool;
 mod snapshot;
@@ -51,6 +52,7 @@ pub use epochstore_protocol::{
 pub use epochstore_session::SessionOptions;
 pub use epochstore_transport::PoolFile;
 pub use history::Difference;
+pub use host::{HostStateGuard, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;
 pub use status::{ContainerSpace, PoolStatus, ServerSummary};

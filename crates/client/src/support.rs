@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, NAME_BYTES_MAX, Result};
+use epochstore_protocol::{Backoff, Error, NAME_BYTES_MAX, Result, draw_random_id};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
@@ -16,12 +16,12 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 pub(crate) struct RetryTimer {
     start_time: Instant,
     timeout: Duration,
-    delay: Duration,
+    backoff: Backoff,
 }
 
 impl RetryTimer {
     pub(crate) fn new(timeout: Duration) -> Self {
-        Self { start_time: Instant::now(), timeout, delay: RETRY_DELAY_MIN }
+        Self { start_time: Instant::now(), timeout, backoff: Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX) }
     }
 
     pub(crate) fn has_time_for(&self, duration: Duration) -> bool {
@@ -30,11 +30,11 @@ impl RetryTimer {
 
     /// Sleeps until the next attempt and returns `true`, or returns `false` if it would start after the timeout.
     pub(crate) async fn wait_for_retry(&mut self) -> bool {
-        if !self.has_time_for(self.delay) {
+        let delay = self.backoff.take_delay(draw_random_id().unwrap_or_default());
+        if !self.has_time_for(delay) {
             return false;
         }
-        tokio::time::sleep(self.delay).await;
-        self.delay = (self.delay * 2).min(RETRY_DELAY_MAX);
+        tokio::time::sleep(delay).await;
         true
     }
 }

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use epochstore_client::Error;
+use epochstore_client::{Error, HostStateGuard};
 
 use crate::handles::check_process;
 
@@ -83,6 +83,7 @@ pub(crate) fn reject_argument(message: impl Into<String>) -> Failure {
 
 /// Runs the body of an exported function, and converts its result or panic to a code and a message.
 pub(crate) fn run_call(body: impl FnOnce() -> Result<()>) -> c_int {
+    let _host_state = HostStateGuard::save_state();
     let result = catch_unwind(AssertUnwindSafe(|| check_process().and_then(|()| body())));
     match result.unwrap_or_else(|payload| Err(describe_panic(&*payload))) {
         Ok(()) => EPOCHSTORE_OK,

@@ -3,6 +3,7 @@
 //! Messages and records use postcard, which has no field tags. A released layout therefore changes only together
 //! with [`WIRE_FORMAT_VERSION`] or [`DISK_FORMAT_VERSION`], and a stored one only by appending enum variants.
 
+mod backoff;
 mod catalog;
 mod claims;
 mod codec;
@@ -20,6 +21,7 @@ mod replica;
 mod status;
 mod system;
 
+pub use backoff::*;
 pub use catalog::*;
 pub use claims::*;
 pub use codec::*;

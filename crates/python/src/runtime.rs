@@ -13,10 +13,10 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{process, ptr};
 
-use epochstore_client::{Error, Result};
+use epochstore_client::{Error, Result, start_runtime};
 use epochstore_dataset::CheckpointInfo;
 use pyo3::prelude::*;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::convert::{InfoTuple, convert_error, export_info};
@@ -74,9 +74,7 @@ fn get_runtime(py: Python<'_>) -> PyResult<&'static Runtime> {
         return Ok(runtime);
     }
     let worker_count = thread::available_parallelism().map_or(1, usize::from).min(WORKER_COUNT_MAX);
-    let runtime =
-        Builder::new_multi_thread().worker_threads(worker_count).thread_name("epochstore").enable_all().build();
-    let runtime = runtime.map_err(|error| convert_error(py, Error::Io(format!("cannot start threads: {error}"))))?;
+    let runtime = start_runtime(worker_count).map_err(|error| convert_error(py, error))?;
     let runtime: &'static ProcessLocal<Runtime> = Box::leak(Box::new(runtime.into()));
     RUNTIME.store(ptr::from_ref(runtime).cast_mut(), Ordering::Release);
     Ok(runtime)

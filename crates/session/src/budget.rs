@@ -98,8 +98,7 @@ impl<'a> QueueHead<'a> {
         let shared = &*self.session.shared;
         let mut permit = pin!(budget.acquire_bytes(byte_count));
         loop {
-            let stall_start = self.enqueue_time.max(shared.watchdog.get_progress_time());
-            if shared.watchdog.get_active_time().saturating_sub(stall_start) > shared.options.timeout {
+            if shared.watchdog.get_stall_duration(self.enqueue_time) > shared.options.timeout {
                 return Err(Error::Unavailable(format!(
                     "the request was still queued after the pool had made no progress for timeout={:?}",
                     shared.options.timeout

@@ -77,7 +77,8 @@ impl Call {
         Poll::Ready(reply)
     }
 
-    /// Fails if the server has been silent for the timeout. While it answers, this request is in a queue that advances.
+    /// Fails if the server has been silent, or no server has served a request, for the timeout. Otherwise this request
+    /// is in a queue that advances.
     pub fn check_timeout(&self, session: &Session) -> Result<(), TimedOut> {
         let timeout = session.shared.options.timeout;
         let wait_duration = session.shared.watchdog.get_active_time().saturating_sub(self.send_time);
@@ -87,9 +88,11 @@ impl Call {
         if wait_duration <= timeout {
             return Ok(());
         }
+        // Answers to map checks end a server's silence, but are no progress.
+        let is_stalled = session.shared.watchdog.get_stall_duration(self.send_time) > timeout;
         let is_held = !self.is_transfer && wait_duration / HELD_REQUEST_TIMEOUT_COUNT > timeout;
         let placement = session.get_placement();
-        if is_held || session.get_silence(&placement, self.instance.server) >= timeout {
+        if is_stalled || is_held || session.get_silence(&placement, self.instance.server) >= timeout {
             let server = describe_server(&placement, self.instance.server);
             return Err(TimedOut(format!("{server} did not answer within timeout={timeout:?}")));
         }
@@ -127,7 +130,7 @@ impl Session {
             let map_version = self.shared.maps.get_version();
             let contact = self.shared.maps.choose_contact(failed_contact.as_deref());
             let reply = match &contact {
-                Some(address) => self.call_contact(address, &request).await,
+                Some(address) => retrier.run_attempt(self.call_contact(address, &request)).await,
                 None => Ok(Err(Error::Unavailable(format!("map_version={map_version} has no reachable server")))),
             };
             let error = match reply {
@@ -161,7 +164,7 @@ impl Session {
         let mut retrier = Retrier::new(self, "a request to a group's leader");
         loop {
             let placement = self.get_placement();
-            match self.call_leader(&placement, &mut request).await? {
+            match retrier.run_attempt(self.call_leader(&placement, &mut request)).await? {
                 Ok(reply) => return Ok(reply),
                 Err(error) => retrier.back_off(placement.get_map().version, error).await?,
             }
@@ -193,7 +196,8 @@ impl Session {
         loop {
             let placement = self.get_placement();
             set_map_version(&mut request, &placement);
-            match Call::start(self, &placement, server, &request, payload.clone())?.wait_for_reply(self).await? {
+            let mut call = Call::start(self, &placement, server, &request, payload.clone())?;
+            match retrier.run_attempt(call.wait_for_reply(self)).await? {
                 Err(error @ Error::StaleMap { .. }) => retrier.back_off(placement.get_map().version, error).await?,
                 reply => return reply,
             }

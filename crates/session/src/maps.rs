@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{Error, MapDelta, MapVersion, PoolId, PoolMap, PoolParameters, Request, Response, Result};
+use epochstore_protocol::{
+    Error, MapDelta, MapVersion, PoolId, PoolMap, PoolParameters, Request, Response, Result, add_jitter,
+};
 use epochstore_transport::{Payload, Reply};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
@@ -204,7 +206,7 @@ impl Session {
             let is_unchanged = self.fetch_map().await.is_err() || maps.get_version() == old_version;
             self.count_poll(is_unchanged);
             let interval = (start_time.elapsed() / 4).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX);
-            let _ = timeout(interval, newer_map_exists).await;
+            let _ = timeout(add_jitter(interval, draw_random_number()), newer_map_exists).await;
         }
     }
 

@@ -1,15 +1,21 @@
 //! Which errors are retried, after what delay, and for how long.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, MapVersion, Result};
+use epochstore_protocol::{Backoff, Error, MapVersion, Result, add_jitter};
 
 use crate::Session;
+use crate::call::TimedOut;
+use crate::ids::draw_random_number;
 use crate::watchdog::Activity;
 
 const DELAY_MIN: Duration = Duration::from_millis(4);
-/// Bounds the time between the end of a failover and the next attempt.
-const DELAY_MAX: Duration = Duration::from_millis(100);
+/// The mean delay stays at most this for as long as a failover takes, so that operations resume soon after one.
+const FAILOVER_DELAY_MAX: Duration = Duration::from_millis(100);
+/// In a longer outage, the mean delay is the time since the first failure or the last new map, divided by this.
+const OUTAGE_DELAY_DIVISOR: u32 = 16;
+const OUTAGE_DELAY_MAX: Duration = Duration::from_secs(2);
 /// Aggregation may be freeing space, so `NoSpace` is retried for this long.
 const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each retry after `NoSpace` sends the data again, so it waits longer than others.
@@ -20,7 +26,9 @@ const NO_SPACE_DELAY: Duration = Duration::from_millis(400);
 pub struct RetrySchedule {
     operation: &'static str,
     timeout: Duration,
-    next_delay: Duration,
+    backoff: Backoff,
+    /// The first failure since `backoff` was reset.
+    backoff_start_time: Option<Duration>,
     /// The first failure since the last progress.
     first_failure_time: Option<Duration>,
 }
@@ -28,25 +36,35 @@ pub struct RetrySchedule {
 impl RetrySchedule {
     /// `operation` names the work in the timeout error.
     pub fn new(operation: &'static str, timeout: Duration) -> Self {
-        Self { operation, timeout, next_delay: DELAY_MIN, first_failure_time: None }
+        let backoff = Backoff::new(DELAY_MIN, FAILOVER_DELAY_MAX);
+        Self { operation, timeout, backoff, backoff_start_time: None, first_failure_time: None }
     }
 
-    /// Returns the delay before the next attempt, or the error for the application.
-    pub fn handle_failure(&mut self, now: Duration, error: &Error) -> Result<Duration> {
+    /// Returns the delay before the next attempt, or the error for the application. `random_number` sets the jitter.
+    pub fn handle_failure(&mut self, now: Duration, error: &Error, random_number: u64) -> Result<Duration> {
         let failure_duration = now.saturating_sub(*self.first_failure_time.get_or_insert(now));
-        match error {
-            Error::NoSpace(_) if failure_duration <= NO_SPACE_TIMEOUT.min(self.timeout) => Ok(NO_SPACE_DELAY),
-            _ if !is_transient(error) => Err(error.clone()),
-            _ if failure_duration > self.timeout => Err(Error::Unavailable(format!(
-                "{} made no progress within timeout={:?}; last error: {error}",
-                self.operation, self.timeout
-            ))),
-            _ => {
-                let delay = self.next_delay;
-                self.next_delay = (delay * 2).min(DELAY_MAX);
-                Ok(delay)
-            }
+        if matches!(error, Error::NoSpace(_)) && failure_duration <= NO_SPACE_TIMEOUT.min(self.timeout) {
+            return Ok(add_jitter(NO_SPACE_DELAY, random_number));
         }
+        if !is_transient(error) {
+            return Err(error.clone());
+        }
+        let Some(remaining_duration) = self.timeout.checked_sub(failure_duration) else {
+            return Err(self.describe_timeout(error).into());
+        };
+        let outage_delay = now.saturating_sub(*self.backoff_start_time.get_or_insert(now)) / OUTAGE_DELAY_DIVISOR;
+        self.backoff.set_mean_delay_max(outage_delay.clamp(FAILOVER_DELAY_MAX, OUTAGE_DELAY_MAX));
+        Ok(self.backoff.take_delay(random_number).min(remaining_duration.saturating_add(FAILOVER_DELAY_MAX)))
+    }
+
+    /// Returns to the shortest delay, and keeps the deadline.
+    fn reset_backoff(&mut self) {
+        *self = Self { first_failure_time: self.first_failure_time, ..Self::new(self.operation, self.timeout) };
+    }
+
+    fn describe_timeout(&self, last_error: &Error) -> TimedOut {
+        let Self { operation, timeout, .. } = self;
+        TimedOut(format!("{operation} made no progress within timeout={timeout:?}; last error: {last_error}"))
     }
 }
 
@@ -73,6 +91,9 @@ pub(crate) fn is_ambiguous(error: &Error) -> bool {
 pub(crate) struct Retrier<'a> {
     session: &'a Session,
     schedule: RetrySchedule,
+    /// The start of the operation, or its last progress.
+    start_time: Duration,
+    last_error: Option<Error>,
     _activity: Activity<'a>,
 }
 
@@ -80,12 +101,35 @@ impl<'a> Retrier<'a> {
     /// `operation` names the work in the timeout error.
     pub fn new(session: &'a Session, operation: &'static str) -> Self {
         let schedule = RetrySchedule::new(operation, session.shared.options.timeout);
-        Self { session, schedule, _activity: session.begin_activity() }
+        let start_time = session.shared.watchdog.get_active_time();
+        Self { session, schedule, start_time, last_error: None, _activity: session.begin_activity() }
     }
 
     /// Restarts the timeout and the backoff.
     pub fn record_progress(&mut self) {
         self.schedule = RetrySchedule::new(self.schedule.operation, self.schedule.timeout);
+        self.start_time = self.session.shared.watchdog.get_active_time();
+    }
+
+    /// Runs one attempt. A repeated attempt gets only the rest of the operation's timeout, unless the pool progresses.
+    pub async fn run_attempt<T>(&self, attempt: impl Future<Output = Result<T, TimedOut>>) -> Result<T, TimedOut> {
+        let mut attempt = pin!(attempt);
+        let Some(last_error) = &self.last_error else { return attempt.await };
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut attempt => return result,
+                () = self.session.shared.events.notified() => self.check_stall(last_error)?,
+            }
+        }
+    }
+
+    /// Unlike the schedule, this includes the time for which the first attempt waited.
+    fn check_stall(&self, last_error: &Error) -> Result<(), TimedOut> {
+        match self.session.shared.watchdog.get_stall_duration(self.start_time) > self.schedule.timeout {
+            true => Err(self.schedule.describe_timeout(last_error)),
+            false => Ok(()),
+        }
     }
 
     /// Does not count `duration`, which was spent on other work, towards the timeout.
@@ -101,7 +145,10 @@ impl<'a> Retrier<'a> {
         let required_version = if let Error::StaleMap { current } = error { current } else { MapVersion(0) };
         loop {
             let now = shared.watchdog.get_active_time();
-            let delay = self.schedule.handle_failure(now, &error)?;
+            let delay = self.schedule.handle_failure(now, &error, draw_random_number())?;
+            if is_transient(&error) {
+                self.check_stall(&error)?;
+            }
             shared.watchdog.map_check.record_wait(now.saturating_sub(self.schedule.first_failure_time.unwrap_or(now)));
             let new_map = async {
                 loop {
@@ -114,8 +161,11 @@ impl<'a> Retrier<'a> {
                 }
             };
             // Any `timeout` polls its future first, so a map that has already arrived costs no delay.
-            let _ = tokio::time::timeout(delay, new_map).await;
+            if tokio::time::timeout(delay, new_map).await.is_ok() {
+                self.schedule.reset_backoff();
+            }
             if shared.maps.get_version() >= required_version {
+                self.last_error = Some(error);
                 return Ok(());
             }
             self.session.request_map(required_version);
@@ -128,17 +178,34 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(30);
+    const NO_JITTER: u64 = 1 << 15;
+
+    #[test]
+    fn retries_become_rare_in_an_outage_and_frequent_after_a_new_map() {
+        let (mut schedule, error) = (RetrySchedule::new("a write", TIMEOUT), Error::Aborted);
+        let (mut now, mut attempt_times) = (Duration::ZERO, Vec::new());
+        while let Ok(delay) = schedule.handle_failure(now, &error, NO_JITTER) {
+            assert!(delay <= FAILOVER_DELAY_MAX.max(now / 10), "delay={delay:?} at {now:?}");
+            now += delay;
+            attempt_times.push(now.as_secs());
+        }
+        assert!(now <= TIMEOUT + FAILOVER_DELAY_MAX);
+        assert!(attempt_times.iter().filter(|&&seconds| seconds >= 20).count() <= 8, "{attempt_times:?}");
+        schedule.reset_backoff();
+        assert_eq!(schedule.handle_failure(TIMEOUT, &error, NO_JITTER), Ok(DELAY_MIN));
+        assert!(schedule.handle_failure(now, &error, NO_JITTER).is_err());
+    }
 
     #[test]
     fn the_timeout_starts_at_the_first_failure_and_hides_internal_errors() {
         let mut schedule = RetrySchedule::new("a read", TIMEOUT);
         let error = Error::StaleMap { current: MapVersion(9) };
         let start = Duration::from_secs(600);
-        let delays: Vec<_> = (0..8).map(|_| schedule.handle_failure(start, &error).unwrap()).collect();
+        let delays: Vec<_> = (0..8).map(|_| schedule.handle_failure(start, &error, NO_JITTER).unwrap()).collect();
         assert!(delays.is_sorted());
-        assert_eq!((delays[0], delays[7]), (DELAY_MIN, DELAY_MAX));
-        assert!(schedule.handle_failure(start + TIMEOUT, &error).is_ok());
-        let result = schedule.handle_failure(start + TIMEOUT * 2, &error);
+        assert_eq!((delays[0], delays[7]), (DELAY_MIN, FAILOVER_DELAY_MAX));
+        assert!(schedule.handle_failure(start + TIMEOUT, &error, NO_JITTER).is_ok());
+        let result = schedule.handle_failure(start + TIMEOUT * 2, &error, NO_JITTER);
         assert!(matches!(&result, Err(Error::Unavailable(message)) if message.contains("map_version=9")), "{result:?}");
     }
 
@@ -146,13 +213,16 @@ mod tests {
     fn no_space_is_retried_briefly_and_keeps_its_kind() {
         let mut schedule = RetrySchedule::new("a write", TIMEOUT);
         let error = Error::NoSpace("server 3".into());
-        assert_eq!(schedule.handle_failure(Duration::ZERO, &error), Ok(NO_SPACE_DELAY));
-        assert_eq!(schedule.handle_failure(NO_SPACE_TIMEOUT * 2, &error), Err(error));
+        assert_eq!(schedule.handle_failure(Duration::ZERO, &error, NO_JITTER), Ok(NO_SPACE_DELAY));
+        assert_eq!(schedule.handle_failure(NO_SPACE_TIMEOUT * 2, &error, NO_JITTER), Err(error));
     }
 
     #[test]
     fn application_errors_are_not_retried() {
         let error = Error::PermissionDenied("read-only".into());
-        assert_eq!(RetrySchedule::new("a write", TIMEOUT).handle_failure(Duration::ZERO, &error), Err(error));
+        assert_eq!(
+            RetrySchedule::new("a write", TIMEOUT).handle_failure(Duration::ZERO, &error, NO_JITTER),
+            Err(error)
+        );
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{Epoch, Generation, PoolMap, Result, get_unix_time};
-use epochstore_transport::{Connector, Credential, PoolFile};
+use epochstore_transport::{Connector, Credential, PoolFile, raise_open_file_limit, refresh_address};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -49,8 +49,10 @@ pub(crate) struct Shared {
 }
 
 impl Session {
-    /// Fetches the pool map from one of the seeds in `pool_file`. Other servers are dialled on first use.
+    /// Fetches the pool map from one of the seeds in `pool_file`. Other servers are dialled on first use, and each
+    /// needs a file descriptor, so this raises the process's soft limit of open files.
     pub async fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
+        raise_open_file_limit();
         let session = Self::new(pool_file.credential, pool_file.servers, options);
         session.fetch_first_map().await?;
         let Shared { options, budgets, .. } = &*session.shared;
@@ -73,10 +75,21 @@ impl Session {
         let session = Self::new(credential, Vec::new(), options);
         session.shared.clock.observe_time(get_unix_time());
         if let Some(map) = maps.borrow_and_update().clone() {
-            session.install_map(map);
+            session.install_server_map(map);
         }
         session.shared.runtime.spawn(follow_maps(Arc::downgrade(&session.shared), maps));
         session
+    }
+
+    /// Resolves the names of new servers in advance, so that no failure probe or failover waits for a name server.
+    fn install_server_map(&self, map: Arc<PoolMap>) {
+        let placement = self.get_placement();
+        for (server, entry) in map.iter_servers() {
+            if placement.get_map().get_server(server).is_none_or(|old| old.incarnation != entry.incarnation) {
+                refresh_address(&entry.address);
+            }
+        }
+        self.install_map(map);
     }
 
     fn new(credential: Credential, seeds: Vec<String>, options: SessionOptions) -> Self {
@@ -145,7 +158,7 @@ async fn follow_maps(shared: Weak<Shared>, mut maps: watch::Receiver<Option<Arc<
     while maps.changed().await.is_ok() {
         let Some(shared) = shared.upgrade() else { return };
         if let Some(map) = maps.borrow_and_update().clone() {
-            Session { shared }.install_map(map);
+            Session { shared }.install_server_map(map);
         }
     }
 }

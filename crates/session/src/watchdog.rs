@@ -47,8 +47,10 @@ impl Watchdog {
         Duration::from_millis(self.active_milliseconds.load(Ordering::Relaxed))
     }
 
-    pub fn get_progress_time(&self) -> Duration {
-        Duration::from_millis(self.progress_milliseconds.load(Ordering::Relaxed))
+    /// Returns for how long no holder or leader has served a request, counted from `start_time` at the earliest.
+    pub fn get_stall_duration(&self, start_time: Duration) -> Duration {
+        let progress_time = Duration::from_millis(self.progress_milliseconds.load(Ordering::Relaxed));
+        self.get_active_time().saturating_sub(start_time.max(progress_time))
     }
 
     pub fn record_progress(&self) {

@@ -117,7 +117,8 @@ impl Session {
     /// Waits before the next attempt, or returns the final error. A client does not always get a newer map, so
     /// deposed leaders receive requests too.
     pub async fn back_off(&self, schedule: &mut RetrySchedule, error: &Error) -> Result<()> {
-        self.sleep_for(schedule.handle_failure(self.world.get_time(), error)?).await;
+        let random_number = self.world.draw_number(0..=u64::MAX);
+        self.sleep_for(schedule.handle_failure(self.world.get_time(), error, random_number)?).await;
         if self.world.draw_bool(0.7) {
             self.refresh_map();
         }

@@ -7,7 +7,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::Result;
+use epochstore_protocol::{Backoff, Result, draw_random_id};
+use epochstore_transport::resolve_address;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -128,15 +129,15 @@ pub(crate) async fn examine_server(
 }
 
 async fn wait_for_refusal(address: &str) {
-    let mut delay = CONNECT_DELAY_MIN;
+    let mut backoff = Backoff::new(CONNECT_DELAY_MIN, CONNECT_DELAY_MAX);
     loop {
-        if let Ok(Err(error)) = timeout(CONNECT_DELAY_MAX, TcpStream::connect(address)).await
+        let connect = async { TcpStream::connect(&resolve_address(address).await?[..]).await };
+        if let Ok(Err(error)) = timeout(CONNECT_DELAY_MAX, connect).await
             && error.kind() == ErrorKind::ConnectionRefused
         {
             return;
         }
-        sleep(delay).await;
-        delay = CONNECT_DELAY_MAX.min(delay * 2);
+        sleep(backoff.take_delay(draw_random_id().unwrap_or_default())).await;
     }
 }
 

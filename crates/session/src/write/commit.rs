@@ -134,7 +134,7 @@ impl Session {
             let map_version = placement.get_map().version;
             let request =
                 last_request.insert(Request::Group { map_version, group, request: GroupRequest::Commit(commit) });
-            let error = match self.call_leader(&placement, request).await {
+            let error = match retrier.run_attempt(self.call_leader(&placement, request)).await {
                 Ok(Ok(GroupReply::Epoch(epoch))) => return Ok(epoch),
                 Ok(Ok(reply)) => {
                     return Err(Error::OutcomeUnknown(make_unexpected_reply_error("a commit", &reply).to_string()));

@@ -202,7 +202,8 @@ impl Session {
                         fragments = encode_stripe(receipts.id, receipts.shape, &stripe.payload);
                     }
                     calls.send_missing_fragments(&placement, stripe.scope, receipts, &fragments)?;
-                    calls.wait_for_replies(map_version, receipts, &mut permits).await.map_err(Error::from)?;
+                    let replies = calls.wait_for_replies(map_version, receipts, &mut permits);
+                    retrier.run_attempt(replies).await.map_err(Error::from)?;
                     calls.failure.take()
                 }
                 None => {

@@ -41,7 +41,7 @@ impl StoreRate {
     pub(super) fn compute_charge(&self, shape: StripeShape, capacity: usize, options: &SessionOptions) -> u32 {
         let recent_bytes = decay_bytes(*self.recent.lock(), Instant::now());
         let window_bytes = recent_bytes.min(options.in_flight_bytes_max as f64);
-        let scale = (capacity as f64 / window_bytes).min(1.0);
+        let scale = capacity as f64 / window_bytes.max(capacity as f64);
         (f64::from(compute_cost(shape).max(options.pack_bytes_max)) * scale).ceil() as u32
     }
 }

@@ -1,0 +1,89 @@
+//! Keeps the library from disturbing the program that links it.
+
+use std::ffi::c_int;
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
+
+use epochstore_protocol::{Error, Result};
+use tokio::runtime::{Builder, Runtime};
+
+/// Has room for the `fenv_t` of every Linux architecture.
+type FloatEnvironment = [u64; 8];
+
+/// `FE_DFL_ENV` of glibc and musl: no traps, no flags, and rounding to nearest.
+const DEFAULT_FLOAT_ENVIRONMENT: *const FloatEnvironment = std::ptr::without_provenance(usize::MAX);
+/// A fault raises these in the thread that caused it. Blocking them would bypass the host's crash handlers.
+const FAULT_SIGNALS: [c_int; 6] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS];
+
+#[link(name = "m")]
+unsafe extern "C" {
+    fn fegetenv(environment: *mut FloatEnvironment) -> c_int;
+    fn fesetenv(environment: *const FloatEnvironment) -> c_int;
+}
+
+/// Gives this thread the default floating-point environment, which Rust code requires. Dropping it restores the host
+/// program's traps, exception flags, rounding mode and `errno`.
+pub struct HostStateGuard {
+    float_environment: FloatEnvironment,
+    errno: c_int,
+    _not_send: PhantomData<*const ()>,
+}
+
+impl HostStateGuard {
+    /// Saves the state of this thread.
+    pub fn save_state() -> Self {
+        let mut float_environment = FloatEnvironment::default();
+        // SAFETY: the buffer holds an `fenv_t`, and the address of `errno` is valid in this thread.
+        let errno = unsafe {
+            fegetenv(&raw mut float_environment);
+            fesetenv(DEFAULT_FLOAT_ENVIRONMENT);
+            *libc::__errno_location()
+        };
+        Self { float_environment, errno, _not_send: PhantomData }
+    }
+}
+
+impl Drop for HostStateGuard {
+    fn drop(&mut self) {
+        // SAFETY: `fegetenv` filled the buffer, and the address of `errno` is valid in this thread.
+        unsafe {
+            fesetenv(&raw const self.float_environment);
+            *libc::__errno_location() = self.errno;
+        }
+    }
+}
+
+/// Blocks the asynchronous signals in this thread, and holds the mask to restore.
+struct SignalMaskGuard(libc::sigset_t);
+
+impl SignalMaskGuard {
+    fn block_signals() -> Self {
+        let (mut blocked, mut previous) = (MaybeUninit::zeroed(), MaybeUninit::zeroed());
+        // SAFETY: both pointers refer to signal sets, for which zeros are a valid value.
+        unsafe {
+            libc::sigfillset(blocked.as_mut_ptr());
+            for signal in FAULT_SIGNALS {
+                libc::sigdelset(blocked.as_mut_ptr(), signal);
+            }
+            libc::pthread_sigmask(libc::SIG_BLOCK, blocked.as_ptr(), previous.as_mut_ptr());
+            Self(previous.assume_init())
+        }
+    }
+}
+
+impl Drop for SignalMaskGuard {
+    fn drop(&mut self) {
+        // SAFETY: the pointer refers to a signal set.
+        unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &raw const self.0, std::ptr::null_mut()) };
+    }
+}
+
+/// Starts a runtime whose threads receive none of the host program's signals and have none of its floating-point traps.
+pub fn start_runtime(worker_count: usize) -> Result<Runtime> {
+    // A thread inherits both from the thread that starts it.
+    let _guards = (HostStateGuard::save_state(), SignalMaskGuard::block_signals());
+    let runtime =
+        Builder::new_multi_thread().worker_threads(worker_count).thread_name("epochstore").enable_all().build();
+    runtime.map_err(|error| Error::Io(format!("cannot start the client's threads: {error}")))
+}
