@@ -8,7 +8,8 @@ use epochstore_index::{GroupIndex, Swap};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, CopyId, Epoch, Generation, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
-    PoolRequest, ReplicaKey, ReplicaWrite, Result, ServerId, ServerInstance, Shortage, StripeLocation, StripeScope,
+    PoolRequest, ReplicaKey, ReplicaWrite, Resource, Result, ServerId, ServerInstance, Shortage, StripeLocation,
+    StripeScope, UsageLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +117,8 @@ pub enum Event {
     RewriteReplica(ReplicaKey),
     /// How short space or memory is, which decides whose horizons advance without regard to history windows.
     Pressure(Shortage),
+    /// The new level of a resource. Every group with a replica on this host admits commits accordingly.
+    Usage(Resource, UsageLevel),
 }
 
 /// An output of a host.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, ReplicaKey, ReplicaWrite,
-    Result, ServerId, ServerInstance, Shortage, encode,
+    Result, ServerId, ServerInstance, Shortage, UsageLevels, encode,
 };
 
 use crate::entry::LogPosition;
@@ -42,6 +42,7 @@ pub(crate) struct Context {
     pub now: Now,
     pub catalog: Arc<Catalog>,
     pub shortage: Shortage,
+    pub usage_levels: UsageLevels,
     pub pool: PoolClient,
     pub actions: VecDeque<Action>,
     /// See [`GroupHost::take_rare_events`](crate::GroupHost::take_rare_events).
@@ -64,6 +65,7 @@ impl Context {
             now: Now::default(),
             catalog: Arc::default(),
             shortage: Shortage::None,
+            usage_levels: UsageLevels::default(),
             pool: PoolClient::default(),
             actions: VecDeque::new(),
             rare_events: BTreeMap::new(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_placement::Placement;
-use epochstore_protocol::{Error, GroupId, RecoveredReplica, Result, ServerInstance};
+use epochstore_protocol::{Error, GroupId, RecoveredReplica, Resource, Result, ServerInstance, UsageLevel};
 
 use crate::context::Context;
 use crate::fault::InjectedFault;
@@ -90,6 +90,7 @@ impl GroupHost {
                 self.update_group(key.group, |group, context| group.rewrite_replica(key, context));
             }
             Event::Pressure(shortage) => self.context.shortage = shortage,
+            Event::Usage(resource, level) => self.set_usage_level(resource, level),
         }
     }
 
@@ -201,6 +202,15 @@ impl GroupHost {
             self.update_group(write.key.group, |group, context| {
                 group.handle_durable(write.key.configuration, write.position, context);
             });
+        }
+    }
+
+    fn set_usage_level(&mut self, resource: Resource, level: UsageLevel) {
+        if self.context.usage_levels.set_level(resource, level) {
+            tracing::info!(%resource, ?level, "the usage level of a resource changed");
+            for group in self.groups.keys().copied().collect::<Vec<_>>() {
+                self.update_group(group, |group, _| group.announce_usage_levels());
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use epochstore_protocol::{
     CommitId, CommitPart, ConfigurationId, ContainerId, Epoch, GroupConfiguration, GroupId, MapVersion, Result,
+    UsageLevels,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +91,8 @@ pub(crate) struct BackupProgress {
     pub received: LogPosition,
     /// Its log is durable up to here.
     pub durable: LogPosition,
+    /// The state of its host's resources.
+    pub usage_levels: UsageLevels,
 }
 
 /// A two-phase commit message with its origin.

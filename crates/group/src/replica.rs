@@ -232,7 +232,12 @@ impl Replica {
 
     pub fn send_acknowledgment(&self, context: &mut Context) {
         if let (Some(leader), Some(durable)) = (self.get_leader(), self.durable_position) {
-            let progress = BackupProgress { round: self.probe_round, received: self.state.position, durable };
+            let progress = BackupProgress {
+                round: self.probe_round,
+                received: self.state.position,
+                durable,
+                usage_levels: context.usage_levels,
+            };
             let message = PeerMessage::Acknowledge { configuration: self.configuration.id, progress };
             context.send_message(leader.server, self.state.group, &message);
         }

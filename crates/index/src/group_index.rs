@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_protocol::{
     CommitId, ContainerId, ContainerUsage, Epoch, FragmentId, Mutation, Query, QueryResult, Result, Retention,
-    ServerId, StripeId, StripeLocation,
+    ServerId, StripeId, StripeLocation, ValueKey,
 };
 
 use crate::container::Container;
 use crate::intent::{Intent, QueryScope};
+use crate::piece::LAST_EPOCH;
 use crate::{IndexUpdate, Relocation, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
 
 /// The version index of one group: a deterministic function of the calls that take `&mut self`.
@@ -117,6 +118,11 @@ impl GroupIndex {
     /// Answers `query`, which may come from an untrusted peer, at `epoch`. An unknown container is empty.
     pub fn run_query(&self, container: ContainerId, query: &Query, epoch: Epoch) -> Result<QueryResult> {
         self.read_container(container, |container| container.run_query(query, epoch))
+    }
+
+    /// Returns whether `key` has a value in the latest state.
+    pub fn has_value(&self, container: ContainerId, key: &ValueKey) -> bool {
+        self.read_container(container, |container| container.values.find_visible(key, LAST_EPOCH).is_some())
     }
 
     /// Returns the containers that have state here, in ascending order.

@@ -18,6 +18,7 @@ mod pool_map;
 mod pool_request;
 mod query;
 mod replica;
+mod resource;
 mod status;
 mod system;
 
@@ -36,5 +37,6 @@ pub use pool_map::*;
 pub use pool_request::*;
 pub use query::*;
 pub use replica::*;
+pub use resource::*;
 pub use status::*;
 pub use system::*;

@@ -167,6 +167,11 @@ impl Group {
         }
     }
 
+    /// Makes a backup send its host's usage levels to its leader.
+    pub fn announce_usage_levels(&mut self) {
+        self.is_acknowledgment_due |= matches!(self.role, Role::Passive);
+    }
+
     pub fn handle_timeout(&mut self, context: &mut Context) {
         match &mut self.role {
             Role::Passive => {}

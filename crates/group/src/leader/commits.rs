@@ -37,11 +37,11 @@ impl Leader {
 
     /// Validates `part` for the current end of the log.
     pub(super) fn build_logged_part(
-        &self,
+        &mut self,
         mut header: CommitHeader,
         container: ContainerId,
         part: CommitPart,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<LoggedPart> {
         self.check_container(container, context)?;
         let are_receipts_valid = are_receipts_valid(&self.members, iter_receipts(&part), &context.options);
@@ -57,6 +57,7 @@ impl Leader {
             return Err(Error::InvalidArgument(message));
         }
         header.minimum_epoch = header.minimum_epoch.max(context.get_clock());
+        self.admit_update(header.id, &update, context)?;
         Ok(LoggedPart { header, update, are_receipts_valid })
     }
 

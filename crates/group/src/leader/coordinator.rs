@@ -176,7 +176,12 @@ impl Leader {
                 own_part.are_receipts_valid = are_receipts_valid(&self.members, &own_receipts, &context.options);
                 Entry::Commit { part: own_part, participants: participants.clone() }
             }
-            Err(error @ (Error::StaleMap { .. } | Error::Expired { .. } | Error::GroupNotReady { .. })) => {
+            Err(
+                error @ (Error::StaleMap { .. }
+                | Error::Expired { .. }
+                | Error::GroupNotReady { .. }
+                | Error::NoSpace(_)),
+            ) => {
                 return context.send_reply(token, Err(error));
             }
             Err(error) => Entry::Abort { id, error },

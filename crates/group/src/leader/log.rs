@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ConfigurationId, Error, GroupId, LOG_ENTRY_BYTES_MAX, Result, ServerId, ServerInstance, encode_into,
+    ConfigurationId, Error, GroupId, LOG_ENTRY_BYTES_MAX, Result, ServerId, ServerInstance, UsageLevels, encode_into,
 };
 
 use super::Waiter;
@@ -51,6 +51,7 @@ pub(super) struct ReplicatedLog {
     /// The last probe round that was sent.
     round: u64,
     last_timeout: Duration,
+    next_usage_probe_time: Duration,
     confirmations: VecDeque<Confirmation>,
 }
 
@@ -78,7 +79,7 @@ struct Confirmation {
 impl ReplicatedLog {
     pub fn new(replica: &Replica) -> Self {
         let position = replica.state.position;
-        let progress = BackupProgress { round: 0, received: position, durable: position };
+        let progress = BackupProgress { received: position, durable: position, ..BackupProgress::default() };
         let backups = replica.configuration.replicas.iter().skip(1);
         Self {
             group: replica.state.group,
@@ -92,6 +93,7 @@ impl ReplicatedLog {
             pending_bytes: 0,
             round: 0,
             last_timeout: Duration::ZERO,
+            next_usage_probe_time: Duration::ZERO,
             confirmations: VecDeque::new(),
         }
     }
@@ -185,6 +187,7 @@ impl ReplicatedLog {
         progress.round = progress.round.max(reported.round);
         progress.received = progress.received.max(reported.received);
         progress.durable = progress.durable.max(reported.durable);
+        progress.usage_levels = reported.usage_levels;
         let Some((_, sent_position)) = backup.loss_check.take_if(|(round, _)| *round <= progress.round) else { return };
         let is_lost = |batch: &&Batch| batch.position > progress.received && batch.position <= sent_position;
         let mut sent_bytes = 0;
@@ -194,6 +197,21 @@ impl ReplicatedLog {
             sent_bytes += batch.message.len();
             if sent_bytes > RETRANSMISSION_BYTES_MAX {
                 break;
+            }
+        }
+    }
+
+    /// Returns the levels that each backup reported last.
+    pub fn iter_usage_levels(&self) -> impl Iterator<Item = (ServerId, UsageLevels)> {
+        self.backups.iter().map(|backup| (backup.instance.server, backup.progress.usage_levels))
+    }
+
+    /// Probes the backups with an exhausted resource, because the report of a recovery can be lost or reordered.
+    pub fn refresh_usage_levels(&mut self, context: &mut Context) {
+        if context.now.monotonic >= self.next_usage_probe_time {
+            self.next_usage_probe_time = context.now.monotonic + PROBE_INTERVAL;
+            for (server, _) in self.iter_usage_levels().filter(|(_, levels)| levels.find_exhausted().is_some()) {
+                self.send_probe(server, context);
             }
         }
     }

@@ -4,6 +4,7 @@
 //! committed and applied. All that a leader says therefore follows from committed state. What it keeps beyond that
 //! state is only progress and timers, which a successor rebuilds or clients repeat.
 
+mod admission;
 mod backfill;
 mod commits;
 mod coordinator;
@@ -20,6 +21,7 @@ use epochstore_protocol::{
     StripeScope,
 };
 
+use self::admission::Allowances;
 use self::backfill::Backfill;
 use self::coordinator::Coordinator;
 use self::expiry::ExpirySchedule;
@@ -56,6 +58,7 @@ pub(crate) struct Leader {
     members: Vec<ServerInstance>,
     /// Count of `Members` entries that are not applied yet. They can end with the members that are applied now.
     pending_member_change_count: usize,
+    allowances: Allowances,
     coordinator: Coordinator,
     participant: Participant,
     transaction_deadline: Option<Duration>,
@@ -128,6 +131,7 @@ impl Leader {
             members: replica.state.members.clone(),
             replica,
             pending_member_change_count: 0,
+            allowances: Allowances::default(),
             coordinator: Coordinator::default(),
             participant: Participant::default(),
             transaction_deadline: None,

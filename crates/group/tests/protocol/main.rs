@@ -1,5 +1,6 @@
 //! Tests of several hosts in one process, on a virtual clock, with the real pool service state machine.
 
+mod admission;
 mod commits;
 mod cross_group;
 mod failover;

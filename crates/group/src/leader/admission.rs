@@ -1,0 +1,108 @@
+//! Refuses the commits that would grow the group's state while one of its replicas has exhausted a resource.
+//!
+//! The decision precedes the log, and a backup stores whatever its leader sends, so replicas stay equal. A refusal is
+//! not recorded: a retry of the same commit succeeds once the resource is available.
+
+use std::collections::BTreeMap;
+
+use epochstore_index::{GroupIndex, IndexUpdate};
+use epochstore_protocol::{CommitId, ContainerId, Error, Mutation, Result, UsageLevel, ValueData};
+
+use super::Leader;
+use crate::context::Context;
+
+/// Upper bound of the key and value bytes of a commit that counts as a small record.
+const RECORD_BYTES_MAX: usize = 512;
+/// What a value counts towards [`RECORD_BYTES_MAX`] besides its key and its bytes.
+const VALUE_OVERHEAD_BYTES: usize = 64;
+/// The count of small commits of each [`Growth`] that a container can make beyond the level that refuses them.
+const ALLOWANCE_COMMIT_COUNT: u32 = 32;
+
+/// How a commit can grow the state, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Growth {
+    /// Adds only tombstones, which aggregation drops.
+    Removal,
+    /// Can free data, but also splits or copies extents.
+    Restructuring,
+    /// Replaces small values, such as the status of an attempt.
+    RecordUpdate,
+    /// Adds small values.
+    NewRecord,
+    Data,
+}
+
+/// The allowances that were used since a resource was exhausted. Bounded by the catalog's container count.
+#[derive(Default)]
+pub(super) struct Allowances(BTreeMap<(ContainerId, Growth), u32>);
+
+impl Allowances {
+    fn try_consume(&mut self, container: ContainerId, growth: Growth) -> bool {
+        let commit_count = self.0.entry((container, growth)).or_default();
+        *commit_count = commit_count.saturating_add(1);
+        *commit_count <= ALLOWANCE_COMMIT_COUNT
+    }
+}
+
+impl Leader {
+    /// Fails with `NoSpace` if a replica lacks a resource for `update`.
+    pub(super) fn admit_update(&mut self, id: CommitId, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+        let own_levels = (context.options.instance.server, context.usage_levels);
+        let exhausted = (self.log.iter_usage_levels().chain([own_levels]))
+            .filter_map(|(server, levels)| Some((levels.find_exhausted()?, server)));
+        let Some(((level, resource), server)) = exhausted.max() else {
+            self.allowances.0.clear();
+            return Ok(());
+        };
+        let state = &self.replica.state;
+        // The retry of a logged commit adds nothing, and must get its first result.
+        if state.get_outcome(id, &context.options).is_some() || state.intents.contains_key(&id) {
+            return Ok(());
+        }
+        let is_admitted = match classify_update(update, &state.index) {
+            Growth::Removal => true,
+            Growth::Restructuring | Growth::RecordUpdate if level < UsageLevel::ReserveExhausted => true,
+            growth @ (Growth::RecordUpdate | Growth::NewRecord) => {
+                self.allowances.try_consume(update.get_container(), growth)
+            }
+            Growth::Restructuring | Growth::Data => false,
+        };
+        if is_admitted {
+            return Ok(());
+        }
+        self.log.refresh_usage_levels(context);
+        Err(Error::NoSpace(format!("server {server}, a replica of group {}, has exhausted its {resource}", self.group)))
+    }
+}
+
+fn classify_update(update: &IndexUpdate, index: &GroupIndex) -> Growth {
+    if !update.get_stripes().is_empty() {
+        return Growth::Data;
+    }
+    let mut record_bytes = 0;
+    let classify_mutation = |mutation: &Mutation| match mutation {
+        Mutation::PutValue { key, value } => {
+            let ValueData::Inline(bytes) = &value.data else { return Growth::Data };
+            record_bytes += VALUE_OVERHEAD_BYTES + key.dkey.len() + key.akey.len() + bytes.len();
+            if record_bytes > RECORD_BYTES_MAX {
+                Growth::Data
+            } else if index.has_value(update.get_container(), key) {
+                Growth::RecordUpdate
+            } else {
+                Growth::NewRecord
+            }
+        }
+        Mutation::PunchExtents { .. } | Mutation::Rollback { .. } | Mutation::LegacyRollback { .. } => {
+            Growth::Restructuring
+        }
+        // Without a stripe, `WriteExtents` has no extents and only checks an array handle.
+        Mutation::WriteExtents { .. }
+        | Mutation::PunchValue(_)
+        | Mutation::PunchDkey { .. }
+        | Mutation::PunchObject(_)
+        | Mutation::DestroyObject(_)
+        | Mutation::Require { .. }
+        | Mutation::RaiseWriteFence(_) => Growth::Removal,
+    };
+    update.iter_mutations().map(classify_mutation).max().unwrap_or(Growth::Removal)
+}
