@@ -4,11 +4,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochstore_protocol::{Change, Epoch, Error, Mutation, ObjectId, Query, QueryResult, Result, ValueKey};
+use epochstore_session::WriteOperation;
 
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
 use crate::support::{reject_reply, validate_name};
+use crate::values::build_put_operation;
 use crate::view::{View, retry_read};
 use crate::{Array, Container, ReadPosition, Selection, Versioned};
+
+/// The keys of a run's settings. They control the run and are not part of its data, so a rollback keeps their values.
+pub mod run_settings {
+    use epochstore_protocol::ObjectId;
+
+    /// The object that holds a run's records: the highest id that applications may use.
+    pub const RUN_OBJECT: ObjectId = ObjectId((1 << 127) - 1);
+    /// The dkey of the settings.
+    pub const SETTINGS_DKEY: &[u8] = b"settings";
+    /// Holds the count of checkpoints that retention keeps.
+    pub const KEEP_COUNT_AKEY: &[u8] = b"keep_count";
+    /// Holds the id of the job that began an attempt last.
+    pub const LAST_BEGIN_AKEY: &[u8] = b"last_begin";
+}
 
 /// A difference between two states of a container. Data that was written again with equal bytes may be reported too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,10 +46,37 @@ pub enum Difference {
 
 impl Container {
     /// Makes a snapshot's state the latest state again, in one atomic write. All snapshots stay as they are. Writes
-    /// through the handles of arrays that the snapshot lacks then fail with [`Error::NotFound`].
+    /// through the handles of arrays that the snapshot lacks then fail with [`Error::NotFound`]. A run's
+    /// [settings](run_settings) keep their values, and its open attempts can no longer commit.
     pub async fn roll_back(&self, snapshot: &str) -> Result<Epoch> {
         let epoch = self.get_snapshot(snapshot).await?.epoch;
-        self.commit_operations(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).collect()).await
+        let mut timer = self.get_pool().start_retry_timer();
+        loop {
+            match self.try_roll_back(epoch).await {
+                Err(Error::ConditionFailed(_)) if timer.wait_for_retry().await => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Restores `epoch` and writes the current settings on top of it, unless they change meanwhile.
+    async fn try_roll_back(&self, epoch: Epoch) -> Result<Epoch> {
+        use run_settings::{KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, RUN_OBJECT, SETTINGS_DKEY};
+        let (object, group) = (self.open_object(RUN_OBJECT)?, self.locate_dkey(RUN_OBJECT, SETTINGS_DKEY));
+        let build_operation = |mutation| WriteOperation::Metadata { group, mutation };
+        let keys = [(SETTINGS_DKEY, KEEP_COUNT_AKEY), (SETTINGS_DKEY, LAST_BEGIN_AKEY)];
+        let settings = object.get_many(&keys, &ReadPosition::Latest).await?.value;
+        let (mut operations, mut updates) = (Vec::new(), Vec::new());
+        for ((dkey, akey), stored) in keys.into_iter().zip(settings) {
+            let (key, expected_epoch) = (object.build_key(dkey, akey)?, stored.as_ref().map(|stored| stored.epoch));
+            operations.push(build_operation(Mutation::Require { key: key.clone(), expected_epoch }));
+            updates.push(match stored {
+                Some(stored) => build_put_operation(key, stored.value),
+                None => build_operation(Mutation::PunchValue(key)),
+            });
+        }
+        operations.extend(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).chain(updates));
+        self.commit_operations(operations).await
     }
 
     /// Restores the named arrays as a snapshot has them, in one atomic write. An array that has since been deleted or

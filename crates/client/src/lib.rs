@@ -51,7 +51,7 @@ pub use epochstore_protocol::{
 };
 pub use epochstore_session::SessionOptions;
 pub use epochstore_transport::PoolFile;
-pub use history::Difference;
+pub use history::{Difference, run_settings};
 pub use host::{HostStateGuard, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;

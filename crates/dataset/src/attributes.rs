@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use epochstore_client::{Error, Object, ReadPosition, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::DataType;
+use crate::fill_value::FILL_VALUE_ATTRIBUTE;
 use crate::names::{AttemptId, validate_name};
 use crate::record::{decode_record, encode_record, read_records};
 
@@ -65,7 +67,7 @@ type AttributeRecord = (u32, Attribute);
 
 impl Attribute {
     fn format_akey(&self) -> String {
-        format!("{AKEY_PREFIX}{}\0{}", self.variable.as_deref().unwrap_or_default(), self.name)
+        format_akey(self.variable.as_deref().unwrap_or_default(), &self.name)
     }
 
     fn describe(&self) -> String {
@@ -100,6 +102,25 @@ impl Attribute {
         let (old, new) = (existing.value.to_string(), self.value.to_string());
         Err(Error::AlreadyExists(format!("{} is {old:.200}, which differs from {new:.200}", self.describe())))
     }
+}
+
+fn format_akey(variable: &str, name: &str) -> String {
+    format!("{AKEY_PREFIX}{variable}\0{name}")
+}
+
+/// Returns the attribute `_FillValue` of each of `variables`.
+pub(crate) async fn load_fill_attributes(
+    object: &Object,
+    attempt: AttemptId,
+    variables: &[Arc<str>],
+    position: &ReadPosition,
+) -> Result<Vec<Option<AttributeValue>>> {
+    let dkey = attempt.format_values_dkey();
+    let keys: Vec<_> = variables.iter().map(|variable| (&dkey, format_akey(variable, FILL_VALUE_ATTRIBUTE))).collect();
+    let records = object.get_many(&keys, position).await?.value.into_iter();
+    records
+        .map(|stored| stored.map(|stored| Ok(decode_record::<AttributeRecord>(&stored.value)?.1.value)).transpose())
+        .collect()
 }
 
 /// Stores those of `attributes` that are absent, and checks that the others are identical.

@@ -21,7 +21,7 @@ pub struct VariableDefinition {
     /// One name per dimension, or none.
     pub dimension_names: Vec<String>,
     /// The bytes of the element that unwritten regions read as, or the UTF-8 text for [`DataType::String`]. `None`
-    /// reads as zeros or as empty text.
+    /// reads as zeros or as empty text. The attribute `_FillValue` declares it too, and readers find either here.
     pub fill_value: Option<Vec<u8>>,
     /// Whether unwritten regions keep the values of the checkpoint that the attempt continues from.
     pub is_incremental: bool,

@@ -66,7 +66,7 @@ impl Hyperslab {
     }
 
     /// Cuts this valid hyperslab, in row-major order, into the largest slabs that are single elements or `is_accepted`.
-    pub(crate) fn iter_slabs(&self, is_accepted: impl Fn(&Self) -> bool) -> impl Iterator<Item = Slab> {
+    pub(crate) fn iter_slabs<F: Fn(&Self) -> bool>(&self, is_accepted: F) -> impl Iterator<Item = Slab> + use<F> {
         let whole = Slab { origin: self.count.iter().map(|_| 0).collect(), part: self.clone() };
         let mut stack = Vec::from_iter((self.get_element_count() > 0).then_some(whole));
         std::iter::from_fn(move || {

@@ -25,10 +25,16 @@
 //! ```
 
 mod attempt;
+mod attempt_record;
 mod attributes;
+mod background;
+mod commit;
+mod coverage;
 mod data_type;
 mod definition;
+mod fill_value;
 mod hyperslab;
+mod incremental;
 mod lease;
 mod memory;
 mod names;
@@ -43,13 +49,15 @@ mod variable_writer;
 mod writer;
 
 pub use attributes::{ATTRIBUTE_BYTES_MAX, Attribute, AttributeValue};
+pub use background::{report_background_commits, wait_for_background_commits};
+pub use coverage::Coverage;
 pub use data_type::DataType;
 pub use definition::VariableDefinition;
 pub use hyperslab::Hyperslab;
 pub use memory::MemoryLayout;
 pub use reader::{CheckpointReader, ReaderHandle};
 pub use run::{CheckpointInfo, CheckpointSelector, Run};
-pub use variable_reader::{Coverage, VariableReader};
+pub use variable_reader::VariableReader;
 pub use variable_writer::VariableWriter;
 pub use writer::{CheckpointWriter, WriterHandle};
 

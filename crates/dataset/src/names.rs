@@ -10,12 +10,12 @@ pub(crate) const WRITER_DKEY_COUNT: u64 = 16;
 
 /// The dkey of the records of attempts, by [`AttemptId::format_key`].
 pub(crate) const ATTEMPTS_DKEY: &str = "attempts";
-/// The dkey of the run's settings.
-pub(crate) const SETTINGS_DKEY: &str = "settings";
 /// The prefix of the arrays that incremental variables keep across attempts.
 pub(crate) const INCREMENTAL_PREFIX: &str = "incremental/";
 /// The prefix of the expiring snapshots that protect open readers.
 pub(crate) const READER_PREFIX: &str = "reader-";
+/// The prefix of the expiring snapshot that a commit verifies.
+pub(crate) const CANDIDATE_PREFIX: &str = "candidate-";
 /// The prefix of the snapshot that marks a checkpoint as complete.
 pub(crate) const CHECKPOINT_PREFIX: &str = "checkpoint-";
 /// The prefix of the snapshot that exempts a checkpoint from retention.

@@ -10,17 +10,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use epochstore_client::{Array, Error, Object, ObjectId, Result, Selection};
+use epochstore_client::{Array, Error, KeyRange, Object, ObjectId, ReadPosition, Result, Selection};
 use epochstore_protocol::draw_random_id;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, RwLockReadGuard, Semaphore, oneshot, watch};
 
-use crate::names::AttemptId;
+use crate::names::{AttemptId, WRITER_DKEY_COUNT};
 
 /// Upper bound of the bytes that one checkpoint handle holds in copies of put buffers.
 const COPY_BYTES_MAX: usize = 256 << 20;
 /// Every put is charged at least this much, which bounds the count of puts in flight.
 const PUT_BYTES_MIN: usize = 64 << 10;
+/// The akey, beside those of the writer ids, that holds the reason of a reported failure.
+const FAILURE_AKEY: &[u8] = b"failure";
+const REASON_BYTES_MAX: usize = 512;
 
 pub(crate) struct PutQueue {
     object: Object,
@@ -98,28 +102,35 @@ impl PutQueue {
         }
     }
 
-    /// Runs `start_writes`, which queues the parts of one put. A synchronous put then waits for them, and so needs no
-    /// registration.
+    /// Runs `start_writes`, which queues the parts of one put. A synchronous put then flushes.
     pub(crate) async fn run_put(
         self: &Arc<Self>,
         is_synchronous: bool,
         start_writes: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let guard = FailureGuard(Some(self.clone()));
-        let (registration, result) = match self.lock_registration(!is_synchronous).await {
+        let (registration, result) = match self.lock_registration().await {
             Ok(None) => return guard.record_result(Ok(())).and(self.check_open()),
             Ok(registration) => (registration, start_writes.await),
             Err(error) => (None, Err(error)),
         };
         guard.record_result(result)?;
         drop(registration);
-        if is_synchronous { self.wait_for_writes().await } else { Ok(()) }
+        if is_synchronous { self.flush().await } else { Ok(()) }
+    }
+
+    /// Fails every later put and flush, and stores a registration that is never removed, with `reason` as its value.
+    pub(crate) async fn report_failure(&self, reason: &str) -> Result<()> {
+        let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
+        self.state.lock().error.get_or_insert_with(|| build_failure_error(self.attempt, reason));
+        let dkey = self.attempt.format_writer_dkey(draw_random_id()?);
+        self.object.put(dkey.as_bytes(), FAILURE_AKEY, reason.to_owned()).await.map(drop)
     }
 
     /// Returns `None` if the queue is closed. That is checked under the lock, so the flush of a commit misses no put.
-    async fn lock_registration(&self, must_register: bool) -> Result<Option<RwLockReadGuard<'_, Registration>>> {
+    async fn lock_registration(&self) -> Result<Option<RwLockReadGuard<'_, Registration>>> {
         let mut registration = self.registration.read().await;
-        if must_register && registration.current.is_none() {
+        if registration.current.is_none() {
             drop(registration);
             let mut guard = self.registration.write().await;
             if guard.current.is_none() && self.check_open().is_ok() {
@@ -159,11 +170,16 @@ impl PutQueue {
             let signals = signals;
             wait_for_all(predecessors).await;
             let (_on_release, released) = oneshot::channel();
-            let result = array.write_many(&selections, Bytes::from_owner(TrackedData { data, _on_release })).await;
-            // A connection to a silent server can hold a partly sent frame until it is closed. After the timeout that
-            // frame is worthless: only the kernel reads it, and its checksum refuses changed bytes.
-            let timeout = array.get_container().get_pool().get_session().get_options().timeout;
-            let _ = tokio::time::timeout(timeout, released).await;
+            let (data, earlier_error) =
+                (Bytes::from_owner(TrackedData { data, _on_release }), queue.state.lock().error.clone());
+            // The attempt has failed after any error, so a chain of overlapping puts need not wait for a timeout each.
+            let write = async move {
+                earlier_error.map_or(Ok(()), Err)?;
+                array.write_many(&selections, data).await
+            };
+            let result = write.await;
+            // The caller may free a zero-copy buffer once the put has ended.
+            let _ = released.await;
             let _ = signals.0.record_result(result.map(drop));
             queue.state.lock().pending.remove(&sequence);
             drop(permit);
@@ -231,6 +247,29 @@ impl PendingPut {
                     && right.start[dimension] < left.start[dimension] + left.count[dimension]
             })
     }
+}
+
+/// Checks that, at `position`, no rank has reported a failure or has unflushed puts.
+pub(crate) async fn verify_writers(object: &Object, attempt: AttemptId, position: &ReadPosition) -> Result<()> {
+    let range = KeyRange::default();
+    let dkeys: Vec<_> = (0..WRITER_DKEY_COUNT).map(|index| attempt.format_writer_dkey(index)).collect();
+    let pages = try_join_all(dkeys.iter().map(|dkey| object.list_akeys(dkey.as_bytes(), &range, position))).await?;
+    let writer_count: usize = pages.iter().map(|page| page.keys.len()).sum();
+    if writer_count == 0 {
+        return Ok(());
+    }
+    let failure_keys: Vec<_> = dkeys.iter().map(|dkey| (dkey, FAILURE_AKEY)).collect();
+    Err(match object.get_many(&failure_keys, position).await?.value.iter().flatten().next() {
+        Some(reason) => build_failure_error(attempt, &String::from_utf8_lossy(&reason.value)),
+        None => Error::ConditionFailed(format!(
+            "step {} cannot commit: {writer_count} ranks have failed, died or not flushed since their last put",
+            attempt.step
+        )),
+    })
+}
+
+fn build_failure_error(attempt: AttemptId, reason: &str) -> Error {
+    Error::ConditionFailed(format!("step {} cannot commit: a rank has failed: {reason}", attempt.step))
 }
 
 /// Returns the smallest box that contains all of the valid, non-empty `selections`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochstore_client::{Array, Container, ContainerHandle, Epoch, Error, Pool, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use crate::attributes::load_attributes;
+use crate::attributes::{load_attributes, load_fill_attributes};
 use crate::lease::Lease;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{decode_record, encode_record, open_run_object};
@@ -46,18 +46,13 @@ impl ReaderHandle {
 impl Run {
     /// Opens a complete checkpoint. Fails with [`Error::NotFound`] if there is none that `selector` chooses.
     pub async fn open_checkpoint(&self, selector: CheckpointSelector) -> Result<CheckpointReader> {
+        self.check_background_commits()?;
         let mut retry_count = 0;
         loop {
             let (attempt, snapshot) = self.find_checkpoint(selector).await?;
-            let reader = CheckpointReader {
-                container: self.get_container().clone(),
-                attempt,
-                snapshot: snapshot.into(),
-                lease: None,
-            };
-            match reader.protect().await {
+            match CheckpointReader::new(self.get_container(), attempt, snapshot).protect().await {
                 Err(Error::EpochReclaimed { .. }) if retry_count < OPEN_RETRY_COUNT_MAX => retry_count += 1,
-                result => return result,
+                result => return result.inspect(|_| self.shared.job.lock().lineage.record_open(attempt)),
             }
         }
     }
@@ -67,7 +62,11 @@ impl CheckpointReader {
     /// Joins a checkpoint that another process opened, without any request. It is safe from retention while that
     /// process keeps it open, or after [`Self::protect`].
     pub fn attach(pool: &Pool, ReaderHandle { container, attempt, snapshot }: ReaderHandle) -> Result<Self> {
-        Ok(Self { container: pool.attach_container(container)?, attempt, snapshot: snapshot.into(), lease: None })
+        Ok(Self::new(&pool.attach_container(container)?, attempt, snapshot))
+    }
+
+    pub(crate) fn new(container: &Container, attempt: AttemptId, snapshot: Snapshot) -> Self {
+        Self { container: container.clone(), attempt, snapshot: snapshot.into(), lease: None }
     }
 
     /// Returns a reader that keeps the checkpoint from retention by itself.
@@ -112,17 +111,13 @@ impl CheckpointReader {
         let mut arrays =
             self.container.list_arrays(&self.attempt.format_array_prefix(), &self.get_position()).await?.value;
         arrays.sort_by_key(Array::get_creation_epoch);
-        let mut variables = Vec::new();
-        for array in arrays {
-            variables.push(self.build_variable(array).await?);
-        }
-        Ok(variables)
+        self.build_variables(arrays).await
     }
 
     /// Opens a variable. Fails with [`Error::NotFound`] if the checkpoint has none of that name.
     pub async fn open_variable(&self, name: &str) -> Result<VariableReader> {
         match self.container.open_array(&(self.attempt.format_array_prefix() + name), &self.get_position()).await {
-            Ok(array) => self.build_variable(array).await,
+            Ok(array) => Ok(self.build_variables(vec![array]).await?.remove(0)),
             Err(Error::NotFound(_)) => Err(Error::NotFound(format!(
                 "variable {name:?} in the checkpoint at step {} of run {:?}",
                 self.get_step(),
@@ -141,12 +136,20 @@ impl CheckpointReader {
         ReadPosition::Epoch(self.snapshot.epoch)
     }
 
-    async fn build_variable(&self, mut array: Array) -> Result<VariableReader> {
-        let name: Arc<str> = array.get_name()[self.attempt.format_array_prefix().len()..].into();
-        let definition = VariableDefinition::from_array_definition(&name, array.get_definition())?;
-        if definition.is_incremental {
-            array = self.container.open_array(&format!("{INCREMENTAL_PREFIX}{name}"), &self.get_position()).await?;
+    async fn build_variables(&self, arrays: Vec<Array>) -> Result<Vec<VariableReader>> {
+        let (prefix_length, position) = (self.attempt.format_array_prefix().len(), self.get_position());
+        let names: Vec<Arc<str>> = arrays.iter().map(|array| array.get_name()[prefix_length..].into()).collect();
+        let fill_attributes =
+            load_fill_attributes(&open_run_object(&self.container), self.attempt, &names, &position).await?;
+        let mut variables = Vec::new();
+        for ((mut array, name), fill_attribute) in arrays.into_iter().zip(names).zip(fill_attributes) {
+            let mut definition = VariableDefinition::from_array_definition(&name, array.get_definition())?;
+            definition.fill_value = definition.resolve_fill_value(fill_attribute.as_ref());
+            if definition.is_incremental {
+                array = self.container.open_array(&format!("{INCREMENTAL_PREFIX}{name}"), &position).await?;
+            }
+            variables.push(VariableReader { checkpoint: self.clone(), name, definition: Arc::new(definition), array });
         }
-        Ok(VariableReader { checkpoint: self.clone(), name, definition: Arc::new(definition), array })
+        Ok(variables)
     }
 }

@@ -1,15 +1,16 @@
 //! The format version of the records that this crate stores, and access to groups of them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use epochstore_client::{Container, Error, KeyRange, Object, ObjectId, ReadPosition, Result, Versioned};
+use epochstore_client::run_settings::RUN_OBJECT;
+use epochstore_client::{Container, Error, KeyRange, Object, ReadPosition, Result, Versioned};
 use epochstore_protocol::{decode, encode_into};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The first byte of every record and handle.
 const FORMAT_VERSION: u8 = 1;
-/// The object that holds a run's records: the highest id that applications may use.
-const RUN_OBJECT: ObjectId = ObjectId((1 << 127) - 1);
 
 pub(crate) fn encode_record(record: &impl Serialize) -> Vec<u8> {
     encode_into(record, vec![FORMAT_VERSION])
@@ -27,6 +28,14 @@ pub(crate) fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 pub(crate) fn open_run_object(container: &Container) -> Object {
     container.open_object(RUN_OBJECT).expect("the id is not reserved for arrays")
+}
+
+pub(crate) async fn list_array_names(
+    container: &Container,
+    prefix: &str,
+    position: &ReadPosition,
+) -> Result<BTreeSet<String>> {
+    Ok(container.list_arrays(prefix, position).await?.value.iter().map(|array| array.get_name().to_owned()).collect())
 }
 
 /// Reads the values of `dkey` whose akeys start with `prefix`, at one epoch and in akey order.

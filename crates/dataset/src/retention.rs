@@ -1,34 +1,42 @@
 //! Which checkpoints a run keeps. Pins and readers hold snapshots of their own, so no race with retention loses data.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::num::NonZeroU32;
 
+use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Error, ReadPosition, Result, Snapshot};
 
-use crate::names::{CHECKPOINT_PREFIX, PINNED_PREFIX, READER_PREFIX, SETTINGS_DKEY};
+use crate::names::{CHECKPOINT_PREFIX, PINNED_PREFIX, READER_PREFIX};
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::run::index_checkpoints;
 use crate::{CheckpointSelector, Run};
 
-const KEEP_COUNT_AKEY: &[u8] = b"keep_count";
-
 impl Run {
-    /// Keeps only the last `keep_count` complete checkpoints, the pinned ones and those with open readers. It applies
-    /// now and after each commit. `None`, the default, keeps all.
+    /// Deletes a checkpoint once `keep_count` newer ones have at least its step, unless it is pinned or has open readers.
+    /// It applies now and after each commit. `None`, the default, keeps all. A rollback does not change the setting.
     pub async fn set_retention(&self, keep_count: Option<NonZeroU32>) -> Result<()> {
+        self.check_background_commits()?;
         let object = open_run_object(self.get_container());
-        object.put(SETTINGS_DKEY.as_bytes(), KEEP_COUNT_AKEY, encode_record(&keep_count)).await?;
+        object.put(SETTINGS_DKEY, KEEP_COUNT_AKEY, encode_record(&keep_count)).await?;
         self.apply_retention().await
     }
 
     /// Returns the setting of [`Self::set_retention`].
     pub async fn get_retention(&self) -> Result<Option<NonZeroU32>> {
+        self.check_background_commits()?;
+        self.load_keep_count().await
+    }
+
+    async fn load_keep_count(&self) -> Result<Option<NonZeroU32>> {
         let object = open_run_object(self.get_container());
-        let stored = object.get(SETTINGS_DKEY.as_bytes(), KEEP_COUNT_AKEY, &ReadPosition::Latest).await?.value;
+        let stored = object.get(SETTINGS_DKEY, KEEP_COUNT_AKEY, &ReadPosition::Latest).await?.value;
         stored.map_or(Ok(None), |stored| decode_record(&stored.value))
     }
 
     /// Exempts a checkpoint from retention, or ends the exemption.
     pub async fn set_pinned(&self, selector: CheckpointSelector, is_pinned: bool) -> Result<()> {
+        self.check_background_commits()?;
         let (attempt, snapshot) = self.find_checkpoint(selector).await?;
         let name = attempt.format_snapshot_name(if is_pinned { PINNED_PREFIX } else { CHECKPOINT_PREFIX });
         match self.get_container().copy_snapshot(&snapshot, &name, None).await {
@@ -40,9 +48,14 @@ impl Run {
         }
     }
 
-    /// Deletes a checkpoint that is not pinned. Its open readers keep working.
+    /// Deletes a checkpoint that is not pinned. Its open readers keep working. An id may also select an incomplete
+    /// attempt, whose data is then freed and whose commit fails.
     pub async fn delete_checkpoint(&self, selector: CheckpointSelector) -> Result<()> {
-        let (attempt, snapshot) = self.find_checkpoint(selector).await?;
+        self.check_background_commits()?;
+        let (attempt, snapshot) = match (self.find_checkpoint(selector).await, selector) {
+            (Err(Error::NotFound(_)), CheckpointSelector::Id(id)) if self.delete_attempt(id).await? => return Ok(()),
+            (result, _) => result?,
+        };
         if snapshot.name.starts_with(PINNED_PREFIX) {
             return Err(Error::InvalidArgument(format!(
                 "the checkpoint at step {} is pinned; unpin it first",
@@ -53,20 +66,25 @@ impl Run {
     }
 
     pub(crate) async fn apply_retention(&self) -> Result<()> {
-        let Some(keep_count) = self.get_retention().await? else { return Ok(()) };
+        let Some(keep_count) = self.load_keep_count().await? else { return Ok(()) };
         let snapshots = self.get_container().list_snapshots().await?;
         let has_reader = |checkpoint: &Snapshot| {
             snapshots.iter().any(|other| other.epoch == checkpoint.epoch && other.name.starts_with(READER_PREFIX))
         };
-        for snapshot in index_checkpoints(&snapshots).into_values().rev().skip(keep_count.get() as usize) {
-            if snapshot.name.starts_with(CHECKPOINT_PREFIX) && !has_reader(&snapshot) {
+        // The highest `keep_count` steps of the newer checkpoints.
+        let mut highest_steps = BinaryHeap::new();
+        for (attempt, snapshot) in index_checkpoints(&snapshots).into_iter().rev() {
+            highest_steps.push(Reverse(attempt.step));
+            let is_superseded =
+                highest_steps.len() > keep_count.get() as usize && highest_steps.pop() == Some(Reverse(attempt.step));
+            if is_superseded && snapshot.name.starts_with(CHECKPOINT_PREFIX) && !has_reader(&snapshot) {
                 self.remove_snapshot(&snapshot.name).await?;
             }
         }
         Ok(())
     }
 
-    async fn remove_snapshot(&self, name: &str) -> Result<()> {
+    pub(crate) async fn remove_snapshot(&self, name: &str) -> Result<()> {
         match self.get_container().delete_snapshot(name).await {
             Err(Error::NotFound(_)) => Ok(()),
             result => result,

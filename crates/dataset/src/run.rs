@@ -7,18 +7,26 @@ use std::sync::Arc;
 use epochstore_client::{Container, Error, Result, Snapshot};
 use tokio::sync::{Mutex, RwLock};
 
-use crate::attempt::{JobState, load_attempt_records};
+use crate::attempt::JobState;
+use crate::attempt_record::{AttemptStatus, load_attempt_records};
+use crate::background::{CommitWaiter, JobId};
 use crate::names::{AttemptId, CHECKPOINT_PREFIX, PINNED_PREFIX};
 use crate::record::open_run_object;
 
 /// The checkpoints of one simulation run. A `Run` and its clones are one job.
+///
+/// If a background commit fails and no caller receives its result, the next call on the run returns that error instead
+/// of doing its work. Dropping the last handle of the run and its writers outside a spawned task blocks until its
+/// commits have ended. That needs a multi-thread runtime; on another one, call [`Self::wait_for_commits`].
 #[derive(Clone)]
 pub struct Run {
     pub(crate) shared: Arc<SharedRun>,
+    pub(crate) commit_waiter: Option<Arc<CommitWaiter>>,
 }
 
 pub(crate) struct SharedRun {
     container: Container,
+    pub(crate) job_id: JobId,
     pub(crate) job: parking_lot::Mutex<JobState>,
     pub(crate) begin_lock: Mutex<()>,
     /// Each commit in progress holds this for reading.
@@ -57,6 +65,16 @@ impl CheckpointInfo {
     }
 }
 
+impl CheckpointSelector {
+    fn matches_attempt(self, attempt: AttemptId) -> bool {
+        match self {
+            Self::Latest => true,
+            Self::Step(step) => attempt.step == step,
+            Self::Id(id) => attempt.serial == id,
+        }
+    }
+}
+
 impl fmt::Display for CheckpointSelector {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -70,8 +88,21 @@ impl fmt::Display for CheckpointSelector {
 impl Run {
     /// Uses `container` as a run. An empty container is a run without checkpoints.
     pub fn new(container: Container) -> Self {
+        let run = Self::new_on_static_runtime(container);
+        Self { commit_waiter: Some(Arc::new(CommitWaiter(run.shared.job_id))), ..run }
+    }
+
+    /// Like [`Self::new`], for a runtime that lives until the process exits. Dropping the run never blocks.
+    pub fn new_on_static_runtime(container: Container) -> Self {
         let (job, begin_lock, commit_lock) = Default::default();
-        Self { shared: Arc::new(SharedRun { container, job, begin_lock, commit_lock }) }
+        let shared = SharedRun { container, job_id: JobId::allocate(), job, begin_lock, commit_lock };
+        Self { shared: Arc::new(shared), commit_waiter: None }
+    }
+
+    /// Waits for the job's background commits, and returns the first failure that no other call has returned.
+    pub async fn wait_for_commits(&self) -> Result<()> {
+        drop(self.shared.commit_lock.write().await);
+        self.check_background_commits()
     }
 
     /// Returns the container.
@@ -81,24 +112,57 @@ impl Run {
 
     /// Lists the complete checkpoints and the incomplete attempts, in the order in which they began.
     pub async fn list_checkpoints(&self) -> Result<Vec<CheckpointInfo>> {
+        self.check_background_commits()?;
         // A commit creates the snapshot before it removes the record, so this order misses no attempt.
         let records = load_attempt_records(&open_run_object(self.get_container())).await?;
-        let incomplete = records.iter().filter(|record| !record.is_committed());
+        let incomplete = records.iter().filter(|record| record.status != AttemptStatus::Unlisted);
         let mut entries: BTreeMap<_, _> = incomplete.map(|record| (record.attempt, None)).collect();
-        let complete = index_checkpoints(&self.get_container().list_snapshots().await?);
+        let complete = self.load_checkpoints().await?;
         entries.extend(complete.into_iter().map(|(attempt, snapshot)| (attempt, Some(snapshot))));
         Ok(entries.into_iter().map(|(attempt, snapshot)| CheckpointInfo::new(attempt, snapshot)).collect())
     }
 
     pub(crate) async fn find_checkpoint(&self, selector: CheckpointSelector) -> Result<(AttemptId, Snapshot)> {
-        let checkpoints = index_checkpoints(&self.get_container().list_snapshots().await?);
-        let is_selected = |attempt: &AttemptId| match selector {
-            CheckpointSelector::Latest => true,
-            CheckpointSelector::Step(step) => attempt.step == step,
-            CheckpointSelector::Id(id) => attempt.serial == id,
-        };
-        let found = checkpoints.into_iter().rfind(|(attempt, _)| is_selected(attempt));
-        found.ok_or_else(|| Error::NotFound(format!("run {:?} has no {selector}", self.get_container().get_name())))
+        let checkpoints = self.load_checkpoints().await?;
+        let attempt = self.select_checkpoint(&checkpoints, selector).await?;
+        Ok((attempt, checkpoints[&attempt].clone()))
+    }
+
+    pub(crate) async fn load_checkpoints(&self) -> Result<BTreeMap<AttemptId, Snapshot>> {
+        Ok(index_checkpoints(&self.get_container().list_snapshots().await?))
+    }
+
+    /// Returns the one of `checkpoints` that `selector` chooses. The error names a matching incomplete attempt.
+    pub(crate) async fn select_checkpoint(
+        &self,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        selector: CheckpointSelector,
+    ) -> Result<AttemptId> {
+        if let Some(&attempt) = checkpoints.keys().rfind(|attempt| selector.matches_attempt(**attempt)) {
+            return Ok(attempt);
+        }
+        let records = load_attempt_records(&open_run_object(self.get_container())).await?;
+        let mut listed = records.iter().filter(|record| record.status != AttemptStatus::Unlisted);
+        let detail = listed.rfind(|record| selector.matches_attempt(record.attempt)).map_or(String::new(), |record| {
+            let cause = match record.status {
+                AttemptStatus::Open | AttemptStatus::OpenOverlapping => "it is in progress, or its job has died",
+                _ => "it failed or was aborted",
+            };
+            format!(
+                "; the attempt with step={} and id={} is incomplete: {cause}",
+                record.attempt.step, record.attempt.serial
+            )
+        });
+        Err(Error::NotFound(format!("run {:?} has no {selector}{detail}", self.get_container().get_name())))
+    }
+
+    pub(crate) fn check_background_commits(&self) -> Result<()> {
+        self.shared.job_id.take_failure()
+    }
+
+    /// Returns a clone that does not count as a handle of the application.
+    pub(crate) fn clone_for_task(&self) -> Self {
+        Self { shared: self.shared.clone(), commit_waiter: None }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochstore_client::{Array, Error, Result, Selection};
 
-use crate::hyperslab::{PIECE_COUNT_MAX, SLAB_BYTES_MAX, Slab, convert_scalar_selection};
+use crate::hyperslab::{SLAB_BYTES_MAX, Slab, convert_scalar_selection};
 use crate::memory::Strides;
 use crate::record::open_run_object;
 use crate::strings::{REFERENCE_BYTES, load_strings};
@@ -15,8 +15,6 @@ const EXCESS_BYTES_MAX: u64 = 16 << 10;
 const EXCESS_RATIO_MAX: u64 = 4;
 /// Upper bound of the slabs in one read.
 const SLAB_COUNT_MAX: usize = 16_384;
-/// Upper bound of the chunks that a coverage check looks up. With default chunks, that is 2 PiB or more.
-const COVERAGE_CHUNK_COUNT_MAX: u64 = 1 << 28;
 
 /// A variable of a complete checkpoint.
 #[derive(Clone)]
@@ -25,15 +23,6 @@ pub struct VariableReader {
     pub(crate) name: Arc<str>,
     pub(crate) definition: Arc<VariableDefinition>,
     pub(crate) array: Array,
-}
-
-/// How much of a variable was written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Coverage {
-    /// The count of all elements.
-    pub element_count: u64,
-    /// The count of those that read as the fill value because no rank wrote them.
-    pub unwritten_count: u64,
 }
 
 impl VariableReader {
@@ -82,33 +71,6 @@ impl VariableReader {
         let (checkpoint, fill) = (&self.checkpoint, self.definition.fill_value.as_deref().unwrap_or_default());
         let object = open_run_object(&checkpoint.container);
         load_strings(&object, checkpoint.attempt, &checkpoint.get_position(), &references, fill).await
-    }
-
-    /// Counts the unwritten elements, from metadata alone.
-    pub async fn check_coverage(&self) -> Result<Coverage> {
-        let (shape, chunk_shape) =
-            (self.array.get_definition().get_shape(), self.array.get_definition().get_chunk_shape());
-        let grid: Vec<_> =
-            shape.iter().zip(chunk_shape).map(|(length, &chunk_length)| length.div_ceil(chunk_length)).collect();
-        let chunks = Hyperslab::from(Selection::new(&vec![0; grid.len()], &grid));
-        if chunks.get_element_count() > COVERAGE_CHUNK_COUNT_MAX {
-            return Err(Error::InvalidArgument(format!(
-                "variable {:?} has {grid:?} chunks; a coverage check allows {COVERAGE_CHUNK_COUNT_MAX}",
-                self.name
-            )));
-        }
-        let mut written_count = 0;
-        for Slab { part, .. } in chunks.iter_slabs(|part| part.get_element_count() <= PIECE_COUNT_MAX) {
-            let mut elements = part.get_bounds();
-            for (dimension, (start, count)) in elements.start.iter_mut().zip(&mut elements.count).enumerate() {
-                *start *= chunk_shape[dimension];
-                *count = (*count * chunk_shape[dimension]).min(shape[dimension] - *start);
-            }
-            let summary = self.array.find_written(&[elements], &self.checkpoint.get_position()).await?;
-            written_count += summary.written_bytes / self.definition.get_element_bytes() as u64;
-        }
-        let element_count = self.definition.select_all().get_element_count();
-        Ok(Coverage { element_count, unwritten_count: element_count - written_count })
     }
 
     async fn get_elements(&self, hyperslab: &Hyperslab, buffer: &mut [u8], layout: &MemoryLayout) -> Result<()> {

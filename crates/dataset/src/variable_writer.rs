@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Array, Error, Result, Selection};
+use epochstore_client::{Array, Error, ReadPosition, Result, Selection};
 use epochstore_stripe::Buffer;
 
+use crate::attributes::load_fill_attributes;
 use crate::hyperslab::{PIECE_COUNT_MAX, SLAB_BYTES_MAX, Slab, convert_scalar_selection, count_chunks};
 use crate::memory::Strides;
 use crate::strings::{store_strings, validate_strings};
@@ -38,6 +39,16 @@ impl VariableWriter {
     /// Returns the definition.
     pub fn get_definition(&self) -> &VariableDefinition {
         &self.definition
+    }
+
+    /// Returns the fill value of the definition, or else the one that any rank has set as the attribute `_FillValue`.
+    pub async fn load_fill_value(&self) -> Result<Option<Vec<u8>>> {
+        if self.definition.fill_value.is_some() {
+            return Ok(self.definition.fill_value.clone());
+        }
+        let (shared, names) = (&self.checkpoint.shared, [self.name.clone()]);
+        let attributes = load_fill_attributes(&shared.object, shared.attempt, &names, &ReadPosition::Latest).await?;
+        Ok(self.definition.resolve_fill_value(attributes.iter().flatten().next()))
     }
 
     /// Returns a handle whose puts return only when they are durable, so that they need no flush.

@@ -1,7 +1,9 @@
 //! The handle through which ranks write one attempt.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_client::{Container, ContainerHandle, Error, Object, Pool, ReadPosition, Result};
 use futures::FutureExt;
@@ -9,17 +11,24 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::Ownership;
 use crate::attributes::store_attributes;
+use crate::background::CommitWaiter;
+use crate::commit::Ownership;
+use crate::fill_value::{FILL_VALUE_ATTRIBUTE, normalize_fill_attribute};
+use crate::incremental::IncrementalAccess;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::queue::PutQueue;
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::{Attribute, CheckpointInfo, VariableDefinition, VariableWriter};
 
+/// Upper bound of the wait in [`CheckpointWriter::abandon`].
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// A checkpoint that is being written. Clones share one queue of puts.
 #[derive(Clone)]
 pub struct CheckpointWriter {
     pub(crate) shared: Arc<SharedWriter>,
+    pub(crate) _commit_waiter: Option<Arc<CommitWaiter>>,
 }
 
 pub(crate) struct SharedWriter {
@@ -27,8 +36,7 @@ pub(crate) struct SharedWriter {
     /// The run's object, through a container handle with the attempt's fence token.
     pub(crate) object: Object,
     pub(crate) queue: Arc<PutQueue>,
-    /// Whether no other attempt was open at the beginning, so that this one may use the incremental arrays.
-    is_exclusive: bool,
+    incremental_access: IncrementalAccess,
     variables: Mutex<HashMap<String, (Arc<VariableDefinition>, epochstore_client::Array)>>,
     /// Present in the process that began the attempt.
     ownership: Option<Ownership>,
@@ -44,7 +52,7 @@ type PendingCommit = Shared<BoxFuture<'static, Result<CheckpointInfo>>>;
 pub struct WriterHandle {
     pub(crate) container: ContainerHandle,
     pub(crate) attempt: AttemptId,
-    pub(crate) is_exclusive: bool,
+    pub(crate) incremental_access: IncrementalAccess,
 }
 
 impl WriterHandle {
@@ -62,26 +70,26 @@ impl WriterHandle {
 impl CheckpointWriter {
     /// Joins the attempt that another process began, without any request.
     pub fn attach(pool: &Pool, handle: WriterHandle) -> Result<Self> {
-        Ok(Self::new(&pool.attach_container(handle.container)?, handle.attempt, handle.is_exclusive, None))
+        Ok(Self::new(&pool.attach_container(handle.container)?, handle.attempt, handle.incremental_access, None))
     }
 
     pub(crate) fn new(
         container: &Container,
         attempt: AttemptId,
-        is_exclusive: bool,
+        incremental_access: IncrementalAccess,
         ownership: Option<Ownership>,
     ) -> Self {
         let object = open_run_object(&container.with_fence_token(attempt.serial));
         let queue = Arc::new(PutQueue::new(object.clone(), attempt));
         let (variables, commit) = Default::default();
-        let shared = SharedWriter { attempt, object, queue, is_exclusive, variables, ownership, commit };
-        Self { shared: Arc::new(shared) }
+        let shared = SharedWriter { attempt, object, queue, incremental_access, variables, ownership, commit };
+        Self { shared: Arc::new(shared), _commit_waiter: None }
     }
 
     /// Returns the handle for [`Self::attach`].
     pub fn export_handle(&self) -> WriterHandle {
-        let SharedWriter { attempt, is_exclusive, .. } = *self.shared;
-        WriterHandle { container: self.get_container().export_handle(), attempt, is_exclusive }
+        let SharedWriter { attempt, incremental_access, .. } = *self.shared;
+        WriterHandle { container: self.get_container().export_handle(), attempt, incremental_access }
     }
 
     /// Returns the step.
@@ -99,11 +107,8 @@ impl CheckpointWriter {
         if let Some(variable) = self.find_cached_variable(name) {
             return check_repetition(name, &variable.definition, &definition, "this checkpoint").map(|()| variable);
         }
-        if definition.is_incremental && !self.shared.is_exclusive {
-            return Err(Error::InvalidArgument(format!(
-                "variable {name:?} is incremental, but step {} began while another checkpoint was open",
-                self.get_step()
-            )));
+        if definition.is_incremental {
+            self.shared.incremental_access.check_definition(name, self.get_step())?;
         }
         let create_array = async |prefix: &str, scope: &str| {
             let (container, array_name) = (self.get_container(), format!("{prefix}{name}"));
@@ -143,9 +148,19 @@ impl CheckpointWriter {
 
     /// Sets attributes of the checkpoint or its variables. Any rank may repeat an identical value; another one fails
     /// with [`Error::AlreadyExists`].
+    ///
+    /// The attribute `_FillValue` of a defined variable declares its fill value. It is converted to the variable's type,
+    /// and must equal [`VariableDefinition::fill_value`] if that is given.
     pub async fn set_attributes(&self, attributes: &[Attribute]) -> Result<()> {
         self.shared.queue.check_open()?;
-        store_attributes(&self.shared.object, self.shared.attempt, attributes).await
+        let mut normalized = Cow::Borrowed(attributes);
+        for (index, attribute) in attributes.iter().enumerate() {
+            if let Some(name) = attribute.variable.as_ref().filter(|_| attribute.name == FILL_VALUE_ATTRIBUTE) {
+                let definition = self.open_variable(name).await?.definition;
+                normalized.to_mut()[index].value = normalize_fill_attribute(name, &definition, &attribute.value)?;
+            }
+        }
+        store_attributes(&self.shared.object, self.shared.attempt, &normalized).await
     }
 
     /// Returns when every earlier put through this handle is durable, or with the first failure. Each rank flushes
@@ -154,22 +169,60 @@ impl CheckpointWriter {
         self.shared.queue.flush().await
     }
 
-    /// Flushes, then makes the checkpoint complete, atomically over all ranks and variables. It fails if any rank has
-    /// puts that it has not flushed. Only the process that began the attempt can commit. The commit continues if this
-    /// call is cancelled, and every further call returns the same result.
+    /// Flushes, then makes the checkpoint complete, atomically over all ranks and variables. Only the process that began
+    /// the attempt can commit. The commit continues if this call is cancelled, and every further call returns the same
+    /// result.
+    ///
+    /// It fails with [`Error::ConditionFailed`] if a rank has unflushed puts or has reported a failure, after a rollback,
+    /// and if a variable without a fill value has unwritten elements although the run's latest checkpoint wrote it
+    /// completely. Any failure aborts the attempt.
     pub async fn commit(&self) -> Result<CheckpointInfo> {
-        self.spawn_commit().await?.await
+        let result = self.spawn_commit().await?.await;
+        self.get_ownership("commit")?.run.shared.job_id.mark_reported(self.shared.attempt.serial);
+        result
     }
 
     /// Starts [`Self::commit`] in the background. Call that later for the result. The next attempt may begin at once.
+    /// A failure that no caller has received is returned by the next call on the [`Run`](crate::Run), or printed at exit.
     pub async fn start_commit(&self) -> Result<()> {
         self.spawn_commit().await.map(drop)
+    }
+
+    /// Waits until a started commit has ended, without receiving its result.
+    pub async fn wait_for_commit(&self) {
+        let commit = self.shared.commit.lock().await.clone();
+        if let Some(commit) = commit {
+            let _ = commit.await;
+        }
+    }
+
+    /// Durably records that this rank cannot write its part, so that the commit fails with an error that quotes
+    /// `reason`. Any handle can call it, also before its first put.
+    pub async fn report_failure(&self, reason: &str) -> Result<()> {
+        self.shared.queue.check_open()?;
+        self.shared.queue.report_failure(reason).await
+    }
+
+    /// Starts [`Self::abort`], or [`Self::report_failure`] on an attached handle, and waits at most a second for it. Use it
+    /// after an interrupt. The buffers of zero-copy puts may still be referenced when it returns.
+    pub async fn abandon(&self, reason: &str) -> Result<()> {
+        let (writer, reason) = (self.clone_for_task(), reason.to_owned());
+        let task = tokio::spawn(async move {
+            if writer.shared.ownership.is_some() { writer.abort().await } else { writer.report_failure(&reason).await }
+        });
+        match tokio::time::timeout(ABANDON_TIMEOUT, task).await {
+            Ok(Ok(result)) => result,
+            _ => Err(Error::OutcomeUnknown(format!(
+                "abandoning step {} did not finish within {ABANDON_TIMEOUT:?}",
+                self.get_step()
+            ))),
+        }
     }
 
     /// Ends the attempt, which stays listed as incomplete, and reclaims its data. It waits for a commit in progress,
     /// and does nothing if that succeeded.
     pub async fn abort(&self) -> Result<()> {
-        let ownership = self.get_ownership("abort")?;
+        let ownership = self.require_ownership("abort").await?;
         let commit = self.shared.commit.lock().await;
         if let Some(commit) = commit.clone()
             && commit.await.is_ok()
@@ -188,24 +241,19 @@ impl CheckpointWriter {
         if self.shared.ownership.is_none() {
             return self.flush().await;
         }
-        let abort_result = self.abort().await;
-        let commit = self.shared.commit.lock().await.clone();
-        match commit {
-            Some(commit) => commit.await.map(drop),
-            None => abort_result,
-        }
+        let has_commit = self.shared.commit.lock().await.is_some();
+        if has_commit { self.commit().await.map(drop) } else { self.abort().await }
     }
 
     async fn spawn_commit(&self) -> Result<PendingCommit> {
-        let ownership = self.get_ownership("commit")?;
+        let ownership = self.require_ownership("commit").await?;
         let mut commit = self.shared.commit.lock().await;
         if let Some(commit) = &*commit {
             return Ok(commit.clone());
         }
-        let commit_guard = ownership.announce_commit().await;
-        self.shared.queue.check_open()?;
-        self.shared.queue.close();
-        let (writer, step) = (self.clone(), self.get_step());
+        let queue = &self.shared.queue;
+        let commit_guard = ownership.announce_commit(|| queue.check_open().map(|()| queue.close())).await?;
+        let (writer, step) = (self.clone_for_task(), self.get_step());
         let task =
             tokio::spawn(
                 async move { writer.get_ownership("commit")?.commit_attempt(commit_guard, writer.flush()).await },
@@ -215,8 +263,21 @@ impl CheckpointWriter {
         Ok(commit.insert(task.map(move |result| result.unwrap_or_else(report_stop)).boxed().shared()).clone())
     }
 
+    /// Returns a clone that does not count as a handle of the application.
+    fn clone_for_task(&self) -> Self {
+        Self { shared: self.shared.clone(), _commit_waiter: None }
+    }
+
     fn get_container(&self) -> &Container {
         self.shared.object.get_container()
+    }
+
+    /// Even a refused commit or abort returns only after zero-copy buffers have been released.
+    async fn require_ownership(&self, action: &str) -> Result<&Ownership> {
+        if self.shared.ownership.is_none() {
+            let _ = self.shared.queue.wait_for_puts().await;
+        }
+        self.get_ownership(action)
     }
 
     fn get_ownership(&self, action: &str) -> Result<&Ownership> {

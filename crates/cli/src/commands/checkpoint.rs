@@ -24,9 +24,9 @@ pub enum Command {
     Pin(Choice),
     /// Subject a checkpoint to retention again
     Unpin(Choice),
-    /// Delete a checkpoint that is not pinned
+    /// Delete a checkpoint that is not pinned, or with --id an incomplete attempt
     Delete(Choice),
-    /// Keep only the last checkpoints and the pinned ones, now and after each commit
+    /// Delete each unpinned checkpoint once COUNT newer ones have at least its step, now and after each commit
     Keep {
         /// The run's container
         container: String,
@@ -35,7 +35,7 @@ pub enum Command {
     },
 }
 
-/// One complete checkpoint.
+/// One checkpoint.
 #[derive(clap::Args)]
 pub struct Choice {
     /// The run's container
@@ -74,7 +74,9 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Delete(choice) => {
             ensure!(choice.get_selector() != CheckpointSelector::Latest, "name the checkpoint with --step or --id");
             let run = open_run(&choice.container).await?;
-            context.confirm_action(&format!("Delete the {} of run {:?}", choice.get_selector(), choice.container))?;
+            let subject =
+                choice.id.map_or(choice.get_selector().to_string(), |id| format!("checkpoint or attempt with id={id}"));
+            context.confirm_action(&format!("Delete the {subject} of run {:?}", choice.container))?;
             Ok(run.delete_checkpoint(choice.get_selector()).await?)
         }
         Command::Keep { container, count } => {

@@ -1,0 +1,105 @@
+//! The checkpoint that an incremental variable continues from.
+
+use super::*;
+
+#[tokio::test]
+async fn incremental_variable_continues_from_its_base_and_never_from_an_aborted_attempt() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for (step, base, expected) in [
+        (0, Latest, Some([0, FILL, FILL, FILL])),
+        (1, Latest, Some([0, 1, FILL, FILL])),
+        (2, Latest, None),
+        (3, Latest, Some([0, 1, FILL, 3])),
+        (2, Step(0), Some([0, FILL, 2, FILL])),
+    ] {
+        let checkpoint = run.begin_checkpoint(step, base).await.unwrap();
+        put_element(&define_row(&checkpoint, "row", true).await, step as u64, step as u8).await.unwrap();
+        let Some(expected) = expected else {
+            checkpoint.abort().await.unwrap();
+            continue;
+        };
+        checkpoint.commit().await.unwrap();
+        assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, expected);
+    }
+    assert_eq!(get_row(&run.open_checkpoint(Step(3)).await.unwrap(), "row").await, [0, 1, FILL, 3]);
+}
+
+#[tokio::test]
+async fn overlapping_checkpoint_passes_on_no_aborted_data_and_keeps_no_late_array() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let older = run.begin_checkpoint(1, Latest).await.unwrap();
+    let newer = run.begin_checkpoint(2, Latest).await.unwrap();
+    put_element(&define_row(&older, "row", true).await, 0, 1).await.unwrap();
+    older.flush().await.unwrap();
+    newer.commit().await.unwrap();
+    // The older attempt keeps the fence from refusing this.
+    define_row(&attach_rank(&cluster, &newer).await, "late", false).await;
+    older.abort().await.unwrap();
+
+    let checkpoint = run.begin_checkpoint(3, Latest).await.unwrap();
+    define_row(&checkpoint, "row", true).await;
+    checkpoint.commit().await.unwrap();
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [FILL; 4]);
+    assert!(run.get_container().list_arrays("attempt/", &ReadPosition::Latest).await.unwrap().value.is_empty());
+    run.set_retention(NonZeroU32::new(1)).await.unwrap();
+    assert_eq!(list_steps(&run).await, [(1, false), (3, true)]);
+}
+
+#[tokio::test]
+async fn incremental_variable_continues_from_the_latest_checkpoint_after_a_rollback() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for step in 0..3 {
+        if step == 2 {
+            let first = run.list_checkpoints().await.unwrap().remove(0).snapshot.unwrap();
+            Shell(cluster.get_directory()).get_text(&format!("snapshot rollback storm {}", first.name));
+        }
+        let checkpoint = run.begin_checkpoint(step, Latest).await.unwrap();
+        put_element(&define_row(&checkpoint, "row", true).await, step as u64, step as u8).await.unwrap();
+        checkpoint.commit().await.unwrap();
+    }
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [0, 1, 2, FILL]);
+}
+
+#[tokio::test]
+async fn restarted_job_does_not_inherit_from_an_abandoned_later_step() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for (step, index) in [(10, 0), (20, 1), (30, 2)] {
+        commit_element(&run, step, index, true).await;
+    }
+    let run = start_job(&cluster).await;
+    run.open_checkpoint(Step(10)).await.unwrap();
+    let checkpoint = run.begin_checkpoint(25, Latest).await.unwrap();
+    let definition = VariableDefinition { is_incremental: true, ..VariableDefinition::new(DataType::UInt8, &[4]) };
+    assert_error(checkpoint.define_variable("row", definition).await, "as its base");
+    checkpoint.abort().await.unwrap();
+    commit_element(&run, 20, 3, true).await;
+    commit_element(&run, 40, 1, true).await;
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [10, 40, FILL, 20]);
+}
+
+#[tokio::test]
+async fn omitted_incremental_variable_lasts_as_long_as_a_checkpoint_contains_it() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let commit_empty = async |step| {
+        let info = run.begin_checkpoint(step, Latest).await.unwrap().commit().await.unwrap();
+        assert_eq!(count_arrays(&run, &ReadPosition::Epoch(info.snapshot.unwrap().epoch)).await, 0);
+    };
+    commit_element(&run, 1, 0, true).await;
+    commit_empty(2).await;
+    commit_empty(3).await;
+    commit_element(&run, 4, 1, true).await;
+    let reader = run.open_checkpoint(Latest).await.unwrap();
+    assert_eq!(get_row(&reader, "row").await, [1, 4, FILL, FILL]);
+    reader.close().await;
+
+    run.set_retention(NonZeroU32::new(1)).await.unwrap();
+    commit_empty(5).await;
+    assert_eq!((list_steps(&run).await, count_arrays(&run, &ReadPosition::Latest).await), (vec![(5, true)], 0));
+    commit_element(&run, 6, 2, true).await;
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [FILL, FILL, 6, FILL]);
+}

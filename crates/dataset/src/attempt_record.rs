@@ -1,0 +1,98 @@
+//! The stored state of attempts, and the removal of their data.
+
+use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::incremental::discard_arrays;
+use crate::names::{ATTEMPTS_DKEY, AttemptId, WRITER_DKEY_COUNT};
+use crate::record::{decode_record, encode_record, list_array_names, read_records};
+
+/// Exists among an attempt's values for as long as none of its data has been removed. A rollback changes its epoch.
+const INTACT_AKEY: &[u8] = b"intact";
+
+/// Exists from the beginning of an attempt until its commit has been cleaned up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct AttemptRecord {
+    pub(crate) attempt: AttemptId,
+    pub(crate) status: AttemptStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum AttemptStatus {
+    Open,
+    /// Incomplete, and late writes may have to be removed.
+    Abandoned,
+    /// Incomplete, and without data.
+    Reclaimed,
+    /// Open, and begun while another attempt was open. The incremental arrays in its snapshot belong to that one.
+    OpenOverlapping,
+    /// Committed or deleted, but late writes may have to be removed. Only a snapshot lists it.
+    Unlisted,
+}
+
+/// Returns the records in the order in which their attempts began.
+pub(crate) async fn load_attempt_records(object: &Object) -> Result<Vec<AttemptRecord>> {
+    let records = read_records(object, ATTEMPTS_DKEY, "", &ReadPosition::Latest).await?;
+    Ok(records.into_iter().map(|(_, record)| record.value).collect())
+}
+
+/// Stores the first record of an attempt, and returns the epoch for [`is_attempt_intact`].
+pub(crate) async fn create_record(object: &Object, record: AttemptRecord) -> Result<Epoch> {
+    let (mut batch, attempt) = (object.get_container().begin_batch(), record.attempt);
+    batch.put_value(object, ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), encode_record(&record))?;
+    batch.put_value(object, attempt.format_values_dkey().as_bytes(), INTACT_AKEY, "")?;
+    batch.commit().await
+}
+
+/// Returns whether neither a removal nor a rollback has changed the attempt between `creation_epoch` and `position`.
+pub(crate) async fn is_attempt_intact(
+    object: &Object,
+    attempt: AttemptId,
+    creation_epoch: Epoch,
+    position: &ReadPosition,
+) -> Result<bool> {
+    let stored = object.get(attempt.format_values_dkey().as_bytes(), INTACT_AKEY, position).await?.value;
+    Ok(stored.is_some_and(|stored| stored.epoch == creation_epoch))
+}
+
+pub(crate) async fn load_status(
+    object: &Object,
+    attempt: AttemptId,
+    position: &ReadPosition,
+) -> Result<Option<AttemptStatus>> {
+    let stored = object.get(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), position).await?.value;
+    stored.map(|stored| Ok(decode_record::<AttemptRecord>(&stored.value)?.status)).transpose()
+}
+
+/// Removes an attempt's data from the latest state, with the incremental arrays if `discards_incremental`. Then sets its
+/// record to `status`, or removes it. It works in a full pool, since it needs only deletions to succeed.
+pub(crate) async fn remove_attempt(
+    object: &Object,
+    attempt: AttemptId,
+    discards_incremental: bool,
+    status: Option<AttemptStatus>,
+) -> Result<()> {
+    let container = object.get_container();
+    let mut batch = container.begin_batch();
+    let writer_dkeys = (0..WRITER_DKEY_COUNT).map(|index| attempt.format_writer_dkey(index));
+    for dkey in writer_dkeys.chain([attempt.format_values_dkey()]) {
+        batch.punch_dkey(object, dkey.as_bytes())?;
+    }
+    // This removes `INTACT_AKEY` before any array, so a commit fails unless its snapshot has all the data.
+    let prefix = attempt.format_array_prefix();
+    let (_, names) = tokio::try_join!(batch.commit(), list_array_names(container, &prefix, &ReadPosition::Latest))?;
+    container.delete_arrays(&Vec::from_iter(names)).await?;
+    if discards_incremental {
+        discard_arrays(container, attempt).await?;
+    }
+    let (dkey, akey) = (ATTEMPTS_DKEY.as_bytes(), attempt.format_key());
+    let result = match status {
+        Some(status) => object.put(dkey, akey.as_bytes(), encode_record(&AttemptRecord { attempt, status })).await,
+        None => object.punch_akey(dkey, akey.as_bytes()).await,
+    };
+    match result {
+        // With its earlier status the attempt is a leftover, whose record the next beginning updates.
+        Ok(_) | Err(Error::NoSpace(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,158 @@
+//! The end of an attempt in the process that began it.
+//!
+//! A commit takes an expiring snapshot, verifies that the attempt is complete in it, and only then records it as a
+//! checkpoint. So nothing that races with the commit can change what was verified.
+
+use std::time::Duration;
+
+use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
+use tokio::sync::OwnedRwLockReadGuard;
+
+use crate::attempt_record::{AttemptStatus, is_attempt_intact, load_status, remove_attempt};
+use crate::background::RunningCommit;
+use crate::coverage::verify_coverage;
+use crate::incremental::{ArraySources, remove_omitted_arrays};
+use crate::names::{AttemptId, CANDIDATE_PREFIX, CHECKPOINT_PREFIX};
+use crate::queue::verify_writers;
+use crate::record::open_run_object;
+use crate::{CheckpointInfo, CheckpointReader, Run};
+
+/// The lifetime of the snapshot that a commit verifies before it gives it a permanent name.
+const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
+/// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
+const UNAVAILABLE_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The right to end an attempt. Dropping it leaves the attempt for the next one to reclaim.
+pub(crate) struct Ownership {
+    pub(crate) run: Run,
+    pub(crate) attempt: AttemptId,
+    /// Whether no other attempt was open at the beginning, so that this one owns the incremental arrays.
+    pub(crate) is_exclusive: bool,
+    /// The epoch of the attempt's first record.
+    pub(crate) creation_epoch: Epoch,
+    pub(crate) inherited_arrays: ArraySources,
+}
+
+/// Tells the job's next attempt and the process's exit that a commit is in progress.
+pub(crate) struct CommitGuard {
+    running: RunningCommit,
+    _lock: OwnedRwLockReadGuard<()>,
+}
+
+impl Ownership {
+    /// Announces a commit, unless `close_queue` fails.
+    pub(crate) async fn announce_commit(&self, close_queue: impl FnOnce() -> Result<()>) -> Result<CommitGuard> {
+        let lock = self.run.shared.commit_lock.clone().read_owned().await;
+        close_queue()?;
+        let (name, AttemptId { serial, step }) = (self.run.get_container().get_name(), self.attempt);
+        let description = format!("the background commit of step {step} of run {name:?}");
+        Ok(CommitGuard { running: RunningCommit::register(self.run.shared.job_id, serial, description), _lock: lock })
+    }
+
+    /// Commits after `flush`. A failure aborts the attempt.
+    pub(crate) async fn commit_attempt(
+        &self,
+        mut guard: CommitGuard,
+        flush: impl Future<Output = Result<()>>,
+    ) -> Result<CheckpointInfo> {
+        let result = match flush.await {
+            Ok(()) => self.record_checkpoint().await,
+            Err(error) => Err(error),
+        };
+        guard.running.record_result(result.as_ref().err().cloned());
+        // An abort is safe even if the checkpoint was recorded after all, since it leaves snapshots as they are.
+        let cleanup_result = match &result {
+            Ok(_) => self.finish_commit().await,
+            Err(Error::Unavailable(_) | Error::OutcomeUnknown(_)) => {
+                tokio::time::timeout(UNAVAILABLE_ABORT_TIMEOUT, self.abort_attempt()).await.unwrap_or(Ok(()))
+            }
+            Err(_) => self.abort_attempt().await,
+        };
+        // This does not change the commit's result. The next attempt repeats it.
+        if let Err(error) = cleanup_result {
+            tracing::warn!(step = self.attempt.step, %error, "cleaning up after a commit failed");
+        }
+        self.release();
+        drop(guard);
+        result.map(|snapshot| CheckpointInfo::new(self.attempt, Some(snapshot)))
+    }
+
+    pub(crate) async fn abort_attempt(&self) -> Result<()> {
+        self.release();
+        let (object, serial) = (open_run_object(self.run.get_container()), self.attempt.serial);
+        let status = match load_status(&object, self.attempt, &ReadPosition::Latest).await? {
+            Some(AttemptStatus::Reclaimed) => return Ok(()),
+            // After a rollback to before the beginning there is no record, but there may be later data.
+            status => status.unwrap_or(AttemptStatus::Unlisted),
+        };
+        match self.run.advance_fence(serial, serial + 1).await {
+            // A later attempt or job has raised the fence further.
+            Ok(()) | Err(Error::Fenced { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let status = self.run.choose_final_status(self.attempt, status != AttemptStatus::Unlisted);
+        remove_attempt(&object, self.attempt, self.is_exclusive, status).await
+    }
+
+    async fn record_checkpoint(&self) -> Result<Snapshot> {
+        let (container, serial) = (self.run.get_container(), self.attempt.serial);
+        // A later attempt of this job may have raised the fence, but never past an open attempt.
+        self.run.advance_fence(serial, serial + 1).await?;
+        remove_omitted_arrays(&container.with_fence_token(serial + 1), self.attempt, &self.inherited_arrays).await?;
+        let candidate_name = self.attempt.format_snapshot_name(CANDIDATE_PREFIX);
+        let candidate = container.create_expiring_snapshot(&candidate_name, CANDIDATE_LIFETIME).await?;
+        let result = async {
+            self.verify_candidate(&candidate).await?;
+            container.copy_snapshot(&candidate, &self.attempt.format_snapshot_name(CHECKPOINT_PREFIX), None).await
+        };
+        let result = result.await;
+        // If this fails, the candidate expires.
+        let _ = container.delete_expiring_snapshot(&candidate_name).await;
+        result
+    }
+
+    async fn verify_candidate(&self, candidate: &Snapshot) -> Result<()> {
+        let (container, position) = (self.run.get_container(), ReadPosition::Epoch(candidate.epoch));
+        let object = open_run_object(container);
+        let (is_intact, writers_result) = tokio::join!(
+            is_attempt_intact(&object, self.attempt, self.creation_epoch, &position),
+            verify_writers(&object, self.attempt, &position),
+        );
+        if !is_intact? {
+            return Err(Error::ConditionFailed(format!(
+                "step {} cannot commit: a rollback, a deletion or a newer job ended the attempt",
+                self.attempt.step
+            )));
+        }
+        writers_result?;
+        let candidate = CheckpointReader::new(container, self.attempt, candidate.clone());
+        let mut latest = self.run.load_checkpoints().await?.pop_last();
+        while let Some((attempt, snapshot)) = latest {
+            let result = verify_coverage(&candidate, &CheckpointReader::new(container, attempt, snapshot)).await;
+            let Err(Error::EpochReclaimed { .. }) = result else { return result };
+            // The comparison is repeated only if the latest checkpoint was deleted meanwhile.
+            latest = self.run.load_checkpoints().await?.pop_last();
+            if latest.as_ref().is_some_and(|(current, _)| *current == attempt) {
+                return result;
+            }
+        }
+        Ok(())
+    }
+
+    async fn finish_commit(&self) -> Result<()> {
+        self.run.shared.job.lock().record_commit(self.attempt, self.is_exclusive);
+        let status = self.run.choose_final_status(self.attempt, false);
+        remove_attempt(&open_run_object(self.run.get_container()), self.attempt, false, status).await?;
+        self.run.apply_retention().await
+    }
+
+    fn release(&self) {
+        self.run.shared.job.lock().open_serials.remove(&self.attempt.serial);
+    }
+}
+
+impl Drop for Ownership {
+    fn drop(&mut self) {
+        self.release();
+    }
+}

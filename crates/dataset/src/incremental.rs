@@ -1,0 +1,185 @@
+//! The checkpoint that incremental variables continue from, and the arrays that carry them across attempts.
+//!
+//! A checkpoint's snapshot has the arrays of only those variables that it defines, so deleting the last checkpoint with
+//! a variable frees it. For each variable that it omits, it records the ancestor from which a later attempt restores it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::attempt_record::{AttemptStatus, load_status};
+use crate::names::{AttemptId, INCREMENTAL_PREFIX};
+use crate::record::{decode_record, encode_record, list_array_names, open_run_object};
+
+/// Holds the [`ArraySources`] of the incremental variables that a checkpoint inherited and did not define.
+const OMITTED_AKEY: &[u8] = b"omitted_incremental";
+
+/// For each incremental array's name, the checkpoint that has its contents.
+pub(crate) type ArraySources = BTreeMap<String, AttemptId>;
+
+/// Whether an attempt may define incremental variables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum IncrementalAccess {
+    Allowed,
+    /// Another attempt was open at the beginning, and owns the arrays.
+    Overlapping,
+    /// The job may have restarted from another checkpoint than the default base.
+    AmbiguousBase,
+}
+
+/// What shows which checkpoint a job continues from.
+#[derive(Default)]
+pub(crate) struct Lineage {
+    /// The job's last checkpoint.
+    committed: Option<AttemptId>,
+    /// The checkpoints that the job has opened since then.
+    opened: BTreeSet<AttemptId>,
+}
+
+impl IncrementalAccess {
+    pub(crate) fn check_definition(self, name: &str, step: i64) -> Result<()> {
+        let reason = match self {
+            Self::Allowed => return Ok(()),
+            Self::Overlapping => "began while another checkpoint was open",
+            Self::AmbiguousBase => {
+                "could continue from several checkpoints; begin it with the one that the job restarted from as its base"
+            }
+        };
+        Err(Error::InvalidArgument(format!("variable {name:?} is incremental, but step {step} {reason}")))
+    }
+}
+
+impl Lineage {
+    pub(crate) fn record_open(&mut self, checkpoint: AttemptId) {
+        self.opened.insert(checkpoint);
+    }
+
+    pub(crate) fn record_commit(&mut self, checkpoint: AttemptId) {
+        *self = Self { committed: Some(checkpoint), opened: BTreeSet::new() };
+    }
+
+    /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of
+    /// the same step that the job has just opened or committed.
+    pub(crate) fn choose_base(&self, step: i64, checkpoints: &[AttemptId]) -> (Option<AttemptId>, IncrementalAccess) {
+        let (has_opened, has_committed) = (!self.opened.is_empty(), self.committed.is_some());
+        let is_current = |checkpoint| {
+            if has_opened { self.opened.contains(&checkpoint) } else { self.committed == Some(checkpoint) }
+        };
+        let base = checkpoints.iter().copied().rfind(|&old| old.step < step || (old.step == step && is_current(old)));
+        let is_certain = match (base, checkpoints.last()) {
+            (Some(base), _) if is_current(base) => true,
+            // The run advances, unless a new job has opened only other checkpoints.
+            (Some(base), Some(&latest)) if base == latest => has_committed || !has_opened,
+            // The run goes back, and only a job that repeats its own steps is known to have passed the base.
+            (Some(_), _) => has_committed && !has_opened,
+            // The run starts again, unless it repeats its latest step.
+            (None, latest) => latest.is_none_or(|latest| latest.step != step),
+        };
+        (base, if is_certain { IncrementalAccess::Allowed } else { IncrementalAccess::AmbiguousBase })
+    }
+}
+
+/// Makes the incremental arrays equal to those that `base` has or inherits from one of `checkpoints`, and removes all
+/// others. With `is_base_current`, those that exist are known to equal `base` already.
+pub(crate) async fn restore_arrays(
+    container: &Container,
+    checkpoints: &BTreeMap<AttemptId, Snapshot>,
+    base: Option<AttemptId>,
+    is_base_current: bool,
+) -> Result<ArraySources> {
+    let mut sources = match base {
+        Some(base) => load_sources(container, base, &ReadPosition::Epoch(checkpoints[&base].epoch)).await?,
+        None => ArraySources::new(),
+    };
+    sources.retain(|_, source| checkpoints.contains_key(source));
+    let existing_names = list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
+    let mut names_by_source = BTreeMap::<_, Vec<_>>::new();
+    for (name, source) in sources.iter().filter(|(name, _)| !(is_base_current && existing_names.contains(*name))) {
+        names_by_source.entry(source).or_default().push(name.clone());
+    }
+    for (source, names) in names_by_source {
+        container.roll_back_arrays(&checkpoints[source].name, &names).await?;
+    }
+    let other_names: Vec<_> = existing_names.into_iter().filter(|name| !sources.contains_key(name)).collect();
+    container.delete_arrays(&other_names).await?;
+    Ok(sources)
+}
+
+/// Removes those arrays of `sources` whose variables `attempt` has not defined, and records where they remain.
+pub(crate) async fn remove_omitted_arrays(
+    container: &Container,
+    attempt: AttemptId,
+    sources: &ArraySources,
+) -> Result<()> {
+    if sources.is_empty() {
+        return Ok(());
+    }
+    let prefix = attempt.format_array_prefix();
+    let defined_names = list_array_names(container, &prefix, &ReadPosition::Latest).await?;
+    let mut omitted = sources.clone();
+    omitted.retain(|name, _| !defined_names.contains(&name.replacen(INCREMENTAL_PREFIX, &prefix, 1)));
+    if omitted.is_empty() {
+        return Ok(());
+    }
+    let dkey = attempt.format_values_dkey();
+    open_run_object(container).put(dkey.as_bytes(), OMITTED_AKEY, encode_record(&omitted)).await?;
+    container.delete_arrays(&Vec::from_iter(omitted.into_keys())).await.map(drop)
+}
+
+/// Frees what the failed `attempt` wrote to the incremental arrays, by removing them from the latest state.
+pub(crate) async fn discard_arrays(container: &Container, attempt: AttemptId) -> Result<()> {
+    let names = Vec::from_iter(list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?);
+    match container.with_fence_token(attempt.serial.saturating_add(1)).delete_arrays(&names).await {
+        // A later attempt raises the fence before it restores the arrays, which then belong to it.
+        Ok(_) | Err(Error::Fenced { .. }) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+async fn load_sources(container: &Container, base: AttemptId, position: &ReadPosition) -> Result<ArraySources> {
+    let (object, dkey) = (open_run_object(container), base.format_values_dkey());
+    let (status, omitted, names) = tokio::try_join!(
+        load_status(&object, base, position),
+        object.get(dkey.as_bytes(), OMITTED_AKEY, position),
+        list_array_names(container, INCREMENTAL_PREFIX, position),
+    )?;
+    let mut sources = omitted.value.map_or(Ok(ArraySources::new()), |stored| decode_record(&stored.value))?;
+    if status == Some(AttemptStatus::Open) {
+        sources.extend(names.into_iter().map(|name| (name, base)));
+    }
+    Ok(sources)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::IncrementalAccess::{Allowed, AmbiguousBase};
+    use super::*;
+
+    #[test]
+    fn default_base_is_never_a_later_step_and_is_refused_if_ambiguous() {
+        let build_id = |step: i64| AttemptId { serial: step as u64, step };
+        for (committed, opened, step, expected_base, expected_access) in [
+            (None, None, 40, Some(30), Allowed),
+            (None, Some(30), 40, Some(30), Allowed),
+            (None, Some(10), 20, Some(10), Allowed),
+            (None, Some(20), 20, Some(20), Allowed),
+            (None, None, 0, None, Allowed),
+            (Some(30), None, 30, Some(30), Allowed),
+            (Some(30), None, 20, Some(10), Allowed),
+            (Some(30), Some(10), 40, Some(30), Allowed),
+            (None, Some(10), 25, Some(20), AmbiguousBase),
+            (None, Some(10), 40, Some(30), AmbiguousBase),
+            (None, None, 30, Some(20), AmbiguousBase),
+            (Some(30), Some(10), 25, Some(20), AmbiguousBase),
+        ] {
+            let lineage =
+                Lineage { committed: committed.map(build_id), opened: opened.map(build_id).into_iter().collect() };
+            assert_eq!(
+                lineage.choose_base(step, &[10, 20, 30].map(build_id)),
+                (expected_base.map(build_id), expected_access),
+                "committed={committed:?} opened={opened:?} step={step}"
+            );
+        }
+    }
+}
