@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Epoch, Error, GroupRequest, PoolReply, PoolRequest, RequestToken, Result, Snapshot, draw_random_id,
+    CheckpointId, Epoch, Error, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, Result, RunMarker,
+    Snapshot, draw_random_id,
 };
 use futures::future::try_join;
 
@@ -30,6 +31,31 @@ impl Container {
         self.record_snapshot(draw_random_id()?, name, source.epoch, lifetime).await
     }
 
+    /// Creates the expiring snapshot that a commit of checkpoint `id` verifies.
+    pub async fn create_candidate(&self, id: CheckpointId, lifetime: Duration) -> Result<Snapshot> {
+        let (token, epoch) = self.close_epoch().await?;
+        let (container, marker, lifetime) = (self.get_id(), RunMarker::Candidate, Some(lifetime));
+        self.request_snapshot(PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime }).await
+    }
+
+    /// Marks checkpoint `id` as complete or pinned, at the epoch of `source`. A repetition succeeds.
+    pub async fn record_checkpoint(&self, source: &Snapshot, marker: RunMarker, id: CheckpointId) -> Result<Snapshot> {
+        let (token, container, epoch) = (draw_random_id()?, self.get_id(), source.epoch);
+        self.request_snapshot(PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime: None })
+            .await
+    }
+
+    /// Keeps `epoch` readable for `lifetime`, under a new lease or the one that `key` already holds. A read-only
+    /// credential suffices, and without `key` it can neither renew nor release the lease.
+    pub async fn hold_lease(&self, key: LeaseKey, epoch: Epoch, lifetime: Duration) -> Result<Snapshot> {
+        self.request_snapshot(PoolRequest::HoldLease { container: self.get_id(), key, epoch, lifetime }).await
+    }
+
+    /// Ends the lease of `key`, if it exists.
+    pub async fn release_lease(&self, key: LeaseKey) -> Result<()> {
+        self.get_pool().update_service(PoolRequest::ReleaseLease { container: self.get_id(), key }).await
+    }
+
     /// Sets the remaining lifetime of an expiring snapshot.
     pub async fn renew_snapshot(&self, name: &str, lifetime: Duration) -> Result<Snapshot> {
         self.request_snapshot(PoolRequest::RenewSnapshot { container: self.get_id(), name: name.into(), lifetime })
@@ -50,18 +76,25 @@ impl Container {
         snapshot.ok_or_else(|| Error::NotFound(format!("snapshot {name:?} in container {:?}", self.get_name())))
     }
 
-    /// Deletes a snapshot. Aggregation then frees the versions that only it needed.
+    /// Deletes a snapshot. Aggregation then frees the versions that only it needed. A read-only credential
+    /// can delete only the snapshots that it created.
     pub async fn delete_snapshot(&self, name: &str) -> Result<()> {
         self.request_deletion(name, false).await
     }
 
-    /// Deletes a snapshot only if it is an expiring one. A read-only credential suffices.
+    /// Deletes a snapshot only if it is an expiring one.
     pub async fn delete_expiring_snapshot(&self, name: &str) -> Result<()> {
         self.request_deletion(name, true).await
     }
 
     async fn take_snapshot(&self, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
         validate_name("snapshot", name)?;
+        let (token, epoch) = self.close_epoch().await?;
+        self.record_snapshot(token, name, epoch, lifetime).await
+    }
+
+    /// Returns a provisional pin, and an epoch that it protects, is closed, and covers every acknowledged write.
+    async fn close_epoch(&self) -> Result<(RequestToken, Epoch)> {
         let (pool, session, token) = (self.get_pool(), self.get_session(), draw_random_id()?);
         let freeze_horizon = async {
             match session.call_pool(PoolRequest::BeginSnapshot { token, container: self.get_id() }).await? {
@@ -79,7 +112,7 @@ impl Container {
         if epoch > proposal {
             pool.find_highest_epoch(&groups, GroupRequest::Close(epoch)).await?;
         }
-        self.record_snapshot(token, name, epoch, lifetime).await
+        Ok((token, epoch))
     }
 
     async fn record_snapshot(

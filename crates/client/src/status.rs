@@ -368,7 +368,7 @@ mod tests {
 
     fn aggregate_with_service(map: &PoolMap, reports: &[ServerStatus]) -> PoolStatus {
         let voters = (0..5).map(ServerId).collect();
-        let service = ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION };
+        let service = ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION, catalog_usage: vec![] };
         aggregate_status(map, reports, Some(service), &[])
     }
 
@@ -398,7 +398,8 @@ mod tests {
         let (map, reports) = make_pool();
         for (voter_count, expected_count) in [(3, 0), (4, 1), (5, 2)] {
             let voters = (0..voter_count).map(ServerId).collect();
-            let service = ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION };
+            let service =
+                ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION, catalog_usage: vec![] };
             assert_eq!(aggregate_status(&map, &reports, Some(service), &[]).tolerated_failure_count, expected_count);
         }
     }

@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use epochstore_client::{Container, Error, Result, Snapshot};
-use epochstore_protocol::draw_random_id;
+use epochstore_client::{Container, Epoch, Error, Result, Snapshot};
+use epochstore_protocol::LeaseKey;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-
-use crate::names::READER_PREFIX;
 
 /// A reader that dies delays retention by at most this long.
 const LEASE_LIFETIME: Duration = Duration::from_secs(600);
@@ -19,10 +17,18 @@ pub(crate) struct Lease(Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>);
 
 impl Lease {
     pub(crate) async fn acquire(container: &Container, source: &Snapshot) -> Result<Self> {
-        let name = format!("{READER_PREFIX}{:016x}", draw_random_id()?);
-        let snapshot = container.copy_snapshot(source, &name, Some(LEASE_LIFETIME)).await?;
+        let key = LeaseKey::draw_key()?;
+        match container.hold_lease(key, source.epoch, LEASE_LIFETIME).await {
+            // A full catalog must not stop a restart. Each renewal tries again. If retention deletes the checkpoint
+            // before one succeeds, reads fail with `EpochReclaimed`.
+            Err(error @ Error::NoSpace(_)) => tracing::warn!(%error, "reading a checkpoint without a lease"),
+            result => drop(result?),
+        }
         let (stop, stopped) = oneshot::channel();
-        Ok(Self(Mutex::new(Some((stop, tokio::spawn(maintain_snapshot(container.clone(), snapshot, stopped)))))))
+        Ok(Self(Mutex::new(Some((
+            stop,
+            tokio::spawn(maintain_snapshot(container.clone(), key, source.epoch, stopped)),
+        )))))
     }
 
     /// Returns once the snapshot is deleted, or left to expire.
@@ -34,17 +40,13 @@ impl Lease {
     }
 }
 
-async fn maintain_snapshot(container: Container, snapshot: Snapshot, mut stopped: oneshot::Receiver<()>) {
+async fn maintain_snapshot(container: Container, key: LeaseKey, epoch: Epoch, mut stopped: oneshot::Receiver<()>) {
     while tokio::time::timeout(RENEWAL_INTERVAL, &mut stopped).await.is_err() {
-        let result = match container.renew_snapshot(&snapshot.name, LEASE_LIFETIME).await {
-            // The process was suspended for longer than the lifetime. The checkpoint may still exist.
-            Err(Error::NotFound(_)) => container.copy_snapshot(&snapshot, &snapshot.name, Some(LEASE_LIFETIME)).await,
-            result => result,
-        };
-        if let Err(error) = result {
-            tracing::warn!(snapshot = snapshot.name, %error, "cannot renew a reader's snapshot");
+        // This also creates the lease again after the process was suspended for longer than the lifetime.
+        if let Err(error) = container.hold_lease(key, epoch, LEASE_LIFETIME).await {
+            tracing::warn!(snapshot = key.format_name(), %error, "cannot renew a reader's snapshot");
         }
     }
     // If this fails, the snapshot expires.
-    let _ = container.delete_expiring_snapshot(&snapshot.name).await;
+    let _ = container.release_lease(key).await;
 }

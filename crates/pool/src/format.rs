@@ -11,11 +11,11 @@ use std::time::Duration;
 use epochstore_protocol::{Error, NewServer, PoolReply, PoolRequest, Result, ServerId};
 use futures::{StreamExt, stream};
 
-use crate::PoolState;
 use crate::datagram::{Body, send_datagram};
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
+use crate::{Caller, PoolState};
 
 /// Upper bound of the connections that are open at once.
 const INSPECTION_COUNT_MAX: usize = 128;
@@ -40,7 +40,7 @@ pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group
         send_datagram(node, &member, Body::Ping { nonce: 0, origin: None });
         node.detector.set_contact(member);
     }
-    call_leader(node, LeaderRequest::Execute(request)).await
+    call_leader(node, LeaderRequest::Execute(Caller::SERVER, request)).await
 }
 
 /// Returns `None` only if every server has answered, because a silent one may hold an existing pool.

@@ -13,13 +13,13 @@ use crate::message::LeaderRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::relay::{MergeableRequest, PARENT_TIMEOUT, merge_request};
 use crate::state::VersionedCatalog;
-use crate::{detector, format};
+use crate::{Caller, detector, format};
 
 /// How long a missing map may take to arrive from other servers before the leader is asked.
 const MAP_FETCH_DELAY: Duration = Duration::from_millis(20);
 const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(crate) async fn execute_request(node: &Arc<Node>, request: PoolRequest) -> Result<PoolReply> {
+pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
     match request {
         PoolRequest::Format { servers, group_count } => format::format_pool(node, servers, group_count).await,
         PoolRequest::ReportUnreachable { instance, is_refused } => {
@@ -32,7 +32,7 @@ pub(crate) async fn execute_request(node: &Arc<Node>, request: PoolRequest) -> R
         PoolRequest::AdvanceHorizon { container, limit, is_urgent } => {
             advance_horizon(node, container, limit, is_urgent).await
         }
-        request => call_leader(node, LeaderRequest::Execute(request)).await,
+        request => call_leader(node, LeaderRequest::Execute(caller, request)).await,
     }
 }
 

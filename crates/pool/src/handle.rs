@@ -19,7 +19,7 @@ use tokio::sync::{oneshot, watch};
 use crate::files::convert_io_error;
 use crate::node::Node;
 use crate::raft::Voter;
-use crate::{forwarding, registration};
+use crate::{Caller, forwarding, registration};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
 const BLOCKING_THREAD_COUNT_MAX: usize = 3;
@@ -139,7 +139,12 @@ impl PoolNode {
     /// Executes a request at the pool service's leader, within a bounded time. Both watches include its effect when it
     /// returns. After `Unavailable`, repeat the request with the same token.
     pub async fn execute_request(&self, request: PoolRequest) -> Result<PoolReply> {
-        self.run_task(|node| async move { forwarding::execute_request(&node, request).await }).await
+        self.execute_request_as(Caller::SERVER, request).await
+    }
+
+    /// Like [`Self::execute_request`], for a request that `caller` sent.
+    pub async fn execute_request_as(&self, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
+        self.run_task(|node| async move { forwarding::execute_request(&node, caller, request).await }).await
     }
 
     /// Answers `Request::PoolPeer`. That can take seconds, so the connection must keep reading requests meanwhile.

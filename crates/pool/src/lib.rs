@@ -25,4 +25,4 @@ mod state;
 mod view;
 
 pub use handle::{PoolNode, PoolNodeOptions};
-pub use state::{MembershipChange, PoolState};
+pub use state::{Caller, MembershipChange, PoolState};

@@ -10,6 +10,7 @@ use epochstore_transport::{Connector, Payload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Caller;
 use crate::detector::Finding;
 use crate::leader::HorizonLimits;
 use crate::raft::{LogId, VoterId, VoterRequest};
@@ -41,7 +42,7 @@ pub(crate) enum PeerRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LeaderRequest {
     /// Answered by `PoolReply`.
-    Execute(PoolRequest),
+    Execute(Caller, PoolRequest),
     /// Makes the response's update include every change that completed before the request. Answered by `()`.
     Synchronize,
     /// Answered by `()`.

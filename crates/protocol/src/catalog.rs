@@ -1,15 +1,22 @@
 //! Containers, snapshots and revoked credentials.
 
+mod snapshot_kind;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use snapshot_kind::*;
+
 use crate::{CatalogVersion, ContainerId, CredentialId, Epoch, Redundancy};
 
 /// Upper bound of the length of a container, snapshot or array name.
 pub const NAME_BYTES_MAX: usize = 1024;
+/// What a container or snapshot takes in the catalog besides its name.
+pub const CATALOG_ENTRY_OVERHEAD_BYTES: u64 = 64;
 /// How long unpinned epochs stay readable by default.
 pub const DEFAULT_HISTORY_WINDOW: Duration = Duration::from_secs(10);
 
@@ -122,6 +129,70 @@ impl Catalog {
     /// Returns whether `container` existed and was deleted. An id above `last_container` may be newer than this copy.
     pub fn is_deleted(&self, container: ContainerId) -> bool {
         container <= self.last_container && !self.containers.contains_key(&container)
+    }
+}
+
+/// A part of the catalog with bounds of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogClass {
+    /// Container records.
+    Containers,
+    /// Checkpoints, their pins and their candidates.
+    Checkpoints,
+    /// Snapshots that writers named.
+    Snapshots,
+    /// Leases of credentials that may write, such as a restarting job's.
+    Leases,
+    /// Snapshots that read-only credentials named.
+    ReadOnlySnapshots,
+    /// Leases of read-only credentials.
+    ReadOnlyLeases,
+}
+
+impl CatalogClass {
+    /// Every class.
+    pub const ALL: [Self; 6] = [
+        Self::Containers,
+        Self::Checkpoints,
+        Self::Snapshots,
+        Self::Leases,
+        Self::ReadOnlySnapshots,
+        Self::ReadOnlyLeases,
+    ];
+}
+
+/// How much of one bound of the catalog is used.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogUsage {
+    /// The entries that count.
+    pub class: CatalogClass,
+    /// The name of the container whose share this is. `None` for the whole pool.
+    pub container: Option<String>,
+    /// The size of the entries.
+    pub used_bytes: u64,
+    /// An entry that would exceed this is refused.
+    pub limit_bytes: u64,
+}
+
+impl CatalogUsage {
+    /// Returns whether an entry with the longest name would be refused.
+    pub fn is_full(&self) -> bool {
+        self.limit_bytes.saturating_sub(self.used_bytes) < 2 * NAME_BYTES_MAX as u64 + CATALOG_ENTRY_OVERHEAD_BYTES
+    }
+}
+
+impl fmt::Display for CatalogUsage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let entries = match self.class {
+            CatalogClass::Containers => "containers",
+            CatalogClass::Checkpoints => "checkpoints and pins",
+            CatalogClass::Snapshots => "named snapshots",
+            CatalogClass::Leases => "reader leases",
+            CatalogClass::ReadOnlySnapshots => "snapshots of read-only credentials",
+            CatalogClass::ReadOnlyLeases => "reader leases of read-only credentials",
+        };
+        let scope = self.container.as_ref().map_or("the pool".to_owned(), |name| format!("container {name:?}"));
+        write!(formatter, "{entries} in {scope:.200} use {} of {} catalog bytes", self.used_bytes, self.limit_bytes)
     }
 }
 

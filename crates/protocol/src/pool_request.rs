@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConfigurationId, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch, GroupConfiguration, GroupId,
-    MapVersion, ServerId, ServerInstance, Snapshot,
+    CatalogUsage, CheckpointId, ConfigurationId, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch,
+    GroupConfiguration, GroupId, LeaseKey, MapVersion, RunMarker, ServerId, ServerInstance, Snapshot,
 };
 
 /// Count of the pool service's voters. It serves while a majority of this count is alive.
@@ -110,7 +110,7 @@ pub enum PoolRequest {
         /// The new remaining lifetime.
         lifetime: Duration,
     },
-    /// Answered by `Done`.
+    /// A read-only credential can delete only the snapshots that it named. Answered by `Done`.
     DeleteSnapshot {
         /// The retry token.
         token: RequestToken,
@@ -118,7 +118,7 @@ pub enum PoolRequest {
         container: ContainerId,
         /// The name.
         name: String,
-        /// Refuses the request unless the snapshot is an expiring one. Read-only credentials must set this.
+        /// Refuses the request unless the snapshot is an expiring one.
         is_expiring_only: bool,
     },
     /// Raises a container's horizon towards `limit`, as far as its history window and provisional pins allow.
@@ -137,6 +137,39 @@ pub enum PoolRequest {
     SwapConfigurations(Vec<ConfigurationSwap>),
     /// Answered by `Done`.
     RevokeCredential(CredentialId),
+    /// Like `RecordSnapshot`, for a snapshot of the kind `Run`. It succeeds if that exists with the same epoch.
+    RecordRunMarker {
+        /// The name of the provisional pin, if there is one.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// What the snapshot states.
+        marker: RunMarker,
+        /// The checkpoint.
+        id: CheckpointId,
+        /// An epoch that is closed in every group.
+        epoch: Epoch,
+        /// The lifetime of a candidate. Other markers have none.
+        lifetime: Option<Duration>,
+    },
+    /// Creates a snapshot of the kind `Lease`, or extends it if it exists. Answered by `Snapshot`.
+    HoldLease {
+        /// The container.
+        container: ContainerId,
+        /// The lease.
+        key: LeaseKey,
+        /// The epoch of a new lease.
+        epoch: Epoch,
+        /// The remaining lifetime.
+        lifetime: Duration,
+    },
+    /// Answered by `Done`, also if the lease does not exist.
+    ReleaseLease {
+        /// The container.
+        container: ContainerId,
+        /// The lease.
+        key: LeaseKey,
+    },
 }
 
 /// The state of the pool service.
@@ -148,6 +181,8 @@ pub struct ServiceStatus {
     pub voters: Vec<ServerId>,
     /// The latest map version.
     pub map_version: MapVersion,
+    /// For each class of the catalog, its usage in the pool and in the container that uses most of it.
+    pub catalog_usage: Vec<CatalogUsage>,
 }
 
 /// The answer to a [`PoolRequest`].

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use epochstore_pool::PoolNode;
+use epochstore_pool::{Caller, PoolNode};
 use epochstore_protocol::{
     Catalog, Claims, CredentialId, Epoch, Error, GroupId, MapVersion, Request, Response, Result, get_unix_time,
 };
@@ -115,8 +115,11 @@ impl Service for ServerService {
                 respond_later(responder, async move { maintenance?.run_sweep().await.map(|()| Response::Done) });
             }
             Request::Pool(request) => {
-                let node = self.node.clone();
-                respond_later(responder, async move { node.execute_request(request).await.map(Response::Pool) });
+                let (node, caller) = (self.node.clone(), Caller::from(claims));
+                respond_later(
+                    responder,
+                    async move { node.execute_request_as(caller, request).await.map(Response::Pool) },
+                );
             }
             Request::PoolPeer(message) => {
                 let node = self.node.clone();

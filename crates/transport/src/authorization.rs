@@ -122,17 +122,21 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::BeginSnapshot { container, .. } => ("beginning a snapshot", Right::Read(container)),
         PoolRequest::RecordSnapshot { container, lifetime: Some(lifetime), .. }
         | PoolRequest::RenewSnapshot { container, lifetime, .. }
+        | PoolRequest::HoldLease { container, lifetime, .. }
             if is_short(lifetime) =>
         {
             ("holding an expiring snapshot", Right::Read(container))
         }
-        PoolRequest::RecordSnapshot { container, .. } | PoolRequest::RenewSnapshot { container, .. } => {
+        PoolRequest::RecordSnapshot { container, .. }
+        | PoolRequest::RenewSnapshot { container, .. }
+        | PoolRequest::HoldLease { container, .. } => {
             ("a snapshot that is permanent or lasts over 7 days", Right::Write(container))
         }
-        PoolRequest::DeleteSnapshot { container, is_expiring_only: true, .. } => {
-            ("deleting an expiring snapshot", Right::Read(container))
+        PoolRequest::RecordRunMarker { container, .. } => ("recording a checkpoint or pin", Right::Write(container)),
+        // The pool service compares a read-only credential with the snapshot's owner.
+        PoolRequest::DeleteSnapshot { container, .. } | PoolRequest::ReleaseLease { container, .. } => {
+            ("deleting a snapshot", Right::Read(container))
         }
-        PoolRequest::DeleteSnapshot { container, .. } => ("deleting a snapshot", Right::Write(container)),
         PoolRequest::AdvanceHorizon { .. } => ("advancing a horizon", Right::Serve),
         PoolRequest::GetConfigurations(_) => ("reading group configurations", Right::Administer),
         PoolRequest::SwapConfigurations(_) => ("swapping group configurations", Right::Serve),

@@ -20,13 +20,13 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use horizons::HorizonLimits;
 
-use crate::PoolState;
 use crate::coalescer::Coalescer;
 use crate::message::{LeaderRequest, encode_reply};
 use crate::node::Node;
 use crate::raft::{Command, Membership, Operation, PeerHealth, Raft, StateMachine, VoterId, convert_raft_error};
 use crate::state::make_unformatted_error;
 use crate::view::LeaderHint;
+use crate::{Caller, PoolState};
 
 /// Upper bound of the membership changes that wait for a map version. Further senders wait.
 const QUEUED_CHANGE_COUNT_MAX: usize = 4096;
@@ -87,7 +87,7 @@ impl Leader {
 
     pub async fn handle_request(&self, node: &Arc<Node>, request: LeaderRequest) -> Result<Bytes> {
         Ok(match request {
-            LeaderRequest::Execute(request) => encode_reply(&self.execute_request(request).await?),
+            LeaderRequest::Execute(caller, request) => encode_reply(&self.execute_request(caller, request).await?),
             LeaderRequest::Synchronize => encode_reply(&self.read_latest_map().await.map(drop)?),
             LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
             LeaderRequest::Register(registration) => encode_reply(&self.register_server(registration).await?),
@@ -104,7 +104,7 @@ impl Leader {
         })
     }
 
-    async fn execute_request(&self, request: PoolRequest) -> Result<PoolReply> {
+    async fn execute_request(&self, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
         match request {
             PoolRequest::GetServiceStatus => {
                 let map_version = self.read_latest_map().await?.version;
@@ -112,22 +112,26 @@ impl Leader {
                 let leader = membership.get_node(&self.leadership.1).map(|host| host.server);
                 let leader = leader.ok_or_else(|| convert_raft_error("the leader is being replaced"))?;
                 let voters = list_voter_servers(&membership, |id| self.is_established_voter(id));
-                Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version }))
+                let catalog_usage = self.machine.read_state(PoolState::list_catalog_usage);
+                Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage }))
             }
             PoolRequest::GetConfigurations(groups) => {
                 self.read_latest_map().await?;
                 self.machine.read_state(|state| state.get_configurations(groups))
             }
             PoolRequest::Format { .. } => {
-                let reply = self.commit_operation(Operation::Execute(request)).await?;
+                let reply = self.commit_operation(Operation::ExecuteAs(caller, request)).await?;
                 self.wait_for_all_voters().await.map(|()| reply)
             }
             request => {
                 let creates_pin = matches!(
                     request,
-                    PoolRequest::BeginSnapshot { .. } | PoolRequest::RecordSnapshot { lifetime: Some(_), .. }
+                    PoolRequest::BeginSnapshot { .. }
+                        | PoolRequest::RecordSnapshot { lifetime: Some(_), .. }
+                        | PoolRequest::RecordRunMarker { lifetime: Some(_), .. }
+                        | PoolRequest::HoldLease { .. }
                 );
-                let result = self.commit_operation(Operation::Execute(request)).await;
+                let result = self.commit_operation(Operation::ExecuteAs(caller, request)).await;
                 if creates_pin {
                     self.pin_created.notify_one();
                 }

@@ -23,7 +23,7 @@ pub(crate) use network::{PeerHealth, VoterRequest};
 pub(crate) use state_machine::StateMachine;
 pub(crate) use voter::{Voter, VoterSlot};
 
-use crate::MembershipChange;
+use crate::{Caller, MembershipChange};
 
 pub(crate) type VoterId = u64;
 
@@ -44,9 +44,11 @@ pub(crate) struct Command {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
+    /// A request of the leader itself, or any request before disk format 3.
     Execute(PoolRequest),
     ChangeMembership(Vec<MembershipChange>),
     ExpirePins,
+    ExecuteAs(Caller, PoolRequest),
 }
 
 impl fmt::Display for Command {

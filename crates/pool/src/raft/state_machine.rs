@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{PoolId, PoolReply, Result, decode, encode};
+use epochstore_protocol::{PoolId, PoolReply, Result, decode, encode_into};
 use futures::{Stream, TryStreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -16,18 +16,34 @@ use serde::{Deserialize, Serialize};
 use super::log_store::LogStore;
 use super::{Command, LogId, Membership, Operation, SnapshotMeta, Types, VoterId};
 use crate::PoolState;
+use crate::state::PoolStateV1;
 use crate::view::{MapStamp, Publication, View, compute_map_digest};
+
+/// Begins a snapshot since disk format 3. In an earlier one, the second byte would be the tag of an `Option`.
+const SNAPSHOT_HEADER: &[u8] = b"state3";
 
 /// The content of a snapshot.
 #[derive(Serialize, Deserialize)]
-struct ServiceState {
-    pool: PoolState,
+struct ServiceState<Pool = PoolState> {
+    pool: Pool,
     stamp: MapStamp,
     /// The leader that issued the last command, and its time then.
     clock: Option<(VoterId, Duration)>,
 }
 
 impl ServiceState {
+    fn encode_snapshot(&self) -> Bytes {
+        encode_into(self, SNAPSHOT_HEADER.to_vec()).into()
+    }
+
+    fn decode_snapshot(bytes: &[u8]) -> Result<Self> {
+        if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
+            return decode(bytes);
+        }
+        let ServiceState::<PoolStateV1> { pool, stamp, clock } = decode(bytes)?;
+        Ok(Self { pool: pool.into(), stamp, clock })
+    }
+
     fn apply_command(&mut self, log_id: LogId, Command { time, operation }: Command) -> Result<PoolReply> {
         let leader = log_id.leader_id.node_id;
         if let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
@@ -38,7 +54,10 @@ impl ServiceState {
         let previous_version = self.pool.get_map().map(|map| map.version);
         let mut result = Ok(PoolReply::Done);
         match operation {
-            Operation::Execute(request) => result = self.pool.execute_request(time, &request),
+            Operation::Execute(request) => result = self.pool.execute_request_as(time, None, &request),
+            Operation::ExecuteAs(caller, request) => {
+                result = self.pool.execute_request_as(time, Some(caller), &request)
+            }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
             Operation::ExpirePins => self.pool.expire_pins(time),
         }
@@ -86,7 +105,7 @@ impl StateMachine {
 
     fn restore_snapshot(&self, meta: &SnapshotMeta, state: &[u8]) -> Result<()> {
         let (last_log_id, membership) = (meta.last_log_id, meta.last_membership.clone());
-        *self.applied.lock() = AppliedState { last_log_id, membership, service: decode(state)? };
+        *self.applied.lock() = AppliedState { last_log_id, membership, service: ServiceState::decode_snapshot(state)? };
         self.update_view();
         Ok(())
     }
@@ -156,7 +175,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
         let (meta, snapshot) = {
             let applied = self.applied.lock();
             let meta = SnapshotMeta { last_log_id: applied.last_log_id, last_membership: applied.membership.clone() };
-            (meta, Bytes::from(encode(&applied.service)))
+            (meta, applied.service.encode_snapshot())
         };
         self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;
         Ok(Snapshot { meta, snapshot })

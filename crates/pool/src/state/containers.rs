@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, CredentialId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error,
-    MESSAGE_BYTES_MAX, NAME_BYTES_MAX, RequestToken, Result, Retention, Snapshot,
+    NAME_BYTES_MAX, RequestToken, Result, Retention, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +18,6 @@ pub(super) const PROVISIONAL_PIN_LIFETIME: Duration = Duration::from_secs(30);
 const PROVISIONAL_PIN_COUNT_MAX: usize = 4096;
 /// An advance that stops short of its `limit` must be at least this long.
 const HORIZON_STEP_MIN: Duration = Duration::from_secs(1);
-/// Upper bound of the encoded catalog, which must fit into one message with the rest of the state.
-const CATALOG_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
-/// Upper bound of the encoded size of a container or snapshot without its name.
-const RECORD_OVERHEAD_BYTES: usize = 64;
 const REVOKED_CREDENTIAL_COUNT_MAX: usize = 65_536;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +46,12 @@ impl ContainerTable {
         &self.catalog
     }
 
-    pub fn create_container(&mut self, name: &str, options: ContainerOptions) -> Result<Arc<ContainerRecord>> {
+    pub fn create_container(
+        &mut self,
+        name: &str,
+        options: ContainerOptions,
+        admission: Result<()>,
+    ) -> Result<Arc<ContainerRecord>> {
         validate_name("container", name)?;
         let data_count = options.redundancy.data_count;
         if !(1..=DATA_FRAGMENT_COUNT_MAX).contains(&usize::from(data_count)) {
@@ -61,7 +62,7 @@ impl ContainerTable {
         if self.catalog.find_record(name).is_some() {
             return Err(Error::AlreadyExists(format!("container {name:?}")));
         }
-        self.verify_capacity(name)?;
+        admission?;
         let id = self.catalog.get_catalog().last_container.0.checked_add(1).map(ContainerId);
         let id = id.ok_or_else(|| Error::NoSpace("all container ids are used".into()))?;
         let retention = Retention::default();
@@ -111,26 +112,46 @@ impl ContainerTable {
         }
     }
 
+    /// `admission` is the result of the capacity check, which is reported only for an otherwise valid request.
     pub fn record_snapshot(
         &mut self,
         container: ContainerId,
-        name: &str,
-        epoch: Epoch,
-        expiry_time: Option<Duration>,
+        snapshot: Snapshot,
+        admission: Result<()>,
     ) -> Result<Snapshot> {
-        validate_name("snapshot", name)?;
+        validate_name("snapshot", &snapshot.name)?;
+        let record = self.clone_record(container)?;
+        if find_snapshot(&record, &snapshot.name).is_ok() {
+            return Err(Error::AlreadyExists(describe_snapshot(&record, &snapshot.name)));
+        }
+        self.append_snapshot(record, snapshot, admission)
+    }
+
+    /// Replaces the snapshot of the same name.
+    pub fn replace_snapshot(&mut self, container: ContainerId, snapshot: Snapshot) -> Result<Snapshot> {
         let mut record = self.clone_record(container)?;
-        if find_snapshot(&record, name).is_ok() {
-            return Err(Error::AlreadyExists(format!("snapshot {name:?} in container {:?}", record.name)));
+        record.snapshots.remove(find_snapshot(&record, &snapshot.name)?);
+        self.append_snapshot(record, snapshot, Ok(()))
+    }
+
+    fn append_snapshot(
+        &mut self,
+        mut record: ContainerRecord,
+        snapshot: Snapshot,
+        admission: Result<()>,
+    ) -> Result<Snapshot> {
+        if !record.retention.is_readable(snapshot.epoch) {
+            return Err(Error::EpochReclaimed { epoch: snapshot.epoch, horizon: record.retention.horizon });
         }
-        if !record.retention.is_readable(epoch) {
-            return Err(Error::EpochReclaimed { epoch, horizon: record.retention.horizon });
-        }
-        self.verify_capacity(name)?;
-        let snapshot = Snapshot { name: name.into(), epoch, expiry_time };
+        admission?;
         record.snapshots.push(snapshot.clone());
         self.catalog.put_record(record);
         Ok(snapshot)
+    }
+
+    pub fn get_snapshot(&self, container: ContainerId, name: &str) -> Result<&Snapshot> {
+        let record = self.catalog.get_record(container)?;
+        Ok(&record.snapshots[find_snapshot(record, name)?])
     }
 
     pub fn renew_snapshot(&mut self, container: ContainerId, name: &str, expiry_time: Duration) -> Result<Snapshot> {
@@ -230,23 +251,20 @@ impl ContainerTable {
     fn clone_record(&self, container: ContainerId) -> Result<ContainerRecord> {
         self.catalog.get_record(container).map(|record| ContainerRecord::clone(record))
     }
-
-    fn verify_capacity(&self, new_name: &str) -> Result<()> {
-        let records = self.catalog.get_catalog().containers.values();
-        let names = records.flat_map(|record| record.snapshots.iter().map(|entry| &entry.name).chain([&record.name]));
-        let used_bytes: usize = names.map(|name| name.len() + RECORD_OVERHEAD_BYTES).sum();
-        if used_bytes + new_name.len() + RECORD_OVERHEAD_BYTES > CATALOG_BYTES_MAX {
-            return Err(Error::NoSpace(format!(
-                "the catalog of containers and snapshots has reached its limit of {CATALOG_BYTES_MAX} bytes"
-            )));
-        }
-        Ok(())
-    }
 }
 
 fn find_snapshot(record: &ContainerRecord, name: &str) -> Result<usize> {
     let index = record.snapshots.iter().position(|snapshot| snapshot.name == name);
-    index.ok_or_else(|| Error::NotFound(format!("snapshot {name:?} in container {:?}", record.name)))
+    index.ok_or_else(|| Error::NotFound(describe_snapshot(record, name)))
+}
+
+fn describe_snapshot(record: &ContainerRecord, name: &str) -> String {
+    format!("snapshot {} in container {}", quote_name(name), quote_name(&record.name))
+}
+
+/// Shortens `name` for an error message, because the token table stores those.
+pub(super) fn quote_name(name: &str) -> String {
+    format!("{:.120}", format!("{name:?}"))
 }
 
 fn validate_name(kind: &str, name: &str) -> Result<()> {

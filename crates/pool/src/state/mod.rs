@@ -5,7 +5,9 @@
 
 mod catalog;
 mod containers;
+mod quota;
 mod servers;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -15,7 +17,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId, INDEX_REPLICA_COUNT, PoolId,
-    PoolMap, PoolReply, PoolRequest, Result, ServerInstance,
+    PoolMap, PoolReply, PoolRequest, Result, ServerInstance, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,8 @@ pub(crate) use catalog::{CatalogDelta, VersionedCatalog};
 use containers::ContainerTable;
 pub use servers::MembershipChange;
 use servers::ServerTable;
+pub use snapshots::Caller;
+use snapshots::OwnerTable;
 use tokens::{TokenKey, TokenTable};
 
 /// The pool map, the catalog and the recorded group configurations.
@@ -35,6 +39,17 @@ pub struct PoolState {
     /// Indexed by group id.
     configurations: Vec<GroupConfiguration>,
     tokens: TokenTable,
+    owners: OwnerTable,
+}
+
+/// The stored layout of [`PoolState`] in disk formats 1 and 2.
+#[derive(Deserialize)]
+pub(crate) struct PoolStateV1(PoolId, Option<ServerTable>, ContainerTable, Vec<GroupConfiguration>, TokenTable);
+
+impl From<PoolStateV1> for PoolState {
+    fn from(PoolStateV1(pool, servers, containers, configurations, tokens): PoolStateV1) -> Self {
+        Self { servers, containers, configurations, tokens, ..Self::new(pool) }
+    }
 }
 
 impl PoolState {
@@ -46,6 +61,7 @@ impl PoolState {
             containers: ContainerTable::default(),
             configurations: Vec::new(),
             tokens: TokenTable::default(),
+            owners: OwnerTable::new(),
         }
     }
 
@@ -67,14 +83,25 @@ impl PoolState {
     ///
     /// `ReportUnreachable` changes nothing, and `GetServiceStatus` is refused: both concern the surrounding service.
     pub fn execute_request(&mut self, now: Duration, request: &PoolRequest) -> Result<PoolReply> {
+        self.execute_request_as(now, Some(Caller::SERVER), request)
+    }
+
+    /// Like [`Self::execute_request`], for `caller`. Log entries from before disk format 3 have none, and replay under
+    /// the rules that gave their original results.
+    pub fn execute_request_as(
+        &mut self,
+        now: Duration,
+        caller: Option<Caller>,
+        request: &PoolRequest,
+    ) -> Result<PoolReply> {
         if self.servers.is_none() && !matches!(request, PoolRequest::Format { .. }) {
             return Err(make_unformatted_error());
         }
-        let Some(key) = TokenKey::from_request(request) else { return self.execute_once(now, request) };
+        let Some(key) = TokenKey::from_request(request) else { return self.execute_once(now, caller, request) };
         if let Some(result) = self.tokens.get_result(key) {
             return result.clone();
         }
-        let result = self.execute_once(now, request);
+        let result = self.execute_once(now, caller, request);
         self.tokens.insert_result(key, result.clone());
         result
     }
@@ -104,6 +131,7 @@ impl PoolState {
     /// Removes the provisional pins and expiring snapshots whose time is at or before `now`.
     pub fn expire_pins(&mut self, now: Duration) {
         self.containers.expire_pins(now);
+        self.prune_owners();
     }
 
     /// Continues on another leader's clock: each pin keeps at `new_time` the lifetime that it had at `old_time`.
@@ -122,7 +150,9 @@ impl PoolState {
         Ok(PoolReply::Configurations(configurations.collect::<Result<_>>()?))
     }
 
-    fn execute_once(&mut self, now: Duration, request: &PoolRequest) -> Result<PoolReply> {
+    fn execute_once(&mut self, now: Duration, caller: Option<Caller>, request: &PoolRequest) -> Result<PoolReply> {
+        let compute_expiry = |lifetime: Duration| now.saturating_add(lifetime);
+        let sender = caller.unwrap_or(Caller::SERVER);
         match request {
             PoolRequest::Format { servers, group_count } => match &self.servers {
                 Some(table) => table.verify_same_format(servers, *group_count)?,
@@ -140,27 +170,49 @@ impl PoolState {
             }
             PoolRequest::ReportUnreachable { .. } => {}
             PoolRequest::CreateContainer { name, options, .. } => {
-                return self.containers.create_container(name, *options).map(PoolReply::Container);
+                let admission = match caller {
+                    Some(_) => self.verify_container_capacity(name),
+                    None => self.verify_unattributed_capacity(name),
+                };
+                return self.containers.create_container(name, *options, admission).map(PoolReply::Container);
             }
             PoolRequest::OpenContainer(name) => return self.get_versioned_catalog().open_container(name),
             PoolRequest::GetContainer(container) => return self.get_versioned_catalog().get_container(*container),
             PoolRequest::ListContainers => return Ok(self.get_versioned_catalog().list_containers()),
-            PoolRequest::DeleteContainer(container) => self.containers.delete_container(*container)?,
+            PoolRequest::DeleteContainer(container) => {
+                self.containers.delete_container(*container)?;
+                self.owners.remove(container);
+            }
             PoolRequest::BeginSnapshot { token, container } => {
                 return self.containers.begin_snapshot(now, *token, *container).map(PoolReply::Horizon);
             }
             PoolRequest::RecordSnapshot { token, container, name, epoch, lifetime } => {
-                let expiry_time = lifetime.map(|lifetime| now.saturating_add(lifetime));
-                let result = self.containers.record_snapshot(*container, name, *epoch, expiry_time);
+                let snapshot =
+                    Snapshot { name: name.clone(), epoch: *epoch, expiry_time: lifetime.map(compute_expiry) };
+                let result = self.record_user_snapshot(caller, *container, snapshot);
                 self.containers.release_provisional_pin(*container, *token);
                 return result.map(PoolReply::Snapshot);
             }
+            &PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime } => {
+                let snapshot =
+                    Snapshot { name: marker.format_name(id), epoch, expiry_time: lifetime.map(compute_expiry) };
+                let result = self.record_run_marker(sender, container, snapshot);
+                self.containers.release_provisional_pin(container, token);
+                return result.map(PoolReply::Snapshot);
+            }
+            &PoolRequest::HoldLease { container, key, epoch, lifetime } => {
+                return self
+                    .hold_lease(sender, container, key, epoch, compute_expiry(lifetime))
+                    .map(PoolReply::Snapshot);
+            }
+            PoolRequest::ReleaseLease { container, key } => self.release_lease(*container, *key)?,
             PoolRequest::RenewSnapshot { container, name, lifetime } => {
-                let expiry_time = now.saturating_add(*lifetime);
-                return self.containers.renew_snapshot(*container, name, expiry_time).map(PoolReply::Snapshot);
+                return self
+                    .renew_snapshot(caller, *container, name, compute_expiry(*lifetime))
+                    .map(PoolReply::Snapshot);
             }
             PoolRequest::DeleteSnapshot { container, name, is_expiring_only, .. } => {
-                self.containers.delete_snapshot(*container, name, *is_expiring_only)?;
+                self.delete_snapshot(caller, *container, name, *is_expiring_only)?;
             }
             PoolRequest::AdvanceHorizon { container, limit, is_urgent } => {
                 self.containers.advance_horizon(now, *container, *limit, *is_urgent);

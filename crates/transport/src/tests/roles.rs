@@ -1,5 +1,7 @@
 //! Every role against every request, through a real connection.
 
+use epochstore_protocol::{CheckpointId, LeaseKey, RunMarker};
+
 use super::*;
 
 /// The least privileged credential that may send a request about `CONTAINER`.
@@ -25,6 +27,8 @@ fn list_requests() -> Vec<(Level, Request)> {
     let record = |lifetime| PoolRequest::RecordSnapshot { token, container, name: name(), epoch, lifetime };
     let renew = |lifetime| PoolRequest::RenewSnapshot { container, name: name(), lifetime };
     let delete = |is_expiring_only| PoolRequest::DeleteSnapshot { token, container, name: name(), is_expiring_only };
+    let (key, id) = (LeaseKey { id: 1, secret: 1 }, CheckpointId { serial: 1, step: 1 });
+    let mark = |marker, lifetime| PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime };
     let pool_requests = [
         (OtherContainer, PoolRequest::ReportUnreachable { instance, is_refused: true }),
         (ReadOnly, PoolRequest::OpenContainer(container.to_string())),
@@ -36,7 +40,12 @@ fn list_requests() -> Vec<(Level, Request)> {
         (ReadWrite, record(None)),
         (ReadWrite, record(Some(long))),
         (ReadWrite, renew(long)),
-        (ReadWrite, delete(false)),
+        (ReadOnly, delete(false)),
+        (ReadOnly, PoolRequest::HoldLease { container, key, epoch, lifetime: short }),
+        (ReadOnly, PoolRequest::ReleaseLease { container, key }),
+        (ReadWrite, PoolRequest::HoldLease { container, key, epoch, lifetime: long }),
+        (ReadWrite, mark(RunMarker::Candidate, Some(short))),
+        (ReadWrite, mark(RunMarker::Checkpoint, None)),
         (Administrator, PoolRequest::Format { servers: vec![], group_count: 1 }),
         (Administrator, PoolRequest::Extend(vec![])),
         (Administrator, PoolRequest::Drain(vec![])),

@@ -1,0 +1,186 @@
+//! Who may create, renew and delete each kind of snapshot.
+//!
+//! A `caller` of `None` is a log entry from before disk format 3, to which no rule about kinds or owners applies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Claims, ContainerId, CredentialId, Epoch, Error, LeaseKey, Result, Role, Snapshot, SnapshotKind,
+};
+use serde::{Deserialize, Serialize};
+
+use super::PoolState;
+use super::quota::compute_charge;
+
+/// The sender of a request, as the server that authenticated it reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub(super) credential: CredentialId,
+    pub(super) is_read_only: bool,
+}
+
+impl Caller {
+    /// A server of the pool.
+    pub const SERVER: Self = Self { credential: CredentialId(0), is_read_only: false };
+}
+
+impl From<&Claims> for Caller {
+    fn from(claims: &Claims) -> Self {
+        Self { credential: claims.id, is_read_only: matches!(claims.role, Role::ReadOnly(_)) }
+    }
+}
+
+/// The creator of an expiring snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Owner {
+    pub caller: Caller,
+    lease_secret: Option<u64>,
+}
+
+/// By container and snapshot name. It holds secrets, so it is not part of the catalog, which clients can read.
+pub(super) type OwnerTable = BTreeMap<ContainerId, BTreeMap<String, Owner>>;
+
+impl PoolState {
+    pub(super) fn get_owner(&self, container: ContainerId, name: &str) -> Option<&Owner> {
+        self.owners.get(&container)?.get(name)
+    }
+
+    pub(super) fn record_user_snapshot(
+        &mut self,
+        caller: Option<Caller>,
+        container: ContainerId,
+        snapshot: Snapshot,
+    ) -> Result<Snapshot> {
+        let Some(caller) = caller else {
+            let admission = self.verify_unattributed_capacity(&snapshot.name);
+            return self.containers.record_snapshot(container, snapshot, admission);
+        };
+        self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot)
+    }
+
+    /// It is idempotent without a retry token, so a commit does not depend on the space in the token table.
+    pub(super) fn record_run_marker(
+        &mut self,
+        caller: Caller,
+        container: ContainerId,
+        snapshot: Snapshot,
+    ) -> Result<Snapshot> {
+        if snapshot.get_kind() == SnapshotKind::User {
+            let name = snapshot.name;
+            return Err(Error::InvalidArgument(format!(
+                "snapshot {name:?} needs a lifetime only if it is a candidate"
+            )));
+        }
+        match self.containers.get_snapshot(container, &snapshot.name) {
+            // The name was taken before disk format 3 reserved it.
+            Ok(existing) if existing.get_kind() == SnapshotKind::User => {
+                self.containers.replace_snapshot(container, snapshot)
+            }
+            Ok(existing) if existing.epoch == snapshot.epoch => Ok(existing.clone()),
+            _ => self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot),
+        }
+    }
+
+    pub(super) fn hold_lease(
+        &mut self,
+        caller: Caller,
+        container: ContainerId,
+        key: LeaseKey,
+        epoch: Epoch,
+        expiry_time: Duration,
+    ) -> Result<Snapshot> {
+        let name = key.format_name();
+        if self.is_lease_held(container, key)? {
+            return self.containers.renew_snapshot(container, &name, expiry_time);
+        }
+        let owner = Owner { caller, lease_secret: Some(key.secret) };
+        self.add_snapshot(owner, container, Snapshot { name, epoch, expiry_time: Some(expiry_time) })
+    }
+
+    pub(super) fn release_lease(&mut self, container: ContainerId, key: LeaseKey) -> Result<()> {
+        match self.is_lease_held(container, key)? {
+            true => self.delete_snapshot(None, container, &key.format_name(), true),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn renew_snapshot(
+        &mut self,
+        caller: Option<Caller>,
+        container: ContainerId,
+        name: &str,
+        expiry_time: Duration,
+    ) -> Result<Snapshot> {
+        if let Some(caller) = caller {
+            if self.containers.get_snapshot(container, name)?.get_kind() != SnapshotKind::User {
+                return Err(Error::PermissionDenied(format!(
+                    "snapshot {name:?} belongs to a checkpoint or a reader, so it cannot be renewed by name"
+                )));
+            }
+            // Readers may share a snapshot, but may not keep a writer's part of the catalog occupied.
+            if caller.is_read_only && self.get_owner(container, name).is_some_and(|owner| !owner.caller.is_read_only) {
+                return Err(make_ownership_error(caller, "renew", name));
+            }
+        }
+        self.containers.renew_snapshot(container, name, expiry_time)
+    }
+
+    pub(super) fn delete_snapshot(
+        &mut self,
+        caller: Option<Caller>,
+        container: ContainerId,
+        name: &str,
+        is_expiring_only: bool,
+    ) -> Result<()> {
+        self.containers.get_snapshot(container, name)?;
+        if let Some(caller) = caller.filter(|caller| caller.is_read_only)
+            && self.get_owner(container, name) != Some(&Owner { caller, lease_secret: None })
+        {
+            return Err(make_ownership_error(caller, "delete", name));
+        }
+        self.containers.delete_snapshot(container, name, is_expiring_only)?;
+        if let Some(owners) = self.owners.get_mut(&container) {
+            owners.remove(name);
+        }
+        Ok(())
+    }
+
+    /// Drops the owners of snapshots that have expired, or whose container is deleted.
+    pub(super) fn prune_owners(&mut self) {
+        let catalog = self.get_catalog().clone();
+        self.owners.retain(|container, owners| {
+            let snapshots = catalog.containers.get(container).into_iter().flat_map(|record| &record.snapshots);
+            let names: BTreeSet<_> = snapshots.filter_map(|entry| entry.expiry_time.and(Some(&entry.name))).collect();
+            owners.retain(|name, _| names.contains(name));
+            !owners.is_empty()
+        });
+    }
+
+    fn is_lease_held(&self, container: ContainerId, key: LeaseKey) -> Result<bool> {
+        let name = key.format_name();
+        match self.get_owner(container, &name) {
+            None => Ok(false),
+            Some(owner) if owner.lease_secret == Some(key.secret) => Ok(true),
+            Some(_) => Err(Error::PermissionDenied(format!("lease {name:?} belongs to another reader"))),
+        }
+    }
+
+    fn add_snapshot(&mut self, owner: Owner, container: ContainerId, snapshot: Snapshot) -> Result<Snapshot> {
+        let owner = snapshot.expiry_time.and(Some(owner));
+        let admission = self.verify_capacity(Some(container), compute_charge(&snapshot, owner.as_ref()));
+        let snapshot = self.containers.record_snapshot(container, snapshot, admission)?;
+        if let Some(owner) = owner {
+            self.owners.entry(container).or_default().insert(snapshot.name.clone(), owner);
+        }
+        Ok(snapshot)
+    }
+}
+
+fn make_ownership_error(caller: Caller, action: &str, name: &str) -> Error {
+    Error::PermissionDenied(format!(
+        "credential {} is read-only, and cannot {action} snapshot {}, which it did not create by name",
+        caller.credential,
+        super::containers::quote_name(name)
+    ))
+}
