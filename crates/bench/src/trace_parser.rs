@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
+use encoding_rs_io::DecodeReaderBytes;
 use epochstore_protocol::NAME_BYTES_MAX;
 
 use crate::trace::{Access, Control, ROW_BYTES_MAX, Trace};
@@ -43,7 +44,7 @@ impl Trace {
             .flexible(true)
             .terminator(Terminator::Any(b'\n'))
             .buffer_capacity(READ_BUFFER_BYTES)
-            .from_reader(input.chain(&b"\n"[..]));
+            .from_reader(DecodeReaderBytes::new(input).chain(&b"\n"[..]));
         let (mut trace, mut record, mut header) = (Self::default(), ByteRecord::new(), None);
         while reader.read_byte_record(&mut record)? {
             if record.iter().all(|field| field.trim_ascii().is_empty()) {
@@ -64,6 +65,13 @@ impl Trace {
 }
 
 fn parse_header(record: &ByteRecord) -> Result<ColumnIndexes> {
+    let bytes = record.as_slice();
+    ensure!(!bytes.contains(&0), "the encoding must be UTF-8, or UTF-16 with a byte order mark");
+    if record.len() == 1
+        && let Some(&separator) = bytes.iter().find(|byte| b";\t|".contains(byte))
+    {
+        bail!("the header's separator is {:?}; expected commas", char::from(separator));
+    }
     // Such a file is one record, which would pass as a header with further columns and no rows.
     ensure!(
         record.iter().rev().skip(1).all(|field| !field.contains(&b'\r')),
@@ -158,6 +166,18 @@ mod tests {
         assert_eq!((trace.get_rank_count(), trace.array_names.get_name(0)), (2, "a,b"));
         assert_eq!(trace.phases[&1].controls, [(6, Control::Snapshot("s".into()))]);
         trace.check_snapshot_names([].into()).unwrap();
+    }
+
+    #[test]
+    fn utf16_is_decoded_and_other_separators_are_named() {
+        let text = format!("\u{feff}{HEADER}0,0,write,é,0,1,\n");
+        let bytes: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(Trace::parse(&bytes[..]).unwrap().array_names.names, ["é"]);
+        assert!(Trace::parse(&bytes[2..]).unwrap_err().to_string().contains("byte order mark"));
+        for separator in [";", "\t", "|"] {
+            let message = Trace::parse(text.replace(',', separator).as_bytes()).unwrap_err().to_string();
+            assert!(message.contains("separator"), "{message}");
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@
 mod commands;
 mod context;
 mod output;
+mod server_list;
 mod signals;
 mod values;
 

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use encoding_rs_io::DecodeReaderBytes;
 use epochstore_maintenance::DEFAULT_SCRUB_INTERVAL;
 use epochstore_protocol::{Error, Result, describe_io_error};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -87,7 +88,8 @@ impl ServerConfig {
 
     /// Reads a TOML file. Relative paths in it start at the file's directory.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
+        let text = std::fs::File::open(path)
+            .and_then(|file| std::io::read_to_string(DecodeReaderBytes::new(file)))
             .map_err(|error| describe_io_error("read server configuration", path, error))?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|error| Error::InvalidArgument(format!("server configuration {}: {error}", path.display())))?;

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 
+use encoding_rs_io::DecodeReaderBytes;
 use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, describe_io_error};
 use serde::{Deserialize, Serialize};
 
@@ -54,12 +55,12 @@ impl PoolFile {
     /// Reads a pool file. Errors name the key or line, and never quote the secret.
     pub fn load(path: &Path) -> Result<Self> {
         let mut text = String::new();
-        File::open(path).and_then(|file| file.take(POOL_FILE_BYTES_MAX + 1).read_to_string(&mut text)).map_err(
-            |error| match error.kind() {
+        File::open(path)
+            .and_then(|file| DecodeReaderBytes::new(file).take(POOL_FILE_BYTES_MAX + 1).read_to_string(&mut text))
+            .map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound => Error::NotFound(format!("pool file {}", path.display())),
                 _ => describe_io_error("read pool file", path, error),
-            },
-        )?;
+            })?;
         Self::parse_text(&text)
             .map_err(|reason| Error::InvalidArgument(format!("pool file {}: {reason}", path.display())))
     }

@@ -1,19 +1,18 @@
 //! `pool`: the creation of a pool on real hosts, and changes to its servers.
 
-use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
-use epochstore_client::{NewServer, Pool, ServerId};
+use epochstore_client::{Pool, ServerId};
 use epochstore_local_cluster::{POOL_FILE_NAME, SERVER_KEY_FILE_NAME, create_private_directory, write_key_files};
 use epochstore_protocol::SERVER_COUNT_MIN;
-use epochstore_server::{DEFAULT_PORT, ServerConfig};
+use epochstore_server::ServerConfig;
 
 use crate::context::Context;
 use crate::output::{format_bytes, format_list, print_line, print_table, start_spinner};
+use crate::server_list::{ServerSpecification, load_server_list, validate_servers};
 use crate::values::parse_duration;
 
 /// The servers that `pool create` records for `pool format`, one per line.
@@ -72,48 +71,6 @@ pub struct ServerSelection {
     servers: Vec<String>,
 }
 
-/// `HOST[:PORT][@FAULT_DOMAIN]`. An IPv6 address is in brackets.
-#[derive(Clone, Debug, PartialEq)]
-pub struct ServerSpecification {
-    host: String,
-    port: u16,
-    fault_domain: String,
-}
-
-impl FromStr for ServerSpecification {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (address, fault_domain) =
-            text.split_once('@').map_or((text, None), |(address, name)| (address, Some(name)));
-        let (host, port) = match address.rsplit_once(':') {
-            Some((host, port)) if !address.ends_with(']') => (host, port.parse().unwrap_or(0)),
-            _ => (address, DEFAULT_PORT),
-        };
-        ensure!(port != 0, "the port in {text:?} must be from 1 to 65535");
-        let is_name = host.chars().all(|character| character.is_ascii_alphanumeric() || "-._".contains(character));
-        let is_host_valid = !host.is_empty() && (is_name || format!("{host}:{port}").parse::<SocketAddr>().is_ok());
-        ensure!(is_host_valid && !text.contains(char::is_control), "expected HOST[:PORT][@FAULT_DOMAIN], got {text:?}");
-        Ok(Self { host: host.to_owned(), port, fault_domain: fault_domain.unwrap_or(host).to_owned() })
-    }
-}
-
-impl ServerSpecification {
-    fn get_address(&self) -> String {
-        format!("{}:{}", self.host, self.port)
-    }
-
-    fn to_new_server(&self) -> NewServer {
-        NewServer { address: self.get_address(), fault_domain: self.fault_domain.clone() }
-    }
-
-    /// A server with an IP address binds only that address. One with a host name binds all IPv4 interfaces.
-    fn get_listen_address(&self) -> SocketAddr {
-        let interface = if self.host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        self.get_address().parse().unwrap_or(SocketAddr::new(IpAddr::V4(interface), self.port))
-    }
-}
-
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
         Command::Create { output_directory, data_directories, metrics_port, servers } => {
@@ -124,8 +81,13 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             format_pool(context, &servers_file.unwrap_or(default_path), group_count, timeout).await
         }
         Command::Extend { servers } => {
-            let servers = servers.iter().map(ServerSpecification::to_new_server).collect();
-            Ok(context.connect_pool().await?.extend(servers).await?)
+            let pool = context.connect_pool().await?;
+            let placement = pool.get_session().get_placement();
+            validate_servers(
+                &servers,
+                placement.get_map().iter_servers().map(|(_, entry)| entry.fault_domain.as_str()),
+            )?;
+            Ok(pool.extend(servers.iter().map(ServerSpecification::to_new_server).collect()).await?)
         }
         Command::Drain(selection) => {
             let (pool, servers) = resolve_servers(context, selection).await?;
@@ -156,13 +118,9 @@ fn create_pool_files(
         "a pool needs at least {SERVER_COUNT_MIN} servers, got {}",
         servers.len()
     );
-    let addresses: Vec<_> = servers.iter().map(ServerSpecification::get_address).collect();
-    let mut seen_addresses = BTreeSet::new();
-    for address in &addresses {
-        ensure!(seen_addresses.insert(address), "server {address} is listed twice");
-    }
+    validate_servers(servers, [])?;
     create_private_directory(directory)?;
-    write_key_files(directory, addresses)?;
+    write_key_files(directory, servers.iter().map(ServerSpecification::get_address).collect())?;
 
     let mut rows = Vec::new();
     for (index, server) in servers.iter().enumerate() {
@@ -197,11 +155,7 @@ fn create_pool_files(
 }
 
 async fn format_pool(context: &Context, list_path: &Path, group_count: Option<u16>, timeout: Duration) -> Result<()> {
-    let describe_list = || format!("server list {}", list_path.display());
-    let list = std::fs::read_to_string(list_path).with_context(describe_list)?;
-    let lines = list.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-    let servers = lines.map(|line| Ok(line.parse::<ServerSpecification>()?.to_new_server()));
-    let servers = servers.collect::<Result<Vec<_>>>().with_context(describe_list)?;
+    let servers: Vec<_> = load_server_list(list_path)?.iter().map(ServerSpecification::to_new_server).collect();
     let (server_count, start_time) = (servers.len(), Instant::now());
     let spinner = start_spinner(format!("formatting a pool of {server_count} servers"));
     Pool::format(context.load_pool_file()?.credential, servers, group_count, timeout).await?;
@@ -236,26 +190,4 @@ async fn scrub_pool(pool: &Pool) -> Result<()> {
         after.corrupt_fragment_count.saturating_sub(before.corrupt_fragment_count),
         after.degraded_stripe_count
     ))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn server_specifications_have_defaults_and_are_validated() {
-        for (text, address, fault_domain, listen) in [
-            ("store1", "store1:7400", "store1", "0.0.0.0:7400"),
-            ("127.0.0.2:9@rack-a", "127.0.0.2:9", "rack-a", "127.0.0.2:9"),
-            ("[::1]", "[::1]:7400", "[::1]", "[::1]:7400"),
-            ("localhost:9@", "localhost:9", "", "127.0.0.1:9"),
-        ] {
-            let server: ServerSpecification = text.parse().unwrap();
-            assert_eq!((server.get_address().as_str(), server.fault_domain.as_str()), (address, fault_domain));
-            assert_eq!(server.get_listen_address().to_string(), listen);
-        }
-        for text in ["", ":9", "node:0", "node:65536", "node:x", "::1", "a b", "node@a\nb"] {
-            assert!(text.parse::<ServerSpecification>().is_err(), "{text:?}");
-        }
-    }
 }
