@@ -144,8 +144,21 @@ impl Context {
         self.hosts.propose_command(group, command).await?.into_iter().collect()
     }
 
-    /// Returns the whole stored fragment `index` after verifying it, or `None` if its holder has no intact copy.
+    /// Returns the whole stored fragment `index` after verifying it, or `None` if its holder cannot supply an intact copy.
     pub async fn fetch_fragment(
+        &self,
+        scope: StripeScope,
+        stripe: &StripeLocation,
+        index: u8,
+    ) -> Result<Option<Bytes>> {
+        match self.try_fetch_fragment(scope, stripe, index).await {
+            Err(Error::Io(_)) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Like [`Self::fetch_fragment`], but returns the holder's read error, after which the copy may still be intact.
+    pub async fn try_fetch_fragment(
         &self,
         scope: StripeScope,
         stripe: &StripeLocation,
@@ -157,7 +170,7 @@ impl Context {
         let reply = self.session.call_holder(holder, scope, request, SmallVec::new()).await;
         match reply.and_then(|reply| verify_fragment(fragment, &reply.payload).map(|shape| (shape, reply.payload))) {
             Ok((shape, stored)) => Ok((shape == stripe.shape).then_some(stored)),
-            Err(Error::FragmentNotFound | Error::Corrupt(_) | Error::Io(_)) => Ok(None),
+            Err(Error::FragmentNotFound | Error::Corrupt(_)) => Ok(None),
             Err(error) => Err(error),
         }
     }

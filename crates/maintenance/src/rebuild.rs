@@ -18,7 +18,7 @@ use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::findings::{Findings, StripeKey};
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{RepairPlan, count_unreadable_fragments, plan_repair};
+use crate::plan::{RepairPlan, count_unreadable_fragments, is_reachable, plan_repair};
 use crate::repair::move_fragments;
 use crate::rewrite::rewrite_stripe;
 use crate::throttle::WorkClass;
@@ -225,7 +225,8 @@ impl<'a> Rebuild<'a> {
             return Ok(None);
         }
         let result = match plan_repair(placement, scope.group, &stripe, &lacking_holders) {
-            RepairPlan::Healthy | RepairPlan::Blocked => return Ok(None),
+            RepairPlan::Healthy => return Ok(None),
+            RepairPlan::Blocked => return self.recheck_findings(scope, &stripe, &lacking_holders).await.map(|()| None),
             RepairPlan::Move(moves) => move_fragments(self.context, self.group, class, scope, &stripe, &moves).await,
             RepairPlan::Rewrite { data_count_max } => {
                 rewrite_stripe(self.context, class, scope, stripe.id, data_count_max).await.map(|()| Vec::new())
@@ -236,6 +237,33 @@ impl<'a> Rebuild<'a> {
             Err(_) if self.context.is_stripe_freed(scope, stripe.id) => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Drops the findings of a blocked stripe whose fragments can be read again. A read error that persists is returned,
+    /// so that the round is repeated.
+    async fn recheck_findings(
+        self,
+        scope: StripeScope,
+        stripe: &StripeLocation,
+        lacking_holders: &[ServerId],
+    ) -> Result<()> {
+        let map = self.servers.placement.get_map();
+        let mut outcome = Ok(());
+        for (index, &holder) in (0..).zip(&stripe.holders) {
+            if !lacking_holders.contains(&holder) || !is_reachable(map, holder) {
+                continue;
+            }
+            let fragment_bytes = stripe.shape.get_fragment_bytes() as usize;
+            let _permit = self.context.throttle.admit_work(WorkClass::Rebuild, fragment_bytes).await;
+            match self.context.try_fetch_fragment(scope, stripe, index).await {
+                Ok(Some(_)) => {
+                    self.group.findings.lock().retain_lacking((scope.container, stripe.id), |other| other != holder);
+                    self.group.new_findings.notify_one();
+                }
+                result => outcome = outcome.and(result.map(drop)),
+            }
+        }
+        outcome
     }
 
     /// Logs the relocations of a batch, and returns its errors. The next pass finds the stripes that failed.

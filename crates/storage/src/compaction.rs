@@ -59,6 +59,8 @@ pub struct Compactor {
     /// When a pass last marked the sparse segments.
     marked_at: Option<Instant>,
     next_early_pass_at: Instant,
+    /// When the segments with a failed read are tried again.
+    retry_at: Option<Instant>,
 }
 
 impl Compactor {
@@ -70,11 +72,15 @@ impl Compactor {
             buffered_bytes: 0,
             marked_at: None,
             next_early_pass_at: Instant::now(),
+            retry_at: None,
         }
     }
 
     /// Plans if it is time, and starts reads. Returns when to call this again, unless a read or a batch comes first.
     pub fn run_step(&mut self, now: Instant) -> Option<Instant> {
+        if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            self.shared.inventory.lock().segments.resume_postponed();
+        }
         let mut deadline = None;
         if self.planned.is_empty() && self.buffered_bytes == 0 {
             deadline = self.plan_pass(now);
@@ -87,7 +93,7 @@ impl Compactor {
             *deadline = self.next_early_pass_at.min(*deadline);
         }
         self.start_reads();
-        deadline
+        deadline.into_iter().chain(self.retry_at).min()
     }
 
     fn plan_early_pass(&mut self) {
@@ -197,19 +203,20 @@ impl Compactor {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::warn!(record = ?source.record, %error, "compaction found a damaged record");
                 match source.record {
-                    // An empty payload keeps the fragment listed but unreadable, so that the scrub reports it.
+                    // An empty payload keeps the fragment listed as corrupt, so that the scrub reports it.
                     Record::Fragment { .. } => {
                         batch.add_payload(source.record, Bytes::new(), compute_crc32c(&[]), Some(source))
                     }
                     Record::Part { .. } => inventory.remove_record(source.record),
                 }
             }
+            // The record may be intact, so it stays. If it is not, the scrub has it stored again, which frees the segment.
             Err(error) => {
-                tracing::warn!(%error, "compaction is postponed");
-                self.planned.clear();
-                self.shared.space_changed.notify_waiters();
-                self.next_early_pass_at = Instant::now() + self.shared.tuning.compaction_delay;
-                self.marked_at = Some(self.next_early_pass_at);
+                inventory.segments.postpone_segment(source.location.slot);
+                if self.retry_at.is_none() {
+                    tracing::warn!(%error, "compaction skips a segment and will try it again");
+                    self.retry_at = Some(Instant::now() + self.shared.tuning.compaction_delay);
+                }
             }
         }
     }

@@ -1,7 +1,7 @@
 //! A target's directory and all system calls on its files, which makes this the one place with durability rules.
 //!
-//! Errors are classified here: `NoSpace` for a full file system, `Corrupt` for a file that is missing or unreadable, and
-//! `Io` for everything else. Only `Corrupt` lets a caller give up stored data.
+//! Errors are classified here: `NoSpace` for a full file system, `Corrupt` for a file that does not exist, and `Io` for
+//! everything else. Only `Corrupt` lets a caller give up stored data: the bytes behind a failed read may be intact.
 
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use epochstore_protocol::{Error, Result, describe_io_error};
 use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
+
+use crate::format::BLOCK_BYTES;
 
 /// Entries that belong to the pool service and to the file system.
 const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];
@@ -169,6 +171,9 @@ impl Disk {
                 "the file system of data directory {} does not support O_DIRECT; use a directory on ext4 or XFS",
                 self.path.display()
             ))),
+            Err(Errno::NOENT) => {
+                Err(Error::Corrupt(format!("{} does not exist", self.path.join(id.get_name()).display())))
+            }
             Err(error) => Err(self.convert_error("open", id.get_name(), error.into())),
         }
     }
@@ -223,10 +228,25 @@ impl Disk {
         self.directory.sync_all().map_err(|error| self.convert_error("synchronize", ".", error))
     }
 
-    /// Fills the block-aligned `buffer`, and returns the count of bytes read, which is lower at the end of the file.
+    /// Fills the block-aligned `buffer`, and returns the count of bytes read, which is lower only at the end of the file.
     pub fn read_blocks(&self, file: &DiskFile, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let read_bytes = retry_on_intr(|| rustix::io::pread(&file.file, &mut *buffer, offset))
-            .map_err(|error| self.convert_error("read", file.id.get_name(), error.into()))?;
+        let convert = |error| self.convert_error("read", file.id.get_name(), error);
+        let mut read_bytes = 0;
+        while read_bytes < buffer.len() {
+            let (position, rest) = (offset + read_bytes as u64, &mut buffer[read_bytes..]);
+            #[cfg(test)]
+            let rest = self.faults.limit_read(file.id, position, rest).map_err(convert)?;
+            let byte_count = retry_on_intr(|| rustix::io::pread(&file.file, &mut *rest, position))
+                .map_err(|error| convert(error.into()))?;
+            read_bytes += byte_count;
+            // A read is also short if an error follows the bytes that it returns.
+            if byte_count == rest.len() || position + byte_count as u64 >= file.file.metadata().map_err(convert)?.len()
+            {
+                break;
+            } else if byte_count == 0 || !byte_count.is_multiple_of(BLOCK_BYTES) {
+                return Err(convert(io::ErrorKind::UnexpectedEof.into()));
+            }
+        }
         self.counters.read_bytes.fetch_add(read_bytes as u64, Ordering::Relaxed);
         Ok(read_bytes)
     }
@@ -245,9 +265,6 @@ impl Disk {
         let message = format!("cannot {action} {}/{name}: {error}", self.path.display());
         match Errno::from_io_error(&error) {
             Some(Errno::NOSPC | Errno::DQUOT) => Error::NoSpace(message),
-            Some(Errno::NOENT | Errno::IO | Errno::BADMSG | Errno::UCLEAN) if matches!(action, "open" | "read") => {
-                Error::Corrupt(message)
-            }
             _ => Error::Io(message),
         }
     }

@@ -33,6 +33,7 @@ mod superblock;
 mod target;
 #[cfg(test)]
 mod tests;
+mod worker_queue;
 mod writer;
 
 pub use format::STORED_FRAGMENT_BYTES_MAX;

@@ -11,16 +11,16 @@ use std::{mem, slice, thread};
 use bytes::Bytes;
 use epochstore_protocol::{Error, Result, Span};
 use io_uring::{IoUring, opcode, types};
-use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use smallvec::{SmallVec, smallvec};
 
 use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
 use crate::disk::{Disk, DiskFile, FileId};
-use crate::format::STORED_FRAGMENT_BYTES_MAX;
+use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
 use crate::read_request::{PendingRead, ReadRequest};
 use crate::read_scheduler::{MergedRead, ReadScheduler};
 use crate::segments::SegmentPin;
+use crate::worker_queue::{WorkerAction, WorkerQueue};
 
 /// Upper bound of the distance from a request's first byte to its last.
 pub const READ_BYTES_MAX: u32 = STORED_FRAGMENT_BYTES_MAX as u32;
@@ -29,18 +29,10 @@ const QUEUE_DEPTH: usize = 64;
 const SUBMISSION_READ_COUNT_MAX: usize = 8;
 const BUFFER_COUNT_MAX: usize = 4;
 
-#[derive(Default)]
-struct Queue {
-    requests: Vec<ReadRequest>,
-    is_thread_running: bool,
-    /// Whether the thread is about to block, and would take new requests.
-    needs_wakeup: bool,
-}
-
 struct ReaderState {
     disk: Arc<Disk>,
     is_io_uring_enabled: bool,
-    queue: Mutex<Queue>,
+    queue: WorkerQueue<ReadRequest>,
     wakeup: OwnedFd,
 }
 
@@ -51,27 +43,21 @@ impl Reader {
     pub fn new(disk: Arc<Disk>, is_io_uring_enabled: bool) -> Result<Self> {
         let wakeup = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
             .map_err(|error| Error::Io(format!("cannot create an eventfd: {error}")))?;
-        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue: Mutex::default(), wakeup })))
+        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue: WorkerQueue::new(), wakeup })))
     }
 
     pub fn submit_reads(&self, requests: impl IntoIterator<Item = ReadRequest>) {
-        let mut queue = self.0.queue.lock();
-        queue.requests.extend(requests);
-        if !queue.is_thread_running && !queue.requests.is_empty() {
-            let state = Arc::clone(&self.0);
-            match thread::Builder::new().name("storage-reader".to_owned()).spawn(|| ReaderThread::new(state).run()) {
-                Ok(_) => queue.is_thread_running = true,
-                Err(error) => {
-                    let requests = mem::take(&mut queue.requests);
-                    drop(queue);
+        match self.0.queue.push_items(requests) {
+            WorkerAction::None => {}
+            // This fails only if the counter is saturated, and then the thread wakes anyway.
+            WorkerAction::Wake => _ = rustix::io::write(&self.0.wakeup, &1u64.to_ne_bytes()),
+            WorkerAction::Start => {
+                let (state, builder) = (Arc::clone(&self.0), thread::Builder::new().name("storage-reader".to_owned()));
+                if let Err(error) = builder.spawn(|| ReaderThread::new(state).run()) {
                     let error = Error::Io(format!("cannot start the storage reader thread: {error}"));
-                    requests.into_iter().for_each(|request| request.complete(Err(error.clone())));
+                    self.0.queue.cancel_start().into_iter().for_each(|request| request.complete(Err(error.clone())));
                 }
             }
-        } else if mem::take(&mut queue.needs_wakeup) {
-            drop(queue);
-            // This fails only if the counter is saturated, and then the thread wakes anyway.
-            let _ = rustix::io::write(&self.0.wakeup, &1u64.to_ne_bytes());
         }
     }
 
@@ -141,7 +127,8 @@ struct StartedRead {
 
 impl StartedRead {
     /// Completes the requests. Unless the ring has read all that they need, it reads with `pread` first, which is also
-    /// how an error of the ring gets retried and classified.
+    /// how an error of the ring gets retried. If that fails, each request is read alone, so that an unreadable block
+    /// fails only the requests that need it.
     fn finish(self, disk: &Disk, ring_read_bytes: usize) {
         let (offset, length) = (self.read.get_offset(), self.read.get_length());
         // SAFETY: the lease covers `length` bytes that no other lease covers, and the kernel has finished with them.
@@ -153,9 +140,17 @@ impl StartedRead {
             disk.read_blocks(&self.file, offset as u64, buffer)
         };
         for request in self.read.requests {
-            let end = request.get_bounds().get_end() as usize;
-            let result = outcome.clone().and_then(|read_bytes| {
-                if end > offset + read_bytes {
+            let (start, end) =
+                (align_down(request.get_bounds().start as usize), request.get_bounds().get_end() as usize);
+            let read_end = match outcome {
+                Ok(read_bytes) => Ok(offset + read_bytes),
+                Err(_) => {
+                    let blocks = &mut buffer[start - offset..align_up(end) - offset];
+                    disk.read_blocks(&self.file, start as u64, blocks).map(|read_bytes| start + read_bytes)
+                }
+            };
+            let result = read_end.and_then(|read_end| {
+                if end > read_end {
                     let path = disk.path.join(self.file.id.get_name());
                     return Err(Error::Corrupt(format!("{} ends before offset {end}", path.display())));
                 }
@@ -197,19 +192,19 @@ impl ReaderThread {
     }
 
     fn run(mut self) {
-        let mut has_timed_out = false;
         loop {
-            let mut queue = self.state.queue.lock();
-            let requests = mem::take(&mut queue.requests);
-            queue.needs_wakeup = requests.is_empty() && self.scheduler.is_empty() && self.blocked_read.is_none();
-            if has_timed_out && queue.needs_wakeup && self.unused_indexes.len() == QUEUE_DEPTH {
-                queue.is_thread_running = false;
+            self.state.queue.take_items().into_iter().for_each(|request| self.scheduler.add_request(request));
+            if self.start_reads() | self.finish_reads() {
+                continue;
+            }
+            let is_reading = self.unused_indexes.len() < QUEUE_DEPTH;
+            if !self.scheduler.is_empty() || self.blocked_read.is_some() {
+                // A new request could not start before a completion, so it need not wake this thread.
+                debug_assert!(is_reading, "only reads in flight exhaust the ring or the buffers");
+                self.wait_for_event();
+            } else if !self.state.queue.wait_for_items(|| self.wait_for_event() || is_reading) {
                 return;
             }
-            drop(queue);
-            requests.into_iter().for_each(|request| self.scheduler.add_request(request));
-            let has_progressed = self.start_reads() | self.finish_reads();
-            has_timed_out = !has_progressed && !self.wait_for_event();
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Only the newest segment is scanned. It yields the state of every replica, and so the parts that each must have. Older
 //! segments contribute their summaries, so the work grows with the record count and not with the stored bytes. Damage
-//! costs the records that it touches, and never the start. Recovery can be interrupted and repeated.
+//! costs the records that it touches, and never the start. A failed read is no damage: it ends recovery, which has
+//! discarded nothing on the disk by then. Recovery can be interrupted and repeated.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -78,7 +79,7 @@ pub async fn has_valid_summary(reader: &Reader, pin: &SegmentPin, header: &Segme
     Ok(read_summary(reader, pin, header, &probe).await?.is_some())
 }
 
-/// Reads a span of any length. Unreadable pieces become zeros, which no checksum accepts.
+/// Reads a span of any length. Pieces that the file lacks become zeros, which no checksum accepts.
 async fn read_long_span(reader: &Reader, pin: &SegmentPin, span: Span) -> Result<Vec<u8>> {
     let starts = (span.start..span.get_end()).step_by(READ_BYTES_MAX as usize);
     let pieces: Vec<_> =
@@ -95,23 +96,33 @@ async fn read_long_span(reader: &Reader, pin: &SegmentPin, span: Span) -> Result
 }
 
 /// Reads the header of each file, given with its length.
-pub async fn read_headers(reader: &Reader, files: &[(SegmentPin, u64)]) -> Result<Vec<Option<SegmentHeader>>> {
+pub async fn read_headers(reader: &Reader, files: &[(SegmentPin, u64)]) -> Vec<Result<Option<SegmentHeader>>> {
     let mut headers = Vec::with_capacity(files.len());
     for files in files.chunks(PROBE_FILE_COUNT) {
         let probes = files
             .iter()
             .map(|(pin, bytes)| (pin.clone(), Span::from_bounds(0, (*bytes).min(PROBE_BYTES.into()) as u32)));
         for ((pin, file_bytes), probe) in files.iter().zip(reader.read_spans(probes).await) {
-            let probe = tolerate_damage(probe)?.unwrap_or_default();
-            headers.push(match SegmentHeader::get_frame_bytes(&probe).and_then(|bytes| u32::try_from(bytes).ok()) {
-                Some(bytes) if bytes > PROBE_BYTES && u64::from(bytes) <= *file_bytes => {
-                    SegmentHeader::decode(&read_long_span(reader, pin, Span::from_bounds(0, bytes)).await?)
-                }
-                _ => SegmentHeader::decode(&probe),
-            });
+            headers.push(read_header(reader, pin, *file_bytes, probe).await);
         }
     }
-    Ok(headers)
+    headers
+}
+
+/// Returns a file's header, given the read of its first bytes, or `None` if it is damaged.
+async fn read_header(
+    reader: &Reader,
+    pin: &SegmentPin,
+    file_bytes: u64,
+    probe: Result<Bytes>,
+) -> Result<Option<SegmentHeader>> {
+    let probe = tolerate_damage(probe)?.unwrap_or_default();
+    Ok(match SegmentHeader::get_frame_bytes(&probe).and_then(|bytes| u32::try_from(bytes).ok()) {
+        Some(bytes) if bytes > PROBE_BYTES && u64::from(bytes) <= file_bytes => {
+            SegmentHeader::decode(&read_long_span(reader, pin, Span::from_bounds(0, bytes)).await?)
+        }
+        _ => SegmentHeader::decode(&probe),
+    })
 }
 
 fn check_identity(identity: Identity, options: &TargetOptions) -> Result<()> {
@@ -165,7 +176,7 @@ fn create_superblock(
 pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOptions) -> Result<Recovered> {
     let listing = disk.list_files()?;
     let files: Vec<_> = listing.segments.iter().map(|&(slot, bytes)| (SegmentPin::new(slot), bytes)).collect();
-    let headers = read_headers(reader, &files).await?;
+    let headers = read_headers(reader, &files).await.into_iter().collect::<Result<Vec<_>>>()?;
     // Another target's superblock among segments that disagree with it is a misplaced file, not a misplaced directory.
     let is_unanimous = |identity| headers.iter().flatten().all(|header| header.identity == identity);
     let stored_superblock = read_superblock(disk)?

@@ -5,9 +5,11 @@
 
 use std::sync::atomic::Ordering;
 
-use epochstore_protocol::{ReplicaKey, Result, compute_crc32c};
+use epochstore_protocol::{ReplicaKey, compute_crc32c};
+use foldhash::HashSet;
 
 use crate::disk::tolerate_damage;
+use crate::format::Record;
 use crate::recovery::{has_valid_summary, read_headers};
 use crate::shared::Shared;
 
@@ -15,22 +17,25 @@ use crate::shared::Shared;
 const CONCURRENT_READ_COUNT: usize = 64;
 
 /// Marks the damaged segments and parts, and returns the replicas with a damaged part, in ascending order.
+///
+/// What cannot be read is treated alike, so that it is stored again before a restart needs it. But it stays in the
+/// inventory until then, because it may be intact.
 pub async fn verify_replicas(shared: &Shared) -> Vec<ReplicaKey> {
-    if let Err(error) = verify_headers(shared).await.and(verify_parts(shared).await) {
-        tracing::warn!(%error, "cannot verify the whole log");
-    }
+    verify_headers(shared).await;
+    let unreadable_lineages = verify_parts(shared).await;
     shared.is_renewal_requested.store(true, Ordering::Relaxed);
     shared.signal_writer(|_| ());
     let inventory = shared.inventory.lock();
-    let damaged =
-        inventory.lineages.values().filter(|lineage| lineage.parts.iter().any(|part| part.location.is_none()));
-    let mut keys: Vec<_> = damaged.map(|lineage| lineage.key).collect();
+    let damaged = inventory.lineages.iter().filter(|(id, lineage)| {
+        unreadable_lineages.contains(id) || lineage.parts.iter().any(|part| part.location.is_none())
+    });
+    let mut keys: Vec<_> = damaged.map(|(_, lineage)| lineage.key).collect();
     keys.sort();
     keys.dedup();
     keys
 }
 
-async fn verify_headers(shared: &Shared) -> Result<()> {
+async fn verify_headers(shared: &Shared) {
     let slots: Vec<u32> = shared.inventory.lock().segments.used.keys().copied().collect();
     for slots in slots.chunks(CONCURRENT_READ_COUNT) {
         let (files, states): (Vec<_>, Vec<_>) = {
@@ -47,21 +52,22 @@ async fn verify_headers(shared: &Shared) -> Result<()> {
                 })
                 .unzip()
         };
-        let headers = read_headers(&shared.reader, &files).await?;
+        let headers = read_headers(&shared.reader, &files).await;
         for (((pin, _), (salt, is_sealed)), header) in files.iter().zip(states).zip(headers) {
-            let is_intact = match header.filter(|header| header.salt == salt) {
-                Some(header) => !is_sealed || has_valid_summary(&shared.reader, pin, &header).await?,
-                None => false,
+            let is_intact = match header.map(|header| header.filter(|header| header.salt == salt)) {
+                Ok(Some(header)) if is_sealed => has_valid_summary(&shared.reader, pin, &header).await,
+                result => result.map(|header| header.is_some()),
             };
-            if !is_intact {
+            if is_intact.inspect_err(|error| tracing::warn!(%error, "cannot verify a segment")) != Ok(true) {
                 shared.inventory.lock().segments.mark_damaged(pin.get_slot());
             }
         }
     }
-    Ok(())
 }
 
-async fn verify_parts(shared: &Shared) -> Result<()> {
+/// Returns the lineages with a part whose read failed.
+async fn verify_parts(shared: &Shared) -> HashSet<u64> {
+    let mut unreadable_lineages = HashSet::default();
     let lineages: Vec<u64> = shared.inventory.lock().lineages.keys().copied().collect();
     let mut parts: Vec<_> =
         lineages.into_iter().flat_map(|lineage| shared.inventory.lock().pin_parts(lineage, |_| true)).collect();
@@ -70,14 +76,20 @@ async fn verify_parts(shared: &Shared) -> Result<()> {
         let parts = parts.split_off(parts.len().saturating_sub(CONCURRENT_READ_COUNT));
         let results = shared.reader.read_spans(parts.iter().map(|part| (part.pin.clone(), part.location.span))).await;
         for (part, result) in parts.iter().zip(results) {
-            if tolerate_damage(result)?.map(|bytes| compute_crc32c(&bytes)) != part.checksum {
-                let mut inventory = shared.inventory.lock();
-                inventory.segments.mark_damaged(part.pin.get_slot());
-                if inventory.is_current(part) {
-                    inventory.remove_record(part.record);
+            let checksum = tolerate_damage(result.map(|bytes| compute_crc32c(&bytes)));
+            if checksum == Ok(part.checksum) {
+                continue;
+            }
+            let mut inventory = shared.inventory.lock();
+            inventory.segments.mark_damaged(part.pin.get_slot());
+            match (checksum, part.record) {
+                (Ok(_), _) if inventory.is_current(part) => inventory.remove_record(part.record),
+                (Err(error), Record::Part { lineage, .. }) if unreadable_lineages.insert(lineage) => {
+                    tracing::warn!(%error, "cannot verify a replica");
                 }
+                _ => {}
             }
         }
     }
-    Ok(())
+    unreadable_lineages
 }

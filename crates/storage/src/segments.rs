@@ -56,19 +56,26 @@ pub struct UsedSegment {
     pub was_sparse: bool,
     /// Whether recovery might not find its records, so that compaction must move them whatever it costs.
     is_damaged: bool,
+    /// Whether compaction skips it for now, because a read of it failed.
+    is_postponed: bool,
 }
 
 impl UsedSegment {
     /// Returns whether compacting the segment is worth the copying under `pressure`.
     pub fn is_sparse(&self, pressure: Pressure) -> bool {
-        self.filled_bytes.is_some_and(|filled| {
+        self.get_compactable_bytes().is_some_and(|filled| {
             self.is_damaged || self.live_bytes * 100 < u64::from(filled) * pressure.get_live_percent_max()
         })
     }
 
     /// Returns whether compacting the segment costs almost nothing.
     pub fn is_nearly_empty(&self) -> bool {
-        self.filled_bytes.is_some_and(|filled| self.live_bytes * 100 < u64::from(filled) * NEARLY_EMPTY_LIVE_PERCENT)
+        self.get_compactable_bytes()
+            .is_some_and(|filled| self.live_bytes * 100 < u64::from(filled) * NEARLY_EMPTY_LIVE_PERCENT)
+    }
+
+    fn get_compactable_bytes(&self) -> Option<u32> {
+        self.filled_bytes.filter(|_| !self.is_postponed)
     }
 }
 
@@ -108,6 +115,7 @@ impl SegmentTable {
             live_record_count: 0,
             was_sparse: false,
             is_damaged: false,
+            is_postponed: false,
         };
         self.used.insert(segment.pin.get_slot(), segment);
     }
@@ -125,6 +133,16 @@ impl SegmentTable {
             segment.is_damaged = true;
             self.damaged_count += 1;
         }
+    }
+
+    /// Excludes a segment in use from compaction until [`Self::resume_postponed`].
+    pub fn postpone_segment(&mut self, slot: u32) {
+        self.get_used(slot).is_postponed = true;
+    }
+
+    pub fn resume_postponed(&mut self) {
+        self.settled_pressure = None;
+        self.used.values_mut().for_each(|segment| segment.is_postponed = false);
     }
 
     pub fn pin_segment(&self, slot: u32) -> SegmentPin {

@@ -70,7 +70,7 @@ impl Target {
     /// Creates or recovers a target, and returns its intact replicas in ascending order. This blocks on the disk.
     ///
     /// It refuses a directory that is in use, belongs to another pool or target, has a later format version, or holds
-    /// only foreign files. Damage is never an error. Deleted fragments may reappear.
+    /// only foreign files. Damage is never an error, but a failed read is. Deleted fragments may reappear.
     pub fn open(options: TargetOptions) -> Result<(Self, Vec<RecoveredReplica>)> {
         Self::open_with_tuning(options, Tuning::default())
     }
@@ -82,7 +82,11 @@ impl Target {
         Self::start(Arc::clone(&disk), &options, tuning).inspect_err(|_| disk.unlock())
     }
 
-    fn start(disk: Arc<Disk>, options: &TargetOptions, tuning: Tuning) -> Result<(Self, Vec<RecoveredReplica>)> {
+    pub(crate) fn start(
+        disk: Arc<Disk>,
+        options: &TargetOptions,
+        tuning: Tuning,
+    ) -> Result<(Self, Vec<RecoveredReplica>)> {
         let reader = Reader::new(Arc::clone(&disk), tuning.is_io_uring_enabled)?;
         // `open` may be called inside a tokio task, whose cooperative budget must not suspend recovery.
         let recovered = pollster::block_on(tokio::task::unconstrained(recover_target(&disk, &reader, options)))?;
@@ -230,7 +234,7 @@ impl Target {
             (inventory.segments.pin_segment(location.slot), location.span)
         };
         if stored.length == 0 {
-            return Err(Error::Corrupt(format!("{fragment:?} was unreadable when its segment was compacted")));
+            return Err(Error::Corrupt(format!("{fragment:?} was missing from its segment file at compaction")));
         }
         Ok((pin, locate_ranges(stored, ranges)?))
     }

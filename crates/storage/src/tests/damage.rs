@@ -15,10 +15,10 @@ use super::fixture::*;
 use crate::format::BLOCK_BYTES;
 use crate::{Priority, Target};
 
-const FRAGMENT_COUNT: u32 = 100;
-const FRAGMENT_BYTES: usize = 60_000;
+pub const FRAGMENT_COUNT: u32 = 100;
+pub const FRAGMENT_BYTES: usize = 60_000;
 /// Above the seeds of the fragments, so that no fragment starts with the bytes of a replica record.
-const REPLICA_SEED: u64 = 1000;
+pub const REPLICA_SEED: u64 = 1000;
 
 /// Fills about four segments. Replica 0 is in all of them, 1 only in the first, and 2 only in the last.
 fn populate_target(target: &Target, seed: u64) -> Vec<RecoveredReplica> {
@@ -32,7 +32,7 @@ fn populate_target(target: &Target, seed: u64) -> Vec<RecoveredReplica> {
     replicas
 }
 
-fn create_populated_fixture(seed: u64) -> (Fixture, Vec<RecoveredReplica>) {
+pub fn create_populated_fixture(seed: u64) -> (Fixture, Vec<RecoveredReplica>) {
     let fixture = Fixture::new();
     let replicas = populate_target(&fixture.open_target().0, seed);
     (fixture, replicas)

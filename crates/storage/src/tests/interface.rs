@@ -34,7 +34,7 @@ fn concurrent_range_reads_match_with_and_without_io_uring() {
     for is_io_uring_enabled in [true, false] {
         fixture.tuning.is_io_uring_enabled = is_io_uring_enabled;
         let (target, _) = fixture.open_target();
-        assert_eq!(target.get_status().stored_bytes, payloads.iter().map(|bytes| bytes.len() as u64).sum());
+        assert_eq!(target.get_status().stored_bytes, payloads.iter().map(|bytes| bytes.len() as u64).sum::<u64>());
         block_on(join_all((0..2000).map(|_| {
             let number = random.random_range(0..payloads.len() as u32);
             let (target, payload) = (&target, &payloads[number as usize]);

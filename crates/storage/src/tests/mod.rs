@@ -5,6 +5,7 @@ mod damage;
 pub(crate) mod fixture;
 mod format;
 mod interface;
+mod read_errors;
 mod reclamation;
 mod simulation;
 

@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -9,6 +10,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rustix::io::Errno;
 
+use crate::disk::FileId;
 use crate::faults::Faults;
 
 const SECTOR_BYTES: usize = 512;
@@ -26,6 +28,9 @@ pub struct DiskSimulation {
     pub remaining_operation_count: Option<u64>,
     /// Whether files can no longer be allocated.
     pub is_full: bool,
+    /// The blocks of a file whose reads fail, and their error.
+    pub read_error: Option<(FileId, Range<u64>, Errno)>,
+    pub failed_read_count: u64,
     unsynced_writes: Vec<UnsyncedWrite>,
 }
 
@@ -54,6 +59,22 @@ impl DiskSimulation {
 impl Faults {
     pub fn check_allocation(&self) -> io::Result<()> {
         if self.simulation.lock().is_full { Err(Errno::NOSPC.into()) } else { Ok(()) }
+    }
+
+    /// Returns the part of `buffer` that precedes the unreadable blocks, or their error if it starts with one.
+    pub fn limit_read<'a>(&self, file: FileId, offset: u64, buffer: &'a mut [u8]) -> io::Result<&'a mut [u8]> {
+        let mut simulation = self.simulation.lock();
+        match simulation.read_error.clone().filter(|(id, range, _)| *id == file && offset < range.end) {
+            None => Ok(buffer),
+            Some((_, range, _)) if offset < range.start => {
+                let length = buffer.len().min((range.start - offset) as usize);
+                Ok(&mut buffer[..length])
+            }
+            Some((.., errno)) => {
+                simulation.failed_read_count += 1;
+                Err(errno.into())
+            }
+        }
     }
 
     pub fn record_write(&self, path: PathBuf, offset: u64, slices: &[IoSlice<'_>]) -> io::Result<()> {
