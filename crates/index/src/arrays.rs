@@ -56,6 +56,7 @@ impl Container {
             self.stripes.add_reference(piece.extent, piece.footprint.write_epoch);
         }
         self.piece_count += 1;
+        self.piece_memory_bytes += piece.footprint.estimate_memory_bytes();
         self.chunks.slab[chunk_slot].get_tree_mut(&piece.footprint).insert(piece);
     }
 
@@ -67,6 +68,7 @@ impl Container {
         }
         let piece = self.chunks.slab[chunk_slot].get_tree_mut(footprint).remove(footprint)?;
         self.piece_count -= 1;
+        self.piece_memory_bytes -= piece.footprint.estimate_memory_bytes();
         Some(piece)
     }
 

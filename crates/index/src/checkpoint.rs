@@ -8,6 +8,7 @@ use epochstore_protocol::{Error, Result, decode, encode_into};
 use crate::GroupIndex;
 use crate::bounds::Bounds;
 use crate::container::Container;
+use crate::intent::Intent;
 use crate::piece::{Filter, LAST_EPOCH};
 use crate::retention::{Subject, make_piece_expiry};
 use crate::values::make_version_expiry;
@@ -46,6 +47,8 @@ pub fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
             other => other,
         })?;
     }
+    index.memory_bytes = index.containers.values().map(Container::estimate_memory_bytes).sum::<usize>()
+        + index.intents.values().map(Intent::estimate_memory_bytes).sum::<usize>();
     Ok(index)
 }
 
@@ -61,6 +64,7 @@ fn restore_container(container: &mut Container) -> Result<()> {
             container.stripes.find_extent(extent).is_some_and(|stored| !stored.is_value && stored.reference_count > 0);
         ensure_consistent(is_valid, "an unmeasured extent is unreferenced")?;
     }
+    container.punch_memory_bytes = container.punches.iter().map(|(scope, _)| scope.estimate_memory_bytes()).sum();
     let punches = container.punches.iter().map(|(scope, epoch)| (*epoch, Subject::Punch(Box::new(scope.clone()))));
     let tombstones =
         container.destroyed_objects.iter().map(|(&object, &epoch)| (epoch, Subject::Tombstone(Box::new(object))));
@@ -80,6 +84,7 @@ fn restore_chunks(container: &mut Container) -> Result<()> {
             tree.collect_into(&Filter::new(&[]), &mut pieces);
             for piece in pieces {
                 let footprint = &piece.footprint;
+                container.piece_memory_bytes += footprint.estimate_memory_bytes();
                 let is_valid =
                     footprint.is_latest() == is_latest && footprint.bounds.len() == chunk.key.dimension_count.into();
                 ensure_consistent(is_valid, "a piece is in the wrong tree")?;
@@ -107,6 +112,7 @@ fn restore_values(container: &mut Container) -> Result<()> {
         container.values.version_count += versions.len() as u64;
         container.expiries.extend((0..versions.len()).filter_map(|index| make_version_expiry(key, versions, index)));
         for version in versions {
+            container.values.version_memory_bytes += version.estimate_memory_bytes(key);
             for slice in version.get_slices() {
                 let owner = container.values.extent_keys.entry(slice.extent).or_insert_with(|| key.clone());
                 ensure_consistent(owner == key && slice.range.length > 0, "a value's slice is shared or empty")?;

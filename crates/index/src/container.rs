@@ -57,6 +57,10 @@ pub struct Container {
     pub merge_queue: BTreeSet<(Epoch, u32)>,
     #[serde(skip)]
     pub piece_count: u64,
+    #[serde(skip)]
+    pub piece_memory_bytes: usize,
+    #[serde(skip)]
+    pub punch_memory_bytes: usize,
 }
 
 /// Checks.
@@ -196,7 +200,10 @@ impl Container {
         }
         self.hide_values(&scope, epoch);
         self.expiries.insert((epoch, Subject::Punch(Box::new(scope.clone()))));
-        self.punches.insert((scope, epoch));
+        let memory_bytes = scope.estimate_memory_bytes();
+        if self.punches.insert((scope, epoch)) {
+            self.punch_memory_bytes += memory_bytes;
+        }
     }
 
     fn destroy_object(&mut self, object: ObjectId, epoch: Epoch) {

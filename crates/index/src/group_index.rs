@@ -22,6 +22,8 @@ pub struct GroupIndex {
     pub(crate) intents: BTreeMap<CommitId, Intent>,
     /// The intents for which [`Intent::is_guard`] holds. There is rarely one, so most commits examine no intent.
     pub(crate) guard_intents: BTreeSet<CommitId>,
+    /// The sum of the estimates of `containers` and `intents`.
+    pub(crate) memory_bytes: usize,
 }
 
 /// Commits and intents.
@@ -63,10 +65,11 @@ impl GroupIndex {
 
     /// Applies write `i` of `update` at `epoch` plus `i` ticks. `epoch` must be above every applied horizon.
     pub fn apply_update(&mut self, update: &IndexUpdate, epoch: Epoch) -> Vec<StripeLocation> {
-        let container = self.containers.entry(update.container).or_default();
-        let slots = container.hold_stripes(update);
-        container.apply_writes(update, &slots, epoch);
-        container.release_stripes(&slots)
+        self.modify_container(update.container, |container| {
+            let slots = container.hold_stripes(update);
+            container.apply_writes(update, &slots, epoch);
+            container.release_stripes(&slots)
+        })
     }
 
     /// Stores `update` as a pending intent that will commit at or above `proposal`, or abort. A repeat has no effect.
@@ -74,11 +77,14 @@ impl GroupIndex {
     /// Until then its stripes are referenced and can be relocated, the container's horizon stays below `proposal`, and
     /// the epochs that it restores stay readable.
     pub fn hold_intent(&mut self, id: CommitId, proposal: Epoch, update: IndexUpdate) {
-        let intent = self.intents.entry(id).or_insert_with(|| {
-            let slots = self.containers.entry(update.container).or_default().hold_stripes(&update);
-            Intent { proposal, update, slots }
-        });
+        if self.intents.contains_key(&id) {
+            return;
+        }
+        let slots = self.modify_container(update.container, |container| container.hold_stripes(&update));
+        let intent = Intent { proposal, update, slots };
+        self.memory_bytes += intent.estimate_memory_bytes();
         self.guard_intents.extend(intent.is_guard().then_some(id));
+        self.intents.insert(id, intent);
     }
 
     /// Applies the intent `id` at `epoch`, which may be below epochs that are already applied. Ignores an unknown id.
@@ -98,9 +104,13 @@ impl GroupIndex {
 
     /// Removes a container with its intents, and returns all its stripes.
     pub fn delete_container(&mut self, container: ContainerId) -> Vec<StripeLocation> {
-        self.intents.retain(|_, intent| intent.update.container != container);
+        for (_, intent) in self.intents.extract_if(.., |_, intent| intent.update.container == container) {
+            self.memory_bytes -= intent.estimate_memory_bytes();
+        }
         self.guard_intents.retain(|id| self.intents.contains_key(id));
-        self.containers.remove(&container).map_or_else(Vec::new, |container| container.stripes.list_locations())
+        let Some(container) = self.containers.remove(&container) else { return Vec::new() };
+        self.memory_bytes -= container.estimate_memory_bytes();
+        container.stripes.list_locations()
     }
 }
 
@@ -118,6 +128,11 @@ impl GroupIndex {
     /// Answers `query`, which may come from an untrusted peer, at `epoch`. An unknown container is empty.
     pub fn run_query(&self, container: ContainerId, query: &Query, epoch: Epoch) -> Result<QueryResult> {
         self.read_container(container, |container| container.run_query(query, epoch))
+    }
+
+    /// Returns an estimate of the index's heap usage, in constant time. Replicas agree on it.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     /// Returns whether `key` has a value in the latest state.
@@ -155,8 +170,10 @@ impl GroupIndex {
     /// Applies a step, in a few milliseconds. A step with an older retention only continues the outstanding work.
     pub fn apply_retention(&mut self, step: &RetentionStep) -> Vec<StripeLocation> {
         let retention = self.restrict_retention(step.container, &step.retention);
-        let state = self.containers.get_mut(&step.container);
-        state.map_or_else(Vec::new, |state| state.apply_retention(retention, step.data_count_max))
+        if !self.containers.contains_key(&step.container) {
+            return Vec::new();
+        }
+        self.modify_container(step.container, |state| state.apply_retention(retention, step.data_count_max))
     }
 
     /// Returns whether [`Self::plan_rewrite`] would return a plan. It is cheap.
@@ -185,10 +202,10 @@ impl GroupIndex {
     /// Applies a swap, however old its plan is. A repeat has no effect. If nothing references the new stripe, it is
     /// among the freed ones.
     pub fn apply_swap(&mut self, swap: &Swap) -> Vec<StripeLocation> {
-        match self.containers.get_mut(&swap.container) {
-            Some(container) => container.apply_swap(swap),
-            None => swap.stripe.iter().cloned().collect(),
+        if !self.containers.contains_key(&swap.container) {
+            return swap.stripe.iter().cloned().collect();
         }
+        self.modify_container(swap.container, |container| container.apply_swap(swap))
     }
 }
 
@@ -251,6 +268,15 @@ impl GroupIndex {
         }
     }
 
+    /// Creates `container` if it is absent, and keeps `memory_bytes` in step with the change.
+    fn modify_container<T>(&mut self, container: ContainerId, modify: impl FnOnce(&mut Container) -> T) -> T {
+        let entry = self.containers.entry(container);
+        let container = entry.and_modify(|existing| self.memory_bytes -= existing.estimate_memory_bytes()).or_default();
+        let result = modify(container);
+        self.memory_bytes += container.estimate_memory_bytes();
+        result
+    }
+
     fn find_intents(&self, container: ContainerId, scope: &QueryScope, epoch: Epoch) -> impl Iterator<Item = CommitId> {
         self.intents.iter().filter_map(move |(id, intent)| {
             let is_relevant = intent.update.container == container && intent.proposal <= epoch;
@@ -261,11 +287,13 @@ impl GroupIndex {
     fn resolve_intent(&mut self, id: CommitId, epoch: Option<Epoch>) -> Vec<StripeLocation> {
         let Some(intent) = self.intents.remove(&id) else { return Vec::new() };
         self.guard_intents.remove(&id);
-        let container = self.containers.entry(intent.update.container).or_default();
-        if let Some(epoch) = epoch {
-            container.apply_writes(&intent.update, &intent.slots, epoch);
-        }
-        container.release_stripes(&intent.slots)
+        self.memory_bytes -= intent.estimate_memory_bytes();
+        self.modify_container(intent.update.container, |container| {
+            if let Some(epoch) = epoch {
+                container.apply_writes(&intent.update, &intent.slots, epoch);
+            }
+            container.release_stripes(&intent.slots)
+        })
     }
 
     /// Returns `retention` with the horizon and the extra pins that the container's pending intents need.

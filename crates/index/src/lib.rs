@@ -21,6 +21,7 @@ mod coverage;
 mod group_index;
 mod holder_lists;
 mod intent;
+mod memory;
 mod merge;
 mod piece;
 mod query;

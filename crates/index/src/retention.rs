@@ -211,7 +211,9 @@ impl Container {
             }
             Subject::Version(key) => self.expire_version(key, epoch),
             Subject::Punch(scope) => {
-                self.punches.remove(&(PunchScope::clone(scope), epoch));
+                if self.punches.remove(&(PunchScope::clone(scope), epoch)) {
+                    self.punch_memory_bytes -= scope.estimate_memory_bytes();
+                }
                 self.expiries.remove(&expiry);
             }
             Subject::Tombstone(object) => {

@@ -145,6 +145,10 @@ impl Stripe {
         StripeShape { payload_bytes: self.payload_bytes, data_count: self.data_count }
     }
 
+    fn estimate_extent_memory_bytes(&self) -> usize {
+        self.extents.iter().map(StoredExtent::estimate_memory_bytes).sum()
+    }
+
     pub fn get_stored_bytes(&self) -> u64 {
         u64::from(self.get_shape().get_fragment_bytes()) * (u64::from(self.data_count) + PARITY_FRAGMENT_COUNT as u64)
     }
@@ -163,6 +167,8 @@ pub struct StripeTable {
     /// The stripes that the current call has freed.
     #[serde(skip)]
     freed: Vec<StripeLocation>,
+    #[serde(skip)]
+    pub extent_memory_bytes: usize,
 }
 
 /// Lookups.
@@ -282,6 +288,7 @@ impl StripeTable {
     /// Adds an extent to a held stripe. The caller adds a reference to it.
     pub fn add_extent(&mut self, slot: u32, extent: StoredExtent) -> ExtentRef {
         let index = self.slab[slot].extents.len() as u32;
+        self.extent_memory_bytes += extent.estimate_memory_bytes();
         self.modify_stripe(slot, |stripe| {
             stripe.live_bytes += extent.live_bytes;
             stripe.extents.push(extent);
@@ -368,6 +375,7 @@ impl StripeTable {
             return self.waste.add_stripe(slot, stripe);
         }
         let (hash, holder_list) = (self.hasher.hash_one(stripe.id), stripe.holder_list);
+        self.extent_memory_bytes -= stripe.estimate_extent_memory_bytes();
         self.freed.push(self.get_location(slot));
         if let Ok(entry) = self.slots.find_entry(hash, |&other| other == slot) {
             entry.remove();
@@ -419,6 +427,7 @@ impl StripeTable {
                 validate_location(&self.get_location(slot))?;
             }
             ensure_consistent(self.find_slot(stripe.id).is_none(), "a stripe id is repeated")?;
+            self.extent_memory_bytes += stripe.estimate_extent_memory_bytes();
             self.slab[slot].live_bytes = sum_live_bytes(stripe)?;
             self.register_stripe(slot);
         }

@@ -54,6 +54,8 @@ pub struct ValueTable {
     pub extent_keys: BTreeMap<ExtentRef, ValueKey>,
     #[serde(skip)]
     pub version_count: u64,
+    #[serde(skip)]
+    pub version_memory_bytes: usize,
 }
 
 /// Returns the lowest key of `object` with a dkey of at least `dkey`.
@@ -153,6 +155,7 @@ impl Container {
         self.remove_version(key, epoch);
         let versions = self.values.versions.entry(key.clone()).or_insert_with(|| VecDeque::with_capacity(1));
         let index = versions.partition_point(|version| version.epoch < epoch);
+        self.values.version_memory_bytes += version.estimate_memory_bytes(key);
         versions.insert(index, version);
         self.values.version_count += 1;
         self.expiries
@@ -213,6 +216,7 @@ impl Container {
         for expiry in [index, index + 1].into_iter().filter_map(|index| make_version_expiry(key, versions, index)) {
             self.expiries.remove(&expiry);
         }
+        self.values.version_memory_bytes -= versions[index].estimate_memory_bytes(key);
         let removed = versions.remove(index);
         self.values.version_count -= 1;
         self.expiries.extend(make_version_expiry(key, versions, index));

@@ -173,6 +173,7 @@ impl Simulation {
 
     fn restore_checkpoint(&mut self) {
         self.indexes[1] = GroupIndex::decode(&self.call_both(|index| index.encode())).unwrap();
+        self.call_both(|index| index.get_memory_bytes());
         self.call_both(|index| index.get_usage(CONTAINER, None));
     }
 
