@@ -240,7 +240,8 @@ impl Disk {
                 .map_err(|error| convert(error.into()))?;
             read_bytes += byte_count;
             // A read is also short if an error follows the bytes that it returns.
-            if byte_count == rest.len() || position + byte_count as u64 >= file.file.metadata().map_err(convert)?.len()
+            if read_bytes == buffer.len()
+                || position + byte_count as u64 >= file.file.metadata().map_err(convert)?.len()
             {
                 break;
             } else if byte_count == 0 || !byte_count.is_multiple_of(BLOCK_BYTES) {
