@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
-use epochstore_protocol::draw_random_id;
+use epochstore_protocol::{RunMarker, draw_random_id};
 
 use crate::attempt_record::{AttemptRecord, AttemptStatus, create_record, load_attempt_records, remove_attempt};
 use crate::commit::Ownership;
 use crate::incremental::{ArraySources, IncrementalAccess, Lineage, restore_arrays};
-use crate::names::{AttemptId, CANDIDATE_PREFIX, INCREMENTAL_PREFIX};
+use crate::names::{AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
 use crate::{CheckpointSelector, CheckpointWriter, Run};
 use epochstore_client::run_settings::{LAST_BEGIN_AKEY, SETTINGS_DKEY};
@@ -36,9 +36,9 @@ pub(crate) struct JobState {
 }
 
 impl JobState {
-    pub(crate) fn record_commit(&mut self, attempt: AttemptId, is_exclusive: bool) {
-        self.lineage.record_commit(attempt);
-        if is_exclusive {
+    pub(crate) fn record_commit(&mut self, attempt: AttemptId, access: IncrementalAccess) {
+        self.lineage.record_commit(attempt, access);
+        if access.is_exclusive() {
             self.incremental_base = Some(attempt);
         }
     }
@@ -77,8 +77,13 @@ impl Run {
         let attempt = AttemptId { serial: self.draw_serial().await?, step };
         self.shared.job.lock().open_serials.insert(attempt.serial);
         let (creation_epoch, inherited_arrays) = (Epoch::ZERO, ArraySources::new());
-        let mut ownership =
-            Ownership { run: self.clone_for_task(), attempt, is_exclusive, creation_epoch, inherited_arrays };
+        let mut ownership = Ownership {
+            run: self.clone_for_task(),
+            attempt,
+            access: IncrementalAccess::Overlapping,
+            creation_epoch,
+            inherited_arrays,
+        };
 
         let object = open_run_object(&self.get_container().with_fence_token(attempt.serial));
         let records = load_attempt_records(&object).await?;
@@ -92,11 +97,10 @@ impl Run {
         // From here on a rollback fails the commit, so none can undo the restoration below unnoticed.
         let status = if is_exclusive { AttemptStatus::Open } else { AttemptStatus::OpenOverlapping };
         ownership.creation_epoch = create_record(&object, AttemptRecord { attempt, status }).await?;
-        let mut access = IncrementalAccess::Overlapping;
         if is_exclusive {
-            (ownership.inherited_arrays, access) = self.inherit_arrays(&object, attempt, base).await?;
+            (ownership.inherited_arrays, ownership.access) = self.inherit_arrays(&object, attempt, base).await?;
         }
-        let writer = CheckpointWriter::new(self.get_container(), attempt, access, Some(ownership));
+        let writer = CheckpointWriter::new(self.get_container(), attempt, ownership.access, Some(ownership));
         Ok(CheckpointWriter { _commit_waiter: self.commit_waiter.clone(), ..writer })
     }
 
@@ -113,7 +117,7 @@ impl Run {
         let final_status = (status != AttemptStatus::Reclaimed).then_some(AttemptStatus::Unlisted);
         remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status).await?;
         // A job that died inside its commit has left this snapshot.
-        self.remove_snapshot(&attempt.format_snapshot_name(CANDIDATE_PREFIX)).await?;
+        self.remove_marker(RunMarker::Candidate, attempt).await?;
         Ok(true)
     }
 
@@ -130,7 +134,8 @@ impl Run {
         )?;
         let (base, access) = match base {
             CheckpointSelector::Latest => {
-                self.shared.job.lock().lineage.choose_base(attempt.step, &Vec::from_iter(checkpoints.keys().copied()))
+                let lineage = self.shared.job.lock().lineage.clone();
+                lineage.find_base(object.get_container(), attempt.step, &checkpoints).await?
             }
             _ => (Some(self.select_checkpoint(&checkpoints, base).await?), IncrementalAccess::Allowed),
         };

@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
+use epochstore_protocol::RunMarker;
 use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::attempt_record::{AttemptStatus, is_attempt_intact, load_status, remove_attempt};
 use crate::background::RunningCommit;
 use crate::coverage::verify_coverage;
-use crate::incremental::{ArraySources, remove_omitted_arrays};
-use crate::names::{AttemptId, CANDIDATE_PREFIX, CHECKPOINT_PREFIX};
+use crate::incremental::{ArraySources, IncrementalAccess, remove_omitted_arrays};
+use crate::names::AttemptId;
 use crate::queue::verify_writers;
 use crate::record::open_run_object;
 use crate::{CheckpointInfo, CheckpointReader, Run};
@@ -26,8 +27,7 @@ const UNAVAILABLE_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Ownership {
     pub(crate) run: Run,
     pub(crate) attempt: AttemptId,
-    /// Whether no other attempt was open at the beginning, so that this one owns the incremental arrays.
-    pub(crate) is_exclusive: bool,
+    pub(crate) access: IncrementalAccess,
     /// The epoch of the attempt's first record.
     pub(crate) creation_epoch: Epoch,
     pub(crate) inherited_arrays: ArraySources,
@@ -91,7 +91,7 @@ impl Ownership {
             Err(error) => return Err(error),
         }
         let status = self.run.choose_final_status(self.attempt, status != AttemptStatus::Unlisted);
-        remove_attempt(&object, self.attempt, self.is_exclusive, status).await
+        remove_attempt(&object, self.attempt, self.access.is_exclusive(), status).await
     }
 
     async fn record_checkpoint(&self) -> Result<Snapshot> {
@@ -99,15 +99,14 @@ impl Ownership {
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         self.run.advance_fence(serial, serial + 1).await?;
         remove_omitted_arrays(&container.with_fence_token(serial + 1), self.attempt, &self.inherited_arrays).await?;
-        let candidate_name = self.attempt.format_snapshot_name(CANDIDATE_PREFIX);
-        let candidate = container.create_expiring_snapshot(&candidate_name, CANDIDATE_LIFETIME).await?;
+        let candidate = container.create_candidate(self.attempt.into(), CANDIDATE_LIFETIME).await?;
         let result = async {
             self.verify_candidate(&candidate).await?;
-            container.copy_snapshot(&candidate, &self.attempt.format_snapshot_name(CHECKPOINT_PREFIX), None).await
+            container.record_checkpoint(&candidate, RunMarker::Checkpoint, self.attempt.into()).await
         };
         let result = result.await;
         // If this fails, the candidate expires.
-        let _ = container.delete_expiring_snapshot(&candidate_name).await;
+        let _ = container.delete_snapshot(&candidate.name).await;
         result
     }
 
@@ -126,9 +125,13 @@ impl Ownership {
         }
         writers_result?;
         let candidate = CheckpointReader::new(container, self.attempt, candidate.clone());
-        let mut latest = self.run.load_checkpoints().await?.pop_last();
+        let (mut variables, mut checkpoints) =
+            tokio::try_join!(candidate.list_variables(), self.run.load_checkpoints())?;
+        // These have every element of their base, which need not be the latest checkpoint.
+        variables.retain(|variable| !self.inherited_arrays.contains_key(variable.array.get_name()));
+        let mut latest = checkpoints.pop_last();
         while let Some((attempt, snapshot)) = latest {
-            let result = verify_coverage(&candidate, &CheckpointReader::new(container, attempt, snapshot)).await;
+            let result = verify_coverage(&variables, &CheckpointReader::new(container, attempt, snapshot)).await;
             let Err(Error::EpochReclaimed { .. }) = result else { return result };
             // The comparison is repeated only if the latest checkpoint was deleted meanwhile.
             latest = self.run.load_checkpoints().await?.pop_last();
@@ -140,7 +143,7 @@ impl Ownership {
     }
 
     async fn finish_commit(&self) -> Result<()> {
-        self.run.shared.job.lock().record_commit(self.attempt, self.is_exclusive);
+        self.run.shared.job.lock().record_commit(self.attempt, self.access);
         let status = self.run.choose_final_status(self.attempt, false);
         remove_attempt(&open_run_object(self.run.get_container()), self.attempt, false, status).await?;
         self.run.apply_retention().await

@@ -76,9 +76,8 @@ impl VariableReader {
     }
 }
 
-/// Fails if `candidate` has unwritten elements in a variable without a fill value that `latest` wrote completely.
-pub(crate) async fn verify_coverage(candidate: &CheckpointReader, latest: &CheckpointReader) -> Result<()> {
-    let variables = candidate.list_variables().await?;
+/// Fails if one of `variables` has unwritten elements and no fill value, although `latest` wrote it completely.
+pub(crate) async fn verify_coverage(variables: &[VariableReader], latest: &CheckpointReader) -> Result<()> {
     let checks: Vec<_> = variables.iter().map(|variable| verify_variable(variable, latest)).collect();
     stream::iter(checks).buffered(CONCURRENT_VARIABLE_COUNT).try_collect().await
 }

@@ -29,15 +29,22 @@ pub(crate) enum IncrementalAccess {
 }
 
 /// What shows which checkpoint a job continues from.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Lineage {
     /// The job's last checkpoint.
     committed: Option<AttemptId>,
+    /// Whether the base of that checkpoint was ambiguous, so that it passes on no arrays.
+    is_ambiguous: bool,
     /// The checkpoints that the job has opened since then.
     opened: BTreeSet<AttemptId>,
 }
 
 impl IncrementalAccess {
+    /// Returns whether the attempt owns the incremental arrays.
+    pub(crate) fn is_exclusive(self) -> bool {
+        self != Self::Overlapping
+    }
+
     pub(crate) fn check_definition(self, name: &str, step: i64) -> Result<()> {
         let reason = match self {
             Self::Allowed => return Ok(()),
@@ -55,13 +62,41 @@ impl Lineage {
         self.opened.insert(checkpoint);
     }
 
-    pub(crate) fn record_commit(&mut self, checkpoint: AttemptId) {
-        *self = Self { committed: Some(checkpoint), opened: BTreeSet::new() };
+    pub(crate) fn record_commit(&mut self, checkpoint: AttemptId, access: IncrementalAccess) {
+        *self = Self {
+            committed: Some(checkpoint),
+            is_ambiguous: access == IncrementalAccess::AmbiguousBase,
+            opened: BTreeSet::new(),
+        };
+    }
+
+    /// Returns the default base of `step`. An ambiguity counts only if a possible base has incremental variables.
+    pub(crate) async fn find_base(
+        &self,
+        container: &Container,
+        step: i64,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+    ) -> Result<(Option<AttemptId>, IncrementalAccess)> {
+        let ids = Vec::from_iter(checkpoints.keys().copied());
+        let (base, access) = self.choose_base(step, &ids);
+        if self.is_ambiguous && base == self.committed {
+            return Ok((base, IncrementalAccess::AmbiguousBase));
+        }
+        if access == IncrementalAccess::AmbiguousBase {
+            for (id, snapshot) in checkpoints {
+                let is_possible = base == Some(*id) || ids.last() == Some(id) || self.opened.contains(id);
+                if is_possible && !load_sources(container, *id, &ReadPosition::Epoch(snapshot.epoch)).await?.is_empty()
+                {
+                    return Ok((base, access));
+                }
+            }
+        }
+        Ok((base, IncrementalAccess::Allowed))
     }
 
     /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of
     /// the same step that the job has just opened or committed.
-    pub(crate) fn choose_base(&self, step: i64, checkpoints: &[AttemptId]) -> (Option<AttemptId>, IncrementalAccess) {
+    fn choose_base(&self, step: i64, checkpoints: &[AttemptId]) -> (Option<AttemptId>, IncrementalAccess) {
         let (has_opened, has_committed) = (!self.opened.is_empty(), self.committed.is_some());
         let is_current = |checkpoint| {
             if has_opened { self.opened.contains(&checkpoint) } else { self.committed == Some(checkpoint) }
@@ -173,8 +208,11 @@ mod tests {
             (None, None, 30, Some(20), AmbiguousBase),
             (Some(30), Some(10), 25, Some(20), AmbiguousBase),
         ] {
-            let lineage =
-                Lineage { committed: committed.map(build_id), opened: opened.map(build_id).into_iter().collect() };
+            let lineage = Lineage {
+                committed: committed.map(build_id),
+                is_ambiguous: false,
+                opened: opened.map(build_id).into_iter().collect(),
+            };
             assert_eq!(
                 lineage.choose_base(step, &[10, 20, 30].map(build_id)),
                 (expected_base.map(build_id), expected_access),

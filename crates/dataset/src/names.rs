@@ -1,6 +1,7 @@
-//! The names of a run's arrays, keys and snapshots. All are part of the stored format.
+//! The names of a run's arrays and keys. All are part of the stored format.
 
 use epochstore_client::{Error, Result};
+use epochstore_protocol::CheckpointId;
 use serde::{Deserialize, Serialize};
 
 /// Upper bound of the length of a variable or attribute name.
@@ -12,14 +13,6 @@ pub(crate) const WRITER_DKEY_COUNT: u64 = 16;
 pub(crate) const ATTEMPTS_DKEY: &str = "attempts";
 /// The prefix of the arrays that incremental variables keep across attempts.
 pub(crate) const INCREMENTAL_PREFIX: &str = "incremental/";
-/// The prefix of the expiring snapshots that protect open readers.
-pub(crate) const READER_PREFIX: &str = "reader-";
-/// The prefix of the expiring snapshot that a commit verifies.
-pub(crate) const CANDIDATE_PREFIX: &str = "candidate-";
-/// The prefix of the snapshot that marks a checkpoint as complete.
-pub(crate) const CHECKPOINT_PREFIX: &str = "checkpoint-";
-/// The prefix of the snapshot that exempts a checkpoint from retention.
-pub(crate) const PINNED_PREFIX: &str = "pinned-";
 
 /// Identifies one attempt to write a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,15 +40,11 @@ impl AttemptId {
     pub(crate) fn format_writer_dkey(self, writer: u64) -> String {
         format!("writers/{:016x}/{}", self.serial, writer % WRITER_DKEY_COUNT)
     }
+}
 
-    pub(crate) fn format_snapshot_name(self, prefix: &str) -> String {
-        format!("{prefix}step{}-{:016x}", self.step, self.serial)
-    }
-
-    pub(crate) fn parse_snapshot_name(name: &str, prefix: &str) -> Option<Self> {
-        let (step, serial) = name.strip_prefix(prefix)?.strip_prefix("step")?.rsplit_once('-')?;
-        let attempt = Self { serial: u64::from_str_radix(serial, 16).ok()?, step: step.parse().ok()? };
-        (attempt.format_snapshot_name(prefix) == name).then_some(attempt)
+impl From<AttemptId> for CheckpointId {
+    fn from(AttemptId { serial, step }: AttemptId) -> Self {
+        Self { serial, step }
     }
 }
 
@@ -69,17 +58,4 @@ pub(crate) fn validate_name(kind: &str, name: &str) -> Result<()> {
         format!("{name:?}"),
         name.len()
     )))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn snapshot_names_round_trip_with_negative_steps() {
-        let attempt = AttemptId { serial: 0xabc, step: -3 };
-        let name = attempt.format_snapshot_name(CHECKPOINT_PREFIX);
-        assert_eq!(AttemptId::parse_snapshot_name(&name, CHECKPOINT_PREFIX), Some(attempt));
-        assert_eq!(AttemptId::parse_snapshot_name("checkpoint-step1-2", CHECKPOINT_PREFIX), None);
-    }
 }

@@ -6,10 +6,11 @@ use std::num::NonZeroU32;
 
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Error, ReadPosition, Result, Snapshot};
+use epochstore_protocol::{RunMarker, SnapshotKind};
 
-use crate::names::{CHECKPOINT_PREFIX, PINNED_PREFIX, READER_PREFIX};
+use crate::names::AttemptId;
 use crate::record::{decode_record, encode_record, open_run_object};
-use crate::run::index_checkpoints;
+use crate::run::{index_checkpoints, is_pin};
 use crate::{CheckpointSelector, Run};
 
 impl Run {
@@ -38,14 +39,9 @@ impl Run {
     pub async fn set_pinned(&self, selector: CheckpointSelector, is_pinned: bool) -> Result<()> {
         self.check_background_commits()?;
         let (attempt, snapshot) = self.find_checkpoint(selector).await?;
-        let name = attempt.format_snapshot_name(if is_pinned { PINNED_PREFIX } else { CHECKPOINT_PREFIX });
-        match self.get_container().copy_snapshot(&snapshot, &name, None).await {
-            Ok(_) | Err(Error::AlreadyExists(_)) if is_pinned => Ok(()),
-            Ok(_) | Err(Error::AlreadyExists(_)) => {
-                self.remove_snapshot(&attempt.format_snapshot_name(PINNED_PREFIX)).await
-            }
-            Err(error) => Err(error),
-        }
+        let marker = if is_pinned { RunMarker::Pin } else { RunMarker::Checkpoint };
+        self.get_container().record_checkpoint(&snapshot, marker, attempt.into()).await?;
+        if is_pinned { Ok(()) } else { self.remove_marker(RunMarker::Pin, attempt).await }
     }
 
     /// Deletes a checkpoint that is not pinned. Its open readers keep working. An id may also select an incomplete
@@ -56,20 +52,20 @@ impl Run {
             (Err(Error::NotFound(_)), CheckpointSelector::Id(id)) if self.delete_attempt(id).await? => return Ok(()),
             (result, _) => result?,
         };
-        if snapshot.name.starts_with(PINNED_PREFIX) {
+        if is_pin(&snapshot) {
             return Err(Error::InvalidArgument(format!(
                 "the checkpoint at step {} is pinned; unpin it first",
                 attempt.step
             )));
         }
-        self.remove_snapshot(&snapshot.name).await
+        self.remove_marker(RunMarker::Checkpoint, attempt).await
     }
 
     pub(crate) async fn apply_retention(&self) -> Result<()> {
         let Some(keep_count) = self.load_keep_count().await? else { return Ok(()) };
         let snapshots = self.get_container().list_snapshots().await?;
         let has_reader = |checkpoint: &Snapshot| {
-            snapshots.iter().any(|other| other.epoch == checkpoint.epoch && other.name.starts_with(READER_PREFIX))
+            snapshots.iter().any(|other| other.epoch == checkpoint.epoch && other.get_kind() == SnapshotKind::Lease)
         };
         // The highest `keep_count` steps of the newer checkpoints.
         let mut highest_steps = BinaryHeap::new();
@@ -77,15 +73,15 @@ impl Run {
             highest_steps.push(Reverse(attempt.step));
             let is_superseded =
                 highest_steps.len() > keep_count.get() as usize && highest_steps.pop() == Some(Reverse(attempt.step));
-            if is_superseded && snapshot.name.starts_with(CHECKPOINT_PREFIX) && !has_reader(&snapshot) {
-                self.remove_snapshot(&snapshot.name).await?;
+            if is_superseded && !is_pin(&snapshot) && !has_reader(&snapshot) {
+                self.remove_marker(RunMarker::Checkpoint, attempt).await?;
             }
         }
         Ok(())
     }
 
-    pub(crate) async fn remove_snapshot(&self, name: &str) -> Result<()> {
-        match self.get_container().delete_snapshot(name).await {
+    pub(crate) async fn remove_marker(&self, marker: RunMarker, attempt: AttemptId) -> Result<()> {
+        match self.get_container().delete_snapshot(&marker.format_name(attempt.into())).await {
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
         }

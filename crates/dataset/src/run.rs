@@ -5,12 +5,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use epochstore_client::{Container, Error, Result, Snapshot};
+use epochstore_protocol::{CheckpointId, RunMarker, SnapshotKind};
 use tokio::sync::{Mutex, RwLock};
 
 use crate::attempt::JobState;
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::background::{CommitWaiter, JobId};
-use crate::names::{AttemptId, CHECKPOINT_PREFIX, PINNED_PREFIX};
+use crate::names::AttemptId;
 use crate::record::open_run_object;
 
 /// The checkpoints of one simulation run. A `Run` and its clones are one job.
@@ -60,7 +61,7 @@ pub struct CheckpointInfo {
 
 impl CheckpointInfo {
     pub(crate) fn new(attempt: AttemptId, snapshot: Option<Snapshot>) -> Self {
-        let is_pinned = snapshot.as_ref().is_some_and(|snapshot| snapshot.name.starts_with(PINNED_PREFIX));
+        let is_pinned = snapshot.as_ref().is_some_and(is_pin);
         Self { id: attempt.serial, step: attempt.step, snapshot, is_pinned }
     }
 }
@@ -169,10 +170,19 @@ impl Run {
 /// Returns the snapshot of each complete checkpoint: its pin if it has one.
 pub(crate) fn index_checkpoints(snapshots: &[Snapshot]) -> BTreeMap<AttemptId, Snapshot> {
     let mut checkpoints = BTreeMap::new();
-    for prefix in [CHECKPOINT_PREFIX, PINNED_PREFIX] {
-        let parse =
-            |snapshot: &Snapshot| Some((AttemptId::parse_snapshot_name(&snapshot.name, prefix)?, snapshot.clone()));
-        checkpoints.extend(snapshots.iter().filter_map(parse));
+    for snapshot in snapshots {
+        if let SnapshotKind::Run(RunMarker::Checkpoint | RunMarker::Pin, CheckpointId { serial, step }) =
+            snapshot.get_kind()
+        {
+            let attempt = AttemptId { serial, step };
+            if !checkpoints.get(&attempt).is_some_and(is_pin) {
+                checkpoints.insert(attempt, snapshot.clone());
+            }
+        }
     }
     checkpoints
+}
+
+pub(crate) fn is_pin(snapshot: &Snapshot) -> bool {
+    matches!(snapshot.get_kind(), SnapshotKind::Run(RunMarker::Pin, _))
 }

@@ -72,10 +72,12 @@ async fn restarted_job_does_not_inherit_from_an_abandoned_later_step() {
     }
     let run = start_job(&cluster).await;
     run.open_checkpoint(Step(10)).await.unwrap();
-    let checkpoint = run.begin_checkpoint(25, Latest).await.unwrap();
-    let definition = VariableDefinition { is_incremental: true, ..VariableDefinition::new(DataType::UInt8, &[4]) };
-    assert_error(checkpoint.define_variable("row", definition).await, "as its base");
-    checkpoint.abort().await.unwrap();
+    for step in [25, 26] {
+        let checkpoint = run.begin_checkpoint(step, Latest).await.unwrap();
+        let definition = VariableDefinition { is_incremental: true, ..VariableDefinition::new(DataType::UInt8, &[4]) };
+        assert_error(checkpoint.define_variable("row", definition).await, "as its base");
+        checkpoint.commit().await.unwrap();
+    }
     commit_element(&run, 20, 3, true).await;
     commit_element(&run, 40, 1, true).await;
     assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [10, 40, FILL, 20]);
