@@ -2,6 +2,9 @@
 
 Zarr reads a missing key as the fill value. So a key is missing here only if the pool says that it has no value, and
 every failure, including the deletion of the container, raises an exception that Zarr does not take for a missing key.
+
+Zarr writes part of a chunk or shard by reading it, merging and writing it back. That write is conditional on the
+version that was read, so it cannot undo a concurrent one. See journal/zarr-conditional-writes.md.
 """
 
 from __future__ import annotations
@@ -9,12 +12,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import copy
+import inspect
 import sys
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from typing import Self
+from typing import NamedTuple, Self
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
+from zarr.storage import StorePath
 
 from epochstore import _native
 from epochstore._arguments import check_integer
@@ -26,10 +31,29 @@ _OBJECT_ID = 2**127 - 2
 _PAGE_KEY_COUNT = 1024
 # Upper bound of the concurrent reads of one `get_partial_values`, and so of the tasks that it creates.
 _READ_COUNT_MAX = 64
+# Upper bound of the stack frames between a `StorePath` and this module. Each wrapping store adds one or two.
+_CALL_DEPTH_MAX = 16
+_STORE_PATH_CODE_IDS = {id(method.__code__) for method in vars(StorePath).values() if inspect.isfunction(method)}
+_CONDITION_ATTRIBUTE = "_epochstore_condition"
+
+
+class _Condition(NamedTuple):
+    expected_epoch: int | None
+    """The epoch of the key's last write, or `None` if the key must not exist."""
+
+
+class _Blob(NamedTuple):
+    epoch: int
+    byte_count: int
+    data: bytes
+    """The requested range."""
 
 
 class ZarrStore(Store):
     """Each key is replaced atomically, and is durable when `set` returns.
+
+    A write to part of a chunk or shard raises `ConditionFailedError` if another writer changes that chunk or shard
+    meanwhile. Repeat it, or align the writers' regions.
 
     With `snapshot`, the store is read-only and shows the keys as that snapshot of the container has them.
     """
@@ -64,19 +88,18 @@ class ZarrStore(Store):
         self, key: str, *, prototype: BufferPrototype | None = None, byte_range: ByteRequest | None = None
     ) -> Buffer | None:
         """Like `get`, for synchronous callers."""
-        blob = self._read_blob(key, *_convert_byte_range(byte_range))
-        return None if blob is None else (prototype or default_buffer_prototype()).buffer.from_bytes(blob[1])
+        return self._read_buffer(key, prototype, byte_range, _find_calling_path(key))
 
     def set_sync(self, key: str, value: Buffer) -> None:
         """Like `set`, for synchronous callers."""
-        self._write_blob(key, value, is_exclusive=False)
+        self._update_blob(key, value, _take_condition(key))
 
     def delete_sync(self, key: str) -> None:
         """Like `delete`, for synchronous callers."""
-        self._delete_blobs([key.encode()])
+        self._update_blob(key, None, _take_condition(key))
 
     async def get(self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None) -> Buffer | None:
-        return await asyncio.to_thread(self.get_sync, key, prototype=prototype, byte_range=byte_range)
+        return await asyncio.to_thread(self._read_buffer, key, prototype, byte_range, _find_calling_path(key))
 
     async def get_partial_values(
         self, prototype: BufferPrototype, key_ranges: Iterable[tuple[str, ByteRequest | None]]
@@ -94,17 +117,17 @@ class ZarrStore(Store):
         blob = await asyncio.to_thread(self._read_blob, key, 0, 0)
         if blob is None:
             raise FileNotFoundError(key)
-        return blob[0]
+        return blob.byte_count
 
     async def set(self, key: str, value: Buffer) -> None:
-        await asyncio.to_thread(self.set_sync, key, value)
+        await asyncio.to_thread(self._update_blob, key, value, _take_condition(key))
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         with contextlib.suppress(ConditionFailedError):
-            await asyncio.to_thread(self._write_blob, key, value, is_exclusive=True)
+            await asyncio.to_thread(self._update_blob, key, value, _Condition(expected_epoch=None))
 
     async def delete(self, key: str) -> None:
-        await asyncio.to_thread(self.delete_sync, key)
+        await asyncio.to_thread(self._update_blob, key, None, _take_condition(key))
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
@@ -143,19 +166,38 @@ class ZarrStore(Store):
             stored = self.container.open_object(_OBJECT_ID)
             return stored.list_keys(prefix=prefix, after=after, limit=_PAGE_KEY_COUNT, epoch=self.epoch).value
 
-    def _read_blob(self, key: str, start: int, stop: int | None) -> tuple[int, bytes] | None:
-        with self._report_deleted_container():
-            return self._open_blobs().get(key.encode(), start, stop, self.epoch)
+    def _read_buffer(
+        self, key: str, prototype: BufferPrototype | None, byte_range: ByteRequest | None, path: StorePath | None
+    ) -> Buffer | None:
+        blob = self._read_blob(key, *_convert_byte_range(byte_range))
+        if path is not None:
+            vars(path)[_CONDITION_ATTRIBUTE] = _Condition(None if blob is None else blob.epoch)
+        return None if blob is None else (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
 
-    def _write_blob(self, key: str, value: Buffer, is_exclusive: bool) -> None:
-        self._check_writable()
+    def _read_blob(self, key: str, start: int, stop: int | None) -> _Blob | None:
         with self._report_deleted_container():
-            self._open_blobs().put(key.encode(), value.as_numpy_array().ravel(), is_exclusive)
+            fields = self._open_blobs().get(key.encode(), start, stop, self.epoch)
+        return None if fields is None else _Blob(*fields)
+
+    def _update_blob(self, key: str, value: Buffer | None, condition: _Condition | None) -> None:
+        """Set `key` to `value`, or delete it for `None`."""
+        self._check_writable()
+        try:
+            with self._report_deleted_container():
+                if value is None:
+                    self._open_blobs().delete(key.encode(), condition)
+                else:
+                    self._open_blobs().put(key.encode(), value.as_numpy_array().ravel(), condition)
+        except ConditionFailedError as error:
+            raise ConditionFailedError(
+                f"a concurrent writer changed Zarr key {key!r} after this write had read it, so this write to it was "
+                "not stored; repeat the write, or align the writers' regions to whole chunks or shards"
+            ) from error
 
     def _delete_blobs(self, keys: Sequence[bytes]) -> None:
         self._check_writable()
         with self._report_deleted_container():
-            self._open_blobs().delete(keys)
+            self._open_blobs().delete_many(keys)
 
     def _open_blobs(self) -> _native.BlobStore:
         return self.container._get_native().open_blob_store(_OBJECT_ID)
@@ -166,6 +208,28 @@ class ZarrStore(Store):
             yield
         except NotFoundError as error:
             raise Error(f"{self!r} is no longer accessible: {error}") from error
+
+
+def _find_calling_path(key: str) -> StorePath | None:
+    """Return the `StorePath` through which Zarr accesses `key` in the current call.
+
+    Zarr creates one for each chunk of each operation, and both reads and writes through it. The `Store` interface has
+    no argument that connects the two calls, and they run in different tasks, so only the stack identifies it.
+    """
+    frame = inspect.currentframe()
+    for _ in range(_CALL_DEPTH_MAX):
+        if frame is None or (frame := frame.f_back) is None:
+            break
+        if id(frame.f_code) in _STORE_PATH_CODE_IDS:
+            path = frame.f_locals.get("self")
+            return path if isinstance(path, StorePath) and path.path == key else None
+    return None
+
+
+def _take_condition(key: str) -> _Condition | None:
+    """Return the condition for a write, if the calling operation has read `key`."""
+    path = _find_calling_path(key)
+    return None if path is None else vars(path).pop(_CONDITION_ATTRIBUTE, None)
 
 
 def _format_directory(prefix: str) -> bytes:

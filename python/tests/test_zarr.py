@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import concurrent.futures
+import threading
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 import zarr
 from zarr.abc.store import OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.core.buffer import Buffer, cpu
+from zarr.storage import WrapperStore
 from zarr.testing.store import StoreTests
 
 import epochstore
@@ -113,3 +115,40 @@ def test_deleted_container_is_not_a_missing_key(pool: epochstore.Pool) -> None:
         while True:
             assert array[:].all()
     assert not isinstance(raised.value, KeyError)
+
+
+@pytest.mark.parametrize("value", [0, 1], ids=["deletes_chunk", "sets_chunk"])
+@pytest.mark.parametrize(
+    ("layout", "success_count_min"),
+    [({"chunks": (1,)}, 8), ({"chunks": (8,)}, 1), ({"chunks": (1,), "shards": (8,)}, 1), ({"zarr_format": 2}, 1)],
+)
+def test_concurrent_partial_writes_are_stored_or_refused(
+    run: epochstore.Run, layout: dict[str, Any], success_count_min: int, value: int
+) -> None:
+    array = zarr.create_array(WrapperStore(ZarrStore(run)), shape=(8,), dtype="i4", fill_value=0, **layout)
+    array[0] = 1 - value
+    values, barrier = [value, *range(1, 8)], threading.Barrier(8)
+
+    def write_element(index: int) -> bool:
+        barrier.wait()
+        try:
+            array[index] = values[index]
+        except epochstore.ConditionFailedError:
+            return False
+        return True
+
+    previous = array[:]
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        is_acknowledged = list(threads.map(write_element, range(8)))
+    assert sum(is_acknowledged) >= success_count_min
+    np.testing.assert_array_equal(array[:], np.where(is_acknowledged, values, previous))
+
+
+def test_earlier_read_does_not_make_a_write_conditional(run: epochstore.Run) -> None:
+    first = zarr.create_array(ZarrStore(run), data=np.arange(4))
+    second = zarr.open_array(ZarrStore(run))
+    for key in (slice(None), 1):
+        assert first[0] in (0, 5)
+        second[2] = 9
+        first[key] = 5
+    assert second[:].tolist() == [5, 5, 9, 5]

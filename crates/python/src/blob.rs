@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use epochstore_client::{Bytes, Error, Object, ReadPosition, Result};
+use epochstore_client::{Batch, Bytes, Epoch, Error, Object, ReadPosition, Result};
 use epochstore_protocol::{decode, encode};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -26,6 +26,9 @@ const HEADER_AKEY: &[u8] = b"header";
 const SPECULATIVE_PART_COUNT_MAX: usize = 64;
 /// Upper bound of the lookups of one read, which repeats when a concurrent writer changes the length.
 const LOOKUP_COUNT_MAX: usize = 64;
+
+/// `None` for an unconditional update. Otherwise the epoch of the blob's last write, or `None` if it must not exist.
+type Condition = Option<(Option<u64>,)>;
 
 /// The bounds of a Python slice: a negative `start` counts from the end, and both are clipped to the length.
 #[derive(Clone, Copy)]
@@ -57,13 +60,24 @@ impl NativeBlobStore {
         Self(object.into())
     }
 
-    /// Returns the length and the slices within `bounds`. Each lookup reads the header and the parts at one epoch.
+    /// Returns a batch that removes the blob if `condition` holds.
+    fn begin_removal(&self, key: &[u8], condition: Condition) -> Result<Batch<'_>> {
+        let mut batch = self.0.get_container().begin_batch();
+        if let Some((expected_epoch,)) = condition {
+            batch.require_value(&self.0, key, HEADER_AKEY, expected_epoch.map(Epoch))?;
+        }
+        batch.punch_dkey(&self.0, key)?;
+        Ok(batch)
+    }
+
+    /// Returns the epoch of the blob's write, its length and the slices within `bounds`. Each lookup reads the header
+    /// and the parts at one epoch.
     async fn read_blob(
         &self,
         key: &[u8],
         bounds: Bounds,
         position: &ReadPosition,
-    ) -> Result<Option<(usize, Vec<Bytes>)>> {
+    ) -> Result<Option<(Epoch, usize, Vec<Bytes>)>> {
         let report_malformed =
             |cause: &str| Error::Malformed(format!("Zarr key {:?} {cause}", String::from_utf8_lossy(key)));
         let mut parts = if bounds.start < 0 { 0..0 } else { find_parts(&bounds.resolve(isize::MAX as usize)) };
@@ -91,7 +105,7 @@ impl NativeBlobStore {
                 let part = part.ok_or_else(|| report_malformed(&format!("lacks part {index} of {length} bytes")))?;
                 Ok(part.value.slice(range.start.saturating_sub(offset)..PART_BYTES.min(range.end - offset)))
             };
-            return Ok(Some((length, required_parts.map(slice_part).collect::<Result<_>>()?)));
+            return Ok(Some((header.epoch, length, required_parts.map(slice_part).collect::<Result<_>>()?)));
         }
         Err(Error::Unavailable(format!(
             "Zarr key {:?} changes its length during every read",
@@ -102,7 +116,7 @@ impl NativeBlobStore {
 
 #[pymethods]
 impl NativeBlobStore {
-    fn put(&self, key: &[u8], value: &Bound<'_, PyAny>, is_exclusive: bool) -> PyResult<()> {
+    fn put(&self, key: &[u8], value: &Bound<'_, PyAny>, condition: Condition) -> PyResult<()> {
         let bytes = share_bytes(value)?;
         block_on(value.py(), async || {
             if bytes.len() > BLOB_BYTES_MAX {
@@ -110,16 +124,8 @@ impl NativeBlobStore {
                 return Err(Error::InvalidArgument(format!("a Zarr value of {length} bytes exceeds {BLOB_BYTES_MAX}")));
             }
             let object: &Object = &self.0;
-            let mut batch = object.get_container().begin_batch();
-            if is_exclusive {
-                batch.require_value(object, key, HEADER_AKEY, None)?;
-            }
-            batch.punch_dkey(object, key)?.put_value(
-                object,
-                key,
-                HEADER_AKEY,
-                encode(&(FORMAT_VERSION, bytes.len())),
-            )?;
+            let mut batch = self.begin_removal(key, condition)?;
+            batch.put_value(object, key, HEADER_AKEY, encode(&(FORMAT_VERSION, bytes.len())))?;
             for (index, part) in bytes.chunks(PART_BYTES).enumerate() {
                 batch.put_value(object, key, &format_part_akey(index), bytes.slice_ref(part))?;
             }
@@ -127,7 +133,7 @@ impl NativeBlobStore {
         })
     }
 
-    /// Returns the blob's length and its bytes `[start:stop]`.
+    /// Returns the epoch of the blob's write, its length and its bytes `[start:stop]`.
     fn get(
         &self,
         py: Python<'_>,
@@ -135,9 +141,9 @@ impl NativeBlobStore {
         start: isize,
         stop: Option<usize>,
         position: Position,
-    ) -> PyResult<Option<(usize, Py<PyBytes>)>> {
+    ) -> PyResult<Option<(u64, usize, Py<PyBytes>)>> {
         let blob = block_on(py, async || self.read_blob(key, Bounds { start, stop }, &position.into()).await)?;
-        let Some((length, slices)) = blob else { return Ok(None) };
+        let Some((epoch, length, slices)) = blob else { return Ok(None) };
         let bytes = PyBytes::new_with(py, slices.iter().map(Bytes::len).sum(), |mut buffer| {
             py.detach(|| {
                 for slice in slices {
@@ -146,10 +152,14 @@ impl NativeBlobStore {
             });
             Ok(())
         })?;
-        Ok(Some((length, bytes.unbind())))
+        Ok(Some((epoch.0, length, bytes.unbind())))
     }
 
-    fn delete(&self, py: Python<'_>, keys: Vec<Vec<u8>>) -> PyResult<()> {
+    fn delete(&self, py: Python<'_>, key: &[u8], condition: Condition) -> PyResult<()> {
+        block_on(py, async || self.begin_removal(key, condition)?.commit().await.map(drop))
+    }
+
+    fn delete_many(&self, py: Python<'_>, keys: Vec<Vec<u8>>) -> PyResult<()> {
         block_on(py, async || {
             let mut batch = self.0.get_container().begin_batch();
             keys.iter().try_for_each(|key| batch.punch_dkey(&self.0, key).map(drop))?;
