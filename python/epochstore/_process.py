@@ -30,7 +30,8 @@ class ProcessState:
 
     def __init__(self) -> None:
         self.attach_lock = threading.RLock()
-        self._connect_lock = threading.Lock()
+        # Reentrant, because a signal handler may connect while it interrupts another `connect`.
+        self._connect_lock = threading.RLock()
         self._connections: dict[tuple[str, timedelta | None], tuple[object, _native.Pool]] = {}
         self._open_readers: set[_native.Reader] = set()
         self._task_timeouts: dict[_native.Task, float] = {}

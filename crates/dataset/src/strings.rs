@@ -29,10 +29,11 @@ pub(crate) fn validate_strings(texts: &[impl AsRef<str>]) -> Result<()> {
 pub(crate) async fn store_strings(object: &Object, attempt: AttemptId, texts: &[impl AsRef<str>]) -> Result<Vec<u8>> {
     let dkey = attempt.format_values_dkey();
     let mut references = Vec::with_capacity(texts.len() * REFERENCE_BYTES);
-    let mut texts = texts.iter().map(|text| text.as_ref().as_bytes()).peekable();
+    let mut texts = texts.iter().peekable();
     while texts.peek().is_some() {
         let (blob_id, mut blob) = (draw_random_id()? | 1, Vec::new());
         while let Some(text) = texts.next_if(|_| blob.len() < BLOB_BYTES_TARGET) {
+            let text = text.as_ref().as_bytes();
             let reference = u128::from(blob_id) | (blob.len() as u128) << 64 | (text.len() as u128) << 96;
             references.extend(reference.to_le_bytes());
             blob.extend(text);

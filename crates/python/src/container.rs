@@ -44,7 +44,7 @@ pub(crate) struct NativeContainer(ProcessLocal<Run>);
 
 impl NativeContainer {
     pub(crate) fn new(container: Container) -> Self {
-        Self(Run::new(container).into())
+        Self(Run::new_on_static_runtime(container).into())
     }
 
     fn get_container(&self) -> &Container {

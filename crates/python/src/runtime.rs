@@ -5,13 +5,13 @@
 
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicPtr, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use std::{process, ptr};
+use std::{panic, process, ptr};
 
 use epochstore_client::{Error, Result, start_runtime};
 use epochstore_dataset::CheckpointInfo;
@@ -89,25 +89,62 @@ impl Wake for ThreadWaker {
 }
 
 /// Runs `call` on this thread with the GIL released. An exception from a signal handler cancels it.
-pub(crate) fn block_on<T: Send>(py: Python<'_>, call: impl AsyncFnOnce() -> Result<T> + Send) -> PyResult<T> {
+pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
+    py: Python<'_>,
+    call: impl FnOnce() -> F + Send,
+) -> PyResult<T> {
     let runtime = get_runtime(py)?;
     let result = py.detach(|| -> PyResult<Result<T>> {
         let _runtime_guard = runtime.enter();
-        let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
-        let (mut future, mut check_time) = (pin!(call()), Instant::now() + SIGNAL_CHECK_INTERVAL);
+        let mut future = pin!(call());
         loop {
-            if let Poll::Ready(result) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            let check_time = Instant::now() + SIGNAL_CHECK_INTERVAL;
+            if let Some(result) = poll_until(future.as_mut(), || check_time.checked_duration_since(Instant::now())) {
                 return Ok(result);
             }
-            thread::park_timeout(check_time.saturating_duration_since(Instant::now()));
-            if Instant::now() >= check_time {
-                // Attaching fails only in a daemon thread while the interpreter exits.
-                Python::try_attach(|py| py.check_signals()).transpose()?;
-                check_time = Instant::now() + SIGNAL_CHECK_INTERVAL;
+            if let Some(result) = run_signal_handlers(runtime, future.as_mut())? {
+                return Ok(result);
             }
         }
     });
     result?.map_err(|error| convert_error(py, error))
+}
+
+/// Polls `future` until it is ready, or until `get_timeout` returns `None`.
+fn poll_until<F: Future>(mut future: Pin<&mut F>, get_timeout: impl Fn() -> Option<Duration>) -> Option<F::Output> {
+    let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
+    loop {
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return Some(output);
+        }
+        thread::park_timeout(get_timeout()?);
+    }
+}
+
+/// Runs Python's pending signal handlers, and returns the output of `future` if it became ready meanwhile.
+///
+/// A handler may call this library, and wait for a lock or for queue space that `future` holds. So another thread polls
+/// `future` for as long as the handlers run.
+fn run_signal_handlers<F: Future<Output: Send> + Send>(
+    runtime: &Runtime,
+    future: Pin<&mut F>,
+) -> PyResult<Option<F::Output>> {
+    let are_handlers_running = AtomicBool::new(true);
+    thread::scope(|scope| {
+        let poller = thread::Builder::new().name("epochstore".into()).spawn_scoped(scope, || {
+            let _runtime_guard = runtime.enter();
+            poll_until(future, || are_handlers_running.load(Ordering::Acquire).then_some(SIGNAL_CHECK_INTERVAL))
+        });
+        // Attaching fails only in a daemon thread while the interpreter exits.
+        let handler_result = Python::try_attach(|py| py.check_signals()).transpose();
+        are_handlers_running.store(false, Ordering::Release);
+        // At the process's thread limit there is no poller, and Ctrl-C must still work.
+        let output = poller.ok().and_then(|poller| {
+            poller.thread().unpark();
+            poller.join().unwrap_or_else(|payload| panic::resume_unwind(payload))
+        });
+        handler_result.map(|_| output)
+    })
 }
 
 type TaskResult = Result<Option<CheckpointInfo>>;
