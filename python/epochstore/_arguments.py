@@ -2,18 +2,25 @@
 
 from __future__ import annotations
 
+import contextlib
 import operator
 from datetime import timedelta
 from typing import SupportsIndex
 
+from epochstore._conversion import has_masked_elements
 from epochstore.errors import InvalidArgumentError
 
 
 def check_integer(name: str, value: SupportsIndex, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
     """Return `value` as an `int` within the inclusive bounds."""
-    if not isinstance(value, SupportsIndex) or not minimum <= operator.index(value) <= maximum:
-        raise InvalidArgumentError(f"{name}={value!r} must be an integer from {minimum} to {maximum}")
-    return operator.index(value)
+    with contextlib.suppress(TypeError):
+        if (
+            not isinstance(value, bool)
+            and not has_masked_elements(value)
+            and minimum <= operator.index(value) <= maximum
+        ):
+            return operator.index(value)
+    raise InvalidArgumentError(f"{name}={value!r} must be an integer from {minimum} to {maximum}")
 
 
 def check_step(step: SupportsIndex) -> int:

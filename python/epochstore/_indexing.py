@@ -14,6 +14,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from epochstore._conversion import has_masked_elements
 from epochstore.errors import InvalidArgumentError, InvalidIndexError
 
 _BASIC_TYPES = frozenset([int, slice])
@@ -152,6 +153,8 @@ def broadcast_values(values: NDArray[Any], shape: tuple[int, ...]) -> NDArray[An
 
 def build_boxes(starts: ArrayLike, counts: ArrayLike, shape: tuple[int, ...]) -> NDArray[np.uint64]:
     """Return the checked boxes of `starts`, which has one row per box, and of `counts`, which is broadcast to it."""
+    if has_masked_elements([starts, counts]):
+        raise InvalidIndexError("starts and counts must have no masked elements")
     start_rows, count_rows = np.asarray(starts), np.asarray(counts)
     if start_rows.ndim == 1 and (len(shape) == 1 or start_rows.size == 0):
         start_rows = start_rows.reshape(len(start_rows), len(shape))
@@ -180,6 +183,8 @@ def _convert_part(part: Any) -> Any:
     """Return `None`, `...`, a slice, an `int`, or an integer or Boolean array of at least 1 dimension."""
     if part is None or part is Ellipsis or type(part) is int or isinstance(part, slice):
         return part
+    if has_masked_elements(part):
+        raise InvalidIndexError("an index must have no masked elements; use its filled or compressed method")
     try:
         array = np.asarray(part)
     except ValueError as error:

@@ -2,19 +2,17 @@
 
 from __future__ import annotations
 
-import re
 from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
-from numpy.typing import ArrayLike, DTypeLike, NDArray
+from numpy.typing import DTypeLike, NDArray
 
+from epochstore._conversion import convert_values, has_masked_elements
 from epochstore.errors import InvalidArgumentError
 
 STRING_TYPE_NAME = "string"
 """UTF-8 text of any length, which is read as an `object` array of `str`."""
-
-_SURROGATE_PATTERN = re.compile(r"[\ud800-\udfff]")
 
 EncodedValue: TypeAlias = str | list[str] | tuple[str, Sequence[int], bytes]
 
@@ -39,44 +37,45 @@ def parse_type_name(type_name: str) -> np.dtype[Any]:
     return np.dtype(object if type_name == STRING_TYPE_NAME else type_name)
 
 
-def convert_values(values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Cast as NumPy's assignment does, without a copy if `values` already has `dtype`."""
-    try:
-        array = np.asarray(values, dtype=dtype)
-    except (TypeError, ValueError, OverflowError) as error:
-        raise InvalidArgumentError(f"cannot convert the values to dtype={dtype}: {error}") from error
-    if dtype.kind == "O":
-        for element in array.flat:
-            if not isinstance(element, str) or (not element.isascii() and _SURROGATE_PATTERN.search(element)):
-                raise InvalidArgumentError(f"an element of a string variable must be a valid str, not {element!r:.100}")
-    return array
-
-
 def encode_fill_value(fill_value: Any, dtype: np.dtype[Any]) -> bytes | None:
     """Return the stored form of a variable's fill value."""
     if fill_value is None:
         return None
-    element = convert_values(fill_value, dtype)
+    element = convert_values(fill_value, dtype, "fill_value")
     if element.size != 1:
         raise InvalidArgumentError(f"fill_value must be one element, but has shape {element.shape}")
-    return str(element.item()).encode() if dtype.kind == "O" else element.tobytes()
+    return str.encode(element.item()) if dtype.kind == "O" else element.tobytes()
 
 
 def encode_attribute(name: str, value: Any) -> EncodedValue:
     """Return the stored form of text, a list of texts, or anything that NumPy makes a fixed-size array of."""
+    subject = f"attribute {name!r}"
     if isinstance(value, str):
-        return str(value)
-    is_text_sequence = isinstance(value, list | tuple) or getattr(value, "dtype", np.dtype(int)).kind in "OT"
-    if is_text_sequence and all(isinstance(item, str) for item in value):
-        return [str(item) for item in value]
+        return value
+    if has_masked_elements(value):
+        raise InvalidArgumentError(f"{subject} has masked elements")
+    is_object_vector = getattr(value, "ndim", 0) == 1 and getattr(value, "dtype", np.dtype(int)).kind in "OT"
+    if (is_object_vector or isinstance(value, list | tuple)) and all(isinstance(item, str) for item in value):
+        return list(value)
     try:
-        type_name = format_type_name(np.asarray(value).dtype)
+        dtype = np.asarray(value).dtype
     except ValueError:
-        type_name = STRING_TYPE_NAME
-    if type_name == STRING_TYPE_NAME:
-        raise InvalidArgumentError(f"attribute {name!r} must be text, a list of texts or numbers, not {value!r:.200}")
-    array = np.asarray(value)
-    return type_name, array.shape, array.astype(array.dtype.newbyteorder("<")).tobytes()
+        dtype = np.dtype(object)
+    if (type_name := format_type_name(dtype)) == STRING_TYPE_NAME:
+        raise InvalidArgumentError(f"{subject} must be text, a list of texts or numbers, not {value!r:.200}")
+    array = convert_values(value, dtype.newbyteorder("<"), subject)
+    # A fill value is converted to its variable's type, in which trailing NUL bytes are padding.
+    if type(value) in (list, tuple, bytes) and name != "_FillValue":
+        _check_items_are_equal(subject, value, array)
+    return type_name, array.shape, array.tobytes()
+
+
+def _check_items_are_equal(subject: str, value: Any, array: NDArray[Any]) -> None:
+    """The caller did not choose an attribute's type, so it must not even round."""
+    for item, stored in zip(np.array(value, object).flat, array.ravel().tolist(), strict=True):
+        expected = item.item() if isinstance(item, np.generic) else item
+        if isinstance(expected, int | bytes | str) and expected != stored:
+            raise InvalidArgumentError(f"{subject} has dtype={array.dtype}, in which {item!r:.100} is {stored!r:.100}")
 
 
 def decode_attribute(value: EncodedValue) -> Any:

@@ -7,6 +7,7 @@ returns it. A read sees the latest state, unless it is given an `epoch` or the n
 from __future__ import annotations
 
 import contextlib
+import re
 import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeAlias, TypeVar
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 
 from epochstore import _native
 from epochstore._arguments import build_position, check_integer
+from epochstore._conversion import has_masked_elements
 from epochstore._process import Handle
 from epochstore.errors import EpochReclaimedError, InvalidArgumentError
 
@@ -76,9 +78,9 @@ class ByteArray(Handle[_native.Array]):
 
     def read_into(self, offset: int, output: Buffer, *, epoch: int | None = None, snapshot: str | None = None) -> int:
         """Fill `output`, which is writable and C-contiguous, and return the epoch."""
-        view = memoryview(output)  # type: ignore[arg-type]
-        if view.readonly or not view.c_contiguous or "O" in view.format:
-            raise InvalidArgumentError("output must be a writable, C-contiguous buffer that holds no Python objects")
+        view = _view_buffer("output", output)
+        if view.readonly or not view.c_contiguous:
+            raise InvalidArgumentError("output must be a writable, C-contiguous buffer")
         return self._get_native().read_into(check_integer("offset", offset), view, build_position(epoch, snapshot))
 
     def get_size(self, *, epoch: int | None = None, snapshot: str | None = None) -> Versioned[int]:
@@ -165,6 +167,17 @@ def _encode_key(key: Key) -> bytes:
     return key.encode() if isinstance(key, str) else key
 
 
+def _view_buffer(name: str, buffer: Buffer) -> memoryview:
+    """Return a view of `buffer`, if its bytes are all of its contents."""
+    if has_masked_elements(buffer):
+        raise InvalidArgumentError(f"{name} has masked elements, which bytes cannot represent; use its filled method")
+    view = memoryview(buffer)  # type: ignore[arg-type]
+    # The names of a structure's fields are between colons.
+    if "O" in re.sub(":[^:]*:", "", view.format):
+        raise InvalidArgumentError(f"{name} must be a buffer that holds no Python objects")
+    return view
+
+
 def _make_contiguous(data: Buffer) -> Buffer:
-    view = memoryview(data)  # type: ignore[arg-type]
+    view = _view_buffer("data", data)
     return view if view.c_contiguous and view.ndim else view.tobytes()

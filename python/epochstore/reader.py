@@ -171,7 +171,9 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
         if isinstance(selection, SlabSelection):
             self._read_hyperslab(selection.hyperslab, selection.view_hyperslab(np.asarray(output)))
         else:
-            output[...] = self._read_box_selection(selection)
+            np.asarray(output)[...] = self._read_box_selection(selection)
+        if isinstance(mask := np.ma.getmask(output), np.ndarray):
+            mask[...] = False
 
     def get_many(self, starts: ArrayLike, counts: ArrayLike = 1) -> NDArray[Any]:
         """Read boxes, and return the concatenation of their row-major elements. See `VariableWriter.put_many`."""

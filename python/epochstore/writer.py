@@ -20,12 +20,12 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from epochstore import _native
 from epochstore._arguments import check_integer, convert_seconds
+from epochstore._conversion import convert_values
 from epochstore._indexing import BoxSelection, broadcast_values, build_boxes, iter_hyperslabs, parse_key
 from epochstore._process import Handle, get_process_state
 from epochstore._types import (
     Definition,
     VariableProperties,
-    convert_values,
     encode_attribute,
     encode_fill_value,
     format_type_name,
@@ -258,11 +258,14 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
     def put(self, key: Any, values: ArrayLike, *, zero_copy: bool = False) -> None:
         """Assign `values` to `self[key]`.
 
+        Masked elements are stored as the fill value. Floats are rounded to the variable's dtype, and any other change
+        of a value raises `InvalidArgumentError` before anything is written.
+
         With `zero_copy`, `values` must stay unchanged until the next flush or commit returns. The copy is then avoided
         if `values` is a C-contiguous array of the variable's dtype, and `key` is a box without steps.
         """
         selection = parse_key(key, self.shape)
-        array = broadcast_values(convert_values(values, self.dtype), selection.shape)
+        array = broadcast_values(self._convert_values(values), selection.shape)
         if isinstance(selection, BoxSelection):
             self._write_boxes(selection.boxes, selection.view_boxes(array).ravel(), zero_copy=False)
             return
@@ -280,11 +283,17 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         `starts` has shape `(box_count, ndim)`, or `(box_count,)` for a 1-D variable, and `counts` is broadcast to it.
         `values` is the concatenation of the boxes' row-major elements. For `zero_copy`, see `put`.
         """
-        elements = convert_values(values, self.dtype).ravel()
+        elements = self._convert_values(values).ravel()
         self._write_boxes(build_boxes(starts, counts, self.shape), elements, zero_copy and _is_shared(elements, values))
 
     def _attach_native(self) -> _native.VariableWriter:
         return self.checkpoint._get_native().native.open_variable(self.name)
+
+    def _convert_values(self, values: ArrayLike) -> NDArray[Any]:
+        return convert_values(values, self.dtype, f"the values of variable {self.name!r}", self._load_fill_value)
+
+    def _load_fill_value(self) -> Any:
+        return self.fill_value
 
     def _get_put_target(self) -> _native.VariableWriter:
         local, native = self.checkpoint._get_native(), self._get_native()
