@@ -104,6 +104,7 @@ impl Container {
         };
         // The clock is normally above the horizon and every group's last epoch, so that one round both learns and closes
         // the maximum. The order of the two steps is irrelevant: the epoch is chosen after both, while the pin holds.
+        session.refresh_stale_clock().await?;
         let proposal = session.get_clock().max(session.get_seen_epoch());
         let groups = pool.list_groups();
         let close_groups = pool.find_highest_epoch(&groups, GroupRequest::Close(proposal));

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub struct Now {
     /// Time since an arbitrary origin. It never decreases, and deadlines refer to it.
     pub monotonic: Duration,
-    /// Time since 1970. It may be skewed and may step.
+    /// The pool time, which counts from 1970. Safety does not depend on its value.
     pub unix: Duration,
 }
 
@@ -173,6 +173,8 @@ pub enum Action {
     GroupChanged(GroupId),
     /// A peer has this map version, so the driver should fetch it.
     RequireMap(MapVersion),
+    /// A group has state from this pool time, so all servers should continue from at least there.
+    RaisePoolTime(Duration),
 }
 
 /// The applied state of a group that this host serves. Everything in it is durable on all index replicas

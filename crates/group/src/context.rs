@@ -48,6 +48,8 @@ pub(crate) struct Context {
     /// See [`GroupHost::take_rare_events`](crate::GroupHost::take_rare_events).
     pub rare_events: BTreeMap<&'static str, u64>,
     placement: Option<Arc<Placement>>,
+    /// The time of the last `Action::RaisePoolTime`, which applies here before the driver has executed it.
+    pool_time_floor: Duration,
     /// The version and the time of the last `Action::RequireMap`.
     last_map_request: (MapVersion, Duration),
     /// The writes of the next `Action::Persist`.
@@ -70,6 +72,7 @@ impl Context {
             actions: VecDeque::new(),
             rare_events: BTreeMap::new(),
             placement: None,
+            pool_time_floor: Duration::ZERO,
             last_map_request: (MapVersion(0), Duration::ZERO),
             writes: Vec::new(),
             last_write_sequence: 0,
@@ -144,8 +147,19 @@ impl Context {
         *self.rare_events.entry(name).or_default() += 1;
     }
 
+    pub fn get_pool_time(&self) -> Duration {
+        self.now.unix.max(self.pool_time_floor)
+    }
+
     pub fn get_clock(&self) -> Epoch {
-        Epoch::from_unix_time(self.now.unix)
+        Epoch::from_unix_time(self.get_pool_time())
+    }
+
+    pub fn raise_pool_time(&mut self, time: Duration) {
+        assert!(time > self.pool_time_floor, "the floor of the pool time only rises");
+        self.count_rare_event("pool time raised to stored state");
+        self.pool_time_floor = time;
+        self.actions.push_back(Action::RaisePoolTime(time));
     }
 
     pub fn send_reply(&mut self, token: u64, result: Result<GroupReply>) {

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_group::{LeaderView, MaintenanceCommand};
 use epochstore_index::StripeCursor;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, ContainerId, Epoch, Error, FragmentId, FragmentRequest, GroupId, Response, Result, ServerId,
-    ServerInstance, StripeId, StripeLocation, StripeScope,
+    Catalog, ContainerId, Error, FragmentId, FragmentRequest, GroupId, Response, Result, ServerId, ServerInstance,
+    StripeId, StripeLocation, StripeScope,
 };
 use epochstore_session::Session;
 use epochstore_storage::Target;
@@ -127,11 +126,11 @@ impl Context {
         }
     }
 
-    /// Advances the session's clock to the expiry fence of `group`, which a server with a faster clock may have set. A
+    /// Raises the session's generations to the expiry fence of `group`, which can be ahead of this server's time. A
     /// new copy below the fence would be refused, and an earlier delete could still remove it.
     pub fn synchronize_clock(&self, group: GroupId) -> Result<()> {
         let expiry_fence = self.read_group(group, |view| view.expiry_fence)?;
-        self.session.observe_epoch(Epoch::from_unix_time(Duration::from_secs(expiry_fence.0.into())));
+        self.session.raise_generation(expiry_fence);
         Ok(())
     }
 

@@ -1,12 +1,14 @@
 //! Authenticated UDP messages between control threads. They never queue behind bulk data.
 //!
-//! Every datagram carries its sender's versions and leader hint, so the probes repair whatever the announcements miss.
+//! Every datagram carries its sender's versions, leader hint and time floor, so the probes repair whatever the
+//! announcements miss.
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::time::Duration;
 
-use epochstore_protocol::{Result, ServerInstance, WIRE_FORMAT_VERSION, decode, encode};
+use epochstore_protocol::{ClockReading, Result, ServerInstance, WIRE_FORMAT_VERSION, decode, encode};
 use epochstore_transport::resolve_address;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -27,6 +29,7 @@ pub(crate) struct Datagram {
     sender: String,
     versions: Versions,
     leader: Option<LeaderHint>,
+    time_floor: Duration,
     body: Body,
 }
 
@@ -42,6 +45,10 @@ pub(crate) enum Body {
     Announcement(Update),
     /// Tells a voter that the leader appears to have failed.
     Suspicion(ServerInstance),
+    /// Asks for a `ClockReply`.
+    ClockRequest { nonce: u64 },
+    /// Answers a `ClockRequest`.
+    ClockReply { nonce: u64, reading: ClockReading },
 }
 
 pub(crate) struct DatagramSocket {
@@ -108,6 +115,7 @@ fn seal_body(node: &Node, body: Body) -> Vec<u8> {
         sender: node.get_address().into(),
         versions: node.view.get_versions(),
         leader: node.view.get_leader(),
+        time_floor: node.timekeeper.clock.get_floor(),
         body,
     };
     let mut bytes = encode(&datagram);
@@ -157,7 +165,9 @@ pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSo
     }
 }
 
-fn handle_datagram(node: &Arc<Node>, source: SocketAddr, Datagram { sender, versions, leader, body, .. }: Datagram) {
+fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
+    let Datagram { sender, versions, leader, time_floor, body, .. } = datagram;
+    node.timekeeper.raise_floor(time_floor);
     if let Some(leader) = leader {
         node.view.offer_leader(leader);
     }
@@ -175,6 +185,11 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, Datagram { sender, vers
         Body::Relay { nonce, target } => send_datagram(node, &target, Body::Ping { nonce, origin: Some(source) }),
         Body::Announcement(update) => node.view.offer_update(update, &sender),
         Body::Suspicion(suspect) => detector::start_investigation(node, suspect),
+        Body::ClockRequest { nonce } => {
+            let reading = node.timekeeper.clock.update_clock(|clock, now| clock.get_reading(now));
+            node.socket.send_bytes(&seal_body(node, Body::ClockReply { nonce, reading }), source);
+        }
+        Body::ClockReply { nonce, reading } => node.timekeeper.record_reading(&sender, nonce, reading),
     }
     if versions.has_newer_part(node.view.get_versions()) {
         node.newer_peer.send_replace((sender, versions));

@@ -40,7 +40,7 @@ pub(crate) async fn announce_changes(node: Arc<Node>) -> Result<()> {
 }
 
 /// A server that is not reachable itself, such as a voter that is `Down`, takes the first server's successors.
-fn list_successors<'a>(map: &'a PoolMap, own_address: &str) -> Vec<&'a str> {
+pub(crate) fn list_successors<'a>(map: &'a PoolMap, own_address: &str) -> Vec<&'a str> {
     let reachable = map.servers.iter().filter(|entry| entry.is_reachable());
     let addresses: Vec<_> = reachable.map(|entry| entry.address.as_str()).collect();
     let rank = addresses.iter().position(|address| *address == own_address).unwrap_or_default();

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Catalog, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, decode,
+    Catalog, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, SharedClock, decode,
 };
 use epochstore_transport::Credential;
 use tokio::runtime::Handle;
@@ -115,6 +115,17 @@ impl PoolNode {
             error = self.wait_for_failure() => Err(error),
             instance = self.node.view.wait_for_state(|state| state.instance) => Ok(instance),
         }
+    }
+
+    /// Returns the pool time, which has started by the registration.
+    pub fn get_clock(&self) -> &SharedClock {
+        &self.node.timekeeper.clock
+    }
+
+    /// Makes the pool time of all servers continue from at least `time`.
+    pub fn raise_time(&self, time: Duration) {
+        tracing::info!(?time, "raising the pool time to that of stored state");
+        self.node.timekeeper.raise_floor(time);
     }
 
     /// Returns the latest known map, which is `None` until the registration. Its version only ascends.

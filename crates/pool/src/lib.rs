@@ -22,6 +22,7 @@ mod raft;
 mod registration;
 mod relay;
 mod state;
+mod timekeeping;
 mod view;
 
 pub use handle::{PoolNode, PoolNodeOptions};

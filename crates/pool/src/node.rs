@@ -18,6 +18,7 @@ use crate::detector::{self, Detector};
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
 use crate::raft::{Voter, VoterSlot};
 use crate::relay::{self, Relay};
+use crate::timekeeping::{self, Timekeeper};
 use crate::view::{Publication, Versions, View};
 use crate::{PoolNodeOptions, dissemination, format, registration};
 
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     call_connector: Mutex<Weak<Connector>>,
     pub socket: DatagramSocket,
     pub detector: Detector,
+    pub timekeeper: Timekeeper,
     pub voter: VoterSlot,
     /// Held while the identity file is replaced.
     pub identity_file: tokio::sync::Mutex<()>,
@@ -53,6 +55,7 @@ impl Node {
             call_connector: Mutex::default(),
             socket: DatagramSocket::new(socket),
             detector: Detector::default(),
+            timekeeper: Timekeeper::default(),
             voter: VoterSlot::default(),
             identity_file: tokio::sync::Mutex::default(),
             newer_peer: watch::Sender::default(),
@@ -69,6 +72,8 @@ impl Node {
         self.spawn_critical_task(dissemination::fetch_updates(self.clone()));
         self.spawn_critical_task(registration::maintain_registration(self.clone()));
         self.spawn_critical_task(detector::probe_servers(self.clone()));
+        self.spawn_critical_task(timekeeping::run_rounds(self.clone()));
+        self.spawn_critical_task(timekeeping::announce_floors(self.clone()));
     }
 
     /// Runs a task whose error or panic ends the process.

@@ -12,6 +12,7 @@ use crate::files::{encode_file, read_records, replace_file_in_background};
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, Registration};
 use crate::node::Node;
+use crate::timekeeping::start_clock;
 use crate::view::{MapStamp, Publication};
 
 const IDENTITY_FILE_NAME: &str = "identity";
@@ -61,6 +62,7 @@ pub(crate) fn load_publication(options: &PoolNodeOptions) -> Result<Publication>
 pub(crate) async fn maintain_registration(node: Arc<Node>) -> Result<()> {
     let is_first_start = node.view.get_map().is_none();
     let instance = register_process(&node).await?;
+    start_clock(&node).await;
     // A directory has its identity before it has data.
     if is_first_start {
         store_identity(&node, instance.server).await?;

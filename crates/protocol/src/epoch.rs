@@ -10,6 +10,8 @@ use crate::{Generation, GroupId};
 const GROUP_BITS: u32 = 14;
 const TICK_MICROSECONDS: u64 = 4;
 const TICK_MAX: u64 = u64::MAX >> GROUP_BITS;
+/// How far requests can push epochs beyond the pool time. Such epochs only count writes until the time reaches them.
+const EPOCH_LEAD_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
 
 /// Upper bound of a pool's `group_count`.
 pub const GROUP_COUNT_MAX: usize = 1 << GROUP_BITS;
@@ -51,6 +53,18 @@ impl Epoch {
     pub fn add_ticks(self, tick_count: u32) -> Self {
         Self(self.0.saturating_add(u64::from(tick_count) << GROUP_BITS))
     }
+}
+
+impl Generation {
+    /// Returns the time since 1970 at which this generation starts.
+    pub fn to_unix_time(self) -> Duration {
+        Duration::from_secs(self.0.into())
+    }
+}
+
+/// Returns the highest epoch that a request can make a group issue or close at `pool_time`.
+pub fn compute_epoch_limit(pool_time: Duration) -> Epoch {
+    Epoch::from_unix_time(pool_time.saturating_add(EPOCH_LEAD_MAX))
 }
 
 impl fmt::Display for Epoch {

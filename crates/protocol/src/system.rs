@@ -1,12 +1,57 @@
-//! The operating system's clock and random source. Deterministic state machines take both as parameters instead.
+//! The operating system's clocks and random source. Deterministic state machines take them as parameters instead.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use crate::{Error, Result};
+use parking_lot::RwLock;
+use rustix::time::{ClockId, clock_gettime};
 
-/// Returns the time since 1970, or zero if the clock is set to an earlier time.
+use crate::{Error, LocalTime, PoolClock, Result};
+
+/// Returns this host's time since 1970, or zero if it is set to an earlier time. Servers use [`SharedClock`] instead.
 pub fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Returns the time since this host started. Unlike `Instant`, it includes the time for which the host was suspended.
+pub fn get_monotonic_time() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}
+
+/// A [`PoolClock`] on this host's clocks. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct SharedClock(Arc<RwLock<PoolClock>>);
+
+impl SharedClock {
+    /// See [`PoolClock::is_started`].
+    pub fn is_started(&self) -> bool {
+        self.0.read().is_started()
+    }
+
+    /// See [`PoolClock::get_time`].
+    pub fn get_time(&self) -> Duration {
+        self.0.read().get_time(get_monotonic_time())
+    }
+
+    /// See [`PoolClock::get_wall_time`].
+    pub fn get_wall_time(&self) -> Option<Duration> {
+        self.0.read().get_wall_time(get_monotonic_time())
+    }
+
+    /// See [`PoolClock::get_floor`].
+    pub fn get_floor(&self) -> Duration {
+        self.0.read().get_floor()
+    }
+
+    /// Returns how far this host's wall clock is ahead of the servers' median, or zero before the clock has started.
+    pub fn get_wall_clock_offset_seconds(&self) -> f64 {
+        self.get_wall_time().map_or(0.0, |median| get_unix_time().as_secs_f64() - median.as_secs_f64())
+    }
+
+    /// Calls `update` with the clock and this host's time.
+    pub fn update_clock<T>(&self, update: impl FnOnce(&mut PoolClock, LocalTime) -> T) -> T {
+        update(&mut self.0.write(), LocalTime { monotonic: get_monotonic_time(), wall: get_unix_time() })
+    }
 }
 
 /// Returns bytes from the operating system. A generator in user space would repeat its parent's output after a `fork`.

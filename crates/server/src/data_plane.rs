@@ -58,7 +58,12 @@ impl DataPlane {
         let maintenance = Maintenance::start(MaintenanceOptions {
             instance,
             hosts: hosts.clone(),
-            session: Session::for_server(credential.clone(), SessionOptions::default(), node.watch_map()),
+            session: Session::for_server(
+                credential.clone(),
+                SessionOptions::default(),
+                node.watch_map(),
+                node.get_clock().clone(),
+            ),
             targets: targets.clone(),
             placements: view.watch_placement(),
             catalogs: node.watch_catalog(),

@@ -9,7 +9,6 @@ use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     GroupId, GroupRequest, MapVersion, PoolMap, Request, Response, Result, ServerEntry, ServerId, ServerInstance,
-    get_unix_time,
 };
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Responder};
@@ -146,7 +145,7 @@ impl GroupDriver {
 
     /// Returns the host's next deadline.
     fn process_batch(&mut self, inputs: impl Iterator<Item = Input>) -> Option<Instant> {
-        let now = Now { monotonic: self.start_time.elapsed(), unix: get_unix_time() };
+        let now = Now { monotonic: self.start_time.elapsed(), unix: self.context.view.node.get_clock().get_time() };
         let handle = self.handle.clone();
         let mut host = handle.host.lock();
         for input in inputs {
@@ -206,6 +205,7 @@ impl GroupDriver {
                 // The host asks again if the map does not arrive.
                 tokio::spawn(async move { view.catch_up(version).await });
             }
+            Action::RaisePoolTime(time) => self.context.view.node.raise_time(time),
             Action::StripesFreed { scope, stripes } => self.context.maintenance.handle_stripes_freed(scope, stripes),
             Action::GroupChanged(group) => self.context.maintenance.handle_group_changed(group),
         }

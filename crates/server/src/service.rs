@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_pool::{Caller, PoolNode};
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Epoch, Error, GroupId, MapVersion, Request, Response, Result, get_unix_time,
+    Catalog, Claims, CredentialId, Epoch, Error, GroupId, MapVersion, Request, Response, Result,
 };
 use epochstore_transport::{Responder, Service};
 use tokio::sync::{SetOnce, watch};
@@ -95,7 +95,7 @@ impl Service for ServerService {
                     let view = view?;
                     view.catch_up(minimum_version).await?;
                     let delta = view.get_placement().get_map().compute_delta(known_version);
-                    Ok(Response::Map { delta, clock: Epoch::from_unix_time(get_unix_time()) })
+                    Ok(Response::Map { delta, clock: Epoch::from_unix_time(view.node.get_clock().get_time()) })
                 });
             }
             Request::ReportBadFragment { scope, fragment } => responder.send(self.get_data_plane().and_then(|plane| {
@@ -126,6 +126,10 @@ impl Service for ServerService {
                 respond_later(responder, async move { node.handle_peer(message).await.map(Response::PoolPeer) });
             }
         }
+    }
+
+    fn get_wall_time(&self) -> Option<Duration> {
+        self.node.get_clock().get_wall_time()
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {

@@ -1,60 +1,95 @@
-//! The session's estimate of server time. The client's own wall clock is never read, because it may be wrong.
+//! The session's estimate of the pool time. The client's own wall clock is never read, because it may be wrong.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Generation};
+use epochstore_protocol::{Epoch, Generation, SharedClock, get_monotonic_time};
+use parking_lot::Mutex;
 
-/// After an `Expired` refusal, generations are at least this far above the fence, which keeps advancing.
-const FENCE_MARGIN: Duration = Duration::from_secs(45);
+/// After an `Expired` refusal, generations are at least this many seconds above the fence, which keeps advancing.
+const FENCE_MARGIN: u32 = 45;
+/// An epoch corrects the estimate by at most this much. Another client can have pushed it ahead of the pool time.
+const EPOCH_CORRECTION_MAX: Duration = Duration::from_secs(5);
+/// An older sample is replaced before it is used, because the local monotonic clock can drift or step.
+const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1800);
 
-/// The highest time that any server has shown, advanced by the local monotonic clock.
+/// The pool time that a server last reported.
+#[derive(Clone, Copy, Default)]
+struct TimeSample {
+    pool_time: Duration,
+    monotonic: Duration,
+    /// How far epochs have since shown the estimate to be behind.
+    correction: Duration,
+}
+
+impl TimeSample {
+    fn estimate_time(&self, monotonic: Duration) -> Duration {
+        self.pool_time + self.correction + monotonic.saturating_sub(self.monotonic)
+    }
+
+    fn observe_epoch(&mut self, epoch: Epoch, monotonic: Duration) {
+        let correction = self.correction + epoch.to_unix_time().saturating_sub(self.estimate_time(monotonic));
+        if correction <= EPOCH_CORRECTION_MAX {
+            self.correction = correction;
+        }
+    }
+
+    fn is_stale(&self, monotonic: Duration) -> bool {
+        monotonic.abs_diff(self.monotonic) > SAMPLE_AGE_MAX
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct ServerClock {
-    origin: Instant,
-    /// Server time at `origin`, in microseconds since 1970.
-    origin_time: AtomicU64,
-    /// Like `origin_time`, but derived from expiry fences, and used only for generations.
-    origin_generation_time: AtomicU64,
+    /// The clock of the server in which the session runs. It replaces `sample`.
+    local_clock: Option<SharedClock>,
+    sample: Mutex<TimeSample>,
+    generation_min: AtomicU32,
     seen_epoch: AtomicU64,
 }
 
 impl ServerClock {
-    pub fn new() -> Self {
-        let (origin_time, origin_generation_time, seen_epoch) = Default::default();
-        Self { origin: Instant::now(), origin_time, origin_generation_time, seen_epoch }
+    pub fn new(local_clock: Option<SharedClock>) -> Self {
+        Self { local_clock, ..Self::default() }
     }
 
     pub fn get_time(&self) -> Duration {
-        Duration::from_micros(self.origin_time.load(Ordering::Relaxed)) + self.origin.elapsed()
+        match &self.local_clock {
+            Some(clock) => clock.get_time(),
+            None => self.sample.lock().estimate_time(get_monotonic_time()),
+        }
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.local_clock.is_none() && self.sample.lock().is_stale(get_monotonic_time())
     }
 
     /// Returns the generation that will be current after `lead_time`.
     pub fn get_generation(&self, lead_time: Duration) -> Generation {
-        let origin_time =
-            self.origin_time.load(Ordering::Relaxed).max(self.origin_generation_time.load(Ordering::Relaxed));
-        Epoch::from_unix_time(Duration::from_micros(origin_time) + self.origin.elapsed() + lead_time).to_generation()
+        let time_min = Generation(self.generation_min.load(Ordering::Relaxed)).to_unix_time();
+        Epoch::from_unix_time(self.get_time().max(time_min) + lead_time).to_generation()
     }
 
     pub fn get_seen_epoch(&self) -> Epoch {
         Epoch(self.seen_epoch.load(Ordering::SeqCst))
     }
 
-    pub fn observe_time(&self, unix_time: Duration) {
-        self.raise_origin(&self.origin_time, unix_time);
+    pub fn observe_time(&self, pool_time: Duration) {
+        *self.sample.lock() = TimeSample { pool_time, monotonic: get_monotonic_time(), correction: Duration::ZERO };
     }
 
     pub fn observe_epoch(&self, epoch: Epoch) {
         if self.seen_epoch.fetch_max(epoch.0, Ordering::SeqCst) < epoch.0 {
-            self.observe_time(epoch.to_unix_time());
+            self.sample.lock().observe_epoch(epoch, get_monotonic_time());
         }
     }
 
     pub fn observe_fence(&self, fence: Generation) {
-        self.raise_origin(&self.origin_generation_time, Duration::from_secs(fence.0.into()) + FENCE_MARGIN);
+        self.raise_generation(Generation(fence.0.saturating_add(FENCE_MARGIN)));
     }
 
-    fn raise_origin(&self, origin_time: &AtomicU64, unix_time: Duration) {
-        origin_time.fetch_max(unix_time.saturating_sub(self.origin.elapsed()).as_micros() as u64, Ordering::Relaxed);
+    pub fn raise_generation(&self, generation: Generation) {
+        self.generation_min.fetch_max(generation.0, Ordering::Relaxed);
     }
 }
 
@@ -62,18 +97,31 @@ impl ServerClock {
 mod tests {
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     #[test]
-    fn a_slower_server_does_not_set_the_clock_back() {
-        let clock = ServerClock::new();
-        clock.observe_time(Duration::from_secs(7201));
-        clock.observe_epoch(Epoch::from_unix_time(Duration::from_secs(3600)));
-        assert!(clock.get_generation(Duration::ZERO) >= Generation(7200));
-        assert_eq!(clock.get_seen_epoch().to_generation(), Generation(3600));
+    fn epochs_move_the_estimate_only_forward_and_by_a_bounded_total() {
+        let mut sample = TimeSample { pool_time: 2 * HOUR, ..TimeSample::default() };
+        for time in [HOUR, 9000 * HOUR] {
+            sample.observe_epoch(Epoch::from_unix_time(time), Duration::ZERO);
+            assert_eq!(sample.estimate_time(Duration::ZERO), 2 * HOUR);
+        }
+        for seconds in 1..100 {
+            sample.observe_epoch(Epoch::from_unix_time(2 * HOUR + Duration::from_secs(seconds)), Duration::ZERO);
+        }
+        assert_eq!(sample.estimate_time(Duration::ZERO), 2 * HOUR + EPOCH_CORRECTION_MAX);
+    }
+
+    #[test]
+    fn a_step_of_the_monotonic_clock_makes_the_sample_stale() {
+        let sample = TimeSample { monotonic: 2 * HOUR, ..TimeSample::default() };
+        assert_eq!([HOUR, 2 * HOUR, 3 * HOUR].map(|monotonic| sample.is_stale(monotonic)), [true, false, true]);
     }
 
     #[test]
     fn a_fence_raises_generations_but_not_the_time() {
-        let clock = ServerClock::new();
+        let clock = ServerClock::new(None);
+        clock.observe_time(HOUR);
         clock.observe_fence(Generation(1_000_000));
         assert!(clock.get_generation(Duration::ZERO) > Generation(1_000_000));
         assert!(clock.get_time() < Duration::from_secs(1_000_000));

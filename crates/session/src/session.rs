@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{Epoch, Generation, PoolMap, Result, get_unix_time};
+use epochstore_protocol::{Epoch, Generation, PoolMap, Result, SharedClock};
 use epochstore_transport::{Connector, Credential, PoolFile, raise_open_file_limit, refresh_address};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -53,7 +53,7 @@ impl Session {
     /// needs a file descriptor, so this raises the process's soft limit of open files.
     pub async fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
         raise_open_file_limit();
-        let session = Self::new(pool_file.credential, pool_file.servers, options);
+        let session = Self::new(pool_file.credential, pool_file.servers, options, None);
         session.fetch_first_map().await?;
         let Shared { options, budgets, .. } = &*session.shared;
         let server_count = session.get_placement().get_map().servers.len();
@@ -61,7 +61,7 @@ impl Session {
         Ok(session)
     }
 
-    /// Returns a session that follows the map of the server in which it runs. It performs no I/O until it is used.
+    /// Returns a session that follows the map and clock of the server in which it runs. It performs no I/O until it is used.
     ///
     /// # Panics
     /// Outside a tokio runtime.
@@ -69,11 +69,11 @@ impl Session {
         credential: Credential,
         options: SessionOptions,
         mut maps: watch::Receiver<Option<Arc<PoolMap>>>,
+        clock: SharedClock,
     ) -> Self {
         // Aggregation exists to produce full-width stripes, and no checkpoint waits for it.
         let options = SessionOptions { is_slow_member_avoided: false, ..options };
-        let session = Self::new(credential, Vec::new(), options);
-        session.shared.clock.observe_time(get_unix_time());
+        let session = Self::new(credential, Vec::new(), options, Some(clock));
         if let Some(map) = maps.borrow_and_update().clone() {
             session.install_server_map(map);
         }
@@ -92,7 +92,7 @@ impl Session {
         self.install_map(map);
     }
 
-    fn new(credential: Credential, seeds: Vec<String>, options: SessionOptions) -> Self {
+    fn new(credential: Credential, seeds: Vec<String>, options: SessionOptions, clock: Option<SharedClock>) -> Self {
         let shared = Shared {
             runtime: Handle::current(),
             events: Notify::new(),
@@ -102,7 +102,7 @@ impl Session {
             watchdog: Watchdog::default(),
             slow_members: Mutex::default(),
             report_limits: ReportLimits::new(),
-            clock: ServerClock::new(),
+            clock: ServerClock::new(clock),
             ids: IdAllocator::new(),
             budgets: Budgets::new(&options),
             open_packs: OpenPacks::default(),
@@ -123,7 +123,15 @@ impl Session {
         self.shared.maps.get_placement()
     }
 
-    /// Returns an estimate of the most advanced server's clock.
+    /// Asks a server for the pool time if the local monotonic clock alone has advanced the estimate for long.
+    pub async fn refresh_stale_clock(&self) -> Result<()> {
+        if self.shared.clock.is_stale() {
+            Box::pin(self.refresh_map()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns an estimate of the pool time.
     pub fn get_clock(&self) -> Epoch {
         Epoch::from_unix_time(self.shared.clock.get_time())
     }
@@ -131,6 +139,11 @@ impl Session {
     /// Returns the generation for new ids and copies.
     pub fn get_generation(&self) -> Generation {
         self.shared.clock.get_generation(Duration::ZERO)
+    }
+
+    /// Makes the generations of later ids and copies at least `generation`.
+    pub fn raise_generation(&self, generation: Generation) {
+        self.shared.clock.raise_generation(generation);
     }
 
     /// Returns the highest epoch in any leader's reply to this session, or passed to [`Session::observe_epoch`].

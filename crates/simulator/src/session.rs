@@ -55,7 +55,7 @@ impl Session {
             seen_epoch: Cell::default(),
             owner,
             placement: RefCell::new(cluster.placement.clone()),
-            clock_origin: Cell::new(cluster.get_unix_time() - cluster.now),
+            clock_origin: Cell::new(cluster.get_pool_time() - cluster.now),
             last_sequence: Cell::new(0),
         })
     }

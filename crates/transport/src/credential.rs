@@ -5,9 +5,7 @@
 
 use std::fmt;
 
-use epochstore_protocol::{
-    Claims, CredentialId, Error, PoolId, Result, Role, draw_random_bytes, encode, get_unix_time,
-};
+use epochstore_protocol::{Claims, CredentialId, Error, PoolId, Result, Role, draw_random_bytes, encode};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -54,18 +52,21 @@ pub(crate) struct Identity {
 
 impl Identity {
     /// Refuses a credential that has expired or was revoked, or whose issuer has.
-    pub(crate) fn check_validity(&self, is_revoked: impl Fn(CredentialId) -> bool) -> Result<()> {
+    pub(crate) fn check_validity(&self, service: &impl crate::Service) -> Result<()> {
         if self.claims.role == Role::Server {
             return Ok(());
         }
         for (name, claims) in [("credential", Some(&self.claims)), ("issuing credential", self.issuer.as_ref())] {
             let Some(&Claims { id, expiry_unix_seconds, .. }) = claims else { continue };
-            if let Some(expiry) = expiry_unix_seconds
-                && get_unix_time().as_secs() >= expiry
-            {
-                return Err(Error::PermissionDenied(format!("{name} {id} expired at Unix time {expiry}")));
+            if let Some(expiry) = expiry_unix_seconds {
+                let time = service.get_wall_time().ok_or_else(|| {
+                    Error::Unavailable("the server cannot check a credential's expiry before it joins the pool".into())
+                })?;
+                if time.as_secs() >= expiry {
+                    return Err(Error::PermissionDenied(format!("{name} {id} expired at Unix time {expiry}")));
+                }
             }
-            if is_revoked(id) {
+            if service.is_revoked(id) {
                 return Err(Error::PermissionDenied(format!("{name} {id} was revoked")));
             }
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     Claims, CredentialId, Error, FRAGMENT_BYTES_MAX, FragmentRequest, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request,
-    Result, Role, decode,
+    Result, Role, decode, get_unix_time,
 };
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -55,6 +55,11 @@ pub trait Service: Send + Sync + 'static {
         payload: &[u8],
         responder: Responder,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Returns the time since 1970 by which credentials expire, or `None` while it is unknown.
+    fn get_wall_time(&self) -> Option<Duration> {
+        Some(get_unix_time())
+    }
 
     /// Returns whether `credential` was revoked. It is called for every request from a client.
     fn is_revoked(&self, credential: CredentialId) -> bool;
@@ -236,7 +241,7 @@ impl<S: Service> Connection<'_, S> {
     }
 
     fn decode_request(&self, message: &[u8]) -> Result<Request> {
-        self.identity.check_validity(|credential| self.service.is_revoked(credential))?;
+        self.identity.check_validity(&*self.service)?;
         let request = decode(message)?;
         authorize(&self.identity.claims, &request)?;
         Ok(request)

@@ -1,7 +1,5 @@
 //! Admission of commits: the checks that need no log order, and the answer to the client.
 
-use std::time::Duration;
-
 use epochstore_index::IndexUpdate;
 use epochstore_protocol::{
     Commit, CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Result, ServerInstance,
@@ -11,11 +9,6 @@ use super::{Leader, Waiter};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
 use crate::state::{Outcome, are_receipts_valid};
-
-/// How far a request can push a group's epochs beyond the leader's clock. The protocol is correct under any jump, so
-/// this only has to keep epochs away from the end of their range. It is measured from the clock and not from the last
-/// epoch, so that repeated requests cannot ratchet it.
-const EPOCH_LEAD_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
 impl Leader {
     pub(super) fn handle_commit(&mut self, token: u64, commit: Commit, context: &mut Context) -> Result<()> {
@@ -49,28 +42,11 @@ impl Leader {
         // A rollback thereby closes the epoch that it restores.
         header.minimum_epoch = update.iter_rollback_epochs().fold(header.minimum_epoch, Epoch::max);
         self.check_issued_epoch(header.minimum_epoch, context)?;
-        let generation_max = self.get_epoch_limit(context).to_generation();
         let stripe_generations = update.get_stripes().iter().map(|stripe| stripe.id.generation);
-        let generation = stripe_generations.fold(header.id.generation, Ord::max);
-        if generation > generation_max {
-            let message = format!("commit {} has generation={generation}; the limit is {generation_max}", header.id);
-            return Err(Error::InvalidArgument(message));
-        }
+        self.check_commit_limits(header.id, stripe_generations.fold(header.id.generation, Ord::max), context)?;
         header.minimum_epoch = header.minimum_epoch.max(context.get_clock());
         self.admit_update(header.id, &update, context)?;
         Ok(LoggedPart { header, update, are_receipts_valid })
-    }
-
-    fn get_epoch_limit(&self, context: &Context) -> Epoch {
-        Epoch::from_unix_time(context.now.unix + EPOCH_LEAD_MAX).max(self.replica.state.last_epoch)
-    }
-
-    /// Refuses an epoch that no server with a working clock can have issued.
-    pub(super) fn check_issued_epoch(&self, epoch: Epoch, context: &Context) -> Result<()> {
-        if epoch > self.get_epoch_limit(context) {
-            return Err(Error::EpochInFuture { epoch, last_epoch: self.replica.state.last_epoch });
-        }
-        Ok(())
     }
 
     /// Returns the answer to a commit or a `Prepare`.

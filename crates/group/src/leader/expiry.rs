@@ -1,13 +1,13 @@
 //! When the expiry fence advances, and which stored copies are garbage.
 //!
 //! The fence passes a generation one expiry window, by this leader's monotonic clock, after the leader saw it in use.
-//! It never passes what the group's own clock read at that moment, so an id from the future expires nobody else's.
+//! It never passes the pool time of that moment, so an id from the future expires nobody else's.
 //! With nothing to expire, it stands still and no timer runs.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochstore_protocol::{ContainerId, CopyId, Epoch, Error, Generation, GroupReply, Result, ServerId};
+use epochstore_protocol::{ContainerId, CopyId, Error, Generation, GroupReply, Result, ServerId};
 
 use super::{Leader, Waiter};
 use crate::context::Context;
@@ -16,16 +16,14 @@ use crate::timer::{find_earliest, take_if_due};
 
 /// The fence advances at most this many times per expiry window.
 const ADVANCE_COUNT_PER_WINDOW: u32 = 4;
-/// An early advance stays this many generations, which are seconds, behind the group's clock.
+/// An early advance stays this many generations, which are seconds, behind the pool time.
 const EARLY_FENCE_LAG: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct ExpirySchedule {
     advances: VecDeque<Advance>,
-    /// When the group's clock reaches a generation in the deduplication table that is ahead of it.
+    /// When the pool time reaches a generation in the deduplication table that is ahead of it.
     resume_time: Option<Duration>,
-    /// The group's last epoch, and when it was current. Clients extrapolate the epochs that they saw in the same way.
-    clock_reference: (Epoch, Duration),
 }
 
 /// A future `Expire` entry, which covers the activity of one interval.
@@ -42,20 +40,9 @@ impl ExpirySchedule {
 }
 
 impl Leader {
-    /// Returns the generation of the fastest clock that this group has heard of.
-    fn get_current_generation(&mut self, context: &Context) -> Generation {
-        let (last_epoch, now) = (self.replica.state.last_epoch, context.now.monotonic);
-        let (reference_epoch, reference_time) = self.expiry.clock_reference;
-        let extrapolated = Epoch::from_unix_time(reference_epoch.to_unix_time() + now.saturating_sub(reference_time));
-        if last_epoch > extrapolated {
-            self.expiry.clock_reference = (last_epoch, now);
-        }
-        last_epoch.max(extrapolated).max(context.get_clock()).to_generation()
-    }
-
     /// Notes that `generation` is in use at the current log position.
     pub(super) fn schedule_expiry(&mut self, generation: Generation, context: &Context) {
-        let fence = Generation(generation.min(self.get_current_generation(context)).0.saturating_add(1));
+        let fence = Generation(generation.min(context.get_clock().to_generation()).0.saturating_add(1));
         let (position, window) = (self.replica.state.position, context.options.expiry_window);
         let earliest_deadline = context.now.monotonic + window;
         match self.expiry.advances.back_mut().filter(|advance| advance.deadline >= earliest_deadline) {
@@ -70,7 +57,7 @@ impl Leader {
     /// Moves the fence past `generation` without waiting for the window. Any fence is safe: the window only spares slow
     /// clients a retry. No recorded result is dropped, so a repeated commit still gets its answer.
     pub(super) fn expire_early(&mut self, generation: Generation, context: &mut Context) {
-        let fence_max = self.get_current_generation(context).0.saturating_sub(EARLY_FENCE_LAG);
+        let fence_max = context.get_clock().to_generation().0.saturating_sub(EARLY_FENCE_LAG);
         let fence = Generation(generation.0.saturating_add(1).min(fence_max));
         if fence > self.replica.state.outcomes.get_fence() {
             context.count_rare_event("expiry fence moved early");
@@ -79,8 +66,9 @@ impl Leader {
     }
 
     /// Schedules the expiry of results that no scheduled advance covers: an earlier leader's, or those from the future.
-    pub(super) fn resume_expiry(&mut self, context: &Context) {
-        let current = self.get_current_generation(context);
+    pub(super) fn resume_expiry(&mut self, context: &mut Context) {
+        self.raise_time_to_stored_state(context);
+        let current = context.get_clock().to_generation();
         let outcomes = &self.replica.state.outcomes;
         let highest_past = outcomes.iter_generations().filter(|generation| *generation <= current).max();
         let lowest_future = outcomes.iter_generations().filter(|generation| *generation > current).min();

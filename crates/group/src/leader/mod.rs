@@ -13,6 +13,7 @@ mod log;
 mod participant;
 mod reads;
 mod retention;
+mod time_limits;
 
 use std::time::Duration;
 

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::entry::Entry;
 use crate::fault::InjectedFault;
 
-/// How far beyond the leader's clock an epoch from an application is closed without proof that a server issued it.
+/// How far beyond the pool time an epoch from an application is closed without proof that a server issued it.
 const UNVERIFIED_EPOCH_LEAD_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct Read {
@@ -47,7 +47,8 @@ impl Leader {
         let (ReadEpoch::Latest { minimum: epoch } | ReadEpoch::Issued(epoch) | ReadEpoch::Unverified(epoch)) =
             read_epoch;
         self.check_issued_epoch(epoch, context)?;
-        let unverified_limit = Epoch::from_unix_time(context.now.unix + UNVERIFIED_EPOCH_LEAD_MAX).max(last_epoch);
+        let unverified_limit =
+            Epoch::from_unix_time(context.get_pool_time() + UNVERIFIED_EPOCH_LEAD_MAX).max(last_epoch);
         if matches!(read_epoch, ReadEpoch::Unverified(_)) && epoch > unverified_limit {
             return Err(Error::EpochInFuture { epoch, last_epoch });
         }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use super::{Leader, get_unix_time};
+use super::Leader;
 use crate::coalescer::Coalescer;
 use crate::raft::Operation;
 
@@ -44,8 +44,8 @@ pub(super) struct HorizonQueue {
 }
 
 impl HorizonQueue {
-    /// A limit that was requested a whole history window ago is that old, whatever the clocks say. It becomes urgent,
-    /// so that a leader whose clock is behind does not delay aggregation by the skew.
+    /// A limit that was requested a whole history window ago is that old, whatever its epoch says. It becomes urgent,
+    /// so that epochs which a client has pushed beyond the pool time do not delay aggregation.
     fn promote_old_limits(&self, now: Instant, catalog: &Catalog, limits: &mut HorizonLimits) {
         let mut waiting_limits = self.waiting_limits.lock();
         waiting_limits.retain(|container, (limit, _)| {
@@ -92,7 +92,7 @@ impl Leader {
     }
 
     fn list_due_limits(&self, limits: &HorizonLimits) -> Vec<(ContainerId, Epoch, bool)> {
-        let now = get_unix_time();
+        let now = self.clock.get_time();
         self.machine.read_state(|state| {
             let is_due =
                 |&(container, limit, is_urgent): &_| state.is_horizon_advance_due(now, container, limit, is_urgent);

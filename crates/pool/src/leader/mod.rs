@@ -2,36 +2,34 @@
 
 mod exclusion;
 mod horizons;
+mod lifetimes;
 mod membership;
 mod voters;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{
-    PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, VOTER_COUNT, get_unix_time,
-};
+use epochstore_protocol::{PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, VOTER_COUNT};
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub(crate) use horizons::HorizonLimits;
 
+use self::lifetimes::{ClockBase, EXPIRY_INTERVAL_MIN};
 use crate::coalescer::Coalescer;
 use crate::message::{LeaderRequest, encode_reply};
 use crate::node::Node;
-use crate::raft::{Command, Membership, Operation, PeerHealth, Raft, StateMachine, VoterId, convert_raft_error};
+use crate::raft::{Membership, Operation, PeerHealth, Raft, StateMachine, VoterId, convert_raft_error};
 use crate::state::make_unformatted_error;
+use crate::timekeeping::start_clock;
 use crate::view::LeaderHint;
 use crate::{Caller, PoolState};
 
 /// Upper bound of the membership changes that wait for a map version. Further senders wait.
 const QUEUED_CHANGE_COUNT_MAX: usize = 4096;
-/// The minimum time between two entries that expire pins.
-const EXPIRY_INTERVAL_MIN: Duration = Duration::from_millis(100);
 
 pub(crate) struct Leader {
     /// The term and this voter.
@@ -39,6 +37,8 @@ pub(crate) struct Leader {
     raft: Raft,
     machine: StateMachine,
     health: Arc<PeerHealth>,
+    clock: SharedClock,
+    clock_base: tokio::sync::Mutex<Option<ClockBase>>,
     confirmation: Coalescer,
     changes: mpsc::Sender<membership::QueuedChange>,
     suspects: Mutex<exclusion::SuspectTable>,
@@ -54,6 +54,7 @@ impl Leader {
         raft: Raft,
         machine: StateMachine,
         health: Arc<PeerHealth>,
+        clock: SharedClock,
     ) -> (Arc<Self>, mpsc::Receiver<membership::QueuedChange>) {
         let (changes, receiver) = mpsc::channel(QUEUED_CHANGE_COUNT_MAX);
         let leader = Self {
@@ -61,6 +62,8 @@ impl Leader {
             raft,
             machine,
             health,
+            clock,
+            clock_base: tokio::sync::Mutex::default(),
             confirmation: Coalescer::default(),
             changes,
             suspects: Mutex::default(),
@@ -77,11 +80,15 @@ impl Leader {
         while self.confirm_leadership().await.is_err() {
             sleep(EXPIRY_INTERVAL_MIN).await;
         }
+        let expire_pins = async {
+            start_clock(node).await;
+            self.expire_pins().await;
+        };
         tokio::join!(
             self.commit_changes(changes),
             self.announce_to_absent_servers(node),
             self.maintain_voters(node),
-            self.expire_pins()
+            expire_pins
         );
     }
 
@@ -140,11 +147,6 @@ impl Leader {
         }
     }
 
-    async fn commit_operation(&self, operation: Operation) -> Result<PoolReply> {
-        let command = Command { time: get_unix_time(), operation };
-        self.raft.client_write(command).await.map_err(convert_raft_error)?.data
-    }
-
     /// Returns once a quorum has confirmed this leader after the call, and the state includes all earlier commits.
     async fn confirm_leadership(&self) -> Result<()> {
         let run_round = |()| async {
@@ -196,22 +198,6 @@ impl Leader {
             address: node.get_address().into(),
             voters: list_voter_servers(&membership, |_| true),
         });
-    }
-
-    async fn expire_pins(&self) {
-        // The first entry moves the expiry times to this leader's clock.
-        let mut is_clock_current = false;
-        loop {
-            let expiry_time = self.machine.read_state(PoolState::get_next_expiry);
-            let delay = expiry_time.map_or(Duration::MAX, |time| time.saturating_sub(get_unix_time()));
-            if delay.is_zero() || expiry_time.is_some() && !is_clock_current {
-                is_clock_current = self.commit_operation(Operation::ExpirePins).await.is_ok();
-            } else {
-                is_clock_current = true;
-                let _ = timeout(delay, self.pin_created.notified()).await;
-            }
-            sleep(EXPIRY_INTERVAL_MIN).await;
-        }
     }
 }
 

@@ -37,7 +37,7 @@ pub(crate) struct VoterHost {
 /// The content of a log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Command {
-    /// The leader's time since 1970.
+    /// The leader's pool time.
     pub time: Duration,
     pub operation: Operation,
 }
@@ -49,6 +49,8 @@ pub(crate) enum Operation {
     ChangeMembership(Vec<MembershipChange>),
     ExpirePins,
     ExecuteAs(Caller, PoolRequest),
+    /// Each pin keeps at this command's time the lifetime that it had at the previous command's.
+    RebaseClock,
 }
 
 impl fmt::Display for Command {

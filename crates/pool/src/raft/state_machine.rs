@@ -47,7 +47,7 @@ impl ServiceState {
     fn apply_command(&mut self, log_id: LogId, Command { time, operation }: Command) -> Result<PoolReply> {
         let leader = log_id.leader_id.node_id;
         if let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
-            && previous_leader != leader
+            && (previous_leader != leader || matches!(operation, Operation::RebaseClock))
         {
             self.pool.rebase_clock(previous_time, time);
         }
@@ -60,6 +60,7 @@ impl ServiceState {
             }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
             Operation::ExpirePins => self.pool.expire_pins(time),
+            Operation::RebaseClock => {}
         }
         if let Some(map) = self.pool.get_map().filter(|map| Some(map.version) != previous_version) {
             // The founder's random id identifies this history.

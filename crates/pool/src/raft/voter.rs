@@ -217,7 +217,9 @@ impl Voter {
                     tracing::info!(term = vote.leader_id.term, "leading the pool service");
                     self.has_seen_leader.store(true, Ordering::Relaxed);
                     let leadership = (vote.leader_id.term, self.id);
-                    let (leader, changes) = Leader::new(leadership, raft.clone(), machine.clone(), health.clone());
+                    let clock = node.timekeeper.clock.clone();
+                    let (leader, changes) =
+                        Leader::new(leadership, raft.clone(), machine.clone(), health.clone(), clock);
                     *self.leader.lock() = Some(leader.clone());
                     leader.run_duties(node, changes).await;
                 }

@@ -97,6 +97,7 @@ impl Session {
         let shared = &*self.shared;
         let mut plan = Plan::new(batch, &self.get_placement())?;
         let Some(group) = plan.get_coordinator() else { return Ok(self.get_seen_epoch()) };
+        self.refresh_stale_clock().await?;
         let mut admission = Admission::Queued(queue_head);
         let mut retrier = Retrier::new(self, "a commit");
         let mut history = AttemptHistory::default();

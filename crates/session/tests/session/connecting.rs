@@ -73,7 +73,8 @@ async fn pool_requests_leave_an_isolated_contact_after_one_attempt() {
 async fn a_server_session_waits_for_its_first_map_and_follows_later_ones() {
     let pool = MockPool::start(5);
     let (maps, receiver) = watch::channel(None);
-    let session = Session::for_server(pool.root_credential.clone(), SessionOptions::default(), receiver);
+    let session =
+        Session::for_server(pool.root_credential.clone(), SessionOptions::default(), receiver, Default::default());
     let publish_map = async {
         tokio::task::yield_now().await;
         maps.send_replace(Some(pool.lock_state().placement.get_map().clone()));

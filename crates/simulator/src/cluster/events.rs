@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_group::{Action, Event, Now};
+use epochstore_group::{Action, Event};
 use epochstore_protocol::{Error, PoolRequest, ReplicaWrite, ServerId, ServerInstance};
 
 use super::{Cluster, Notification};
@@ -101,7 +101,7 @@ impl Cluster {
 
     /// Passes `event` to the process that runs on the server, if any.
     pub fn deliver_event(&mut self, id: ServerId, event: Event) {
-        let now = self.get_clocks(id);
+        let now = self.read_clocks(id);
         let server = &mut self.servers[id.0 as usize];
         if let Event::Persisted { sequence } = event {
             server.sync_writes(sequence);
@@ -121,12 +121,8 @@ impl Cluster {
         }
     }
 
-    fn get_clocks(&self, id: ServerId) -> Now {
-        Now { monotonic: self.now, unix: self.get_unix_time() + self.servers[id.0 as usize].clock_skew }
-    }
-
     fn flush_host(&mut self, id: ServerId) {
-        let now = self.get_clocks(id);
+        let now = self.read_clocks(id);
         let server = &mut self.servers[id.0 as usize];
         let (Some(host), Some(instance)) = (&mut server.host, server.instance) else { return };
         server.flush_time = None;
@@ -177,6 +173,7 @@ impl Cluster {
                 self.notifications.push((sender.server, Notification::StripesFreed(scope.group, stripes)));
             }
             Action::GroupChanged(group) => self.notifications.push((sender.server, Notification::GroupChanged(group))),
+            Action::RaisePoolTime(floor) => self.raise_pool_time(floor),
             Action::RequireMap(_) => self.send_pool_state(sender.server),
         }
     }

@@ -1,5 +1,6 @@
 //! Group hosts, disks, a network and a pool service in memory. Everything random comes from one seed.
 
+mod clocks;
 mod events;
 mod server;
 
@@ -80,7 +81,7 @@ pub struct Cluster {
     pub cut_links: BTreeSet<(ServerId, ServerId)>,
     /// Whether the pool service answers hosts.
     pub is_pool_available: bool,
-    /// How far the pool service's clock is ahead.
+    /// How far the pool service's value of the pool time is ahead.
     pub pool_clock_skew: Duration,
     /// Uncollected answers to group requests, by token.
     pub replies: BTreeMap<u64, Result<GroupReply>>,
@@ -101,6 +102,8 @@ pub struct Cluster {
     /// How often each rare event has happened.
     pub counters: Counters,
     pool: PoolState,
+    /// The pool service's time and the virtual time when the service was last called.
+    last_pool_call: (Duration, Duration),
     configure_host: HostConfigurator,
     queue: BTreeMap<(Duration, u64), Delivery>,
     pending_tokens: BTreeMap<u64, ServerId>,
@@ -148,6 +151,7 @@ impl Cluster {
             written_bytes: 0,
             counters: Counters::new(),
             pool,
+            last_pool_call: (START_TIME, Duration::ZERO),
             configure_host,
             queue: BTreeMap::new(),
             pending_tokens: BTreeMap::new(),
@@ -224,6 +228,7 @@ impl Cluster {
         let changes: Vec<_> = servers.iter().map(register).collect();
         self.update_pool(|pool, _| pool.change_membership(&changes));
         for &id in servers {
+            self.start_clock(id);
             let mut options = HostOptions::new(self.get_instance(id), 0, 1);
             (self.configure_host)(&mut options);
             let server = self.get_server(id);
@@ -281,7 +286,12 @@ impl Cluster {
 
     /// Calls `update` with the pool service and its time, and publishes any new map or catalog.
     pub fn update_pool<T>(&mut self, update: impl FnOnce(&mut PoolState, Duration) -> T) -> T {
-        let (catalog_version, now) = (self.pool.get_catalog().version, self.get_unix_time() + self.pool_clock_skew);
+        let (catalog_version, now) = (self.pool.get_catalog().version, self.get_pool_time() + self.pool_clock_skew);
+        let expected_time = self.last_pool_call.0 + (self.now - self.last_pool_call.1);
+        if now.abs_diff(expected_time) > Duration::from_secs(1) {
+            self.pool.rebase_clock(expected_time, now);
+        }
+        self.last_pool_call = (now, self.now);
         let result = update(&mut self.pool, now);
         let is_map_new = self.pool.get_map().is_some_and(|map| map.version > self.placement.get_map().version);
         if is_map_new {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_group::GroupHost;
 use epochstore_placement::Placement;
-use epochstore_protocol::{RecoveredReplica, ReplicaKey, ReplicaWrite, ServerInstance};
+use epochstore_protocol::{PoolClock, RecoveredReplica, ReplicaKey, ReplicaWrite, ServerInstance};
 use rand::Rng;
 
 /// The durable index replicas of a server.
@@ -23,7 +23,9 @@ pub struct Server {
     pub placement: Option<Arc<Placement>>,
     /// What survives a crash.
     pub disk: Disk,
-    /// How far the wall clock is ahead.
+    /// How far the wall clock is ahead, or behind if negative. It never reads before 1970.
+    pub wall_clock_offset_seconds: i64,
+    /// Added to the pool time that the group host sees, whose safety must not depend on it.
     pub clock_skew: Duration,
     /// The server neither reaches the pool service nor receives maps.
     pub is_cut_from_pool: bool,
@@ -31,6 +33,8 @@ pub struct Server {
     pub disk_delay: Duration,
     /// The process handles no event and no timer before this time.
     pub resume_time: Duration,
+    pub(super) clock: PoolClock,
+    pub(super) next_clock_round_time: Duration,
     pub(super) unsynced: VecDeque<(u64, Vec<(ReplicaKey, ReplicaWrite)>)>,
     pub(super) last_sync_time: Duration,
     /// When the current batch of events ends.
@@ -54,6 +58,7 @@ impl Server {
     pub(super) fn end_process(&mut self, rng: &mut impl Rng) {
         (self.host, self.instance, self.placement, self.flush_time) = (None, None, None, None);
         self.resume_time = Duration::ZERO;
+        self.clock = PoolClock::default();
         let mut writes: Vec<_> = self.unsynced.drain(..).flat_map(|(_, writes)| writes).collect();
         writes.truncate(rng.random_range(0..=writes.len()));
         self.apply_writes(writes);

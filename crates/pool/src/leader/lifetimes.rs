@@ -1,0 +1,80 @@
+//! Gives each command its time, and expires pins.
+//!
+//! A pin's lifetime passes only by the monotonic clock of a leader. At the start of a term, and whenever the pool time
+//! steps, the expiry times move with it.
+
+use std::time::Duration;
+
+use epochstore_protocol::{PoolReply, Result, get_monotonic_time};
+use tokio::time::{sleep, timeout};
+
+use super::Leader;
+use crate::PoolState;
+use crate::raft::{Command, Operation, convert_raft_error};
+
+/// The minimum time between two entries that expire pins.
+pub(super) const EXPIRY_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// Expiry times are moved once the pool time and the monotonic clock have diverged by this much.
+const CLOCK_DIVERGENCE_MAX: Duration = Duration::from_millis(250);
+
+/// The clocks at the last `RebaseClock` of this term.
+#[derive(Clone, Copy)]
+pub(super) struct ClockBase {
+    pool_time: Duration,
+    monotonic: Duration,
+}
+
+impl ClockBase {
+    fn is_continued_by(self, later: Self) -> bool {
+        (later.pool_time + self.monotonic).abs_diff(self.pool_time + later.monotonic) <= CLOCK_DIVERGENCE_MAX
+    }
+}
+
+impl Leader {
+    pub(super) async fn commit_operation(&self, operation: Operation) -> Result<PoolReply> {
+        self.commit_command(Command { time: self.get_rebased_time().await?, operation }).await
+    }
+
+    async fn commit_command(&self, command: Command) -> Result<PoolReply> {
+        self.raft.client_write(command).await.map_err(convert_raft_error)?.data
+    }
+
+    /// Returns the pool time, once the stored expiry times refer to it.
+    async fn get_rebased_time(&self) -> Result<Duration> {
+        let mut base = self.clock_base.lock().await;
+        let now = ClockBase { pool_time: self.clock.get_time(), monotonic: get_monotonic_time() };
+        if !base.is_some_and(|base| base.is_continued_by(now)) {
+            // An entry can commit although this call fails or is cancelled, so the old base ends first.
+            if let Some(old) = base.take() {
+                // A rebase counts lifetimes from the previous command, so this one accounts for the time since then.
+                let time = old.pool_time + now.monotonic.saturating_sub(old.monotonic);
+                let time = time.min(now.pool_time.max(old.pool_time));
+                self.commit_command(Command { time, operation: Operation::ExpirePins }).await?;
+            }
+            self.commit_command(Command { time: now.pool_time, operation: Operation::RebaseClock }).await?;
+            *base = Some(now);
+        }
+        Ok(now.pool_time)
+    }
+
+    pub(super) async fn expire_pins(&self) {
+        loop {
+            if let Err(error) = self.wait_for_expiry().await {
+                tracing::debug!(%error, "cannot expire pins");
+            }
+            sleep(EXPIRY_INTERVAL_MIN).await;
+        }
+    }
+
+    /// Expires the pins that are due, or else waits until one may be.
+    async fn wait_for_expiry(&self) -> Result<()> {
+        let now = self.get_rebased_time().await?;
+        let expiry_time = self.machine.read_state(PoolState::get_next_expiry);
+        let delay = expiry_time.map_or(Duration::MAX, |time| time.saturating_sub(now));
+        if delay.is_zero() {
+            return self.commit_operation(Operation::ExpirePins).await.map(drop);
+        }
+        let _ = timeout(delay, self.pin_created.notified()).await;
+        Ok(())
+    }
+}
