@@ -17,7 +17,7 @@ def build_parser() -> argparse.ArgumentParser:
     importer = commands.add_parser("import-netcdf", help="write a file as a checkpoint, and print the checkpoint's id")
     importer.add_argument("file")
     importer.add_argument("container", help="created if it is missing; a job that is writing to it is fenced")
-    importer.add_argument("--step", type=int, default=0, help="the checkpoint's step (default: 0)")
+    importer.add_argument("--step", type=int, help="the checkpoint's step (default: the exported step, or else 0)")
 
     exporter = commands.add_parser("export-netcdf", help="write a checkpoint as a file")
     exporter.add_argument("container")
@@ -27,6 +27,8 @@ def build_parser() -> argparse.ArgumentParser:
     selector.add_argument("--id", type=int, help="the checkpoint's id")
     exporter.add_argument("--overwrite", action="store_true", help="replace an existing file")
 
+    for command in (importer, exporter):
+        command.add_argument("--workers", type=int, help="blocks copied in parallel (default: one per core, up to 8)")
     for command in (parser, importer, exporter):
         command.add_argument("--pool", default=argparse.SUPPRESS, help="the pool file (default: $EPOCHSTORE_POOL)")
     return parser
@@ -40,16 +42,20 @@ def main(argv: Sequence[str] | None = None) -> int:
 
         pool = epochstore.connect(getattr(arguments, "pool", None))
         if arguments.command == "import-netcdf":
-            print(import_netcdf(arguments.file, pool.container(arguments.container, create=True), arguments.step).id)
+            run = pool.container(arguments.container, create=True)
+            print(import_netcdf(arguments.file, run, arguments.step, worker_count=arguments.workers).id)
         else:
             with pool.container(arguments.container).open_checkpoint(arguments.step, id=arguments.id) as checkpoint:
-                export_netcdf(checkpoint, arguments.file, overwrite=arguments.overwrite)
+                export_netcdf(checkpoint, arguments.file, overwrite=arguments.overwrite, worker_count=arguments.workers)
     except ModuleNotFoundError as error:
         print(f"error: {error}; install the package with its extra `netcdf`", file=sys.stderr)
         return 1
     except (epochstore.Error, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 1
+    except KeyboardInterrupt:
+        print("error: interrupted", file=sys.stderr)
+        return 130
     return 0
 
 

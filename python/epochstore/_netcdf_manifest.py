@@ -1,110 +1,256 @@
-"""The structure of a NetCDF file that a checkpoint's variables and attributes do not express.
+"""Maps a tree to a checkpoint, and back.
 
-An import stores the manifest as JSON in one attribute. An export reads it, or derives one if there is none.
+A group's variables and attributes have names of the form `GROUP/NAME`, and a compound variable becomes one variable
+`NAME.MEMBER` per member. The remaining structure is the manifest, which an import stores as JSON in one attribute.
 """
 
 from __future__ import annotations
 
+import dataclasses
+import functools
 import json
-from collections.abc import Mapping
-from typing import Any, TypedDict
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NotRequired, TypeAlias, TypedDict
 
 import numpy as np
+from numpy.typing import NDArray
 
-from epochstore._groups import MANIFEST_ATTRIBUTE
-from epochstore._netcdf_header import RawAttribute, Storage
+from epochstore._netcdf_attributes import FILL_VALUE_ATTRIBUTE, AttributeForms, export_attributes, import_attributes
+from epochstore._netcdf_encoding import convert_array, encode_fill_value, make_unique_name
+from epochstore._netcdf_tree import (
+    Array,
+    Block,
+    Dimension,
+    Group,
+    Member,
+    Storage,
+    Tree,
+    decode_text,
+    deserialize_type,
+    is_netcdf_type,
+    join_path,
+    list_ancestors,
+    list_members,
+    map_elements,
+    serialize_type,
+)
+from epochstore._types import resolve_dimension_names
 from epochstore.errors import InvalidArgumentError
-from epochstore.reader import Checkpoint
+from epochstore.reader import Variable
 
-FORMAT_VERSION = 1
+MANIFEST_ATTRIBUTE = "/netcdf"
+"""No NetCDF name starts with a slash."""
 
+FORMAT_VERSION = 2
+"""Version 1 lacks the keys that are `NotRequired`."""
 
-class TextForms(TypedDict):
-    """How text attributes were stored, where that is not as plain `char`."""
-
-    string_names: list[str]
-    trailing_nul_counts: dict[str, int]
-
-
-class DimensionEntry(TypedDict):
-    length: int
-    is_unlimited: bool
+BlockReaders: TypeAlias = dict[str, Callable[[Block], NDArray[Any]]]
 
 
-class VariableEntry(TypedDict):
+class _VariableEntry(TypedDict):
     dimension_paths: list[str]
     storage: Storage | None
-    text_forms: TextForms
+    text_forms: AttributeForms
+    type: NotRequired[Any]
 
 
-class GroupEntry(TypedDict):
-    dimensions: dict[str, DimensionEntry]
-    variables: dict[str, VariableEntry]
-    text_forms: TextForms
+class _GroupEntry(TypedDict):
+    dimensions: dict[str, Dimension]
+    variables: dict[str, _VariableEntry]
+    text_forms: AttributeForms
+    types: NotRequired[dict[str, Any]]
 
 
-class Manifest(TypedDict):
+class _Manifest(TypedDict):
     version: int
-    data_model: str
-    groups: dict[str, GroupEntry]
-    """By path, parents first. The root's path is empty."""
+    data_model: str | None
+    groups: dict[str, _GroupEntry]
 
 
-def load_manifest(checkpoint: Checkpoint) -> Manifest | None:
-    """Return the manifest of an imported checkpoint."""
-    if (text := checkpoint.attrs.get(MANIFEST_ATTRIBUTE)) is None:
+@dataclasses.dataclass
+class VariablePlan:
+    """The arguments of `CheckpointWriter.define`, and the file's chunk shape."""
+
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+    dims: tuple[str, ...]
+    attrs: dict[str, Any]
+    file_chunks: Sequence[int] | None
+    fill_value: Any = None
+    is_incremental: bool = False
+
+
+@dataclasses.dataclass
+class CheckpointPlan:
+    """Everything that an import writes, except the elements."""
+
+    step: int
+    attrs: dict[str, Any]
+    variables: dict[str, VariablePlan]
+
+
+def plan_checkpoint(tree: Tree) -> tuple[CheckpointPlan, BlockReaders]:
+    """Return the checkpoint that holds `tree`, and the function that reads each of its variables."""
+    plan = CheckpointPlan(0, {}, {})
+    readers: BlockReaders = {}
+    manifest = _Manifest(version=FORMAT_VERSION, data_model=tree.data_model, groups={})
+    for group_path, group in tree.groups.items():
+        _split_foreign_compounds(group_path, group)
+        attributes, forms = import_attributes(group.attributes)
+        plan.attrs |= {join_path(group_path, name): value for name, value in attributes.items()}
+        types = {name: serialize_type(dtype) for name, dtype in group.types.items()}
+        entry = _GroupEntry(dimensions=group.dimensions, variables={}, text_forms=forms, types=types)
+        manifest["groups"][group_path] = entry
+        for name, array in group.arrays.items():
+            attributes, forms = import_attributes(array.attributes, array.dtype)
+            entry["variables"][name] = _VariableEntry(
+                dimension_paths=array.dimension_paths,
+                storage=array.storage,
+                text_forms=forms,
+                type=serialize_type(array.dtype),
+            )
+            for member in list_members(array.dtype):
+                path = join_path(group_path, member.format_name(name))
+                _check_new_name(path, plan.variables)
+                part = _select_member(path, array, member)
+                chunks = part.storage["chunks"] if part.storage else None
+                plan.variables[path] = VariablePlan(
+                    part.dtype, part.shape, part.get_dimension_names(), attributes, chunks
+                )
+                readers[path] = part.read_block
+    plan.attrs[MANIFEST_ATTRIBUTE] = json.dumps(manifest)
+    return plan, readers
+
+
+def _check_new_name(name: str, variables: Mapping[str, object]) -> None:
+    if name in variables:
+        raise InvalidArgumentError(f"{name!r} names both a variable and a member of a compound variable")
+
+
+def _select_member(path: str, array: Array, member: Member) -> Array:
+    def read_block(block: Block) -> NDArray[Any]:
+        return member.view_values(array.read_block(block[: len(array.shape)]))[(..., *block[len(array.shape) :])]
+
+    dimension_paths = array.dimension_paths + [f"{path}_dim_{axis}" for axis in range(len(member.shape))]
+    storage = array.storage
+    if storage and storage["chunks"]:
+        storage = storage | {"chunks": [*storage["chunks"], *member.shape]}
+    return Array(member.dtype, array.shape + member.shape, dimension_paths, array.attributes, read_block, storage)
+
+
+def _split_foreign_compounds(group_path: str, group: Group) -> None:
+    """Replace each compound array that NetCDF cannot hold by its members, which an export converts one by one."""
+    for name, array in list(group.arrays.items()):
+        if array.dtype.names and not is_netcdf_type(array.dtype):
+            del group.arrays[name]
+            for member in list_members(array.dtype):
+                member_name = member.format_name(name).replace("/", "%2F")
+                _check_new_name(member_name, group.arrays)
+                part = group.arrays[member_name] = _select_member(join_path(group_path, member_name), array, member)
+                for axis in range(len(array.shape), len(part.shape)):
+                    dimension = Dimension(length=part.shape[axis], is_unlimited=False)
+                    group.dimensions[part.get_dimension_names()[axis]] = dimension
+
+
+def build_tree(variables: Mapping[str, Variable], checkpoint_attributes: Mapping[str, Any]) -> Tree:
+    """Return the tree of a checkpoint. Its `read_block` functions can be pickled, and accept one index array."""
+    attributes = dict(checkpoint_attributes)
+    manifest = _parse_manifest(attributes.pop(MANIFEST_ATTRIBUTE, None))
+    tree = (manifest and _restore_tree(manifest, variables)) or _derive_tree(variables)
+    attributes_by_group: dict[str, dict[str, Any]] = {}
+    for path, value in attributes.items():
+        group_path, name = _add_parent_groups(tree, path)
+        group_attributes = attributes_by_group.setdefault(group_path, {})
+        group_attributes[make_unique_name(name, group_attributes)] = value
+    for path, group_attributes in attributes_by_group.items():
+        entry = manifest["groups"].get(path) if manifest else None
+        tree.groups[path].attributes = export_attributes(group_attributes, entry["text_forms"] if entry else None)
+    return tree
+
+
+def _parse_manifest(text: str | None) -> _Manifest | None:
+    if text is None:
         return None
-    manifest: Manifest = json.loads(text)
-    if manifest["version"] != FORMAT_VERSION:
-        raise InvalidArgumentError(f"the NetCDF manifest has version {manifest['version']}, not {FORMAT_VERSION}")
+    manifest: _Manifest = json.loads(text)
+    if manifest["version"] > FORMAT_VERSION:
+        raise InvalidArgumentError(f"the NetCDF manifest has version {manifest['version']}, above {FORMAT_VERSION}")
     return manifest
 
 
-def create_text_forms() -> TextForms:
-    """Return the forms of attributes that are all plain."""
-    return TextForms(string_names=[], trailing_nul_counts={})
+def _add_parent_groups(tree: Tree, path: str) -> tuple[str, str]:
+    *group_names, name = [name for name in path.split("/") if name] or ["_"]
+    for group_path in list_ancestors("/".join(group_names)):
+        tree.groups.setdefault(group_path, Group())
+    return "/".join(group_names), name
 
 
-def import_attributes(raw_attributes: Mapping[str, RawAttribute]) -> tuple[dict[str, Any], TextForms]:
-    """Return the values that readers expect, and what `export_attributes` needs to restore the raw ones."""
-    attributes: dict[str, Any] = {}
-    forms = create_text_forms()
-    for name, value in raw_attributes.items():
-        if isinstance(value, bytes):
-            text = value.rstrip(b"\0")
-            forms["trailing_nul_counts"].update({name: len(value) - len(text)} if text != value else {})
-            try:
-                attributes[name] = np.bytes_(text) if name == "_FillValue" else text.decode()
-            except UnicodeDecodeError:
-                attributes[name] = np.bytes_(text)
+def _read_members(variables: Sequence[Variable], dtype: np.dtype[Any], block: Block) -> NDArray[Any]:
+    parts: list[NDArray[Any]] = [variable[(*block, ...)] for variable in variables]
+    if dtype.names is None:
+        return parts[0]
+    values = np.zeros(parts[0].shape[: len(block)], dtype)
+    for member, part in zip(list_members(dtype), parts, strict=True):
+        member.view_values(values)[...] = part
+    return values
+
+
+def _restore_tree(manifest: _Manifest, variables: Mapping[str, Variable]) -> Tree | None:
+    """Return `None` if the manifest describes other variables, as after a program copied a checkpoint's attributes."""
+    tree, remaining, lengths = Tree(manifest["data_model"], {}), dict(variables), {}
+    for group_path, group_entry in manifest["groups"].items():
+        types = {name: deserialize_type(entry) for name, entry in group_entry.get("types", {}).items()}
+        group = tree.groups[group_path] = Group(group_entry["dimensions"], types)
+        for name, dimension in group.dimensions.items():
+            lengths[join_path(group_path, name)] = dimension["length"]
+        for name, entry in group_entry["variables"].items():
+            path, shape = join_path(group_path, name), tuple(lengths[path] for path in entry["dimension_paths"])
+            if "type" not in entry and path not in variables:
+                return None
+            dtype, parts = deserialize_type(entry["type"]) if "type" in entry else variables[path].dtype, []
+            for member in list_members(dtype):
+                part = remaining.pop(member.format_name(path), None)
+                if part is None or (part.dtype, part.shape) != (member.dtype, shape + member.shape):
+                    return None
+                parts.append(part)
+            array = _build_array(parts, dtype, entry["dimension_paths"], entry["text_forms"])
+            array.storage = entry["storage"]
+            if dtype.kind == "S" and dtype.itemsize > 1:
+                # The NetCDF library presents HDF5's fixed-length strings as variable-length ones.
+                array = convert_array(array, np.dtype(object), functools.partial(map_elements, decode_text))
+            group.arrays[name] = array
+    return None if remaining else tree
+
+
+def _build_array(
+    parts: Sequence[Variable], dtype: np.dtype[Any], dimension_paths: list[str], forms: AttributeForms | None
+) -> Array:
+    variable = parts[0]
+    attributes = export_attributes(variable.attrs, forms, dtype)
+    has_file_attribute = forms is not None and FILL_VALUE_ATTRIBUTE in attributes and is_netcdf_type(dtype)
+    if variable.fill_value is not None and not has_file_attribute:
+        if (fill_value := encode_fill_value(variable.fill_value, dtype)) is not None:
+            attributes[FILL_VALUE_ATTRIBUTE] = fill_value
         else:
-            attributes[name] = value[0] if len(value) == 1 else value
-            if isinstance(attributes[name], str):
-                forms["string_names"].append(name)
-    return attributes, forms
+            attributes.pop(FILL_VALUE_ATTRIBUTE, None)
+    shape, read_block = variable.shape[: len(dimension_paths)], functools.partial(_read_members, parts, dtype)
+    return Array(dtype, shape, dimension_paths, attributes, read_block, variable_names=[part.name for part in parts])
 
 
-def export_attributes(attributes: Mapping[str, Any], forms: TextForms) -> dict[str, RawAttribute]:
-    """Reverse `import_attributes`. Types that NetCDF lacks are widened where that loses no value."""
-
-    def export_value(name: str, value: Any) -> RawAttribute:
-        if isinstance(value, str) and name in forms["string_names"]:
-            return [value]
-        if isinstance(value, str | bytes):
-            return (value.encode() if isinstance(value, str) else value) + bytes(
-                forms["trailing_nul_counts"].get(name, 0)
-            )
-        if isinstance(value, list):
-            return value
-        if value.dtype.kind in "SU":
-            return [text.decode() if isinstance(text, bytes) else text for text in value.ravel().tolist()]
-        return np.asarray(value, widen_type(value.dtype))
-
-    return {name: export_value(name, value) for name, value in attributes.items()}
-
-
-def widen_type(dtype: np.dtype[Any]) -> np.dtype[Any]:
-    """Return the NetCDF type for `bool`, `float16` and fixed-length text, and any other type as it is."""
-    if dtype.kind == "U":
-        return np.dtype(object)
-    return np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype))
+def _derive_tree(variables: Mapping[str, Variable]) -> Tree:
+    """Describe a checkpoint that was not imported. A dimension is in the root group unless its lengths differ."""
+    tree = Tree(None, {"": Group()})
+    lengths: dict[str, set[int]] = {}
+    for variable in variables.values():
+        for name, length in zip(resolve_dimension_names(variable), variable.shape, strict=True):
+            lengths.setdefault(name, set()).add(length)
+    for path, variable in variables.items():
+        group_path, variable_name = _add_parent_groups(tree, path)
+        dimension_paths = [
+            tree.add_dimension(group_path if len(lengths[name]) > 1 else "", name.replace("/", "_"), length)
+            for name, length in zip(resolve_dimension_names(variable), variable.shape, strict=True)
+        ]
+        arrays = tree.groups[group_path].arrays
+        arrays[make_unique_name(variable_name, arrays)] = _build_array(
+            [variable], variable.dtype, dimension_paths, None
+        )
+    return tree

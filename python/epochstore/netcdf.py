@@ -1,196 +1,237 @@
-"""Imports a NetCDF file as a checkpoint, and exports a checkpoint as a NetCDF file.
+"""Imports a NetCDF or HDF5 file as a checkpoint, and exports a checkpoint as a NetCDF file.
 
-Values are copied as stored, with no masking or scaling, in blocks of bounded size.
+Values are copied as stored, in blocks of bounded size. No attribute is interpreted.
 """
 
 from __future__ import annotations
 
+import collections
+import contextlib
 import errno
-import itertools
-import json
+import functools
 import os
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
-import netCDF4
-import numpy as np
+import h5py
 from numpy.typing import NDArray
 
-from epochstore import _netcdf_header as header
-from epochstore._groups import MANIFEST_ATTRIBUTE, join_path, select_group
-from epochstore._netcdf_manifest import (
-    FORMAT_VERSION,
-    DimensionEntry,
-    GroupEntry,
-    Manifest,
-    VariableEntry,
-    create_text_forms,
-    export_attributes,
-    import_attributes,
-    load_manifest,
-    widen_type,
-)
-from epochstore._types import resolve_dimension_names
+from epochstore._arguments import check_integer
+from epochstore._netcdf_classic import DATA_MODELS, open_classic_file
+from epochstore._netcdf_encoding import encode_arrays, legalize_names
+from epochstore._netcdf_hdf5 import open_hdf5_file
+from epochstore._netcdf_library import FileWriter, append_attribute
+from epochstore._netcdf_manifest import BlockReaders, CheckpointPlan, build_tree, plan_checkpoint
+from epochstore._netcdf_record import RECORD_ATTRIBUTE, STEP_ATTRIBUTE, apply_record, build_record
+from epochstore._netcdf_tree import Block, Tree, estimate_bytes, get_block_shape, iter_blocks, list_members
+from epochstore._netcdf_worker import Worker, translate_errors
 from epochstore.errors import InvalidArgumentError
-from epochstore.reader import Checkpoint, Variable
+from epochstore.reader import Checkpoint
 from epochstore.run import Run
 from epochstore.writer import CheckpointInfo, CheckpointWriter
 
+__all__ = ["export_netcdf", "import_netcdf"]
+
 BLOCK_BYTES_MAX = 32 << 20
-# What a string of any length is assumed to take in a block.
-_STRING_BYTES_ESTIMATE = 256
+_DEFAULT_WORKER_COUNT_MAX = 8
+
+_Batch: TypeAlias = list[tuple[str, Block]]
+"""Blocks, each with the name of its variable."""
 
 
-def import_netcdf(path: str | os.PathLike[str], run: Run, step: int = 0) -> CheckpointInfo:
-    """Write the file as a checkpoint of `run`. Like any first checkpoint of a job, this takes the run over."""
-    with _open_file(path, "r") as dataset, run.begin_checkpoint(step) as checkpoint:
-        groups = {group.path.strip("/"): _import_group(group, checkpoint) for group in _iter_groups(dataset)}
-        manifest = Manifest(version=FORMAT_VERSION, data_model=dataset.data_model, groups=groups)
-        checkpoint.attrs[MANIFEST_ATTRIBUTE] = json.dumps(manifest)
-        return checkpoint.commit()
+def import_netcdf(
+    path: str | os.PathLike[str], run: Run, step: int | None = None, *, worker_count: int | None = None
+) -> CheckpointInfo:
+    """Write the whole file as a checkpoint of `run`, or commit nothing and raise an error that names the cause.
+
+    `step` defaults to the step that the file was exported from, or else 0. Up to `worker_count` processes copy the
+    values, by default one per core and at most 8. Like any first checkpoint of a job, this takes the run over.
+    """
+    path, worker_count = os.path.realpath(path), _resolve_worker_count(worker_count)
+    file_version = _read_file_version(path)
+    with translate_errors(f"cannot import {path}"), Worker() as first_worker:
+        plan = first_worker.call_function(_plan_import, path)
+        with run.begin_checkpoint(plan.step if step is None else step) as checkpoint:
+            checkpoint.attrs.update(plan.attrs)
+            for name, variable in plan.variables.items():
+                with translate_errors(f"variable {name!r}"):
+                    checkpoint.define(
+                        name,
+                        variable.shape,
+                        variable.dtype,
+                        dims=variable.dims,
+                        fill_value=variable.fill_value,
+                        attrs=variable.attrs,
+                        incremental=variable.is_incremental,
+                    )
+            checkpoint.flush()
+            _import_batches(path, checkpoint, collections.deque(_iter_batches(plan)), first_worker, worker_count)
+            if _read_file_version(path) != file_version:
+                raise InvalidArgumentError("the file changed during the import")
+            return checkpoint.commit()
 
 
-def export_netcdf(checkpoint: Checkpoint, path: str | os.PathLike[str], *, overwrite: bool = False) -> None:
-    """Write the checkpoint as a file, which appears at `path` only when it is complete."""
-    output_path = Path(path).absolute()
-    if not overwrite and output_path.exists():
-        raise FileExistsError(errno.EEXIST, "the output exists, and overwrite is not set", str(output_path))
+def export_netcdf(
+    checkpoint: Checkpoint, path: str | os.PathLike[str], *, overwrite: bool = False, worker_count: int | None = None
+) -> None:
+    """Write the checkpoint as a file, which appears at `path` only when it is complete and durable.
+
+    `worker_count` threads read from the pool while the file is written, by default one per core and at most 8.
+    """
+    output_path, worker_count = Path(path).absolute(), _resolve_worker_count(worker_count)
+    _check_output_path(output_path, overwrite)
+    with (
+        checkpoint.protect() as protected,
+        tempfile.TemporaryDirectory(prefix=".epochstore-export-", dir=output_path.parent) as directory,
+        Worker(directory) as worker,
+    ):
+        partial_path = os.path.join(directory, "partial.nc")
+        with translate_errors(f"cannot export to {output_path}"):
+            worker.call_function(_export_checkpoint, protected, partial_path, worker_count, BLOCK_BYTES_MAX)
+        _sync_path(partial_path)
+        _check_output_path(output_path, overwrite)
+        os.replace(partial_path, output_path)
+    _sync_path(output_path.parent)
+
+
+def _resolve_worker_count(worker_count: int | None) -> int:
+    if worker_count is None:
+        return min(os.cpu_count() or 1, _DEFAULT_WORKER_COUNT_MAX)
+    return check_integer("worker_count", worker_count, 1)
+
+
+def _read_file_version(path: str) -> tuple[int, int, int]:
+    with open(path, "rb") as file:
+        status = os.fstat(file.fileno())
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def _check_output_path(path: Path, overwrite: bool) -> None:
+    if not path.parent.is_dir():
+        raise FileNotFoundError(errno.ENOENT, "the output directory does not exist", str(path.parent))
+    if not overwrite and path.exists():
+        raise FileExistsError(errno.EEXIST, "the output exists, and overwrite is not set", str(path))
+
+
+def _sync_path(path: str | Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _iter_batches(plan: CheckpointPlan) -> Iterator[_Batch]:
+    batch: _Batch = []
+    batch_bytes = 0
+    for name, variable in plan.variables.items():
+        for block in iter_blocks(variable.shape, variable.dtype, variable.file_chunks, BLOCK_BYTES_MAX):
+            batch.append((name, block))
+            batch_bytes += estimate_bytes(get_block_shape(block), variable.dtype)
+            if batch_bytes >= BLOCK_BYTES_MAX:
+                yield batch
+                batch, batch_bytes = [], 0
+    if batch:
+        yield batch
+
+
+def _import_batches(
+    path: str, checkpoint: CheckpointWriter, batches: collections.deque[_Batch], first_worker: Worker, worker_count: int
+) -> None:
+    def dispatch_batches(worker: Worker) -> None:
+        while True:
+            try:
+                batch = batches.popleft()
+            except IndexError:
+                return
+            worker.call_function(_import_batch, path, checkpoint, batch)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(worker_count) as threads:
+        workers = [first_worker, *(stack.enter_context(Worker()) for _ in range(min(worker_count, len(batches)) - 1))]
+        try:
+            for future in as_completed([threads.submit(dispatch_batches, worker) for worker in workers]):
+                future.result()
+        finally:
+            for worker in workers:
+                worker.kill_process()
+
+
+# The functions below run in worker processes.
+
+
+def _plan_tree(tree: Tree) -> tuple[CheckpointPlan, BlockReaders]:
+    attributes = tree.groups[""].attributes
+    step, record = attributes.pop(STEP_ATTRIBUTE, b"0"), attributes.pop(RECORD_ATTRIBUTE, None)
+    plan, readers = plan_checkpoint(tree)
+    with translate_errors(f"attribute {STEP_ATTRIBUTE!r}"):
+        plan.step = int(step if isinstance(step, bytes) else str(step[0]))
+    with translate_errors(f"attribute {RECORD_ATTRIBUTE!r}"):
+        return apply_record(record, plan, readers) if isinstance(record, bytes) else (plan, readers)
+
+
+@functools.cache
+def _open_source(path: str) -> tuple[CheckpointPlan, BlockReaders]:
+    with open(path, "rb") as file:
+        signature = file.read(4)
+    if signature in DATA_MODELS:
+        return _plan_tree(open_classic_file(path))
+    if not h5py.is_hdf5(path):
+        raise InvalidArgumentError(f"the file is neither NetCDF nor HDF5: it starts with {signature!r}")
+    return _plan_tree(open_hdf5_file(h5py.File(path, "r")))
+
+
+def _plan_import(path: str) -> CheckpointPlan:
+    return _open_source(path)[0]
+
+
+def _import_batch(path: str, checkpoint: CheckpointWriter, batch: _Batch) -> None:
+    _, readers = _open_source(path)
+    with checkpoint:
+        for name, block in batch:
+            with translate_errors(f"variable {name!r}"):
+                checkpoint[name].put(block, readers[name](block), zero_copy=True)
+
+
+def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, block_bytes_max: int) -> None:
     variables = {variable.name: variable for variable in checkpoint.list_variables()}
-    manifest = load_manifest(checkpoint) or _derive_manifest(checkpoint, variables)
-    with tempfile.TemporaryDirectory(prefix=".epochstore-export-", dir=output_path.parent) as directory:
-        partial_path = Path(directory) / "partial.nc"
-        with _open_file(partial_path, "w", manifest["data_model"]) as dataset:
-            _write_header(dataset, manifest, checkpoint, variables)
-        with _open_file(partial_path, "a") as dataset:
-            for name, variable in variables.items():
-                target = dataset[name]
-                for block in _iter_blocks(variable.shape, variable.dtype, variable.chunks):
-                    target[(*block, ...)] = _convert_elements(variable[(*block, ...)])
-        with partial_path.open("rb") as file:
-            os.fsync(file.fileno())
-        partial_path.replace(output_path)
-
-
-def _open_file(path: str | os.PathLike[str], mode: Any, data_model: Any = "NETCDF4") -> Any:
-    # An absolute path cannot be taken for a URL.
-    dataset = netCDF4.Dataset(os.path.abspath(path), mode, format=data_model)
-    dataset.set_auto_maskandscale(False)
-    dataset.set_auto_chartostring(False)
-    return dataset
-
-
-def _iter_groups(group: Any) -> Iterator[Any]:
-    yield group
-    for child in group.groups.values():
-        yield from _iter_groups(child)
-
-
-def _iter_blocks(shape: tuple[int, ...], dtype: np.dtype[Any], chunks: Any) -> Iterator[tuple[slice, ...]]:
-    """Tile `shape` with blocks of at most `BLOCK_BYTES_MAX`, which are made of whole `chunks` if one fits."""
-    if 0 in shape:
+    tree = build_tree(variables, checkpoint.attrs)
+    encode_arrays(tree, "bfcSU")
+    legalize_names(tree)
+    if checkpoint.step != 0:
+        # It is text, because the classic data model has no 64-bit integers.
+        tree.groups[""].attributes[STEP_ATTRIBUTE] = str(checkpoint.step).encode()
+    _write_file(path, tree, thread_count, block_bytes_max)
+    if tree.is_classic():
         return
-    element_count_max = BLOCK_BYTES_MAX // (_STRING_BYTES_ESTIMATE if dtype.kind == "O" else dtype.itemsize)
-    lengths = list(chunks) if chunks and np.prod(chunks) <= element_count_max else [1] * len(shape)
-    for axis in reversed(range(len(shape))):
-        lengths[axis] = min(shape[axis], lengths[axis] * max(1, element_count_max // int(np.prod(lengths))))
-    ranges = [range(0, limit, length) for limit, length in zip(shape, lengths, strict=True)]
-    for starts in itertools.product(*ranges):
-        yield tuple(slice(start, min(start + axis.step, axis.stop)) for start, axis in zip(starts, ranges, strict=True))
-
-
-def _import_group(group: Any, checkpoint: CheckpointWriter) -> GroupEntry:
-    if type_names := [*group.cmptypes, *group.vltypes, *group.enumtypes]:
-        raise InvalidArgumentError(
-            f"group {group.path!r} has the user-defined types {type_names}, which a checkpoint cannot hold"
-        )
-    attributes, text_forms = import_attributes(header.read_attributes(group))
-    checkpoint.attrs.update({join_path(group.path, name): value for name, value in attributes.items()})
-    return GroupEntry(
-        dimensions={
-            name: DimensionEntry(length=len(dimension), is_unlimited=dimension.isunlimited())
-            for name, dimension in group.dimensions.items()
-        },
-        variables={name: _import_variable(source, checkpoint) for name, source in group.variables.items()},
-        text_forms=text_forms,
-    )
-
-
-def _import_variable(source: Any, checkpoint: CheckpointWriter) -> VariableEntry:
-    attributes, text_forms = import_attributes(header.read_attributes(source))
-    name = join_path(source.group().path, source.name)
-    target = checkpoint.define(name, source.shape, source.dtype, dims=source.dimensions, attrs=attributes)
-    storage = None
-    if (filters := source.filters()) is not None:
-        storage = header.Storage(
-            chunks=None if source.chunking() == "contiguous" else source.chunking(),
-            deflate_level=filters["complevel"] if filters["zlib"] else 0,
-            is_shuffled=filters["shuffle"],
-            has_checksum=filters["fletcher32"],
-            is_big_endian=source.endian() == "big",
-        )
-    for block in _iter_blocks(target.shape, target.dtype, storage and storage["chunks"]):
-        target[block] = source[block or ...]
-    dimension_paths = [join_path(dimension.group().path, dimension.name) for dimension in source.get_dims()]
-    return VariableEntry(dimension_paths=dimension_paths, storage=storage, text_forms=text_forms)
-
-
-def _convert_elements(elements: NDArray[Any]) -> NDArray[Any]:
-    """Return a type that NetCDF has. The parts of a complex number or of fixed-length bytes become a last dimension."""
-    if elements.dtype.kind == "c":
-        return np.stack([elements.real, elements.imag], axis=-1)
-    if elements.dtype.kind == "S" and elements.itemsize > 1:
-        return elements[..., None].view("S1")
-    return elements.astype(widen_type(elements.dtype), copy=False)
-
-
-def _derive_manifest(checkpoint: Checkpoint, variables: Mapping[str, Variable]) -> Manifest:
-    """Describe a checkpoint that was not imported. All dimensions are in the root group."""
-    groups: dict[str, GroupEntry] = {}
-    for path in ["", *variables, *checkpoint.attrs]:
-        for depth in range(path.count("/") + 1):
-            entry = GroupEntry(dimensions={}, variables={}, text_forms=create_text_forms())
-            groups.setdefault("/".join(path.split("/")[:depth]), entry)
-    for path, variable in variables.items():
-        part_shape = _convert_elements(np.empty(0, variable.dtype)).shape[1:]
-        part_names = ["complex" if variable.dtype.kind == "c" else f"string{length}" for length in part_shape]
-        names = [*resolve_dimension_names(variable), *part_names]
-        for name, length in zip(names, variable.shape + part_shape, strict=True):
-            # NetCDF has no fixed dimension of length 0.
-            dimension = groups[""]["dimensions"].setdefault(
-                name, DimensionEntry(length=length, is_unlimited=not length)
-            )
-            if dimension["length"] != length:
-                raise InvalidArgumentError(
-                    f"dimension {name!r} has length {length} in variable {path!r}, but {dimension['length']} in another"
-                )
-        group_path, _, name = path.rpartition("/")
-        text_forms = create_text_forms()
-        groups[group_path]["variables"][name] = VariableEntry(
-            dimension_paths=names, storage=None, text_forms=text_forms
-        )
-    return Manifest(version=FORMAT_VERSION, data_model="NETCDF4", groups=groups)
-
-
-def _write_header(dataset: Any, manifest: Manifest, checkpoint: Checkpoint, variables: Mapping[str, Variable]) -> None:
-    groups = {path: dataset.createGroup(path) if path else dataset for path in manifest["groups"]}
-    dimensions = {
-        join_path(path, name): groups[path].createDimension(name, None if entry["is_unlimited"] else entry["length"])
-        for path, group_entry in manifest["groups"].items()
-        for name, entry in group_entry["dimensions"].items()
+    with h5py.File(path, "r") as file:
+        plan, _ = _plan_tree(open_hdf5_file(file))
+    file_names = {
+        name: member.format_name(array_path)
+        for array_path, array in tree.iter_arrays()
+        for name, member in zip(array.variable_names, list_members(array.dtype), strict=True)
     }
-    group_attributes = {name: value for name, value in checkpoint.attrs.items() if name != MANIFEST_ATTRIBUTE}
-    with header.enter_define_mode(dataset):
-        for path, group_entry in manifest["groups"].items():
-            attributes = export_attributes(select_group(group_attributes, path), group_entry["text_forms"])
-            header.write_attributes(groups[path], header.GLOBAL_VARIABLE_ID, attributes)
-            for name, entry in group_entry["variables"].items():
-                variable = variables[join_path(path, name)]
-                dtype = _convert_elements(np.empty(0, variable.dtype)).dtype
-                used_dimensions = [dimensions[dimension_path] for dimension_path in entry["dimension_paths"]]
-                variable_id = header.define_variable(groups[path], name, dtype, used_dimensions, entry["storage"])
-                attributes = export_attributes(variable.attrs, entry["text_forms"])
-                if variable.fill_value is not None and variable.dtype.kind in "iuf":
-                    attributes.setdefault("_FillValue", np.asarray(variable.fill_value, dtype))
-                header.write_attributes(groups[path], variable_id, attributes)
+    if record := build_record(plan, variables, file_names, checkpoint.attrs):
+        append_attribute(path, RECORD_ATTRIBUTE, record.encode())
+
+
+def _write_file(path: str, tree: Tree, thread_count: int, block_bytes_max: int) -> None:
+    writer = FileWriter(path, tree)
+    reads: collections.deque[tuple[str, Block, Future[NDArray[Any]]]] = collections.deque()
+
+    def write_oldest_block() -> None:
+        array_path, block, future = reads.popleft()
+        writer.write_block(array_path, block, future.result())
+
+    with ThreadPoolExecutor(thread_count) as threads:
+        for array_path, array in tree.iter_arrays():
+            chunks = array.storage["chunks"] if array.storage else None
+            for block in iter_blocks(array.shape, array.dtype, chunks, block_bytes_max):
+                reads.append((array_path, block, threads.submit(array.read_block, block)))
+                if len(reads) > thread_count:
+                    write_oldest_block()
+        while reads:
+            write_oldest_block()
+    writer.close_file()

@@ -1,93 +1,186 @@
-"""A lazy xarray backend: `xarray.open_dataset(run.open_checkpoint(), engine="epochstore")`.
-
-It opens checkpoints, not paths. xarray derives Dask's task names from the arguments of `open_dataset`, and a path with
-a step does not identify the data: two different checkpoints would share their tasks, and so their values.
-"""
+"""A lazy xarray backend for a checkpoint, a whole run, or a URL `epochstore://CONTAINER?pool=FILE&step=N`."""
 
 from __future__ import annotations
 
-from collections.abc import Iterable
-from typing import Any
+import contextlib
+import functools
+import os
+import urllib.parse
+import uuid
+from collections.abc import Callable, Iterable
+from typing import Any, TypeAlias
 
-import numpy as np
 import xarray
-from numpy.typing import NDArray
-from xarray.backends import BackendArray, BackendEntrypoint
-from xarray.core import indexing
+from xarray.backends import BackendEntrypoint
 
-from epochstore._groups import MANIFEST_ATTRIBUTE, select_group
-from epochstore._types import resolve_dimension_names
-from epochstore.errors import InvalidArgumentError
-from epochstore.reader import Checkpoint, Variable
+from epochstore._xarray_checkpoint import DecodedGroup, decode_groups
+from epochstore._xarray_run import map_concurrently, stack_groups
+from epochstore.errors import InvalidArgumentError, NotFoundError
+from epochstore.pool import connect
+from epochstore.reader import Checkpoint
+from epochstore.run import Run
 
+_URL_PREFIX = "epochstore:"
 
-class _LazyVariable(BackendArray):
-    def __init__(self, variable: Variable) -> None:
-        self.shape = variable.shape
-        self.dtype = variable.dtype
-        self._variable = variable
-
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER_1VECTOR, self._read)
-
-    def _read(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        # With integers in the key, NumPy's rules could move the index array's dimension to the front.
-        integer_axes = tuple(axis for axis, part in enumerate(key) if isinstance(part, int | np.integer))
-        parts = [slice(part, part + 1 or None) if axis in integer_axes else part for axis, part in enumerate(key)]
-        return np.asarray(self._variable[(*parts, ...)]).squeeze(integer_axes)
+StepSelector: TypeAlias = int | slice | Iterable[int] | None
 
 
-def _wrap_variable(variable: Variable) -> xarray.Variable:
-    dims = resolve_dimension_names(variable)
-    data = indexing.LazilyIndexedArray(_LazyVariable(variable))
-    encoding = {"preferred_chunks": dict(zip(dims, variable.chunks, strict=True))}
-    return xarray.Variable(dims, data, variable.attrs, encoding)
+class _RunVariable(xarray.Variable):
+    """A variable whose Dask tasks have unique names.
+
+    xarray derives the names from the arguments of `open_dataset`. A run or a URL denotes other checkpoints after each
+    commit, so two datasets would otherwise share their tasks, and so their values.
+    """
+
+    __slots__ = ()
+
+    def chunk(self, *arguments: Any, **options: Any) -> Any:
+        if name := (options.get("from_array_kwargs") or {}).get("name"):
+            options["from_array_kwargs"] = options["from_array_kwargs"] | {"name": f"{name}-{uuid.uuid4().hex}"}
+        return self.to_base_variable().chunk(*arguments, **options)
 
 
 class EpochstoreBackend(BackendEntrypoint):
-    """Opens a `Checkpoint`, and keeps it from retention until the dataset is closed or collected."""
+    """Opens checkpoints, and keeps them from retention until the dataset is closed or collected.
 
-    description = "Open a checkpoint of an epochstore run"
+    A `Run`, or its URL, has the leading dimension `step`. `step` selects a list of steps, a slice that includes both
+    bounds, or one checkpoint without that dimension. `pool` is the pool file of a URL. Other options are as in xarray.
+    """
+
+    description = "Open a checkpoint or a whole run of epochstore"
+    supports_groups = True
+    open_dataset_parameters = (
+        "filename_or_obj",
+        "drop_variables",
+        "mask_and_scale",
+        "decode_times",
+        "decode_timedelta",
+        "decode_coords",
+        "concat_characters",
+        "use_cftime",
+        "group",
+        "pool",
+        "step",
+    )
 
     def guess_can_open(self, filename_or_obj: object) -> bool:
-        return isinstance(filename_or_obj, Checkpoint)
+        return isinstance(filename_or_obj, Checkpoint | Run) or _is_url(filename_or_obj)
 
-    def open_dataset(
-        self,
-        filename_or_obj: object,
-        *,
-        drop_variables: str | Iterable[str] | None = None,
-        group: str | None = None,
-        mask_and_scale: bool = True,
-        decode_times: Any = True,
-        decode_timedelta: Any = None,
-        decode_coords: Any = True,
-        concat_characters: bool = True,
-        use_cftime: bool | None = None,
-    ) -> xarray.Dataset:
-        """`group` selects the names below that path, as `import_netcdf` stores them. The rest is as in xarray."""
-        if not isinstance(filename_or_obj, Checkpoint):
-            raise InvalidArgumentError(
-                f"engine='epochstore' opens a Checkpoint, not {filename_or_obj!r}; "
-                "pass epochstore.connect(pool_file).container(name).open_checkpoint()"
-            )
-        checkpoint = filename_or_obj.protect()
-        variables, attributes = {variable.name: variable for variable in checkpoint.list_variables()}, checkpoint.attrs
-        if attributes.pop(MANIFEST_ATTRIBUTE, None) or group is not None:
-            variables, attributes = select_group(variables, group or ""), select_group(attributes, group or "")
-        dropped_names = {drop_variables} if isinstance(drop_variables, str) else set(drop_variables or ())
-        wrapped = {name: _wrap_variable(variable) for name, variable in variables.items() if name not in dropped_names}
-        decoded, decoded_attributes, coordinate_names = xarray.conventions.decode_cf_variables(
-            wrapped,
-            attributes,
-            mask_and_scale=mask_and_scale,
-            decode_times=decode_times,
-            decode_timedelta=decode_timedelta,
-            decode_coords=decode_coords,
-            concat_characters=concat_characters,
-            use_cftime=use_cftime,
-        )
-        dataset = xarray.Dataset(decoded, attrs=decoded_attributes).set_coords(coordinate_names.intersection(decoded))
-        dataset.encoding.update(step=checkpoint.step, id=checkpoint.id, epoch=checkpoint.epoch)
-        dataset.set_close(checkpoint.close)
+    def open_dataset(self, filename_or_obj: object, **options: Any) -> xarray.Dataset:
+        (dataset,) = _open_groups(filename_or_obj, is_recursive=False, **options).values()
         return dataset
+
+    def open_groups_as_dict(self, filename_or_obj: object, **options: Any) -> dict[str, xarray.Dataset]:
+        return _open_groups(filename_or_obj, is_recursive=True, **options)
+
+    def open_datatree(self, filename_or_obj: object, **options: Any) -> xarray.DataTree:
+        datasets = self.open_groups_as_dict(filename_or_obj, **options)
+        tree = xarray.DataTree.from_dict(datasets)
+        for path, dataset in datasets.items():
+            tree[path].set_close(dataset.close)
+        return tree
+
+
+def _is_url(source: object) -> bool:
+    return isinstance(source, str) and source.startswith(_URL_PREFIX)
+
+
+def _resolve_url(url: str, pool: str | os.PathLike[str] | None, step: StepSelector) -> tuple[Run, StepSelector]:
+    container_name, _, query = url.removeprefix(_URL_PREFIX).partition("?")
+    parameters = dict(urllib.parse.parse_qsl(query.replace("+", "%2B"), keep_blank_values=True))
+    try:
+        step = int(parameters.pop("step")) if step is None and "step" in parameters else step
+    except ValueError as error:
+        raise InvalidArgumentError(f"the step in URL {url!r} is not an integer") from error
+    pool = parameters.pop("pool", None) if pool is None else pool
+    if parameters:
+        raise InvalidArgumentError(f"URL {url!r} has the unknown or repeated parameters {list(parameters)}")
+    return connect(pool).container(urllib.parse.unquote(container_name.strip("/"))), step
+
+
+def _open_checkpoints(run: Run, selector: slice | Iterable[int] | None) -> list[Checkpoint]:
+    """Open the latest checkpoint of each selected step."""
+
+    def open_unless_deleted(step: int) -> Checkpoint | None:
+        with contextlib.suppress(NotFoundError):
+            return run.open_checkpoint(step)
+        return None
+
+    def list_steps(bounds: slice) -> list[int]:
+        steps = sorted({info.step for info in run.list_checkpoints() if info.is_complete})
+        steps = [step for step in steps if bounds.start is None or step >= bounds.start]
+        return [step for step in steps if bounds.stop is None or step <= bounds.stop][:: bounds.step]
+
+    checkpoints: list[Checkpoint] = []
+    if isinstance(selector, Iterable):
+        checkpoints = map_concurrently(run.open_checkpoint, list(selector))
+    else:
+        # The retention of a running job can delete any listed checkpoint before it is opened.
+        previous_steps = None
+        while not checkpoints and (steps := list_steps(selector or slice(None))) != previous_steps:
+            previous_steps = steps
+            checkpoints = [opened for opened in map_concurrently(open_unless_deleted, steps) if opened is not None]
+    if not checkpoints:
+        raise NotFoundError(f"run {run.name!r} has no complete checkpoint for step={selector!r}")
+    return checkpoints
+
+
+def _open_groups(
+    source: object,
+    *,
+    is_recursive: bool,
+    group: str | None = None,
+    pool: str | os.PathLike[str] | None = None,
+    step: StepSelector = None,
+    **options: Any,
+) -> dict[str, xarray.Dataset]:
+    if _is_url(source):
+        (source, step), pool = _resolve_url(str(source), pool, step), None
+    is_stacked = False
+    if isinstance(source, Checkpoint) and step is None and pool is None:
+        checkpoints = [source.protect()]
+    elif not isinstance(source, Run) or pool is not None:
+        raise InvalidArgumentError(
+            f"engine='epochstore' cannot open {source!r} with pool={pool!r} and step={step!r}; "
+            "pass run.open_checkpoint(), a Run, or a URL epochstore://CONTAINER?pool=FILE"
+        )
+    elif step is None or isinstance(step, slice | Iterable):
+        checkpoints, is_stacked = _open_checkpoints(source, step), True
+    else:
+        checkpoints = [source.open_checkpoint(step)]
+
+    root_path = (group or "").strip("/")
+    decoded = map_concurrently(lambda opened: decode_groups(opened, root_path, is_recursive, options), checkpoints)
+    paths = dict.fromkeys(path for groups in reversed(decoded) for path in groups)
+    if not paths:
+        _release_group(checkpoints, set(), root_path)
+        raise NotFoundError(f"{source!r} has no group {group!r}")
+    datasets, open_paths = {}, set(paths)
+    for path in paths:
+        if is_stacked:
+            parts = stack_groups([opened.step for opened in checkpoints], [groups.get(path) for groups in decoded])
+        else:
+            parts = decoded[0][path]
+            parts.encoding.update(step=checkpoints[0].step, id=checkpoints[0].id, epoch=checkpoints[0].epoch)
+        dataset = _build_dataset(parts, _RunVariable if isinstance(source, Run) else xarray.Variable)
+        dataset.set_close(functools.partial(_release_group, checkpoints, open_paths, path))
+        datasets[(path.removeprefix(root_path).lstrip("/") or ".") if group else f"/{path}"] = dataset
+    return datasets
+
+
+def _release_group(checkpoints: list[Checkpoint], open_paths: set[str], path: str) -> None:
+    open_paths.discard(path)
+    if not open_paths:
+        for checkpoint in checkpoints:
+            checkpoint.close()
+
+
+def _build_dataset(group: DecodedGroup, variable_type: Callable[..., xarray.Variable]) -> xarray.Dataset:
+    variables = {
+        name: variable_type(variable.dims, variable._data, variable.attrs, variable.encoding)
+        for name, variable in group.variables.items()
+    }
+    coordinates = {name: variables.pop(name) for name in group.variables if name in group.coordinate_names}
+    dataset = xarray.Dataset(variables, coordinates, group.attributes)
+    dataset.encoding = group.encoding
+    return dataset

@@ -1,0 +1,119 @@
+"""Presents the groups of one checkpoint as xarray's NetCDF backend presents those of a file."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+import xarray
+from numpy.typing import NDArray
+from xarray.backends import BackendArray
+from xarray.core import indexing
+
+from epochstore._netcdf_attributes import FILL_VALUE_ATTRIBUTE
+from epochstore._netcdf_encoding import encode_arrays, legalize_names
+from epochstore._netcdf_manifest import build_tree
+from epochstore._netcdf_tree import Array, RawAttribute, Tree, encode_text, get_enum_members, list_ancestors
+from epochstore.reader import Checkpoint
+
+
+class DecodedGroup(NamedTuple):
+    """The parts of a lazy, CF-decoded dataset."""
+
+    variables: dict[Any, xarray.Variable]
+    attributes: dict[Any, Any]
+    coordinate_names: set[Any]
+    encoding: dict[str, Any]
+
+
+class _LazyArray(BackendArray):
+    def __init__(self, array: Array) -> None:
+        self.shape = array.shape
+        # The metadata tells xarray that the objects are strings.
+        self.dtype = np.dtype(object, metadata={"element_type": str}) if array.dtype.kind == "O" else array.dtype
+        self._read_block = array.read_block
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(
+            key, self.shape, indexing.IndexingSupport.OUTER_1VECTOR, self._read_selection
+        )
+
+    def _read_selection(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        block, integer_axes = replace_integers(key)
+        return self._read_block(block).squeeze(integer_axes)
+
+
+def replace_integers(key: tuple[Any, ...]) -> tuple[tuple[Any, ...], tuple[int, ...]]:
+    """Return `key` with slices for its integers, and their axes. NumPy then keeps an index array's axis in place."""
+    integer_axes = tuple(axis for axis, part in enumerate(key) if isinstance(part, int | np.integer))
+    parts = (slice(part, part + 1 or None) if axis in integer_axes else part for axis, part in enumerate(key))
+    return tuple(parts), integer_axes
+
+
+def decode_groups(
+    checkpoint: Checkpoint, group_path: str, is_recursive: bool, options: Mapping[str, Any]
+) -> dict[str, DecodedGroup]:
+    """Return the group at `group_path` if it exists, and with `is_recursive` its descendants, by path."""
+    variables = {variable.name: variable for variable in checkpoint.list_variables()}
+    tree = build_tree(variables, checkpoint.attrs)
+    if tree.data_model is None:
+        # As in an export. Whether xarray concatenates characters depends on the other variables' dimensions.
+        encode_arrays(tree, "S" if options.get("concat_characters", True) else "")
+        legalize_names(tree)
+    groups = {}
+    for path, group in tree.groups.items():
+        if group_path not in (list_ancestors(path) if is_recursive else [path]):
+            continue
+        encoded = {
+            name: _wrap_array(tree, array, variables[array.variable_names[0]].chunks)
+            for name, array in group.arrays.items()
+        }
+        decoded, attributes, coordinate_names = xarray.conventions.decode_cf_variables(
+            encoded, _convert_attributes(group.attributes), **options
+        )
+        coordinate_names |= {name for name, variable in decoded.items() if variable.dims == (name,)}
+        unlimited_names = {name for name, dimension in group.dimensions.items() if dimension["is_unlimited"]}
+        groups[path] = DecodedGroup(
+            dict(decoded), dict(attributes), coordinate_names, {"unlimited_dims": unlimited_names}
+        )
+    return groups
+
+
+def _convert_attributes(raw_attributes: Mapping[str, RawAttribute]) -> dict[str, Any]:
+    """Return the values that the netCDF4 package would."""
+
+    def convert_text(text: bytes) -> str:
+        return text.decode(errors="replace").replace("\0", "")
+
+    def convert_value(name: str, value: RawAttribute) -> Any:
+        if isinstance(value, bytes):
+            return np.bytes_(value) if name == FILL_VALUE_ATTRIBUTE else convert_text(value)
+        items = [convert_text(encode_text(text or "")) for text in value] if isinstance(value, list) else value
+        return items[0] if np.shape(items) == (1,) else items
+
+    return {name: convert_value(name, value) for name, value in raw_attributes.items()}
+
+
+def _wrap_array(tree: Tree, array: Array, chunks: tuple[int, ...]) -> xarray.Variable:
+    dims, attributes = array.get_dimension_names(), _convert_attributes(array.attributes)
+    encoding: dict[str, Any] = {"preferred_chunks": dict(zip(dims, chunks, strict=False))}
+    if tree.data_model is not None:
+        encoding |= {"dtype": str if array.dtype.kind == "O" else array.dtype, "original_shape": array.shape}
+        if "least_significant_digit" in attributes:
+            encoding["least_significant_digit"] = attributes.pop("least_significant_digit")
+    if members := get_enum_members(array.dtype):
+        types = (item for group in tree.groups.values() for item in group.types.items())
+        type_name = next((name for name, dtype in types if get_enum_members(dtype) == members), None)
+        metadata = {"enum": members, "enum_name": type_name} if type_name else {}
+        encoding["dtype"] = np.dtype(array.dtype.str, metadata=metadata)
+    if storage := array.storage:
+        encoding |= {
+            "zlib": storage["deflate_level"] > 0,
+            "complevel": storage["deflate_level"],
+            "shuffle": storage["is_shuffled"],
+            "fletcher32": storage["has_checksum"],
+            "contiguous": not storage["chunks"],
+            "chunksizes": tuple(storage["chunks"]) if storage["chunks"] else None,
+        }
+    return xarray.Variable(dims, indexing.LazilyIndexedArray(_LazyArray(array)), attributes, encoding)

@@ -1,0 +1,131 @@
+"""Stacks the checkpoints of a run along a lazy dimension.
+
+Each checkpoint is decoded before stacking, because attributes such as `scale_factor` and `units` may differ by step.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import numpy as np
+import xarray
+from numpy.typing import NDArray
+from xarray.backends import BackendArray
+from xarray.core import dtypes, indexing, utils
+
+from epochstore._netcdf_encoding import make_unique_name
+from epochstore._netcdf_tree import build_origin_block
+from epochstore._xarray_checkpoint import DecodedGroup, replace_integers
+from epochstore.errors import InvalidArgumentError
+
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
+STEP_DIMENSION = "step"
+_THREAD_COUNT_MAX = 8
+
+
+def map_concurrently(function: Callable[[ItemT], ResultT], items: Sequence[ItemT]) -> list[ResultT]:
+    """Overlap the round trips to the pool of one call per checkpoint."""
+    if len(items) <= 1:
+        return list(map(function, items))
+    with ThreadPoolExecutor(_THREAD_COUNT_MAX) as threads:
+        return list(threads.map(function, items))
+
+
+class _StackedArray(BackendArray):
+    """One variable at every step. Where it is absent, or smaller than `shape`, the elements are missing values."""
+
+    def __init__(self, parts: list[xarray.Variable | None], shape: tuple[int, ...]) -> None:
+        self.shape = (len(parts), *shape)
+        self.dtype = dtypes.result_type(*{part.dtype for part in parts if part is not None})
+        self.is_padded = any(part is None or part.shape != shape for part in parts)
+        if self.is_padded:
+            self.dtype, self._missing_value = dtypes.maybe_promote(self.dtype)
+        self._parts = parts
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read_selection)
+
+    def _read_selection(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        key, integer_axes = replace_integers(key)
+        indices = [_list_indices(part, length) for part, length in zip(key, self.shape, strict=True)]
+        result = np.empty([len(axis_indices) for axis_indices in indices], self.dtype)
+        if self.is_padded:
+            result[...] = self._missing_value
+
+        def read_step(result_index: int) -> None:
+            if (variable := self._parts[indices[0][result_index]]) is not None:
+                # xarray passes ascending indices, so those inside a smaller variable are a prefix.
+                inner_key = tuple(
+                    part if isinstance(part, slice) else part[part < length]
+                    for part, length in zip(key[1:], variable.shape, strict=True)
+                )
+                values = variable[inner_key].values
+                result[(result_index, *build_origin_block(values.shape), ...)] = values
+
+        map_concurrently(read_step, range(len(result)))
+        return result.squeeze(integer_axes)
+
+
+def _list_indices(part: Any, length: int) -> Any:
+    return range(length)[part] if isinstance(part, slice) else part
+
+
+def stack_groups(steps: list[int], groups: list[DecodedGroup | None]) -> DecodedGroup:
+    """Combine one group of each checkpoint, which is `None` where the checkpoint lacks it."""
+    present = [group for group in groups if group]
+    sizes: dict[Any, int] = {}
+    for variable in (variable for group in present for variable in group.variables.values()):
+        for dimension, length in zip(variable.dims, variable.shape, strict=True):
+            sizes[dimension] = max(length, sizes.get(dimension, 0))
+    names = dict.fromkeys(name for group in reversed(present) for name in group.variables)
+    new_names = {STEP_DIMENSION: make_unique_name(STEP_DIMENSION, {STEP_DIMENSION, *names, *sizes})}
+    variables = {STEP_DIMENSION: xarray.Variable(STEP_DIMENSION, np.array(steps, np.int64))}
+    for name in names:
+        parts = [group.variables.get(name) if group else None for group in groups]
+        variables[new_names.get(name, name)] = _stack_variables(name, parts, sizes, new_names)
+    coordinate_names = {new_names.get(name, name) for group in present for name in group.coordinate_names}
+    attributes = _drop_conflicts([group.attributes for group in present])
+    return DecodedGroup(variables, attributes, coordinate_names | {STEP_DIMENSION}, {})
+
+
+def _stack_variables(
+    name: str, parts: list[xarray.Variable | None], sizes: Mapping[Any, int], new_names: Mapping[Any, str]
+) -> xarray.Variable:
+    present = [part for part in parts if part is not None]
+    last = present[-1]
+    if other_dims := {part.dims for part in present} - {last.dims}:
+        raise InvalidArgumentError(
+            f"variable {name!r} has dims={last.dims} at one step and dims={other_dims.pop()} at another; "
+            "pass drop_variables, or select checkpoints with step"
+        )
+    dims = [new_names.get(dimension, dimension) for dimension in last.dims]
+    shape, attributes = (
+        tuple(sizes[dimension] for dimension in last.dims),
+        _drop_conflicts([part.attrs for part in present]),
+    )
+    # One step's packing parameters must not apply to another step's values in `to_netcdf`.
+    encoding = dict(last.encoding) if all(utils.dict_equiv(part.encoding, last.encoding) for part in present) else {}
+    if last.dims == (name,) and last.shape == shape:
+        index = last.values
+        if all(map_concurrently(lambda part: utils.equivalent(part.values, index), present[:-1])):
+            return xarray.Variable(dims, index, attributes, encoding)
+    array = _StackedArray(parts, shape)
+    if array.is_padded:
+        encoding = {}
+    if encoding.get("chunksizes"):
+        encoding |= {"chunksizes": (1, *encoding["chunksizes"]), "original_shape": array.shape}
+    encoding["preferred_chunks"] = last.encoding.get("preferred_chunks", {}) | {STEP_DIMENSION: 1}
+    return xarray.Variable([STEP_DIMENSION, *dims], indexing.LazilyIndexedArray(array), attributes, encoding)
+
+
+def _drop_conflicts(mappings: list[dict[Any, Any]]) -> dict[Any, Any]:
+    """Return the items that are equal in all `mappings`."""
+    return {
+        name: value
+        for name, value in mappings[-1].items()
+        if all(name in mapping and utils.equivalent(mapping[name], value) for mapping in mappings)
+    }

@@ -1,0 +1,128 @@
+"""xarray on a whole run, with the step as a dimension."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray
+
+import epochstore
+from test_xarray import FIELD, write_field
+
+
+def format_url(run: epochstore.Run) -> str:
+    return f"epochstore://{run.name}?pool={run.pool.path}"
+
+
+def test_run_equals_the_concatenation_of_its_checkpoints(run: epochstore.Run, tmp_path: Path) -> None:
+    for step in [20, 0, 10, 10]:
+        write_field(run, step)
+    datasets = [xarray.open_dataset(run, step=step).assign_coords(step=step) for step in [0, 10, 20]]
+    expected, actual = (
+        xarray.concat(datasets, "step", coords="all"),
+        xarray.open_dataset(format_url(run), engine="epochstore", cache=False),
+    )
+    points = xarray.DataArray([2, 0], dims="point")
+    for indexers in [
+        {},
+        {"step": -1, "z": 1, "y": 2, "x": 3},
+        {"step": [2, 0, 0], "y": slice(None, None, -2), "x": [5, 1]},
+        {"step": points, "x": points},
+        {"step": []},
+    ]:
+        xarray.testing.assert_identical(actual.isel(indexers), expected.isel(indexers))
+    chunked = xarray.open_dataset(run, chunks={})
+    xarray.testing.assert_identical(chunked.compute(scheduler="processes", num_workers=2), expected)
+    actual.to_netcdf(tmp_path / "run.nc")
+    xarray.testing.assert_identical(xarray.load_dataset(tmp_path / "run.nc"), expected)
+    for selector in [slice(10, 20), [10, 20]]:
+        assert xarray.open_dataset(run, step=selector)["step"].values.tolist() == [10, 20]
+    assert xarray.open_dataset(format_url(run) + "&step=10", engine="epochstore").encoding["step"] == 10
+
+
+def test_point_series_reads_one_element_per_step(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    for step in range(5):
+        write_field(run, step)
+    dataset = xarray.open_dataset(run, chunks={})
+    read_counts, read = [], epochstore.Variable.__getitem__
+
+    def record_read(variable: epochstore.Variable, key: Any) -> Any:
+        result = read(variable, key)
+        read_counts.append(result.size)
+        return result
+
+    monkeypatch.setattr(epochstore.Variable, "__getitem__", record_read)
+    series = dataset["temperature"].sel(z=1, y=2, x=30).values
+    assert (series.tolist(), sum(read_counts)) == ((FIELD[1, 2, 3] + np.arange(5)).tolist(), 5)
+
+
+def test_steps_may_differ_in_variables_shapes_and_attributes(run: epochstore.Run, tmp_path: Path) -> None:
+    for step in [1, 2]:
+        with run.begin_checkpoint(step) as checkpoint:
+            checkpoint.attrs.update({"title": "storm", "iteration": step})
+            checkpoint.define("packed", (), "i1", attrs={"scale_factor": 1000.0**-step})[()] = 1
+            checkpoint.define("time", 1, "i4", dims="time", attrs={"units": f"days since 200{step}-01-01"})[:] = 0
+            checkpoint.define("particles", step, "i4", dims="particle")[:] = step
+            checkpoint.define(f"only_{step}", (), "f4")[()] = 5
+            checkpoint.define("step", (), "i4")[()] = -step
+    expected = xarray.Dataset(
+        {
+            "packed": ("step", [1e-3, 1e-6]),
+            "particles": (("step", "particle"), [[1, np.nan], [2, 2]]),
+            "only_1": ("step", [5, np.nan]),
+            "only_2": ("step", [np.nan, 5]),
+            "step_1": ("step", [-1, -2]),
+        },
+        {"step": [1, 2], "time": (("step", "time"), np.array([["2001"], ["2002"]], "M8[ns]"))},
+        {"title": "storm"},
+    )
+    for indexers in [{}, {"particle": -1}, {"particle": [1, 0]}, {"particle": slice(None, None, -1)}]:
+        xarray.testing.assert_identical(xarray.open_dataset(run).isel(indexers), expected.isel(indexers))
+    xarray.open_dataset(run).to_netcdf(tmp_path / "run.nc")
+    xarray.testing.assert_identical(xarray.load_dataset(tmp_path / "run.nc"), expected)
+
+
+def test_dask_keeps_two_openings_of_one_url_apart(run: epochstore.Run) -> None:
+    run.set_retention(1)
+    datasets = []
+    for step in [1, 4]:
+        write_field(run, step)
+        datasets.append(
+            xarray.open_dataset(format_url(run), engine="epochstore", chunks={}, step=slice(None, None, -1)).isel(
+                step=0
+            )
+        )
+    assert ((datasets[1]["temperature"] - datasets[0]["temperature"]) == 3).all()
+
+
+def test_datatree_of_a_run_protects_its_checkpoints(run: epochstore.Run) -> None:
+    def write_groups(step: int) -> None:
+        with run.begin_checkpoint(step) as checkpoint:
+            checkpoint.define("ocean/ice/t", 2, "f4", dims="x")[:] = step
+
+    write_groups(1)
+    write_groups(2)
+    with xarray.open_datatree(format_url(run), engine="epochstore", chunks={}) as tree:
+        run.set_retention(1)
+        write_groups(3)
+        assert tree["ocean/ice/t"].values.tolist() == [[1, 1], [2, 2]]
+    write_groups(4)
+    assert [info.step for info in run.list_checkpoints()] == [4]
+    assert xarray.open_datatree(run, group="/ocean", step=4)["ice/t"].values.tolist() == [4, 4]
+
+
+def test_errors_name_their_cause(run: epochstore.Run) -> None:
+    with pytest.raises(epochstore.NotFoundError, match="no complete checkpoint"):
+        xarray.open_dataset(run)
+    write_field(run, 0)
+    for suffix, options, cause in [
+        ("&stpe=0", {}, "stpe"),
+        ("&step=last", {}, "not an integer"),
+        ("", {"group": "ocaen"}, "ocaen"),
+        ("", {"step": [0, 77]}, "77"),
+    ]:
+        with pytest.raises(epochstore.Error, match=cause):
+            xarray.open_dataset(format_url(run) + suffix, engine="epochstore", **options)
