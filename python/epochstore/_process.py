@@ -9,6 +9,7 @@ from __future__ import annotations
 import atexit
 import multiprocessing.util
 import os
+import sys
 import threading
 import time
 import weakref
@@ -20,9 +21,12 @@ from epochstore import _native
 
 NativeT = TypeVar("NativeT")
 
-# Upper bounds of the waits at exit. A reader's snapshot that is not deleted in time expires.
+# Upper bound of the wait for commits at exit.
 _COMMIT_TIMEOUT_SECONDS = 600.0
-_RELEASE_TIMEOUT_SECONDS = 3.0
+# The exit waits until a cleanup is this old. A reader's snapshot then expires, and the run's next job ends an abort.
+_CLEANUP_TIMEOUT_SECONDS = 3.0
+# Upper bound of the waits while Ctrl-C or `sys.exit` unwinds the stack.
+_INTERRUPT_TIMEOUT_SECONDS = 1.0
 
 
 class ProcessState:
@@ -34,8 +38,9 @@ class ProcessState:
         self._connect_lock = threading.RLock()
         self._connections: dict[tuple[str, timedelta | None], tuple[object, _native.Pool]] = {}
         self._open_readers: set[_native.Reader] = set()
-        self._task_timeouts: dict[_native.Task, float] = {}
-        self._has_exit_handler = False
+        self._cleanup_deadlines: dict[_native.Task, float] = {}
+        self._exit_finalizer: multiprocessing.util.Finalize[None] | None = None
+        self.has_interrupted_commit = False
 
     def get_connection(self, path: str, timeout: timedelta | None) -> _native.Pool:
         """Return the shared connection for a pool file. A file that was replaced gets a new one."""
@@ -52,7 +57,7 @@ class ProcessState:
 
     def track_reader(self, owner: object, reader: _native.Reader) -> None:
         """Release `reader` when `owner` is collected, or at exit."""
-        self._register_exit_handler()
+        self.register_exit_handler()
         self._open_readers.add(reader)
         weakref.finalize(owner, self.release_reader, reader).atexit = False
 
@@ -61,32 +66,53 @@ class ProcessState:
         if self is not _state or reader not in self._open_readers:
             return None
         self._open_readers.discard(reader)
-        return self.track_task(reader.start_close(), _RELEASE_TIMEOUT_SECONDS)
+        return self.track_cleanup(reader.start_close())
 
-    def track_task(self, task: _native.Task, timeout_seconds: float = _COMMIT_TIMEOUT_SECONDS) -> _native.Task:
-        """Make the exit wait up to `timeout_seconds` for `task`."""
-        self._register_exit_handler()
-        for finished in [earlier for earlier in self._task_timeouts.copy() if earlier.is_done()]:
-            self._task_timeouts.pop(finished, None)
-        self._task_timeouts[task] = timeout_seconds
+    def track_cleanup(self, task: _native.Task) -> _native.Task:
+        """Make the exit wait briefly for `task`."""
+        self.register_exit_handler()
+        for finished in [earlier for earlier in self._cleanup_deadlines.copy() if earlier.is_done()]:
+            self._cleanup_deadlines.pop(finished, None)
+        self._cleanup_deadlines[task] = time.monotonic() + _CLEANUP_TIMEOUT_SECONDS
         return task
 
-    def _register_exit_handler(self) -> None:
-        if not self._has_exit_handler:
-            self._has_exit_handler = True
+    def register_exit_handler(self) -> None:
+        """Make the exit release readers, and wait for commits and cleanups."""
+        if self._exit_finalizer is None:
             atexit.register(self._finish_tasks)
-            # A multiprocessing worker exits without running atexit's handlers.
-            multiprocessing.util.Finalize(None, self._finish_tasks, exitpriority=0)
+        # A multiprocessing worker exits without running atexit's handlers, and clears the finalizers when it starts.
+        if self._exit_finalizer is None or not self._exit_finalizer.still_active():
+            self._exit_finalizer = multiprocessing.util.Finalize(None, self._finish_tasks, exitpriority=0)
+
+    def finish_commits(self) -> None:
+        """Wait for the background commits, and print the failures that no call has raised."""
+        is_interrupted = self.has_interrupted_commit and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
+        timeout_seconds = _CLEANUP_TIMEOUT_SECONDS if is_interrupted else _COMMIT_TIMEOUT_SECONDS
+        _native.finish_commits(timedelta(seconds=timeout_seconds))
 
     def _finish_tasks(self) -> None:
         if self is not _state:
             return
         for reader in self._open_readers.copy():
             self.release_reader(reader)
-        start_time = time.monotonic()
-        task_timeouts, self._task_timeouts = self._task_timeouts, {}
-        for task, timeout_seconds in task_timeouts.items():
-            task.wait(timedelta(seconds=max(0.0, start_time + timeout_seconds - time.monotonic())))
+        deadlines, self._cleanup_deadlines = self._cleanup_deadlines, {}
+        self.finish_commits()
+        for task, deadline in deadlines.items():
+            _wait_until_deadline(task, deadline)
+
+
+def wait_for_cleanup(task: _native.Task) -> None:
+    """Wait for `task` and raise its error. All cleanups that one Ctrl-C or `sys.exit` causes share a short timeout."""
+    exception = sys.exception()
+    if exception is not None and not isinstance(exception, Exception):
+        deadline = vars(exception).setdefault("_epochstore_deadline", time.monotonic() + _INTERRUPT_TIMEOUT_SECONDS)
+        if not _wait_until_deadline(task, deadline):
+            return
+    task.get_result()
+
+
+def _wait_until_deadline(task: _native.Task, deadline: float) -> bool:
+    return task.wait(timedelta(seconds=max(0.0, deadline - time.monotonic())))
 
 
 _state = ProcessState()

@@ -20,7 +20,7 @@ from epochstore._indexing import (
     iter_hyperslabs,
     parse_key,
 )
-from epochstore._process import Handle, get_process_state
+from epochstore._process import Handle, get_process_state, wait_for_cleanup
 from epochstore._types import Definition, VariableProperties, decode_attribute
 from epochstore.errors import InvalidArgumentError, NotFoundError
 
@@ -81,7 +81,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     def close(self) -> None:
         """End the protection from retention. Later reads succeed for as long as the checkpoint exists."""
         if (native := self._find_native()) and (task := get_process_state().release_reader(native)):
-            task.get_result()
+            wait_for_cleanup(task)
 
     def __enter__(self) -> Self:
         return self

@@ -36,7 +36,7 @@ class Run(Container):
         return [CheckpointInfo(*fields) for fields in self._get_native().list_checkpoints()]
 
     def delete_checkpoint(self, step: int | None = None, *, id: int | None = None) -> None:
-        """Delete a checkpoint that is not pinned. Its open readers keep working."""
+        """Delete a checkpoint that is not pinned, or an incomplete attempt by its `id`. Open readers keep working."""
         self._get_native().delete_checkpoint(build_selector(step, id))
 
     def pin_checkpoint(self, step: int | None = None, *, id: int | None = None) -> None:
@@ -48,7 +48,10 @@ class Run(Container):
         self._get_native().set_pinned(build_selector(step, id), False)
 
     def set_retention(self, keep_count: int | None) -> None:
-        """Keep the last `keep_count` checkpoints, the pinned ones and those with open readers. `None` keeps all."""
+        """Delete a checkpoint once `keep_count` newer ones have at least its step. `None` keeps all.
+
+        Pinned checkpoints and those with open readers are kept.
+        """
         checked = None if keep_count is None else check_integer("keep_count", keep_count, 1, 2**32 - 1)
         self._get_native().set_retention(checked)
 

@@ -10,6 +10,7 @@ from __future__ import annotations
 import contextlib
 import itertools
 import math
+import multiprocessing.util
 import os
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
@@ -22,7 +23,7 @@ from epochstore import _native
 from epochstore._arguments import check_integer, convert_seconds
 from epochstore._conversion import convert_values
 from epochstore._indexing import BoxSelection, broadcast_values, build_boxes, iter_hyperslabs, parse_key
-from epochstore._process import Handle, get_process_state
+from epochstore._process import Handle, get_process_state, wait_for_cleanup
 from epochstore._types import (
     Definition,
     VariableProperties,
@@ -35,9 +36,6 @@ from epochstore.errors import Error, InvalidArgumentError
 
 if TYPE_CHECKING:
     from epochstore.pool import Pool
-
-# An abort that the exit does not wait for is completed by the run's next attempt.
-_ABORT_TIMEOUT_SECONDS = 3.0
 
 
 class CheckpointInfo(NamedTuple):
@@ -56,26 +54,37 @@ class CheckpointInfo(NamedTuple):
 
 
 class PendingCommit:
-    """A commit that runs in the background. The interpreter's exit waits for it, but only `wait` reports a failure."""
+    """A commit that runs in the background. The interpreter's exit waits for it.
 
-    def __init__(self, task: _native.Task) -> None:
-        self._task = task
+    A failure that `wait` has not raised is raised by the run's next checkpoint call, or else printed at exit.
+    """
+
+    def __init__(self, writer: _native.Writer) -> None:
+        self._writer = writer
         self._process_id = os.getpid()
+        get_process_state().register_exit_handler()
+        self._task = writer.start_commit()
+        if multiprocessing.util.is_exiting():
+            # The exit handler may already have run.
+            get_process_state().finish_commits()
 
     def is_done(self, timeout: float = 0.0) -> bool:
         """Return whether the commit has ended, after waiting up to `timeout` seconds for that."""
-        return self._get_task().wait(convert_seconds("timeout", timeout))
+        self._check_process()
+        return self._task.wait(convert_seconds("timeout", timeout))
 
     def wait(self) -> CheckpointInfo:
         """Return the complete checkpoint, or raise the commit's error."""
-        info = self._get_task().get_result()
-        assert info is not None, "a commit returns its checkpoint"
-        return CheckpointInfo(*info)
+        self._check_process()
+        try:
+            return CheckpointInfo(*self._writer.commit())
+        except KeyboardInterrupt:
+            get_process_state().has_interrupted_commit = True
+            raise
 
-    def _get_task(self) -> _native.Task:
+    def _check_process(self) -> None:
         if self._process_id != os.getpid():
             raise InvalidArgumentError(f"only process {self._process_id}, which started the commit, can wait for it")
-        return self._task
 
 
 class AttributeWriter:
@@ -102,6 +111,7 @@ class _LocalWriter:
         self.native = native
         self.is_owner = is_owner
         self.block_depth = 0
+        self.commits_after_last_block = False
         self.has_ended = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
@@ -129,8 +139,8 @@ os.register_at_fork(before=_flush_before_fork)
 class CheckpointWriter(Handle[_LocalWriter]):
     """An attempt to write a checkpoint.
 
-    As a context manager it commits on exit, and an exception aborts. A copy flushes instead, and an exception
-    leaves its puts unflushed, which makes the commit fail.
+    As a context manager it commits on exit, and an exception aborts. A copy, or a variable's `checkpoint`,
+    flushes instead, and an exception makes the commit fail.
     """
 
     pool: Pool
@@ -193,37 +203,58 @@ class CheckpointWriter(Handle[_LocalWriter]):
     def start_commit(self) -> PendingCommit:
         """Commit in the background. The next checkpoint can begin meanwhile."""
         local = self._get_native()
-        local.has_ended = local.is_owner
-        return PendingCommit(get_process_state().track_task(local.native.start_commit()))
+        commit = PendingCommit(local.native)
+        local.has_ended = True
+        return commit
 
     def abort(self) -> None:
         """End the attempt, which stays listed as incomplete, and reclaim its data. After a commit it does nothing."""
         local = self._get_native()
         local.has_ended = local.is_owner
-        get_process_state().track_task(local.native.start_abort(), _ABORT_TIMEOUT_SECONDS).get_result()
+        wait_for_cleanup(get_process_state().track_cleanup(local.native.start_abort()))
 
     def __enter__(self) -> Self:
-        self._get_native().block_depth += 1
+        local = self._get_native()
+        local.block_depth += 1
+        if local.is_owner and not isinstance(self, _WorkerView):
+            local.commits_after_last_block = True
         return self
 
     def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
         local = self._find_native()
         if local is None or local.block_depth == 0:
             # A forked child is leaving a block that its parent entered.
+            if exception is not None and not (isinstance(exception, SystemExit) and not exception.code):
+                self._fail_attempt(exception, should_abort=False)
             return
         local.block_depth -= 1
         if local.has_ended:
             return
-        is_outermost = local.is_owner and local.block_depth == 0
-        if exception is None and is_outermost:
-            self.commit()
-        elif exception is None:
-            self.flush()
-        elif is_outermost:
+        is_last_block = local.commits_after_last_block and local.block_depth == 0
+        if exception is not None:
+            self._fail_attempt(exception, should_abort=is_last_block)
+        elif is_last_block:
             try:
+                self.commit()
+            except BaseException as error:
+                # A commit that has started aborts by itself if it fails.
+                if not local.has_ended:
+                    self._fail_attempt(error, should_abort=True)
+                raise
+        else:
+            self.flush()
+
+    def _fail_attempt(self, exception: BaseException, should_abort: bool) -> None:
+        try:
+            if should_abort:
                 self.abort()
-            except Error as error:
-                exception.add_note(f"aborting step {self.step} also failed: {error}")
+            else:
+                reason = f"process {os.getpid()} left its `with` block by {exception!a}"
+                task = self._get_native().native.start_failure_report(reason)
+                wait_for_cleanup(get_process_state().track_cleanup(task))
+        except Error as error:
+            action = "aborting" if should_abort else "reporting this failure to"
+            exception.add_note(f"{action} step {self.step} also failed: {error}")
 
     def __getstate__(self) -> dict[str, Any]:
         if local := self._find_native():
@@ -237,15 +268,36 @@ class CheckpointWriter(Handle[_LocalWriter]):
         return _LocalWriter(self.pool._get_native().attach_writer(self._handle), is_owner=False)
 
 
+class _WorkerView(CheckpointWriter):
+    """A variable's `checkpoint`. Its `with` block requests no commit, also in a thread of the owner's process."""
+
+    def __init__(self, original: CheckpointWriter) -> None:
+        self.pool, self.step, self._original = original.pool, original.step, original
+
+    def _find_native(self) -> _LocalWriter | None:
+        return self._original._find_native()
+
+    def _get_native(self) -> _LocalWriter:
+        return self._original._get_native()
+
+
 class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
     """A variable of a checkpoint that is being written. Assigning to an index puts, as NumPy would into an array."""
 
     checkpoint: CheckpointWriter
+    """The attempt, for a worker: its `with` block queues the puts, and flushes them on exit."""
 
     def __init__(self, checkpoint: CheckpointWriter, name: str, native: _native.VariableWriter) -> None:
         super().__init__(name, Definition(*native.get_definition()))
-        self.checkpoint = checkpoint
+        self.checkpoint = _WorkerView(checkpoint)
         self._set_native(native)
+
+    @property
+    def fill_value(self) -> Any:
+        """What `define` or the attribute `_FillValue` has declared for unwritten and masked elements, or `None`."""
+        if self._encoded_fill_value is None and not self.checkpoint._get_native().has_ended:
+            self._encoded_fill_value = self._get_native().load_fill_value()
+        return super().fill_value
 
     @property
     def attrs(self) -> AttributeWriter:
@@ -290,10 +342,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         return self.checkpoint._get_native().native.open_variable(self.name)
 
     def _convert_values(self, values: ArrayLike) -> NDArray[Any]:
-        return convert_values(values, self.dtype, f"the values of variable {self.name!r}", self._load_fill_value)
-
-    def _load_fill_value(self) -> Any:
-        return self.fill_value
+        return convert_values(values, self.dtype, f"the values of variable {self.name!r}", lambda: self.fill_value)
 
     def _get_put_target(self) -> _native.VariableWriter:
         local, native = self.checkpoint._get_native(), self._get_native()

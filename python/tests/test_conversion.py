@@ -84,7 +84,7 @@ def test_masked_elements_need_a_fill_value(run: epochstore.Run) -> None:
     ]
     inputs += [nullable, pd.Series(nullable), pd.DataFrame({"a": nullable}).T]
     with run.begin_checkpoint(1) as checkpoint:
-        filled = checkpoint.define("filled", (len(inputs), 3), "i2", fill_value=-9)
+        filled = checkpoint.define("filled", (len(inputs), 3), "i2", attrs={"_FillValue": -9})
         unfilled = checkpoint.define("unfilled", 3, "f8")
         for index, values in enumerate(inputs):
             filled[index] = values

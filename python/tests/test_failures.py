@@ -31,6 +31,29 @@ for call in (lambda: variable[:], lambda: checkpoint.define("w", 1, "f4"), run.l
         call()
     except KeyboardInterrupt:
         print("interrupted")
+try:
+    with variable.checkpoint, checkpoint:
+        raise KeyboardInterrupt
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+
+# The handler interrupts a call that holds the run's lock, and needs that lock in this thread and in another.
+HANDLER_SCRIPT = """
+import concurrent.futures, signal, sys, epochstore
+run = epochstore.connect(sys.argv[1], timeout=3600).container("run")
+
+def write_checkpoints(signal_number, frame):
+    print("handling", flush=True)
+    run.begin_checkpoint(2).commit()
+    concurrent.futures.ThreadPoolExecutor().submit(lambda: run.begin_checkpoint(3).commit()).result()
+    sys.exit(0)
+
+signal.signal(signal.SIGALRM, write_checkpoints)
+print("ready", flush=True)
+input()
+signal.setitimer(signal.ITIMER_REAL, 0.2)
+run.begin_checkpoint(1)
 """
 
 
@@ -49,10 +72,28 @@ def test_ctrl_c_and_exit_while_the_pool_is_paused(own_pool: LocalPool) -> None:
             assert process.stdout.readline() == "ready\n"
             for server_index in range(SERVER_COUNT):
                 own_pool.signal_server(server_index, signal.SIGSTOP)
-            assert process.communicate("\n", timeout=60)[0] == "interrupted\n" * 3
+            assert process.communicate("\n", timeout=60)[0] == "interrupted\n" * 4
             assert process.returncode == 0
         finally:
             process.kill()
+
+
+def test_signal_handler_writes_a_checkpoint(own_pool: LocalPool) -> None:
+    command = [sys.executable, "-c", HANDLER_SCRIPT, own_pool.pool_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "ready\n"
+            for server_index in range(SERVER_COUNT):
+                own_pool.signal_server(server_index, signal.SIGSTOP)
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == "handling\n"
+            for server_index in range(SERVER_COUNT):
+                own_pool.signal_server(server_index, signal.SIGCONT)
+            assert process.wait(timeout=60) == 0
+        finally:
+            process.kill()
+    checkpoints = epochstore.connect(own_pool.pool_path).container("run").list_checkpoints()
+    assert [info.step for info in checkpoints if info.is_complete] == [0, 2, 3]
 
 
 def test_lost_data_is_an_error_and_not_a_fill_value(own_pool: LocalPool) -> None:

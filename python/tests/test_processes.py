@@ -7,6 +7,7 @@ import copy
 import multiprocessing
 import os
 import pickle
+import re
 import subprocess
 import sys
 import textwrap
@@ -46,11 +47,12 @@ def list_reader_snapshots(run: epochstore.Run) -> list[str]:
     return [snapshot.name for snapshot in run.list_snapshots() if snapshot.name.startswith("reader-")]
 
 
-def run_script(run: epochstore.Run, script: str) -> None:
+def run_script(run: epochstore.Run, script: str, stderr_pattern: str = "") -> None:
     prologue = "import os, sys, epochstore\nrun = epochstore.connect(sys.argv[1]).container(sys.argv[2])\n"
     command = [sys.executable, "-W", "ignore", "-c", prologue + textwrap.dedent(script), run.pool.path, run.name]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    assert (result.returncode, result.stderr) == (0, "")
+    assert result.returncode == 0, result.stderr
+    assert re.fullmatch(stderr_pattern, result.stderr)
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
@@ -178,3 +180,60 @@ def test_forked_children_exit_without_disturbing_the_parent(run: epochstore.Run)
         assert run.open_checkpoint().step == 1
     """
     run_script(run, script)
+
+
+def raise_in_block(variable: epochstore.VariableWriter) -> None:
+    with variable.checkpoint:
+        raise FloatingPointError("the solver diverged")
+
+
+@pytest.mark.parametrize(
+    "executor_class", [concurrent.futures.ThreadPoolExecutor, concurrent.futures.ProcessPoolExecutor]
+)
+def test_worker_exception_fails_the_commit(run: epochstore.Run, executor_class: type) -> None:
+    checkpoint = run.begin_checkpoint(0)
+    variable = checkpoint.define("v", 4, "i8")
+    with executor_class(2) as workers:
+        list(workers.map(write_row_in_block, [variable] * 3, range(3)))
+        assert isinstance(workers.submit(raise_in_block, variable).exception(), FloatingPointError)
+    with pytest.raises(epochstore.ConditionFailedError, match="the solver diverged"):
+        checkpoint.commit()
+    assert [info.is_complete for info in run.list_checkpoints()] == [False]
+
+
+def test_background_failure_is_raised_once_by_the_next_call(run: epochstore.Run) -> None:
+    checkpoint = run.begin_checkpoint(0)
+    with pytest.raises(FloatingPointError):
+        raise_in_block(checkpoint.define("v", 4, "i8"))
+    assert checkpoint.start_commit().is_done(timeout=60)
+    with pytest.raises(epochstore.ConditionFailedError, match="the solver diverged"):
+        run.begin_checkpoint(1)
+    assert run.begin_checkpoint(1).commit().is_complete
+
+
+def test_worker_exit_waits_for_commits_and_prints_their_failures(run: epochstore.Run) -> None:
+    script = """
+        import contextlib, multiprocessing
+
+        def start_commit(step):
+            checkpoint = run.begin_checkpoint(step)
+            variable = checkpoint.define("v", 1 << 20, "f8")
+            variable[:] = 1
+            with contextlib.suppress(ZeroDivisionError), variable.checkpoint:
+                variable[0] = 1 / step
+            checkpoint.start_commit()
+
+        for step in (0, 1):
+            worker = multiprocessing.get_context("fork").Process(target=start_commit, args=(step,))
+            worker.start()
+            worker.join()
+    """
+    run_script(run, script, stderr_pattern=r"epochstore: .*commit.*ZeroDivisionError.*\n")
+    assert [info.step for info in run.list_checkpoints() if info.is_complete] == [1]
+
+
+def test_dead_attempt_is_deleted_by_id(run: epochstore.Run) -> None:
+    run_script(run, "run.begin_checkpoint(0).define('v', 1, 'f8'); os._exit(0)")
+    assert run.list_arrays()
+    run.delete_checkpoint(id=run.list_checkpoints()[0].id)
+    assert run.list_arrays() == []

@@ -26,7 +26,7 @@ mod _native {
         object::NativeObject,
         pool::NativePool,
         reader::{NativeReader, NativeVariableReader},
-        runtime::NativeTask,
+        runtime::{NativeTask, finish_commits},
         writer::{NativeVariableWriter, NativeWriter},
     };
 

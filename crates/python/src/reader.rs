@@ -37,7 +37,7 @@ impl NativeReader {
         let reader = CheckpointReader::clone(&self.0);
         NativeTask::spawn(py, async move {
             reader.close().await;
-            Ok(None)
+            Ok(())
         })
     }
 

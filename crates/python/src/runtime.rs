@@ -1,7 +1,7 @@
 //! Runs asynchronous calls for Python threads, in a way that survives signals and `fork`.
 //!
-//! Each process has one runtime, which is never shut down, so an exit waits for nothing. A forked child starts a runtime
-//! of its own, and neither uses nor drops anything that belongs to its parent's.
+//! Each process has one runtime, which is never shut down. A forked child starts a runtime of its own, and neither
+//! uses nor drops anything that belongs to its parent's.
 
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
@@ -13,13 +13,12 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{panic, process, ptr};
 
-use epochstore_client::{Error, Result, start_runtime};
-use epochstore_dataset::CheckpointInfo;
+use epochstore_client::{Error, HostStateGuard, Result, start_runtime};
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::convert::{InfoTuple, convert_error, export_info};
+use crate::convert::convert_error;
 
 /// Upper bound of the runtime's threads. A host often runs one Python process per core, so each must stay small.
 const WORKER_COUNT_MAX: usize = 4;
@@ -95,7 +94,7 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
 ) -> PyResult<T> {
     let runtime = get_runtime(py)?;
     let result = py.detach(|| -> PyResult<Result<T>> {
-        let _runtime_guard = runtime.enter();
+        let _guards = (HostStateGuard::save_state(), runtime.enter());
         let mut future = pin!(call());
         loop {
             let check_time = Instant::now() + SIGNAL_CHECK_INTERVAL;
@@ -147,9 +146,23 @@ fn run_signal_handlers<F: Future<Output: Send> + Send>(
     })
 }
 
-type TaskResult = Result<Option<CheckpointInfo>>;
+/// Waits up to `timeout` for this process's commits, then prints those that are unfinished or have unreported errors.
+#[pyfunction]
+pub(crate) fn finish_commits(py: Python<'_>, timeout: Duration) -> PyResult<()> {
+    let (start_time, mut handler_result) = (Instant::now(), Ok(()));
+    while handler_result.is_ok()
+        && start_time.elapsed() < timeout
+        && !py.detach(|| epochstore_dataset::wait_for_background_commits(SIGNAL_CHECK_INTERVAL))
+    {
+        handler_result = py.check_signals();
+    }
+    epochstore_dataset::report_background_commits();
+    handler_result
+}
 
-/// A commit, an abort or the release of a reader that runs in the background.
+type TaskResult = Result<()>;
+
+/// A commit, an abort, a failure report or the release of a reader that runs in the background.
 #[pyclass(frozen, name = "Task")]
 pub(crate) struct NativeTask(ProcessLocal<watch::Receiver<Option<TaskResult>>>);
 
@@ -177,7 +190,7 @@ impl NativeTask {
         block_on(py, async || Ok(tokio::time::timeout(timeout, self.wait_for_result()).await.is_ok()))
     }
 
-    fn get_result(&self, py: Python<'_>) -> PyResult<Option<InfoTuple>> {
-        Ok(block_on(py, async || self.wait_for_result().await)?.map(export_info))
+    fn get_result(&self, py: Python<'_>) -> PyResult<()> {
+        block_on(py, async || self.wait_for_result().await)
     }
 }

@@ -6,8 +6,8 @@ use pyo3::prelude::*;
 
 use crate::buffer::{Boxes, Memory, share_bytes};
 use crate::convert::{
-    AttributeTuple, DefinitionTuple, HyperslabTuple, export_definition, import_attribute, import_definition,
-    import_hyperslab,
+    AttributeTuple, DefinitionTuple, HyperslabTuple, InfoTuple, export_definition, export_info, import_attribute,
+    import_definition, import_hyperslab,
 };
 use crate::runtime::{NativeTask, ProcessLocal, block_on};
 
@@ -53,12 +53,24 @@ impl NativeWriter {
     fn start_commit(&self, py: Python<'_>) -> PyResult<NativeTask> {
         let writer = CheckpointWriter::clone(&self.0);
         block_on(py, async || writer.start_commit().await)?;
-        NativeTask::spawn(py, async move { writer.commit().await.map(Some) })
+        NativeTask::spawn(py, async move {
+            writer.wait_for_commit().await;
+            Ok(())
+        })
+    }
+
+    fn commit(&self, py: Python<'_>) -> PyResult<InfoTuple> {
+        block_on(py, async || self.0.commit().await).map(export_info)
+    }
+
+    fn start_failure_report(&self, py: Python<'_>, reason: String) -> PyResult<NativeTask> {
+        let writer = CheckpointWriter::clone(&self.0);
+        NativeTask::spawn(py, async move { writer.report_failure(&reason).await })
     }
 
     fn start_abort(&self, py: Python<'_>) -> PyResult<NativeTask> {
         let writer = CheckpointWriter::clone(&self.0);
-        NativeTask::spawn(py, async move { writer.abort().await.map(|()| None) })
+        NativeTask::spawn(py, async move { writer.abort().await })
     }
 }
 
@@ -69,6 +81,10 @@ pub(crate) struct NativeVariableWriter(ProcessLocal<VariableWriter>);
 impl NativeVariableWriter {
     fn get_definition(&self) -> DefinitionTuple {
         export_definition(self.0.get_definition())
+    }
+
+    fn load_fill_value(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
+        block_on(py, async || self.0.load_fill_value().await)
     }
 
     fn make_synchronous(&self) -> Self {
