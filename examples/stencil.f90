@@ -9,7 +9,7 @@ program stencil
   implicit none
 
   integer, parameter :: nx = 96, ny = 64, nz = 48
-  integer, parameter :: comm = MPI_COMM_WORLD%mpi_val
+  type(MPI_Comm), parameter :: comm = MPI_COMM_WORLD
   real(real64), parameter :: diffusivity = 0.125_real64
 
   ! This rank's planes first_z to first_z + plane_count - 1, with one halo cell on every side.

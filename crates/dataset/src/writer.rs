@@ -92,6 +92,11 @@ impl CheckpointWriter {
         WriterHandle { container: self.get_container().export_handle(), attempt, incremental_access }
     }
 
+    /// Returns whether this handle joined an attempt that another one began.
+    pub fn is_attached(&self) -> bool {
+        self.shared.ownership.is_none()
+    }
+
     /// Returns the step.
     pub fn get_step(&self) -> i64 {
         self.shared.attempt.step

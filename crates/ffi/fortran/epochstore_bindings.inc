@@ -1,29 +1,29 @@
 ! The constants, structures and functions of epochstore.h, which documents them.
 
 module epochstore_constants
-  use, intrinsic :: iso_c_binding, only: c_int64_t
+  use, intrinsic :: iso_c_binding, only: c_int, c_int64_t
   implicit none
-  private :: c_int64_t
+  private :: c_int, c_int64_t
 
   ! The integer kind of a handle.
   integer, parameter :: epochstore_handle = c_int64_t
 
-  integer, parameter :: EPOCHSTORE_OK = 0
-  integer, parameter :: EPOCHSTORE_ERROR_INVALID_ARGUMENT = 1
-  integer, parameter :: EPOCHSTORE_ERROR_NOT_FOUND = 2
-  integer, parameter :: EPOCHSTORE_ERROR_ALREADY_EXISTS = 3
-  integer, parameter :: EPOCHSTORE_ERROR_PERMISSION_DENIED = 4
-  integer, parameter :: EPOCHSTORE_ERROR_NO_SPACE = 5
-  integer, parameter :: EPOCHSTORE_ERROR_UNAVAILABLE = 6
-  integer, parameter :: EPOCHSTORE_ERROR_DATA_UNREADABLE = 7
-  integer, parameter :: EPOCHSTORE_ERROR_OUTCOME_UNKNOWN = 8
-  integer, parameter :: EPOCHSTORE_ERROR_RECLAIMED = 9
-  integer, parameter :: EPOCHSTORE_ERROR_INCOMPLETE = 10
-  integer, parameter :: EPOCHSTORE_ERROR_FENCED = 11
-  integer, parameter :: EPOCHSTORE_ERROR_CORRUPT = 12
-  integer, parameter :: EPOCHSTORE_ERROR_IO = 13
-  integer, parameter :: EPOCHSTORE_ERROR_FORKED = 14
-  integer, parameter :: EPOCHSTORE_ERROR_INTERNAL = 15
+  integer(c_int), parameter :: EPOCHSTORE_OK = 0
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_INVALID_ARGUMENT = 1
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_NOT_FOUND = 2
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_ALREADY_EXISTS = 3
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_PERMISSION_DENIED = 4
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_NO_SPACE = 5
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_UNAVAILABLE = 6
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_DATA_UNREADABLE = 7
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_OUTCOME_UNKNOWN = 8
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_RECLAIMED = 9
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_INCOMPLETE = 10
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_FENCED = 11
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_CORRUPT = 12
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_IO = 13
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_FORKED = 14
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_INTERNAL = 15
 
   character(*), parameter :: EPOCHSTORE_BOOL = 'bool'
   character(*), parameter :: EPOCHSTORE_INT8 = 'int8'
@@ -85,9 +85,15 @@ module epochstore_bindings
   end type
 
   interface
-    integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+    pure integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
       import
       type(c_ptr), value :: text
+    end function
+
+    type(c_ptr) function c_memcpy(destination, source, byte_count) bind(c, name='memcpy')
+      import
+      type(c_ptr), value :: destination, source
+      integer(c_size_t), value :: byte_count
     end function
 
     subroutine c_free(block) bind(c, name='free')
@@ -95,7 +101,7 @@ module epochstore_bindings
       type(c_ptr), value :: block
     end subroutine
 
-    type(c_ptr) function c_get_error_message() bind(c, name='epochstore_get_error_message')
+    pure type(c_ptr) function c_get_error_message() bind(c, name='epochstore_get_error_message')
       import
     end function
 

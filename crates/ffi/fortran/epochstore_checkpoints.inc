@@ -26,7 +26,7 @@ contains
     type(arena_t) :: arena
     integer(c_int) :: flags
     flags = 0
-    if (present(create)) flags = merge(EPOCHSTORE_CREATE, 0, create)
+    if (present(create)) flags = merge(EPOCHSTORE_CREATE, 0_c_int, create)
     call report_status(c_open_run(arena%store_text(pool_file), terminate_text(name), flags, run), status)
   end subroutine
 
@@ -54,7 +54,11 @@ contains
     integer(epochstore_handle), intent(in) :: run
     integer, intent(in) :: keep_count
     integer, intent(out), optional :: status
-    call report_status(c_set_retention(run, keep_count), status)
+    if (int(keep_count, c_int) == keep_count) then
+      call report_status(c_set_retention(run, int(keep_count, c_int)), status)
+    else
+      call report_status(reject_argument('keep_count=' // format_integer(keep_count) // ' exceeds 32 bits'), status)
+    end if
   end subroutine
 
   subroutine epochstore_set_pinned(run, is_pinned, step, id, status)
@@ -62,7 +66,7 @@ contains
     logical, intent(in) :: is_pinned
     class(*), intent(in), optional :: step, id
     integer, intent(out), optional :: status
-    call report_status(c_set_pinned(run, make_selector(step, id), merge(1, 0, is_pinned)), status)
+    call report_status(c_set_pinned(run, make_selector(step, id), merge(1_c_int, 0_c_int, is_pinned)), status)
   end subroutine
 
   subroutine epochstore_delete_checkpoint(run, step, id, status)
@@ -113,10 +117,12 @@ contains
 
   subroutine epochstore_attach_checkpoint(run, bytes, checkpoint, status)
     integer(epochstore_handle), intent(in) :: run
-    integer(c_int8_t), intent(in), contiguous, target :: bytes(:)
+    integer(c_int8_t), intent(in) :: bytes(:)
     integer(epochstore_handle), intent(out) :: checkpoint
     integer, intent(out), optional :: status
-    call report_status(c_attach_checkpoint(run, c_loc(bytes), size(bytes, kind=c_size_t), checkpoint), status)
+    integer(c_int8_t), allocatable, target :: packed(:)
+    allocate (packed, source=bytes)
+    call report_status(c_attach_checkpoint(run, c_loc(packed), size(bytes, kind=c_size_t), checkpoint), status)
   end subroutine
 
   subroutine epochstore_flush(checkpoint, status)

@@ -14,7 +14,8 @@ contains
                                chunk_shape, status)
     integer(epochstore_handle), intent(in) :: checkpoint
     character(*), intent(in) :: name, data_type
-    class(*), intent(in), optional :: shape(:), fill_value, chunk_shape(:)
+    type(*), intent(in), optional :: shape(..), chunk_shape(..)
+    class(*), intent(in), optional :: fill_value
     character(*), intent(in), optional :: dimension_names(:)
     logical, intent(in), optional :: incremental
     integer, intent(out), optional :: status
@@ -25,27 +26,29 @@ contains
     code = EPOCHSTORE_OK
     variable = variable_t(arena%store_text(name), arena%store_text(data_type))
     if (present(shape)) then
-      variable%dimension_count = size(shape)
-      variable%shape = arena%store_words(reverse_integers(shape))
+      variable%dimension_count = size(shape, kind=c_int)
+      variable%shape = store_indexes(arena, 'shape', shape, variable%dimension_count, 0, code)
     end if
     if (present(dimension_names)) then
       variable%dimension_names = arena%store_texts(dimension_names(size(dimension_names):1:-1))
       if (size(dimension_names) /= variable%dimension_count) &
           code = reject_argument('dimension_names differs from shape in size')
     end if
-    if (present(chunk_shape)) then
-      variable%chunk_shape = arena%store_words(reverse_integers(chunk_shape))
-      if (size(chunk_shape) /= variable%dimension_count) &
-          code = reject_argument('chunk_shape differs from shape in size')
-    end if
+    if (present(chunk_shape)) &
+        variable%chunk_shape = store_indexes(arena, 'chunk_shape', chunk_shape, variable%dimension_count, 0, code)
     if (present(fill_value)) then
       select type (fill_value)
-      type is (character(*)); variable%fill_value = arena%store_text(fill_value)
-      class default; variable%fill_value = arena%store_words(transfer(fill_value, [0_c_int64_t]))
+      type is (character(*))
+        call check_texts([terminate_text(fill_value)], code)
+        variable%fill_value = arena%store_text(fill_value)
+      type is (logical)
+        variable%fill_value = arena%store_words(transfer(spread(logical(fill_value, c_bool), 1, 8), [0_c_int64_t]))
+      class default
+        variable%fill_value = arena%store_words(transfer(fill_value, [0_c_int64_t]))
       end select
       if (get_data_type(fill_value) /= data_type) code = reject_argument('fill_value is not of data_type ' // data_type)
     end if
-    if (present(incremental)) variable%is_incremental = merge(1, 0, incremental)
+    if (present(incremental)) variable%is_incremental = merge(1_c_int, 0_c_int, incremental)
     if (code == EPOCHSTORE_OK) code = c_define(checkpoint, variable)
     call report_status(code, status)
   end subroutine
@@ -85,7 +88,7 @@ contains
       if (present(shape)) shape = read_shape(variable%shape, variable%dimension_count)
       if (present(incremental)) incremental = variable%is_incremental /= 0
       if (present(dimension_names)) then
-        allocate (dimension_names(merge(variable%dimension_count, 0, c_associated(variable%dimension_names))))
+        allocate (dimension_names(merge(variable%dimension_count, 0_c_int, c_associated(variable%dimension_names))))
         if (size(dimension_names) > 0) then
           call c_f_pointer(variable%dimension_names, addresses, [variable%dimension_count])
           code = copy_texts(addresses(size(addresses):1:-1), dimension_names)

@@ -94,7 +94,8 @@
 #define EPOCHSTORE_EXPORT_BYTES_MAX 2048
 
 // A flag of puts: the library need not copy the buffer, which must stay allocated and unchanged until the next
-// epochstore_flush(), epochstore_commit(), epochstore_abort() or epochstore_close() of the checkpoint has returned.
+// epochstore_flush(), epochstore_commit(), epochstore_abort() or epochstore_close() of the checkpoint has returned,
+// with or without an error.
 #define EPOCHSTORE_ZERO_COPY 2
 
 // An open run, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
@@ -178,6 +179,7 @@ typedef struct epochstore_attribute {
     // Such as EPOCHSTORE_FLOAT64.
     const char *data_type;
     // The row-major elements. For EPOCHSTORE_STRING, a scalar is one text, and a list is an array of `const char *`.
+    // Stored texts that contain NUL are read as "S<n>", padded with NUL to the longest.
     const void *values;
     // 0, for a scalar, to 8. At most 1 for EPOCHSTORE_STRING.
     int dimension_count;
@@ -197,7 +199,8 @@ int epochstore_set_error(int code, const char *message);
 
 // Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
 // checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
-// started: then this waits for the commit and returns its result.
+// started: then this waits for the commit and returns its result. Closing a run waits for its background commits, and
+// returns a failure that no other call has returned.
 int epochstore_close(epochstore_handle handle);
 
 // Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
@@ -211,18 +214,20 @@ int epochstore_list_checkpoints(epochstore_handle run,
                                 size_t capacity,
                                 size_t *count);
 
-// Keeps only the last `keep_count` complete checkpoints, the pinned ones and those with open readers, now and after
-// each commit. 0, the default, keeps all.
+// Deletes a checkpoint once `keep_count` newer ones have at least its step, unless it is pinned or has open readers.
+// This applies now and after each commit. 0, the default, keeps all.
 int epochstore_set_retention(epochstore_handle run, int keep_count);
 
 // Exempts a checkpoint from retention, or ends the exemption if `is_pinned` is 0.
 int epochstore_set_pinned(epochstore_handle run, const struct epochstore_selector *selector, int is_pinned);
 
-// Deletes a checkpoint that is not pinned. Its open readers keep working. `selector` must not be NULL.
+// Deletes a checkpoint that is not pinned. Its open readers keep working. `selector` must not be NULL. With
+// EPOCHSTORE_BY_ID, it may also select an incomplete attempt.
 int epochstore_delete_checkpoint(epochstore_handle run, const struct epochstore_selector *selector);
 
 // Begins an attempt to write the checkpoint of `step`. Call it in one process, and attach the others. The first call
-// on a run takes it over from earlier jobs. Incremental variables continue from `base`, or from the latest if NULL.
+// on a run takes it over from earlier jobs. Incremental variables continue from `base`, or if that is NULL from the
+// latest checkpoint with a lower step.
 int epochstore_begin_checkpoint(epochstore_handle run,
                                 int64_t step,
                                 const struct epochstore_selector *base,
@@ -257,11 +262,12 @@ int epochstore_flush(epochstore_handle checkpoint);
 int epochstore_commit(epochstore_handle checkpoint);
 
 // Starts epochstore_commit() in the background. Call that or epochstore_close() later for the result. The next
-// checkpoint may begin meanwhile.
+// checkpoint may begin meanwhile, and a normal exit waits for the commit. A failure that neither call has returned is
+// returned by the next call on the run, or else printed on stderr at exit.
 int epochstore_start_commit(epochstore_handle checkpoint);
 
 // Ends an attempt that this process began. It stays listed as incomplete, and its data is reclaimed. It does nothing
-// after a successful commit.
+// after a successful commit. On an attached handle, it makes the commit fail.
 int epochstore_abort(epochstore_handle checkpoint);
 
 // Defines a variable in an attempt. Any process may repeat an identical definition, or put without repeating it.
@@ -322,7 +328,7 @@ int epochstore_get_extents(epochstore_handle checkpoint,
                            size_t buffer_bytes);
 
 // Reads texts in row-major order. `*texts` gets one pointer per selected element, followed by NULL. Release the
-// pointers and the texts together with one free(*texts).
+// pointers and the texts together with one free(*texts). A stored text that contains NUL is an error.
 int epochstore_get_strings(epochstore_handle checkpoint,
                            const char *name,
                            const struct epochstore_selection *selection,

@@ -1,6 +1,6 @@
 ! Collective checkpoint calls for MPI programs, as documented in epochstore_mpi.h. Link with epochstore_mpi.c.
 !
-! `comm` is an integer communicator; with mpi_f08, pass comm%mpi_val.
+! `comm` is an integer communicator, or a type(MPI_Comm) of mpi_f08.
 module epochstore_mpi
   use, intrinsic :: iso_c_binding, only: c_int, c_int64_t
   use epochstore_bindings, only: epochstore_handle, EPOCHSTORE_OK, selector_t
@@ -49,49 +49,61 @@ module epochstore_mpi
 
 contains
 
+  ! MPI defines type(MPI_Comm) as one integer, so this module needs no MPI module of its own.
+  integer(c_int) function convert_comm(comm)
+    class(*), intent(in) :: comm
+    select type (comm)
+    type is (integer)
+      convert_comm = int(comm, c_int)
+    class default
+      if (storage_size(comm) /= storage_size(convert_comm)) error stop 'epochstore: comm is not a communicator'
+      convert_comm = transfer(comm, convert_comm)
+    end select
+  end function
+
   subroutine epochstore_mpi_share_status(comm, status)
-    integer, intent(in) :: comm
+    class(*), intent(in) :: comm
     integer, intent(inout) :: status
-    status = c_share_status(comm, status)
+    status = c_share_status(convert_comm(comm), int(status, c_int))
   end subroutine
 
   subroutine epochstore_mpi_begin_checkpoint(comm, run, step, checkpoint, base_step, base_id, status)
-    integer, intent(in) :: comm
+    class(*), intent(in) :: comm
     integer(epochstore_handle), intent(in) :: run
     class(*), intent(in) :: step
     integer(epochstore_handle), intent(out) :: checkpoint
     class(*), intent(in), optional :: base_step, base_id
     integer, intent(out), optional :: status
-    call report_status(c_begin_checkpoint(comm, run, convert_integer(step), make_selector(base_step, base_id), &
-                                          checkpoint), status)
+    call report_status(c_begin_checkpoint(convert_comm(comm), run, convert_integer(step), &
+                                          make_selector(base_step, base_id), checkpoint), status)
   end subroutine
 
   ! `put_status` is the result of this rank's defines and puts: any error aborts the checkpoint.
   subroutine epochstore_mpi_commit(comm, checkpoint, put_status, status)
-    integer, intent(in) :: comm
+    class(*), intent(in) :: comm
     integer(epochstore_handle), intent(in) :: checkpoint
     integer, intent(in), optional :: put_status
     integer, intent(out), optional :: status
     integer(c_int) :: code
     code = EPOCHSTORE_OK
-    if (present(put_status)) code = put_status
-    call report_status(c_commit(comm, checkpoint, code), status)
+    if (present(put_status)) code = int(put_status, c_int)
+    call report_status(c_commit(convert_comm(comm), checkpoint, code), status)
   end subroutine
 
   subroutine epochstore_mpi_open_checkpoint(comm, run, checkpoint, step, id, status)
-    integer, intent(in) :: comm
+    class(*), intent(in) :: comm
     integer(epochstore_handle), intent(in) :: run
     integer(epochstore_handle), intent(out) :: checkpoint
     class(*), intent(in), optional :: step, id
     integer, intent(out), optional :: status
-    call report_status(c_open_checkpoint(comm, run, make_selector(step, id), checkpoint), status)
+    call report_status(c_open_checkpoint(convert_comm(comm), run, make_selector(step, id), checkpoint), status)
   end subroutine
 
   subroutine epochstore_mpi_close(comm, checkpoint, status)
-    integer, intent(in) :: comm
+    class(*), intent(in) :: comm
     integer(epochstore_handle), intent(in) :: checkpoint
     integer, intent(out), optional :: status
-    call report_status(c_close(comm, checkpoint), status)
+    call report_status(c_close(convert_comm(comm), checkpoint), status)
   end subroutine
 
 end module

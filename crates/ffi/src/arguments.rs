@@ -47,6 +47,16 @@ pub(crate) unsafe fn read_texts<'a>(
     unsafe { read_slice(parameter, texts, count)?.iter().map(|&text| read_text(&element, text)).collect() }
 }
 
+/// Refuses a stored text that C would read only in part.
+pub(crate) fn check_c_text(role: &str, variable: &str, text: &[u8]) -> Result<()> {
+    match text.iter().position(|&byte| byte == 0) {
+        None => Ok(()),
+        Some(offset) => Err(reject_argument(format!(
+            "{role} of variable {variable:?} has a NUL character at byte {offset}, which a C string cannot contain"
+        ))),
+    }
+}
+
 pub(crate) unsafe fn read_data_type(pointer: *const c_char) -> Result<DataType> {
     // SAFETY: the module's contract.
     Ok(unsafe { read_text("data_type", pointer) }?.parse()?)

@@ -26,6 +26,7 @@ pub struct Attribute {
     /// Such as EPOCHSTORE_FLOAT64.
     pub data_type: *const c_char,
     /// The row-major elements. For EPOCHSTORE_STRING, a scalar is one text, and a list is an array of `const char *`.
+    /// Stored texts that contain NUL are read as "S<n>", padded with NUL to the longest.
     pub values: *const c_void,
     /// 0, for a scalar, to 8. At most 1 for EPOCHSTORE_STRING.
     pub dimension_count: c_int,
@@ -69,6 +70,12 @@ impl Attribute {
 
     fn new(attribute: &epochstore_dataset::Attribute, arena: &mut Arena) -> Self {
         let (data_type, shape, values) = match &attribute.value {
+            AttributeValue::Text(text) if text.contains('\0') => {
+                store_padded_texts(std::slice::from_ref(text), vec![], arena)
+            }
+            AttributeValue::TextList(texts) if texts.iter().any(|text| text.contains('\0')) => {
+                store_padded_texts(texts, vec![texts.len() as u64], arena)
+            }
             AttributeValue::Text(text) => (DataType::String, vec![], arena.store_text(text).cast()),
             AttributeValue::TextList(texts) => {
                 (DataType::String, vec![texts.len() as u64], arena.store_texts(texts).cast())
@@ -86,6 +93,14 @@ impl Attribute {
             shape: arena.store_coordinates(&shape),
         }
     }
+}
+
+/// Returns the data type, the shape and the values of `texts` as byte strings of one length.
+fn store_padded_texts(texts: &[String], shape: Vec<u64>, arena: &mut Arena) -> (DataType, Vec<u64>, *const c_void) {
+    let element_bytes = texts.iter().map(String::len).max().unwrap_or_default();
+    let bytes =
+        Vec::from_iter(texts.iter().flat_map(|text| text.bytes().chain(std::iter::repeat(0)).take(element_bytes)));
+    (DataType::FixedBytes(element_bytes as u32), shape, arena.store_bytes(&bytes).cast())
 }
 
 fn load_attributes(reader: &Reader) -> Result<&[Attribute]> {
@@ -139,4 +154,24 @@ pub unsafe extern "C" fn epochstore_find_attribute(
         })?;
         reset_output("attribute", attribute, *found).map(drop)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ffi::CStr;
+
+    use super::*;
+
+    #[test]
+    fn texts_with_nul_are_read_whole() {
+        let value = AttributeValue::TextList(vec!["a\0b".into(), "c".into()]);
+        let mut arena = Arena::default();
+        let attribute =
+            Attribute::new(&epochstore_dataset::Attribute { variable: None, name: "list".into(), value }, &mut arena);
+        // SAFETY: the arena holds the data type, and the six bytes that it implies.
+        unsafe {
+            assert_eq!(CStr::from_ptr(attribute.data_type), c"S3");
+            assert_eq!(&*attribute.values.cast::<[u8; 6]>(), b"a\0bc\0\0");
+        }
+    }
 }

@@ -18,7 +18,8 @@ const WRITER_TAG: u8 = b'w';
 const READER_TAG: u8 = b'r';
 
 /// Begins an attempt to write the checkpoint of `step`. Call it in one process, and attach the others. The first call
-/// on a run takes it over from earlier jobs. Incremental variables continue from `base`, or from the latest if NULL.
+/// on a run takes it over from earlier jobs. Incremental variables continue from `base`, or if that is NULL from the
+/// latest checkpoint with a lower step.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_begin_checkpoint(
     run: Handle,
@@ -137,7 +138,8 @@ pub extern "C" fn epochstore_commit(checkpoint: Handle) -> c_int {
 }
 
 /// Starts epochstore_commit() in the background. Call that or epochstore_close() later for the result. The next
-/// checkpoint may begin meanwhile.
+/// checkpoint may begin meanwhile, and a normal exit waits for the commit. A failure that neither call has returned is
+/// returned by the next call on the run, or else printed on stderr at exit.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_start_commit(checkpoint: Handle) -> c_int {
     run_call(|| {
@@ -147,11 +149,17 @@ pub extern "C" fn epochstore_start_commit(checkpoint: Handle) -> c_int {
 }
 
 /// Ends an attempt that this process began. It stays listed as incomplete, and its data is reclaimed. It does nothing
-/// after a successful commit.
+/// after a successful commit. On an attached handle, it makes the commit fail.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_abort(checkpoint: Handle) -> c_int {
     run_call(|| {
         let writer = get_writer(checkpoint)?;
-        Ok(writer.block_on(writer.abort())?)
+        if !writer.is_attached() {
+            return Ok(writer.block_on(writer.abort())?);
+        }
+        let result = writer.block_on(writer.report_failure("it called epochstore_abort()"));
+        // This releases zero-copy buffers. The results of their puts no longer matter.
+        let _ = writer.block_on(writer.flush());
+        Ok(result?)
     })
 }

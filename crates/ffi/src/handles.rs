@@ -112,7 +112,8 @@ pub(crate) fn reject_kind(handle: Handle, expected_kind: &str) -> Failure {
 
 /// Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
 /// checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
-/// started: then this waits for the commit and returns its result.
+/// started: then this waits for the commit and returns its result. Closing a run waits for its background commits, and
+/// returns a failure that no other call has returned.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
     run_call(|| {
@@ -120,7 +121,7 @@ pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
             return Ok(());
         }
         match access_table(handle, || TABLE.write().remove(&handle))? {
-            Entry::Run(_) => {}
+            Entry::Run(run) => run.block_on(run.wait_for_commits())?,
             Entry::Writer(writer) => writer.block_on(writer.close())?,
             Entry::Reader(reader) => reader.checkpoint.block_on(reader.checkpoint.close()),
         }

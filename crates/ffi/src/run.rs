@@ -101,8 +101,8 @@ pub unsafe extern "C" fn epochstore_list_checkpoints(
     })
 }
 
-/// Keeps only the last `keep_count` complete checkpoints, the pinned ones and those with open readers, now and after
-/// each commit. 0, the default, keeps all.
+/// Deletes a checkpoint once `keep_count` newer ones have at least its step, unless it is pinned or has open readers.
+/// This applies now and after each commit. 0, the default, keeps all.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_set_retention(run: Handle, keep_count: c_int) -> c_int {
     run_call(|| {
@@ -122,7 +122,8 @@ pub extern "C" fn epochstore_set_pinned(run: Handle, selector: Option<&Selector>
     })
 }
 
-/// Deletes a checkpoint that is not pinned. Its open readers keep working. `selector` must not be NULL.
+/// Deletes a checkpoint that is not pinned. Its open readers keep working. `selector` must not be NULL. With
+/// EPOCHSTORE_BY_ID, it may also select an incomplete attempt.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_delete_checkpoint(run: Handle, selector: Option<&Selector>) -> c_int {
     run_call(|| {

@@ -7,14 +7,16 @@ use epochstore_client::{Blocking, Bytes, Error};
 use epochstore_dataset::{CheckpointWriter, VariableDefinition, VariableWriter};
 
 use crate::arguments::{
-    borrow_output, has_flag, read_data_type, read_slice, read_text, read_texts, require_pointer, reset_output,
+    borrow_output, check_c_text, has_flag, read_data_type, read_slice, read_text, read_texts, require_pointer,
+    reset_output,
 };
 use crate::handles::{Handle, get_reader, get_writer};
 use crate::selection::{Extents, Selection, read_hyperslab, read_selection};
 use crate::status::{Result, reject_argument, run_call};
 
 /// A flag of puts: the library need not copy the buffer, which must stay allocated and unchanged until the next
-/// epochstore_flush(), epochstore_commit(), epochstore_abort() or epochstore_close() of the checkpoint has returned.
+/// epochstore_flush(), epochstore_commit(), epochstore_abort() or epochstore_close() of the checkpoint has returned,
+/// with or without an error.
 pub const EPOCHSTORE_ZERO_COPY: c_int = 2;
 
 /// Requires the crate's contract for `name`.
@@ -148,7 +150,7 @@ pub unsafe extern "C" fn epochstore_get_extents(
 }
 
 /// Reads texts in row-major order. `*texts` gets one pointer per selected element, followed by NULL. Release the
-/// pointers and the texts together with one free(*texts).
+/// pointers and the texts together with one free(*texts). A stored text that contains NUL is an error.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_get_strings(
     checkpoint: Handle,
@@ -161,7 +163,9 @@ pub unsafe extern "C" fn epochstore_get_strings(
         let (texts, reader) = (reset_output("texts", texts, std::ptr::null_mut())?, get_reader(checkpoint)?);
         let variable = reader.open_variable(read_text("name", name)?)?;
         let hyperslab = read_hyperslab(selection, variable.get_definition())?;
-        *texts = allocate_texts(&reader.checkpoint.block_on(variable.get_strings(&hyperslab))?)?;
+        let stored = reader.checkpoint.block_on(variable.get_strings(&hyperslab))?;
+        stored.iter().try_for_each(|text| check_c_text("an element", variable.get_name(), text.as_bytes()))?;
+        *texts = allocate_texts(&stored)?;
         Ok(())
     })
 }

@@ -8,8 +8,8 @@ use epochstore_dataset::{DataType, VariableDefinition, VariableReader};
 
 use crate::arena::{Arena, export_list};
 use crate::arguments::{
-    convert_dimension_count, read_coordinates, read_data_type, read_slice, read_text, read_texts, require_pointer,
-    reset_output,
+    check_c_text, convert_dimension_count, read_coordinates, read_data_type, read_slice, read_text, read_texts,
+    require_pointer, reset_output,
 };
 use crate::handles::{Handle, Reader, get_reader, get_writer};
 use crate::status::{Result, run_call};
@@ -89,6 +89,15 @@ impl Variable {
     }
 }
 
+fn check_fill_value(variable: &VariableReader) -> Result<()> {
+    match variable.get_definition() {
+        VariableDefinition { data_type: DataType::String, fill_value: Some(text), .. } => {
+            check_c_text("the fill value", variable.get_name(), text)
+        }
+        _ => Ok(()),
+    }
+}
+
 fn load_variables(reader: &Reader) -> Result<&[Variable]> {
     reader.variable_list.get_or_load(|arena| {
         let variables = reader.checkpoint.block_on(reader.checkpoint.list_variables())?;
@@ -117,7 +126,18 @@ pub extern "C" fn epochstore_list_variables(
     list: Option<&mut MaybeUninit<*const Variable>>,
     count: Option<&mut MaybeUninit<usize>>,
 ) -> c_int {
-    run_call(|| export_list(load_variables(&*get_reader(checkpoint)?)?, list, count))
+    run_call(|| {
+        let reader = get_reader(checkpoint)?;
+        let variables = load_variables(&reader)?;
+        for variable in variables {
+            // SAFETY: both are texts in the reader's arena.
+            let (name, data_type) = unsafe { (read_text("name", variable.name)?, read_data_type(variable.data_type)?) };
+            if data_type == DataType::String {
+                check_fill_value(&reader.open_variable(name)?)?;
+            }
+        }
+        export_list(variables, list, count)
+    })
 }
 
 /// Finds the definition of a variable of a complete checkpoint. Its pointers are valid until the checkpoint is closed.
@@ -130,8 +150,7 @@ pub unsafe extern "C" fn epochstore_find_variable(
     run_call(|| {
         // SAFETY: the crate's contract.
         let (reader, name) = (get_reader(checkpoint)?, unsafe { read_text("name", name) }?);
-        // This reports an unknown name.
-        reader.open_variable(name)?;
+        check_fill_value(&reader.open_variable(name)?)?;
         // SAFETY: the names are texts in the reader's arena.
         let has_name = |listed: &&Variable| unsafe { read_text("name", listed.name) }.is_ok_and(|text| text == name);
         let found = load_variables(&reader)?.iter().find(has_name).expect("a variable that opens is listed");

@@ -230,11 +230,11 @@ static void test_attempts_and_retention(void) {
     CHECK_OK(epochstore_begin_checkpoint(other_run, 3, &step_2, &checkpoint));
     CHECK_OK(epochstore_define(checkpoint, &incremental));
     checkpoint = commit_and_reopen(other_run, checkpoint);
-    CHECK(has_listing(run, "1? 2p 5? 3") && has_row(checkpoint, (int32_t[]){20, -1, -1, -1}));
+    CHECK(has_listing(run, "1? 2p 4 5? 3") && has_row(checkpoint, (int32_t[]){20, -1, -1, -1}));
     CHECK_ERROR(epochstore_begin_checkpoint(run, 6, NULL, &rank), FENCED, "fence");
     CHECK_ERROR(epochstore_delete_checkpoint(run, &step_2), INVALID_ARGUMENT, "pinned");
     CHECK(!epochstore_set_pinned(run, &step_2, 0) && !epochstore_delete_checkpoint(run, &step_2));
-    CHECK(has_listing(run, "1? 5? 3"));
+    CHECK(has_listing(run, "1? 4 5? 3"));
     CHECK(!epochstore_close(checkpoint) && !epochstore_close(run) && !epochstore_close(other_run));
 }
 

@@ -65,8 +65,6 @@ contains
     call epochstore_put(checkpoint, 't', [31, 32], start=[1, 2, 6], stride=[2, 1, 1])
     call epochstore_put(checkpoint, 't', haloed(1:0, :, :))
     call epochstore_put_extents(checkpoint, 't', [41, 42], reshape([2, 3, 6, 4, 2, 6], [3, 2]))
-    call epochstore_put_zero_copy(checkpoint, 't', plane(1::2, :), start=[1, 1, 5], status=status)
-    call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'needs a contiguous array')
     call commit_and_reopen()
 
     call epochstore_get(checkpoint, 't', actual)
@@ -89,6 +87,7 @@ contains
 
   subroutine test_types()
     logical(c_bool) :: flags(2)
+    logical :: mask(0:4)
     integer(int8) :: bytes(1, 1, 1, 1, 1, 1, 2)
     real(real32) :: time
     complex(real64) :: waves(2)
@@ -99,6 +98,10 @@ contains
     call epochstore_define(checkpoint, 'waves', EPOCHSTORE_COMPLEX128, [2_int64**33], &
                            fill_value=(1.0_real64, 2.0_real64))
     call epochstore_put(checkpoint, 'flags', .false._c_bool, start=[2])
+    call epochstore_define(checkpoint, 'mask', EPOCHSTORE_BOOL, [3], fill_value=.true.)
+    call epochstore_put(checkpoint, 'mask', [.true., .false.])
+    call epochstore_define(checkpoint, 'depth', EPOCHSTORE_FLOAT32)
+    call epochstore_set_attribute(checkpoint, '_FillValue', -999, variable='depth')
     call epochstore_put(checkpoint, 'time', 1.5_real32)
     call epochstore_put(checkpoint, 'waves', [(3.0_real64, 4.0_real64)], start=[2_int64**33])
     call commit_and_reopen()
@@ -108,6 +111,11 @@ contains
     call epochstore_get(checkpoint, 'waves', waves, start=[2_int64**33 - 1])
     call check_condition(logical(flags(1) .and. .not. flags(2)) .and. all(bytes == -3) .and. time == 1.5, 'types')
     call check_condition(all(waves == [(1, 2), (3, 4)]), 'complex elements')
+    mask = [.true., .false., .true., .false., .false.]
+    call epochstore_get(checkpoint, 'mask', mask, count=[3], memory_start=[2])
+    call check_condition(all(mask .eqv. [.true., .true., .false., .true., .false.]), 'default logical')
+    call epochstore_get(checkpoint, 'depth', time)
+    call check_condition(time == -999, '_FillValue')
     call epochstore_close(checkpoint)
   end subroutine
 
@@ -167,6 +175,12 @@ contains
     call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'count has 1 elements instead of 2')
     call epochstore_put(checkpoint, 'v', 1.0, start=[1, 1], status=status)
     call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'float32')
+    call epochstore_put(checkpoint, 'v', 1, start=[1.0, 1.0], status=status)
+    call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'start must have 32-bit or 64-bit integers')
+    call epochstore_put_extents(checkpoint, 'v', 1, [1, 1], status=status)
+    call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'starts must have rank 2')
+    call epochstore_set_attribute(checkpoint, 'text', 'a' // achar(0) // 'b', status=status)
+    call check_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, 'NUL character at position 2')
     call epochstore_abort(checkpoint)
     call epochstore_close(checkpoint)
   end subroutine

@@ -1,0 +1,189 @@
+! The part of a put, a get or an attribute call that depends on neither the type nor the rank of its array.
+
+module epochstore_requests
+  use epochstore_support
+  implicit none
+
+  integer, parameter :: SELECTION_REQUEST = 1, ZERO_COPY_REQUEST = 2, EXTENTS_REQUEST = 3, ATTRIBUTE_REQUEST = 4
+  ! A zero-copy put of a smaller array copies it, which takes less time than waiting for the servers.
+  integer(c_size_t), parameter :: ZERO_COPY_BYTES_MIN = 16 * 1024**2
+
+  type :: request_t
+    integer :: kind
+    ! The result so far.
+    integer(c_int) :: code = EPOCHSTORE_OK
+    integer(epochstore_handle) :: checkpoint
+    ! NUL-terminated.
+    character(:), allocatable :: name
+    integer(c_size_t) :: element_count
+    type(selection_t) :: selection
+    type(extents_t) :: extents
+    type(attribute_t) :: attribute
+    type(arena_t) :: arena
+  end type
+
+contains
+
+  ! `finish_request` frees the result. For extents, `start` and `count` have one column per box.
+  function create_request(kind, checkpoint, name, array_shape, start, count, stride, memory_start, variable) &
+      result(request)
+    integer, intent(in) :: kind
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    integer(c_int64_t), intent(in) :: array_shape(:)
+    type(*), dimension(..), intent(in), optional :: start, count, stride, memory_start
+    character(*), intent(in), optional :: variable
+    type(request_t), pointer :: request
+    allocate (request)
+    request%kind = kind
+    request%checkpoint = checkpoint
+    request%name = terminate_text(name)
+    request%element_count = product(array_shape)
+    select case (kind)
+    case (SELECTION_REQUEST, ZERO_COPY_REQUEST)
+      call describe_selection(request, array_shape, start, count, stride, memory_start)
+    case (EXTENTS_REQUEST)
+      call describe_extents(request, start, count)
+    case (ATTRIBUTE_REQUEST)
+      request%attribute%variable = store_text(request%arena, variable)
+      request%attribute%name = store_text(request%arena, name)
+      request%attribute%dimension_count = size(array_shape, kind=c_int)
+      request%attribute%shape = store_words(request%arena, array_shape(size(array_shape):1:-1))
+    end select
+  end function
+
+  subroutine finish_request(request, status)
+    type(request_t), pointer, intent(inout) :: request
+    integer, intent(out), optional :: status
+    call report_status(request%code, status)
+    deallocate (request)
+  end subroutine
+
+  ! Describes a transfer of an array of `array_shape`. `start` defaults to ones, and `count` to the array's shape,
+  ! padded with ones. With `memory_start`, the elements are the box of `count` at that position in the array.
+  subroutine describe_selection(request, array_shape, start, count, stride, memory_start)
+    type(request_t), intent(inout) :: request
+    integer(c_int64_t), intent(in) :: array_shape(:)
+    type(*), dimension(..), intent(in), optional :: start, count, stride, memory_start
+    integer(c_int64_t), allocatable :: padded_shape(:)
+    integer(c_int) :: length
+
+    length = size(array_shape, kind=c_int)
+    if (present(count)) length = size(count, kind=c_int)
+    if (present(start)) length = size(start, kind=c_int)
+    allocate (padded_shape(max(int(length), size(array_shape))), source=1_c_int64_t)
+    padded_shape(size(padded_shape) - size(array_shape) + 1:) = array_shape(size(array_shape):1:-1)
+
+    associate (selection => request%selection, arena => request%arena, code => request%code)
+      selection = selection_t(length, store_words(arena, 0 * padded_shape), store_words(arena, padded_shape), &
+                              c_null_ptr, c_null_ptr, c_null_ptr)
+      if (present(start)) selection%start = store_indexes(arena, 'start', start, length, 1, code)
+      if (present(count)) selection%count = store_indexes(arena, 'count', count, length, 0, code)
+      if (present(stride)) selection%step = store_indexes(arena, 'stride', stride, length, 0, code)
+      if (present(memory_start)) then
+        selection%memory_start = store_indexes(arena, 'memory_start', memory_start, length, 1, code)
+        selection%memory_shape = store_words(arena, padded_shape)
+      end if
+    end associate
+    if (size(array_shape) > length .and. (present(memory_start) .or. .not. present(count))) &
+        request%code = reject_argument('the array has rank ' // format_integer(size(array_shape)) // &
+                                       ', but the selection ' // format_integer(length))
+  end subroutine
+
+  ! Column i of `starts` and `counts` describes box i. Without `counts`, every box is one element.
+  subroutine describe_extents(request, starts, counts)
+    type(request_t), intent(inout) :: request
+    type(*), intent(in) :: starts(..)
+    type(*), intent(in), optional :: counts(..)
+    type(c_ptr) :: stored_starts
+    stored_starts = store_columns('starts', starts, 1)
+    if (request%code /= EPOCHSTORE_OK) return
+    request%extents = extents_t(size(starts, 1, c_int), size(starts, 2, c_size_t), stored_starts, c_null_ptr)
+    if (.not. present(counts)) return
+    request%extents%counts = store_columns('counts', counts, 0)
+    if (request%code /= EPOCHSTORE_OK) return
+    if (any(shape(counts, c_size_t) /= shape(starts, c_size_t))) &
+        request%code = reject_argument('starts and counts have different shapes')
+
+  contains
+
+    type(c_ptr) function store_columns(label, columns, origin)
+      character(*), intent(in) :: label
+      type(*), intent(in) :: columns(..)
+      integer, intent(in) :: origin
+      integer(c_int64_t), allocatable :: indexes(:)
+      integer(c_size_t) :: first, row_count
+      store_columns = c_null_ptr
+      call read_indexes(label, columns, 2, indexes, request%code)
+      if (request%code /= EPOCHSTORE_OK) return
+      row_count = max(size(columns, 1), 1)
+      do first = 1, size(indexes, kind=c_size_t), row_count
+        call convert_to_c_order(indexes(first:first + row_count - 1), origin)
+      end do
+      store_columns = store_words(request%arena, indexes)
+    end function
+  end subroutine
+
+  ! Performs a put, or sets an attribute, from the C representation at `buffer`.
+  integer(c_int) function write_buffer(request, data_type, buffer, buffer_bytes) result(code)
+    type(request_t), intent(inout) :: request
+    character(*), intent(in) :: data_type
+    type(c_ptr), intent(in) :: buffer
+    integer(c_size_t), intent(in) :: buffer_bytes
+    integer(c_int) :: flags, flush_code
+    flags = 0
+    if (request%kind == ZERO_COPY_REQUEST .and. buffer_bytes >= ZERO_COPY_BYTES_MIN) flags = EPOCHSTORE_ZERO_COPY
+    select case (request%kind)
+    case (SELECTION_REQUEST, ZERO_COPY_REQUEST)
+      code = c_put(request%checkpoint, request%name, request%selection, terminate_text(data_type), buffer, &
+                   buffer_bytes, flags)
+    case (EXTENTS_REQUEST)
+      code = c_put_extents(request%checkpoint, request%name, request%extents, terminate_text(data_type), buffer, &
+                           buffer_bytes, flags)
+    case default
+      request%attribute%data_type = store_text(request%arena, data_type)
+      request%attribute%values = buffer
+      code = c_set_attributes(request%checkpoint, request%attribute, 1_c_size_t)
+    end select
+    if (flags == 0) return
+    ! A procedure cannot tell the caller's array from a temporary copy, so the library must release it in this call.
+    flush_code = c_flush(request%checkpoint)
+    if (flush_code /= EPOCHSTORE_OK) code = flush_code
+  end function
+
+  ! Performs a get, or reads an attribute, of a type other than EPOCHSTORE_STRING.
+  integer(c_int) function read_buffer(request, data_type, buffer, buffer_bytes) result(code)
+    type(request_t), intent(inout) :: request
+    character(*), intent(in) :: data_type
+    type(c_ptr), value :: buffer
+    integer(c_size_t), intent(in) :: buffer_bytes
+    select case (request%kind)
+    case (SELECTION_REQUEST)
+      code = c_get(request%checkpoint, request%name, request%selection, terminate_text(data_type), buffer, buffer_bytes)
+    case (EXTENTS_REQUEST)
+      code = c_get_extents(request%checkpoint, request%name, request%extents, terminate_text(data_type), buffer, &
+                           buffer_bytes)
+    case default
+      code = load_attribute(request, data_type)
+      if (code == EPOCHSTORE_OK .and. buffer_bytes > 0) &
+          buffer = c_memcpy(buffer, request%attribute%values, buffer_bytes)
+    end select
+  end function
+
+  ! Finds the request's attribute, and checks that it has the request's count of elements of `data_type`.
+  integer(c_int) function load_attribute(request, data_type) result(code)
+    type(request_t), intent(inout) :: request
+    character(*), intent(in) :: data_type
+    type(attribute_t) :: attribute
+    integer(c_int64_t) :: stored_count
+    code = c_find_attribute(request%checkpoint, request%attribute%variable, request%name, attribute)
+    if (code /= EPOCHSTORE_OK) return
+    request%attribute = attribute
+    stored_count = product(read_shape(attribute%shape, attribute%dimension_count))
+    if (read_text(attribute%data_type) == data_type .and. stored_count == request%element_count) return
+    code = reject_argument('attribute "' // read_text(attribute%name) // '" has ' // format_integer(stored_count) // &
+        ' of ' // read_text(attribute%data_type) // ', but the buffer has ' // &
+        format_integer(request%element_count) // ' of ' // data_type)
+  end function
+
+end module

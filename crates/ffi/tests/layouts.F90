@@ -1,0 +1,241 @@
+! Passes every layout of an array to every array argument of the Fortran module.
+!
+! The cases are macros, because a procedure would receive a copy that the compiler has made.
+
+#define PUT_NUMBERS(array, data_type) \
+  call define_variables(data_type); \
+  call epochstore_put(writer, 'put', array); \
+  call epochstore_put_zero_copy(writer, 'zero_copy', array); \
+  call epochstore_put_extents(writer, 'extents', array, POINTS); \
+  call epochstore_set_attribute(writer, 'attribute', array)
+
+#define GET_NUMBERS(array) \
+  array = 0; call epochstore_get(reader, 'put', array); call check_storage(__LINE__); \
+  array = 0; call epochstore_get_extents(reader, 'put', array, POINTS); call check_storage(__LINE__); \
+  array = 0; call epochstore_get_attribute(reader, 'attribute', array); call check_storage(__LINE__)
+
+#define CHECK_REALS(array) \
+  array = NUMBERS; PUT_NUMBERS(array, EPOCHSTORE_FLOAT32); call check_reals(__LINE__); GET_NUMBERS(array)
+
+#define PUT_INTEGERS(array) \
+  array = NUMBERS; PUT_NUMBERS(array, EPOCHSTORE_INT32); \
+  call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, array, chunk_shape=array, fill_value=0); \
+  call check_integers(__LINE__); \
+  call epochstore_get(grid_reader, 'grid', box, start=array, count=array, stride=array, memory_start=array); \
+  call check_box(__LINE__)
+
+#define CHECK_INTEGERS(array) PUT_INTEGERS(array); GET_NUMBERS(array)
+
+#define CHECK_TEXTS(array) \
+  array = TEXTS; call define_variables(EPOCHSTORE_STRING); \
+  call epochstore_put(writer, 'put', array); \
+  call epochstore_set_attribute(writer, 'attribute', array); \
+  call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, NUMBERS, array, fill_value=0); \
+  call check_texts(__LINE__); \
+  array = ''; call epochstore_get(reader, 'put', array); call check_storage(__LINE__); \
+  array = ''; call epochstore_get_attribute(reader, 'attribute', array); call check_storage(__LINE__)
+
+program layouts
+  use, intrinsic :: iso_fortran_env
+  use epochstore
+  implicit none
+
+  integer, parameter :: NUMBERS(4) = [2, 3, 1, 4], POINTS(1, 4) = reshape([1, 2, 3, 4], [1, 4])
+  character(4), parameter :: TEXTS(4) = ['east', 'n   ', 'up  ', 'time']
+  character(9), parameter :: VARIABLES(3) = ['put      ', 'zero_copy', 'extents  ']
+
+  type :: cell_t
+    integer :: padding = -1, number = -2, vector(3) = -3
+    character(4) :: label = '?'
+  end type
+  type, extends(cell_t) :: wide_cell_t
+    integer :: extension = -4
+  end type
+  type :: view_t
+    integer, pointer :: numbers(:)
+  end type
+
+  integer, target :: matrix(8, 4) = -5
+  complex, target :: waves(4) = (-6, -7)
+  character(8), target :: words(4) = '????????'
+  type(cell_t), target :: cells(4)
+  class(cell_t), allocatable, target :: wide_cells(:)
+  type(view_t) :: view
+  integer, pointer :: number_pointer(:)
+  real, pointer :: real_pointer(:)
+  character(4), pointer :: text_pointer(:)
+
+  integer(epochstore_handle) :: run, writer, reader = 0, grid_reader
+  integer :: grid(4, 9, 1, 16), box(3, 5, 1, 7) = 0, step = 1, index
+  integer, allocatable :: expected_storage(:)
+
+  allocate (wide_cell_t :: wide_cells(4))
+  grid = reshape([(index, index=1, size(grid))], shape(grid))
+  call epochstore_open_run('layouts', run, create=.true.)
+  call epochstore_begin_checkpoint(run, step, writer)
+  call epochstore_define(writer, 'grid', EPOCHSTORE_INT32, shape(grid))
+  call epochstore_put(writer, 'grid', grid)
+  call commit_and_reopen()
+  call epochstore_open_checkpoint(run, grid_reader)
+
+  CHECK_INTEGERS(matrix(3:6, 2))
+  CHECK_INTEGERS(matrix(2, :))
+  CHECK_INTEGERS(matrix(8:1:-2, 3))
+  PUT_INTEGERS(matrix(NUMBERS + 2, 4))
+  CHECK_INTEGERS(cells%number)
+  CHECK_INTEGERS(cells(4:1:-1)%vector(2))
+  CHECK_INTEGERS(wide_cells%number)
+  number_pointer => cells%vector(1)
+  CHECK_INTEGERS(number_pointer)
+  CHECK_INTEGERS(number_pointer(4:1:-1))
+  view%numbers => cells%vector(3)
+  CHECK_INTEGERS(view%numbers)
+  associate (section => matrix(::2, 1), component => cells%number, reversed => cells(4:1:-1))
+    CHECK_INTEGERS(section)
+    CHECK_INTEGERS(component)
+    CHECK_INTEGERS(reversed%number)
+  end associate
+
+  CHECK_REALS(waves%re)
+  waves = (-6, -7)
+  CHECK_REALS(waves%im)
+  real_pointer => waves%im
+  CHECK_REALS(real_pointer)
+
+  CHECK_TEXTS(cells%label)
+  CHECK_TEXTS(words(:)(3:6))
+  text_pointer => cells%label
+  CHECK_TEXTS(text_pointer)
+  associate (section => words(4:1:-1))
+    CHECK_TEXTS(section)
+  end associate
+
+  call test_higher_ranks()
+  call test_large_zero_copy_puts()
+
+contains
+
+  subroutine check_condition(condition, line)
+    logical, intent(in) :: condition
+    integer, intent(in) :: line
+    if (condition) return
+    write (error_unit, '(a,i0)') 'layouts.F90: wrong values in line ', line
+    error stop
+  end subroutine
+
+  subroutine commit_and_reopen()
+    call epochstore_commit(writer)
+    call epochstore_close(writer)
+    call epochstore_close(reader)
+    call epochstore_open_checkpoint(run, reader)
+    step = step + 1
+  end subroutine
+
+  ! Returns all the memory that the cases have their arrays in.
+  function copy_storage() result(storage)
+    integer, allocatable :: storage(:)
+    storage = [matrix, transfer(waves, [0]), transfer(words, [0]), transfer(cells, [0]), wide_cells%padding, &
+               wide_cells%number, wide_cells%vector(1)]
+  end function
+
+  ! Checks that a get has restored the array, and has changed nothing around it.
+  subroutine check_storage(line)
+    integer, intent(in) :: line
+    call check_condition(all(copy_storage() == expected_storage), line)
+  end subroutine
+
+  subroutine define_variables(data_type)
+    character(*), intent(in) :: data_type
+    expected_storage = copy_storage()
+    call epochstore_begin_checkpoint(run, step, writer)
+    do index = 1, merge(1, size(VARIABLES), data_type == EPOCHSTORE_STRING)
+      call epochstore_define(writer, VARIABLES(index), data_type, [4])
+    end do
+  end subroutine
+
+  subroutine check_integers(line)
+    integer, intent(in) :: line
+    integer :: actual(4, 4)
+    integer(int64), allocatable :: lengths(:)
+    call commit_and_reopen()
+    do index = 1, size(VARIABLES)
+      call epochstore_get(reader, VARIABLES(index), actual(:, index))
+    end do
+    call epochstore_get_attribute(reader, 'attribute', actual(:, 4))
+    call epochstore_inquire_variable(reader, 'shape', shape=lengths)
+    call check_condition(all(actual == spread(NUMBERS, 2, 4)) .and. all(lengths == NUMBERS), line)
+  end subroutine
+
+  subroutine check_reals(line)
+    integer, intent(in) :: line
+    real :: actual(4, 4)
+    call commit_and_reopen()
+    do index = 1, size(VARIABLES)
+      call epochstore_get(reader, VARIABLES(index), actual(:, index))
+    end do
+    call epochstore_get_attribute(reader, 'attribute', actual(:, 4))
+    call check_condition(all(actual == spread(NUMBERS, 2, 4)), line)
+  end subroutine
+
+  subroutine check_texts(line)
+    integer, intent(in) :: line
+    character(4) :: actual(4, 2)
+    character(4), allocatable :: names(:)
+    call commit_and_reopen()
+    call epochstore_get(reader, 'put', actual(:, 1))
+    call epochstore_get_attribute(reader, 'attribute', actual(:, 2))
+    call epochstore_inquire_variable(reader, 'shape', dimension_names=names)
+    call check_condition(all(actual == spread(TEXTS, 2, 2)) .and. all(names == TEXTS), line)
+  end subroutine
+
+  ! Checks a get whose start, count, stride and memory_start were all NUMBERS.
+  subroutine check_box(line)
+    integer, intent(in) :: line
+    call check_condition(all(box(2:, 3:, :, 4:) == grid(2::2, 3::3, :, 4::4)) .and. count(box /= 0) == 24, line)
+    box = 0
+  end subroutine
+
+  subroutine test_higher_ranks()
+    type :: range_t
+      integer(int64) :: length, first
+    end type
+    type(range_t) :: ranges(4, 2)
+    integer(int8), allocatable :: bytes(:), interleaved(:, :)
+    integer(epochstore_handle) :: attached
+    integer :: actual(3)
+    call epochstore_export_checkpoint(grid_reader, bytes)
+    interleaved = spread(bytes, 1, 2)
+    associate (exported => interleaved(2, :), interior => box(2:, 3:, :, 4:))
+      call epochstore_attach_checkpoint(run, exported, attached)
+      call epochstore_get(attached, 'grid', interior, start=NUMBERS, stride=NUMBERS)
+    end associate
+    call check_box(__LINE__)
+    ranges = range_t(1, 1)
+    ranges(2, :) = [range_t(2, 5), range_t(1, 9)]
+    call epochstore_get_extents(attached, 'grid', actual, ranges%first, ranges%length)
+    call check_condition(all(actual == grid(1, [5, 6, 9], 1, 1)), __LINE__)
+  end subroutine
+
+  ! These arrays are large enough to be sent from their own memory, or from the compiler's temporary copy.
+  subroutine test_large_zero_copy_puts()
+    integer, parameter :: LENGTH = 2**21
+    complex(real64), allocatable :: pairs(:)
+    real(real64), allocatable :: values(:)
+    allocate (values(LENGTH))
+    do index = 1, LENGTH
+      values(index) = index
+    end do
+    pairs = cmplx(values, -values, real64)
+    call epochstore_begin_checkpoint(run, step, writer)
+    call epochstore_define(writer, 'large', EPOCHSTORE_FLOAT64, [LENGTH, 2])
+    call epochstore_put_zero_copy(writer, 'large', pairs%im, start=[1, 1])
+    call epochstore_put_zero_copy(writer, 'large', values, start=[1, 2])
+    values = 0
+    call commit_and_reopen()
+    call epochstore_get(reader, 'large', values, start=[1, 1])
+    call check_condition(all(values == aimag(pairs)), __LINE__)
+    call epochstore_get(reader, 'large', values, start=[1, 2])
+    call check_condition(all(values == real(pairs)), __LINE__)
+  end subroutine
+
+end program
