@@ -5,6 +5,7 @@
 //! opens over several leaders, and few enough that a listing or a batched deletion needs few requests.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coalescer::Coalescer;
 use crate::object::RESERVED_OBJECT_MIN;
+use crate::replacement::get_target_name;
 use crate::support::{reject_reply, run_requests, validate_name};
 use crate::values::{build_put_operation, list_akeys, read_values, validate_key};
 use crate::view::{View, retry_read};
@@ -25,6 +27,10 @@ use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};
 pub(crate) const DIRECTORY_OBJECT: ObjectId = RESERVED_OBJECT_MIN;
 /// Part of the stored format.
 const DIRECTORY_DKEY_COUNT: u8 = 16;
+/// Starts the names of the arrays in which replacements are staged. Part of the stored format.
+pub(crate) const STAGING_PREFIX: &str = "\0staging-";
+/// Holds those names, so that listings skip them.
+const STAGING_DKEY: u8 = DIRECTORY_DKEY_COUNT;
 /// The first byte of a stored [`ArrayRecord`].
 const RECORD_FORMAT_VERSION: u8 = 1;
 /// Upper bound of the arrays that one commit deletes.
@@ -163,8 +169,13 @@ impl Container {
         retry_read!(view, read_entries(&mut view, names).await)
     }
 
+    pub(crate) async fn list_staging_arrays(&self) -> Result<Vec<Array>> {
+        let mut view = View::open(self, &ReadPosition::Latest, Epoch::ZERO).await?;
+        Ok(retry_read!(view, list_arrays_of_dkeys(&mut view, STAGING_DKEY..STAGING_DKEY + 1, "").await)?.value)
+    }
+
     pub(crate) fn describe_array(&self, name: &str) -> String {
-        format!("array {name:?} in container {:?}", self.get_name())
+        format!("array {:?} in container {:?}", get_target_name(name), self.get_name())
     }
 
     pub(crate) fn report_missing_array(&self, name: &str, epoch: Option<Epoch>) -> Error {
@@ -191,7 +202,11 @@ impl Container {
         groups.into_iter().collect()
     }
 
-    async fn find_entry(&self, name: &str, position: &ReadPosition) -> Result<Versioned<Option<DirectoryEntry>>> {
+    pub(crate) async fn find_entry(
+        &self,
+        name: &str,
+        position: &ReadPosition,
+    ) -> Result<Versioned<Option<DirectoryEntry>>> {
         let Versioned { epoch, mut value } = self.find_entries(&[name], position).await?;
         Ok(Versioned { epoch, value: value.pop().flatten() })
     }
@@ -206,9 +221,7 @@ impl Container {
             if let Versioned { epoch, value: Some(entry) } = self.find_entry(name, &ReadPosition::Latest).await? {
                 return Ok(Versioned { epoch, value: entry });
             }
-            // Bit 126 keeps the id apart from the directory's.
-            let object = ObjectId(u128::from_le_bytes(draw_random_bytes()?) | RESERVED_OBJECT_MIN.0 | 1 << 126);
-            let record = Arc::new(ArrayRecord { object, definition: definition.clone() });
+            let record = Arc::new(ArrayRecord { object: draw_array_object()?, definition: definition.clone() });
             let operations = vec![self.build_name_condition(name, None), record.build_put_operation(name)];
             match self.commit_operations(operations).await {
                 Ok(epoch) => return Ok(Versioned { epoch, value: Versioned { epoch, value: record } }),
@@ -241,7 +254,7 @@ impl Container {
         for (&name, entry) in names.iter().zip(entries) {
             let Some(Versioned { epoch, value: record }) = entry else { continue };
             operations.push(self.build_name_condition(name, Some(epoch)));
-            destructions.push(self.build_name_mutation(name, Mutation::PunchValue(build_name_key(name))));
+            destructions.push(self.build_name_punch(name));
             destructions.extend(self.build_destruction(&record));
             existing_names.push(name);
         }
@@ -255,17 +268,25 @@ impl Container {
         self.build_name_mutation(name, Mutation::Require { key: build_name_key(name), expected_epoch })
     }
 
+    pub(crate) fn build_name_punch(&self, name: &str) -> WriteOperation {
+        self.build_name_mutation(name, Mutation::PunchValue(build_name_key(name)))
+    }
+
     fn build_name_mutation(&self, name: &str, mutation: Mutation) -> WriteOperation {
         WriteOperation::Metadata { group: self.locate_dkey(DIRECTORY_OBJECT, &[compute_dkey(name)]), mutation }
     }
 }
 
 pub(crate) async fn list_arrays(view: &mut View<'_>, prefix: &str) -> Result<Vec<Array>> {
+    list_arrays_of_dkeys(view, 0..DIRECTORY_DKEY_COUNT, prefix).await
+}
+
+async fn list_arrays_of_dkeys(view: &mut View<'_>, dkeys: Range<u8>, prefix: &str) -> Result<Vec<Array>> {
     let container = view.container;
-    let groups = (0..DIRECTORY_DKEY_COUNT).map(|dkey| container.locate_dkey(DIRECTORY_OBJECT, &[dkey])).collect();
+    let groups = dkeys.clone().map(|dkey| container.locate_dkey(DIRECTORY_OBJECT, &[dkey])).collect();
     view.fix_epoch(groups).await?;
     let mut akeys = Vec::new();
-    for dkey in 0..DIRECTORY_DKEY_COUNT {
+    for dkey in dkeys {
         akeys.extend(
             list_akeys(view, (DIRECTORY_OBJECT, &vec![dkey].into()), prefix.as_bytes(), None, usize::MAX).await?,
         );
@@ -289,7 +310,15 @@ async fn read_entries(view: &mut View<'_>, names: &[&str]) -> Result<Vec<Option<
     names.iter().zip(values).map(|(name, stored)| stored.map(|stored| decode_entry(name, stored)).transpose()).collect()
 }
 
+pub(crate) fn draw_array_object() -> Result<ObjectId> {
+    // Bit 126 keeps the id apart from the directory's.
+    Ok(ObjectId(u128::from_le_bytes(draw_random_bytes()?) | RESERVED_OBJECT_MIN.0 | 1 << 126))
+}
+
 fn compute_dkey(name: &str) -> u8 {
+    if name.starts_with(STAGING_PREFIX) {
+        return STAGING_DKEY;
+    }
     (compute_crc32c(name.as_bytes()) % u32::from(DIRECTORY_DKEY_COUNT)) as u8
 }
 

@@ -3,6 +3,8 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
+use crate::directory::STAGING_PREFIX;
+
 use epochstore_protocol::{Backoff, Error, NAME_BYTES_MAX, Result, draw_random_id};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
@@ -46,6 +48,9 @@ pub(crate) async fn run_requests<T>(requests: Vec<impl Future<Output = Result<T>
 
 /// Checks the name of a container, snapshot or array.
 pub(crate) fn validate_name(kind: &str, name: &str) -> Result<()> {
+    if name.starts_with(STAGING_PREFIX) {
+        return Err(Error::InvalidArgument(format!("{kind} names that start with {STAGING_PREFIX:?} are reserved")));
+    }
     if (1..=NAME_BYTES_MAX).contains(&name.len()) {
         return Ok(());
     }

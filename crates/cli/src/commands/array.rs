@@ -44,6 +44,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Delete { path } => {
             let container = context.open_container(&path.container).await?;
+            container.delete_abandoned_replacements(&path.array).await?;
             container.open_array(&path.array, &ReadPosition::Latest).await?;
             context.confirm_action(&format!("Delete array {:?} of container {:?}", path.array, path.container))?;
             print_line(container.delete_array(&path.array).await?)

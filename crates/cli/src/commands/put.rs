@@ -1,91 +1,168 @@
 //! `put`: streams a file into a byte array.
 //!
-//! The input is cut into blocks, each of which is one atomic write. This thread reads the next block while earlier ones
-//! are being written, and the blocks' buffers are reused.
+//! The input is cut into blocks. This thread reads the next block while earlier ones are being written, and the blocks'
+//! buffers are reused. Contents are replaced by one batch if a few blocks hold the input, and else by a staging array.
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
-use epochstore_client::{Array, Epoch};
+use epochstore_client::{Array, ArrayDefinition, ArrayReplacement, Container, Epoch, Error, ReadPosition};
 use epochstore_server::parse_size;
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use crate::context::Context;
 use crate::output::{print_line, start_transfer_bar};
+use crate::signals::TerminationSignals;
 use crate::values::{ArrayPath, compute_range_end, require_byte_array};
 
-/// An input up to this size becomes visible atomically.
 const BLOCK_BYTES: usize = 64 << 20;
 const IN_FLIGHT_BLOCK_COUNT_MAX: usize = 3;
+/// Upper bound of the cleanup after an error or a signal. The next `put` completes it.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The array, which is created on first use
     #[arg(value_name = "CONTAINER/ARRAY")]
     path: ArrayPath,
-    /// The input; - is stdin. Each 64 MiB is one atomic write
+    /// The input; - is stdin
     file: PathBuf,
-    /// The array offset of the first byte
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "0")]
-    offset: u64,
+    /// Write at this offset and keep all other bytes. Each 64 MiB is one atomic write
+    /// [default: replace the whole contents atomically]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    offset: Option<u64>,
 }
 
 /// A write in progress, and its data.
 type PendingWrite = (JoinHandle<epochstore_client::Result<Epoch>>, Bytes);
 
-pub async fn run_command(context: &Context, Arguments { path, file, mut offset }: Arguments) -> Result<()> {
-    let describe_input = || format!("cannot read {}", file.display());
-    let input = open_input(&file).with_context(describe_input)?;
-    let file_bytes = input.metadata().ok().filter(|metadata| metadata.is_file()).map(|metadata| metadata.len());
-    compute_range_end(offset, file_bytes.unwrap_or(0))?;
+struct Input {
+    path: PathBuf,
+    file: File,
+    /// The length of a regular file.
+    byte_count: Option<u64>,
+    /// Blocks that were read ahead.
+    blocks: VecDeque<Bytes>,
+    has_reached_end: bool,
+}
+
+pub async fn run_command(context: &Context, Arguments { path, file, offset }: Arguments) -> Result<()> {
+    let mut input = Input::open(file)?;
+    compute_range_end(offset.unwrap_or(0), input.byte_count.unwrap_or(0))?;
     let container = context.open_container(&path.container).await?;
+    let Some(offset) = offset else { return print_line(replace_contents(&container, &path.array, input).await?) };
     // The first read precedes the array's creation, so an unreadable input changes nothing.
-    let mut block = read_block(&input, Vec::new()).with_context(describe_input)?;
+    input.read_blocks(1, Vec::new())?;
     let array = container.open_or_create_byte_array(&path.array).await?;
     require_byte_array(&array)?;
+    print_line(write_blocks(&array, offset, input).await?)
+}
 
-    let bar = start_transfer_bar(file_bytes);
+async fn replace_contents(container: &Container, name: &str, mut input: Input) -> Result<Epoch> {
+    input.read_blocks(IN_FLIGHT_BLOCK_COUNT_MAX, Vec::new())?;
+    if let Some(array) = ignore_not_found(container.open_array(name, &ReadPosition::Latest).await)? {
+        require_byte_array(&array)?;
+        if *array.get_definition() != ArrayDefinition::new_byte_array() {
+            bail!("array {name:?} has the fixed definition {}; give --offset to write to it", array.get_definition());
+        }
+        if input.has_reached_end {
+            container.delete_abandoned_replacements(name).await?;
+            if let Some(epoch) = ignore_not_found(overwrite_array(&array, &input.blocks).await)? {
+                return Ok(epoch);
+            }
+        }
+    }
+    let replacement = Arc::new(container.begin_replacement(name).await?);
+    tokio::spawn(abort_on_signal(TerminationSignals::register_unless_ignored()?, replacement.clone()));
+    let result = match write_blocks(replacement.get_array(), 0, input).await {
+        Ok(_) => replacement.commit().await.map_err(Into::into),
+        Err(error) => Err(error),
+    };
+    if result.is_err() {
+        let _ = timeout(ABORT_TIMEOUT, replacement.abort()).await;
+    }
+    result
+}
+
+fn ignore_not_found<T>(result: epochstore_client::Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::NotFound(_)) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+async fn overwrite_array(array: &Array, blocks: &VecDeque<Bytes>) -> epochstore_client::Result<Epoch> {
+    let mut batch = array.get_container().begin_batch();
+    batch.punch_array(array, &[array.get_definition().select_all()])?;
+    for (offset, block) in (0..).step_by(BLOCK_BYTES).zip(blocks) {
+        batch.write_array(array, &[(offset..offset + block.len() as u64).into()], block.clone())?;
+    }
+    batch.commit().await
+}
+
+/// This is a task of its own, because the main thread may be blocked in a read.
+async fn abort_on_signal(mut signals: TerminationSignals, replacement: Arc<ArrayReplacement>) {
+    signals.wait_for_signal().await;
+    let _ = timeout(ABORT_TIMEOUT, replacement.abort()).await;
+    let _ = writeln!(io::stderr(), "error: interrupted by a signal");
+    std::process::exit(1);
+}
+
+/// Writes each block atomically, and returns the highest epoch.
+async fn write_blocks(array: &Array, mut offset: u64, mut input: Input) -> Result<Epoch> {
+    let bar = start_transfer_bar(input.byte_count);
     let (mut writes, mut highest_epoch) = (VecDeque::new(), Epoch::ZERO);
     let mut finish_write = async |(task, data): PendingWrite| {
         highest_epoch = highest_epoch.max(task.await??);
         bar.inc(data.len() as u64);
         anyhow::Ok(data.try_into_mut().map(Vec::from).unwrap_or_default())
     };
-    loop {
-        let (end, is_last) = (compute_range_end(offset, block.len() as u64)?, block.len() < BLOCK_BYTES);
-        writes.push_back(start_write(&array, offset, block));
-        if is_last {
-            break;
-        }
+    while let Some(block) = input.blocks.pop_front() {
+        let end = compute_range_end(offset, block.len() as u64)?;
+        writes.push_back(start_write(array, offset, block));
+        offset = end;
         let is_window_full = writes.len() == IN_FLIGHT_BLOCK_COUNT_MAX;
         let buffer = match writes.pop_front_if(|_| is_window_full) {
             Some(write) => finish_write(write).await?,
             None => Vec::new(),
         };
-        (offset, block) = (end, read_block(&input, buffer).with_context(describe_input)?);
+        input.read_blocks(1, buffer)?;
     }
     for write in writes {
         finish_write(write).await?;
     }
-    drop(bar);
-    print_line(highest_epoch)
+    Ok(highest_epoch)
 }
 
-fn open_input(path: &Path) -> io::Result<File> {
-    if path == Path::new("-") { Ok(io::stdin().as_fd().try_clone_to_owned()?.into()) } else { File::open(path) }
-}
+impl Input {
+    fn open(path: PathBuf) -> Result<Self> {
+        let is_stdin = path == Path::new("-");
+        let file = if is_stdin { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(&path) };
+        let file = file.with_context(|| format!("cannot read {}", path.display()))?;
+        let byte_count = file.metadata().ok().filter(|metadata| metadata.is_file()).map(|metadata| metadata.len());
+        Ok(Self { path, file, byte_count, blocks: VecDeque::new(), has_reached_end: false })
+    }
 
-/// Returns a full block, or a shorter one at the end of the input.
-fn read_block(input: &File, mut buffer: Vec<u8>) -> io::Result<Bytes> {
-    buffer.clear();
-    buffer.reserve_exact(BLOCK_BYTES);
-    input.take(BLOCK_BYTES as u64).read_to_end(&mut buffer)?;
-    Ok(buffer.into())
+    /// Reads until `block_count` blocks are queued or the input ends. The first new block reuses `buffer`.
+    fn read_blocks(&mut self, block_count: usize, mut buffer: Vec<u8>) -> Result<()> {
+        while self.blocks.len() < block_count && !self.has_reached_end {
+            buffer.clear();
+            buffer.reserve_exact(BLOCK_BYTES);
+            let result = (&self.file).take(BLOCK_BYTES as u64).read_to_end(&mut buffer);
+            self.has_reached_end =
+                result.with_context(|| format!("cannot read {}", self.path.display()))? < BLOCK_BYTES;
+            self.blocks.push_back(std::mem::take(&mut buffer).into());
+        }
+        Ok(())
+    }
 }
 
 fn start_write(array: &Array, offset: u64, block: Bytes) -> PendingWrite {

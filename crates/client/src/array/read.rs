@@ -99,6 +99,16 @@ impl Array {
 
     /// Returns one more than the highest written index of the first dimension, or 0. For a byte array that is its size.
     pub async fn get_size(&self, position: &ReadPosition) -> Result<Versioned<u64>> {
+        let mut array = self.clone();
+        loop {
+            let result = array.get_object_size(position).await;
+            let outcome = result.as_ref().map(|size| (size.epoch, size.value > 0));
+            let Some(other) = array.resolve_replacement(position, outcome).await? else { return result };
+            array = other;
+        }
+    }
+
+    async fn get_object_size(&self, position: &ReadPosition) -> Result<Versioned<u64>> {
         let mut view = self.open_view(position).await?;
         let size = retry_read!(view, self.look_up_size(&mut view).await)?;
         if size.value == 0 {
@@ -122,6 +132,22 @@ impl Array {
     }
 
     async fn read_pieces(
+        &self,
+        selections: &[Selection],
+        pieces: &[Piece],
+        position: &ReadPosition,
+        mut sink: Option<&mut impl Sink>,
+    ) -> Result<ReadSummary> {
+        let mut array = self.clone();
+        loop {
+            let result = array.read_object_pieces(selections, pieces, position, sink.as_deref_mut()).await;
+            let outcome = result.as_ref().map(|summary| (summary.epoch, summary.written_bytes > 0));
+            let Some(other) = array.resolve_replacement(position, outcome).await? else { return result };
+            array = other;
+        }
+    }
+
+    async fn read_object_pieces(
         &self,
         selections: &[Selection],
         pieces: &[Piece],

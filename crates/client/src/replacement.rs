@@ -1,0 +1,205 @@
+//! Atomic replacement of a byte array's contents by more data than one write can hold.
+//!
+//! The data goes to a staging array under a reserved name, and one commit then gives it the target's name. The writer
+//! keeps renewing the staging array's directory entry, so others can tell when it has died and delete the array. Every
+//! step is conditional on that entry: a wrong guess fails the replacement, and never publishes a part of it.
+//! See `journal/array-replacement.md`.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use epochstore_protocol::{Epoch, Error, ObjectId, Result, draw_random_id};
+use futures::future::try_join_all;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::directory::{ArrayRecord, DirectoryEntry, STAGING_PREFIX, draw_array_object};
+use crate::support::validate_name;
+use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// The staging array of another name is watched only if its entry is older than this.
+const ENTRY_AGE_MAX: Duration = Duration::from_secs(60);
+/// A watched staging array is abandoned after this many intervals without a renewal.
+const MISSED_RENEWAL_COUNT_MAX: usize = 10;
+/// A replacement has these bits of its object id in common with the array that it replaces.
+const LINEAGE_MASK: u128 = u128::MAX << 64;
+
+/// The future contents of a byte array. Nothing is visible before [`Self::commit`].
+///
+/// If it is dropped or its process dies, [`Container::delete_abandoned_replacements`] reclaims its data.
+pub struct ArrayReplacement {
+    staging: Array,
+    renewal: JoinHandle<()>,
+}
+
+impl Container {
+    /// Begins to replace the byte array `name`, or to create it, after [`Self::delete_abandoned_replacements`].
+    pub async fn begin_replacement(&self, name: &str) -> Result<ArrayReplacement> {
+        validate_name("array", name)?;
+        self.delete_abandoned_replacements(name).await?;
+        let (definition, mut object) = (ArrayDefinition::new_byte_array(), draw_array_object()?);
+        let current = self.find_entry(name, &ReadPosition::Latest).await?.value;
+        if let Some(current) = current.filter(|entry| entry.value.definition == definition) {
+            object = ObjectId(current.value.object.0 & LINEAGE_MASK | object.0 & !LINEAGE_MASK);
+        }
+        let staging_name = format!("{STAGING_PREFIX}{:016x}/{name}", draw_random_id()?);
+        let record = Arc::new(ArrayRecord { object, definition });
+        let epoch = self.commit_operations(vec![record.build_put_operation(&staging_name)]).await?;
+        let staging = Array::new(self, &staging_name, Versioned { epoch, value: record }, epoch);
+        let renewed = staging.clone();
+        let renewal = tokio::spawn(async move {
+            loop {
+                sleep(RENEWAL_INTERVAL).await;
+                // The next write or the commit reports a lasting failure.
+                let _ = renew_entry(&renewed).await;
+            }
+        });
+        Ok(ArrayReplacement { staging, renewal })
+    }
+
+    /// Reclaims the replacements whose writers have died: those of the array `name`, and any other that has been idle
+    /// for a minute. If there are any, it takes 5 s to confirm that.
+    pub async fn delete_abandoned_replacements(&self, name: &str) -> Result<()> {
+        let arrays = self.list_staging_arrays().await?;
+        try_join_all(arrays.iter().map(|staging| delete_if_abandoned(staging, name))).await.map(drop)
+    }
+}
+
+impl ArrayReplacement {
+    /// Returns the array to write the new contents to.
+    pub fn get_array(&self) -> &Array {
+        &self.staging
+    }
+
+    /// Replaces the contents in one atomic write. Snapshots keep the old ones. Reads through earlier handles see the new
+    /// contents, and writes through them fail with [`Error::NotFound`].
+    pub async fn commit(&self) -> Result<Epoch> {
+        self.renewal.abort();
+        let mut timer = self.staging.get_container().get_pool().start_retry_timer();
+        loop {
+            match self.try_commit().await {
+                Err(Error::ConditionFailed(_)) if timer.wait_for_retry().await => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Reclaims the new contents, unless they were committed.
+    pub async fn abort(&self) -> Result<()> {
+        self.renewal.abort();
+        while let Some(entry) = find_own_entry(&self.staging).await? {
+            delete_if_unchanged(&self.staging, entry.epoch).await?;
+        }
+        Ok(())
+    }
+
+    async fn try_commit(&self) -> Result<Epoch> {
+        let (container, name) = (self.staging.get_container(), get_target_name(self.staging.get_name()));
+        let entry = find_own_entry(&self.staging).await?.ok_or_else(|| {
+            Error::NotFound(format!(
+                "the replacement of {} was reclaimed or rolled back",
+                container.describe_array(name)
+            ))
+        })?;
+        let current = container.find_entry(name, &ReadPosition::Latest).await?.value;
+        let mut operations = vec![
+            container.build_name_condition(name, current.as_ref().map(|entry| entry.epoch)),
+            container.build_name_condition(self.staging.get_name(), Some(entry.epoch)),
+            container.build_name_punch(self.staging.get_name()),
+            entry.value.build_put_operation(name),
+        ];
+        if let Some(current) = current {
+            operations.extend(container.build_destruction(&current.value));
+        }
+        container.commit_operations(operations).await
+    }
+}
+
+impl Drop for ArrayReplacement {
+    fn drop(&mut self) {
+        self.renewal.abort();
+    }
+}
+
+impl Array {
+    /// Returns the array on which to repeat a read at `position`, if a replacement lies between this handle and that
+    /// position. `outcome` is the read's error, or its epoch and whether it found data.
+    pub(crate) async fn resolve_replacement(
+        &self,
+        position: &ReadPosition,
+        outcome: Result<(Epoch, bool), &Error>,
+    ) -> Result<Option<Self>> {
+        let (position, has_data) = match outcome {
+            Ok((epoch, has_data)) if epoch < self.get_creation_epoch() => (&ReadPosition::Epoch(epoch), has_data),
+            Err(Error::NotFound(_)) => (position, false),
+            _ => return Ok(None),
+        };
+        if *self.get_definition() != ArrayDefinition::new_byte_array() {
+            return Ok(None);
+        }
+        match self.get_container().open_array(self.get_name(), position).await {
+            Ok(other) if other.get_object() == self.get_object() => Ok(None),
+            Ok(other) if self.has_same_lineage(&other) => Ok(Some(other)),
+            // The data was still being staged at that epoch.
+            Ok(_) | Err(Error::NotFound(_)) if has_data => {
+                Err(self.get_container().report_missing_array(self.get_name(), outcome.ok().map(|(epoch, _)| epoch)))
+            }
+            Ok(_) | Err(Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn has_same_lineage(&self, other: &Self) -> bool {
+        (self.get_object().0 ^ other.get_object().0) & LINEAGE_MASK == 0
+            && self.get_definition() == other.get_definition()
+    }
+}
+
+/// Returns the name that a staging array replaces. Any other name is returned unchanged.
+pub(crate) fn get_target_name(name: &str) -> &str {
+    name.strip_prefix(STAGING_PREFIX).and_then(|suffix| suffix.split_once('/')).map_or(name, |(_, target)| target)
+}
+
+async fn find_own_entry(staging: &Array) -> Result<Option<DirectoryEntry>> {
+    Ok(staging.get_container().find_entry(staging.get_name(), &ReadPosition::Latest).await?.value)
+}
+
+async fn renew_entry(staging: &Array) -> Result<()> {
+    let Some(entry) = find_own_entry(staging).await? else { return Ok(()) };
+    let (container, name) = (staging.get_container(), staging.get_name());
+    let operations =
+        vec![container.build_name_condition(name, Some(entry.epoch)), entry.value.build_put_operation(name)];
+    container.commit_operations(operations).await.map(drop)
+}
+
+async fn delete_if_abandoned(staging: &Array, required_name: &str) -> Result<()> {
+    let renewal_epoch = staging.get_creation_epoch();
+    let age = (UNIX_EPOCH + renewal_epoch.to_unix_time()).elapsed().unwrap_or_default();
+    if age < ENTRY_AGE_MAX && get_target_name(staging.get_name()) != required_name {
+        return Ok(());
+    }
+    // The age alone does not decide, because it compares the clocks of two hosts.
+    for _ in 0..MISSED_RENEWAL_COUNT_MAX {
+        sleep(RENEWAL_INTERVAL).await;
+        if find_own_entry(staging).await?.is_none_or(|entry| entry.epoch != renewal_epoch) {
+            return Ok(());
+        }
+    }
+    delete_if_unchanged(staging, renewal_epoch).await
+}
+
+async fn delete_if_unchanged(staging: &Array, renewal_epoch: Epoch) -> Result<()> {
+    let (container, name) = (staging.get_container(), staging.get_name());
+    let mut operations =
+        vec![container.build_name_condition(name, Some(renewal_epoch)), container.build_name_punch(name)];
+    // Rollbacks can restore both the staging entry and the committed one.
+    let target = container.find_entry(get_target_name(name), &ReadPosition::Latest).await?.value;
+    if target.is_none_or(|entry| entry.value.object != staging.get_object()) {
+        operations.extend(container.build_destruction(staging.get_record()));
+    }
+    match container.commit_operations(operations).await {
+        Ok(_) | Err(Error::ConditionFailed(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
