@@ -1,5 +1,7 @@
 //! A cluster's directory, and operations on its processes.
 
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -9,6 +11,7 @@ use std::time::{Duration, Instant};
 use epochstore_protocol::{Error, GROUP_COUNT_MAX, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, describe_io_error};
 use epochstore_server::{ServerConfig, TARGET_COUNT_MAX};
 use epochstore_transport::raise_open_file_limit;
+use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use crate::files::{
@@ -57,6 +60,8 @@ pub struct LocalCluster {
     pub(crate) manifest: Manifest,
     /// `None` means the current executable.
     binary: Option<PathBuf>,
+    /// Additional environment variables, by server index.
+    environments: Mutex<BTreeMap<usize, Vec<(&'static str, OsString)>>>,
     port_reservations: Vec<PortReservation>,
 }
 
@@ -85,7 +90,7 @@ impl LocalCluster {
         raise_open_file_limit();
         let manifest = Manifest::load(directory)?;
         let directory = directory.canonicalize().map_err(|error| describe_io_error("resolve", directory, error))?;
-        Ok(Self { directory, manifest, binary: None, port_reservations: Vec::new() })
+        Ok(Self { directory, manifest, binary: None, environments: Mutex::default(), port_reservations: Vec::new() })
     }
 
     /// Opens the cluster whose directory contains the pool file at `pool_path`.
@@ -97,6 +102,11 @@ impl LocalCluster {
     /// Starts servers from the `epochstore` executable at `binary`, instead of the current executable.
     pub fn with_binary(self, binary: &Path) -> Self {
         Self { binary: Some(binary.to_owned()), ..self }
+    }
+
+    /// Adds `variables` to the environment of server `index` whenever this handle starts it.
+    pub fn set_server_environment(&self, index: usize, variables: Vec<(&'static str, OsString)>) {
+        self.environments.lock().insert(index, variables);
     }
 
     /// Returns the cluster's directory.
@@ -232,8 +242,9 @@ impl LocalCluster {
         let log = log.map_err(|error| describe_io_error("open", &log_path, error))?;
         let binary = self.binary.clone().map_or_else(std::env::current_exe, Ok);
         let binary = binary.map_err(|error| Error::Io(format!("cannot find the current executable: {error}")))?;
-        let mut child =
-            spawn_process(&binary, &config_path, log).map_err(|error| describe_io_error("run", &binary, error))?;
+        let environment = self.environments.lock().get(&index).cloned().unwrap_or_default();
+        let mut child = spawn_process(&binary, &config_path, &environment, log)
+            .map_err(|error| describe_io_error("run", &binary, error))?;
         let pid_path = self.get_server_path(index, "pid");
         if let Err(error) = std::fs::write(&pid_path, format!("{}\n", child.id())) {
             // Without its pid file the server could never be stopped.

@@ -3,7 +3,7 @@
 //! A pid file can outlive its process, and the kernel reuses pids. A process therefore counts as a server only if its
 //! command line names that server's configuration file, and it is signalled through a pidfd opened before that check.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -31,8 +31,14 @@ pub(crate) struct ServerProcess {
 }
 
 /// Starts a server in a session of its own, so that it outlives the caller and its terminal.
-pub(crate) fn spawn_process(binary: &Path, config_path: &Path, log: File) -> io::Result<Child> {
+pub(crate) fn spawn_process(
+    binary: &Path,
+    config_path: &Path,
+    environment: &[(&str, OsString)],
+    log: File,
+) -> io::Result<Child> {
     let mut command = Command::new(binary);
+    command.envs(environment.iter().cloned());
     command.args(list_arguments(config_path)).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let detach = || {
         // A server must not keep the caller's pipes and locks open. Kernels before 5.11 refuse this, which is harmless.

@@ -1,5 +1,7 @@
 //! Checks of the stored state, which no client could make: they see every index and every disk at once.
 
+use std::time::Duration;
+
 use epochstore_group::LeaderView;
 use epochstore_index::StripeCursor;
 use epochstore_maintenance::{RepairPlan, plan_repair};
@@ -8,6 +10,9 @@ use epochstore_protocol::{CopyId, FragmentId, GroupId, Query, QueryResult, Serve
 use crate::data::get_marker_key;
 use crate::world::World;
 use crate::{CONTAINER, Cluster};
+
+/// How far epochs and expiry fences may be ahead of the true time, if no fault skews the pool time itself.
+const TIME_LEAD_MAX: Duration = Duration::from_secs(5);
 
 /// Returns all stripes of a group, those of intents included.
 pub(crate) fn list_stripes(view: LeaderView<'_>) -> Vec<StripeLocation> {
@@ -55,6 +60,10 @@ pub(crate) fn verify_convergence(world: &World) -> Result<(), String> {
     for group in cluster.list_groups() {
         let view = get_served_view(&cluster, group)?;
         verify_copies(world, group, view, false).map_err(|message| format!("after rebuild: {message}"))?;
+        let highest_time = view.last_epoch.to_unix_time().max(view.expiry_fence.to_unix_time());
+        if !world.parameters.has_clock_skew && highest_time > cluster.get_unix_time() + TIME_LEAD_MAX {
+            return Err(format!("a wrong wall clock has moved group {group} to time {highest_time:?}"));
+        }
         let is_misplaced = |stripe: &_| plan_repair(&cluster.placement, group, stripe, &[]) != RepairPlan::Healthy;
         if let Some(stripe) = list_stripes(view).into_iter().find(is_misplaced) {
             return Err(format!("{stripe:?} is not on the members of group {group}"));

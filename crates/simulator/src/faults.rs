@@ -20,6 +20,9 @@ use crate::world::World;
 use crate::{Disk, Server};
 
 const CLOCK_SKEW_MAX: Duration = Duration::from_secs(3600);
+const WALL_CLOCK_STEP_SECONDS_MAX: i64 = 100 * 365 * 24 * 3600;
+/// The probability of a step of a wall clock, about every 50 ms.
+const WALL_CLOCK_STEP_PROBABILITY: f64 = 0.03;
 const CLIENT_COUNT: usize = 3;
 /// Longer than the lifetime of a provisional pin.
 const PIN_EXPIRY_DELAY: Duration = Duration::from_secs(60);
@@ -57,6 +60,9 @@ impl FaultInjector {
                     injector.inject_fault().await;
                     injector.active_fault_count.update(|count| count - 1);
                 });
+            }
+            if world.draw_bool(WALL_CLOCK_STEP_PROBABILITY) {
+                injector.step_wall_clocks();
             }
             if world.draw_bool(0.3) {
                 injector.update_membership();
@@ -221,11 +227,18 @@ impl FaultInjector {
         "fault: client death"
     }
 
+    /// Corrects all wall clocks, and sets up to two others decades ahead or behind. The last ones stay wrong.
+    fn step_wall_clocks(&self) {
+        self.world.get_cluster().servers.iter_mut().for_each(|server| server.wall_clock_offset_seconds = 0);
+        for server in [self.draw_server(), self.draw_server()] {
+            let offset_seconds = self.world.draw_number(-WALL_CLOCK_STEP_SECONDS_MAX..WALL_CLOCK_STEP_SECONDS_MAX);
+            self.world.get_cluster().get_server(server).wall_clock_offset_seconds = offset_seconds;
+        }
+        self.world.count_event("fault: wall clock step of decades");
+    }
+
     fn set_pool_clock_skew(&self, skew: Duration) {
-        let mut cluster = self.world.get_cluster();
-        let new_time = cluster.get_unix_time() + skew;
-        cluster.update_pool(|pool, old_time| pool.rebase_clock(old_time, new_time));
-        cluster.pool_clock_skew = skew;
+        self.world.get_cluster().pool_clock_skew = skew;
     }
 
     async fn heal_server(&self, server: ServerId, delay: Duration) {

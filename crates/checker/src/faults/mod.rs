@@ -1,5 +1,6 @@
 //! The seeded fault schedules. Servers and clients have one each, so a client can stay paused across map changes.
 
+mod clocks;
 mod disk;
 mod servers;
 
@@ -13,6 +14,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+pub use self::clocks::{ClockLibrary, set_clock_offsets, verify_pool_time};
 pub(crate) use self::servers::inject_server_faults;
 use crate::clients::Clients;
 
@@ -42,6 +44,12 @@ pub enum FaultKind {
     CorruptFiles,
     /// SIGSTOP of all clients but one, while four servers return with empty disks, two at a time
     StaleClients,
+    /// A wall clock that is decades ahead or behind for several seconds, and a restart with it
+    StepClock,
+    /// The same step on the pool service's leader, without a restart
+    StepLeaderClock,
+    /// The same step on all servers, without a restart
+    StepAllClocks,
     /// SIGSTOP of a client, and SIGCONT up to several seconds later
     PauseClient,
     /// SIGKILL of a client, which a new one replaces

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use epochstore_client::{Pool, PoolStatus};
 use epochstore_local_cluster::LocalCluster;
-use epochstore_protocol::PARITY_FRAGMENT_COUNT;
+use epochstore_protocol::{CLOCK_ROUND_INTERVAL, PARITY_FRAGMENT_COUNT};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::index;
 use tokio::time::sleep;
 
+use super::clocks::{set_clock_offsets, verify_pool_time};
 use super::disk::{copy_directory, corrupt_files};
 use super::{FaultKind, FaultSchedule, KindSequence};
 use crate::clients::Clients;
@@ -26,6 +27,9 @@ const FAULT_INTERVAL_MAX: Duration = Duration::from_millis(1000);
 const OUTAGE_MAX: Duration = Duration::from_secs(6);
 const START_INTERVAL_MAX: Duration = Duration::from_millis(150);
 const DISK_AGE_MAX: Duration = Duration::from_secs(2);
+const YEAR_SECONDS: i64 = 365 * 24 * 3600;
+/// The larger steps reach 1970, or pass the end of the range of epochs.
+const CLOCK_STEP_YEARS: std::ops::Range<i64> = 10..100;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Injector<'a> {
@@ -103,6 +107,9 @@ impl Injector<'_> {
                 }
                 self.clients.borrow_mut().resume_clients(paused_clients)?;
             }
+            FaultKind::StepClock | FaultKind::StepLeaderClock | FaultKind::StepAllClocks => {
+                self.step_clocks(fault.kind, victims).await?;
+            }
             FaultKind::PauseClient | FaultKind::KillClient => unreachable!("the sequence has only server faults"),
         }
         if self.rng.random() {
@@ -114,17 +121,33 @@ impl Injector<'_> {
     async fn choose_victims(&mut self, kind: FaultKind) -> Result<Vec<usize>> {
         let server_count = self.cluster.get_server_count();
         let victim_count = match kind {
-            FaultKind::KillAll => server_count,
+            FaultKind::KillAll | FaultKind::StepAllClocks => server_count,
             FaultKind::StaleClients => 2 * PARITY_FRAGMENT_COUNT,
             _ => self.rng.random_range(1..=PARITY_FRAGMENT_COUNT),
         };
         let mut victims = index::sample(&mut self.rng, server_count, victim_count).into_vec();
-        if matches!(kind, FaultKind::KillLeader | FaultKind::PauseLeader) {
+        if matches!(kind, FaultKind::KillLeader | FaultKind::PauseLeader | FaultKind::StepLeaderClock) {
             let status = self.wait_for_status("every group is served", is_serving).await?;
             victims[0] = status.service_leader.context("the pool service has no leader")?.0 as usize;
             victims.dedup();
         }
         Ok(victims)
+    }
+
+    async fn step_clocks(&mut self, kind: FaultKind, victims: &[usize]) -> Result<()> {
+        // A pool that is starting takes its time from most of the wall clocks.
+        self.wait_for_status("every group is served", is_serving).await?;
+        let sign = if self.rng.random() { 1 } else { -1 };
+        set_clock_offsets(self.cluster, victims, sign * self.rng.random_range(CLOCK_STEP_YEARS) * YEAR_SECONDS)?;
+        if kind == FaultKind::StepClock {
+            self.sleep_up_to(FAULT_INTERVAL_MAX).await;
+            self.cluster.restart_server(victims[0])?;
+        }
+        sleep(CLOCK_ROUND_INTERVAL).await;
+        self.sleep_up_to(FAULT_INTERVAL_MAX).await;
+        self.wait_for_status("every group is served", is_serving).await?;
+        verify_pool_time(self.pool).await?;
+        set_clock_offsets(self.cluster, victims, 0)
     }
 
     async fn damage_disks(&mut self, kind: FaultKind, victims: &[usize]) -> Result<()> {

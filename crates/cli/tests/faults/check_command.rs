@@ -26,6 +26,11 @@ async fn history_is_correct_under_disk_faults() {
 }
 
 #[tokio::test]
+async fn history_is_correct_under_clock_steps() {
+    check_temporary_pool("step-clock,step-leader-clock,step-all-clocks").await;
+}
+
+#[tokio::test]
 async fn saved_history_is_verified_later_and_detects_a_later_loss() {
     let test = TestPool::start(5).await;
     let run_check = |arguments: &str, is_success_expected| {

@@ -3,6 +3,7 @@
 mod check_command;
 mod checkpoint;
 mod clients;
+mod clocks;
 #[path = "../common/mod.rs"]
 pub mod common;
 mod harness;

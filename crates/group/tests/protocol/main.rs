@@ -8,3 +8,4 @@ mod fuzzing;
 mod links;
 mod maintenance;
 mod requests;
+mod time_limits;
