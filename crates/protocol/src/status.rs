@@ -15,6 +15,12 @@ pub struct StorageStatus {
     pub used_bytes: u64,
     /// Bytes that can still be used.
     pub available_bytes: u64,
+    /// Bytes of the index replicas' images and logs.
+    pub log_bytes: u64,
+    /// The highest level of log space among the targets.
+    pub log_level: crate::UsageLevel,
+    /// Count of the targets that refuse clients' fragments or commits.
+    pub full_target_count: u32,
     /// Bytes written to the device since the process started.
     pub device_write_bytes: u64,
     /// Bytes read from the device since the process started.

@@ -19,12 +19,15 @@ use crate::format::BLOCK_BYTES;
 /// Entries that belong to the pool service and to the file system.
 const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];
 const SUPERBLOCK_NAME: &str = "superblock";
+const SPARE_NAME: &str = "spare";
 const SEGMENT_NAME_PREFIX: &str = "segment-";
 
 /// Names a file in a target's directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileId {
     Superblock,
+    /// Allocated blocks without contents, which become a segment if the file system is full.
+    Spare,
     /// The segment file with this slot number. The number says nothing about the contents.
     Segment(u32),
 }
@@ -33,13 +36,14 @@ impl FileId {
     pub fn get_name(self) -> String {
         match self {
             Self::Superblock => SUPERBLOCK_NAME.to_owned(),
+            Self::Spare => SPARE_NAME.to_owned(),
             Self::Segment(slot) => format!("{SEGMENT_NAME_PREFIX}{slot:08}"),
         }
     }
 
     fn parse_name(name: &str) -> Option<Self> {
         let slot = name.strip_prefix(SEGMENT_NAME_PREFIX).and_then(|slot| slot.parse().ok());
-        Some(slot.map_or(Self::Superblock, Self::Segment)).filter(|id| id.get_name() == name)
+        [Self::Superblock, Self::Spare].into_iter().chain(slot.map(Self::Segment)).find(|id| id.get_name() == name)
     }
 }
 
@@ -132,7 +136,7 @@ impl Disk {
             let name = entry.file_name().to_string_lossy().into_owned();
             match FileId::parse_name(&name) {
                 Some(FileId::Segment(slot)) => listing.segments.push((slot, entry.metadata().map_err(convert)?.len())),
-                Some(FileId::Superblock) => {}
+                Some(FileId::Superblock | FileId::Spare) => {}
                 None if IGNORED_NAMES.contains(&name.as_str()) => {}
                 None => listing.foreign_name = Some(name),
             }
@@ -189,6 +193,15 @@ impl Disk {
         match rustix::fs::unlinkat(&self.directory, id.get_name(), AtFlags::empty()) {
             Ok(()) | Err(Errno::NOENT) => Ok(()),
             Err(error) => Err(self.convert_error("delete", id.get_name(), error.into())),
+        }
+    }
+
+    /// Durably renames a file. Returns false if it does not exist, or if the directory has no room for the name.
+    pub fn rename_file(&self, old_id: FileId, new_id: FileId) -> Result<bool> {
+        match rustix::fs::renameat(&self.directory, old_id.get_name(), &self.directory, new_id.get_name()) {
+            Ok(()) => self.sync_directory().map(|()| true),
+            Err(Errno::NOENT | Errno::NOSPC | Errno::DQUOT) => Ok(false),
+            Err(error) => Err(self.convert_error("rename", old_id.get_name(), error.into())),
         }
     }
 

@@ -87,12 +87,13 @@ pub struct Log {
     /// The slot and filled bytes of the former head, which stays in use until the new head's header is durable.
     former_head: Option<(u32, u32)>,
     next_slot: u32,
+    has_spare: bool,
 }
 
 impl Log {
     pub fn new(shared: Arc<Shared>, recovered: RecoveredLog) -> Self {
         let RecoveredLog { superblock, last_generation, last_segment, next_slot } = recovered;
-        Self { shared, head: None, superblock, last_generation, former_head: last_segment, next_slot }
+        Self { shared, head: None, superblock, last_generation, former_head: last_segment, next_slot, has_spare: false }
     }
 
     /// Returns the budget of the largest batch that fits in the head.
@@ -157,7 +158,10 @@ impl Log {
         let head_bytes = self.head.as_ref().map_or(0, |head| head.position.offset.next_power_of_two());
         let preferred_bytes =
             self.shared.get_space().choose_segment_bytes(head_bytes, &self.shared.tuning).max(bytes_min);
-        for segment_bytes in [preferred_bytes, bytes_min] {
+        for (segment_bytes, is_spare) in [(preferred_bytes, false), (bytes_min, false), (bytes_min, true)] {
+            if is_spare && self.shared.disk.rename_file(FileId::Spare, FileId::Segment(self.next_slot))? {
+                self.has_spare = false;
+            }
             if let Some(file) = self.open_segment(self.next_slot, segment_bytes)? {
                 let pin = SegmentPin::new(self.next_slot);
                 self.next_slot = self.next_slot.checked_add(1).ok_or_else(|| {
@@ -168,6 +172,13 @@ impl Log {
             }
         }
         Ok(None)
+    }
+
+    /// Sets a segment aside, so that a restart and deletions can be logged after another process has filled the file
+    /// system. After a failure, the next call tries again.
+    pub fn allocate_spare(&mut self) {
+        self.has_spare =
+            self.has_spare || self.shared.disk.open_for_writing(FileId::Spare, SEGMENT_BYTES_MIN.into()).is_ok();
     }
 
     /// Returns `None`, and leaves no file, if the file system is full.

@@ -23,6 +23,13 @@ pub enum ReplicaRequest {
     Notify(ReplicaCallback),
 }
 
+impl ReplicaRequest {
+    /// Returns by how much the request extends a log. A checkpoint replaces one, from the reserve.
+    pub fn get_record_bytes(&self) -> u64 {
+        if let Self::Write(_, ReplicaWrite::Append(record)) = self { record.len() as u64 } else { 0 }
+    }
+}
+
 /// A write of which some parts are not in a batch yet.
 struct PartialWrite {
     key: ReplicaKey,
@@ -52,10 +59,11 @@ impl ReplicaQueue {
         self.states.iter().map(|(&key, &state)| Entry::Replica(key, Some(state))).collect()
     }
 
-    /// Moves as many requests into `batch` as fit.
-    pub fn fill_batch(&mut self, batch: &mut Batch) -> Result<()> {
+    /// Moves as many requests into `batch` as fit, and returns the length of the records among them.
+    pub fn fill_batch(&mut self, batch: &mut Batch) -> Result<u64> {
+        let mut record_bytes = 0;
         while self.continue_write(batch) && batch.has_room(ENTRY_BYTES) {
-            match self.requests.pop_front() {
+            match self.requests.pop_front().inspect(|request| record_bytes += request.get_record_bytes()) {
                 None => break,
                 Some(ReplicaRequest::Notify(callback)) => batch.replica_callbacks.push(callback),
                 Some(ReplicaRequest::Write(key, ReplicaWrite::Remove)) => self.set_state(batch, key, None),
@@ -69,7 +77,7 @@ impl ReplicaQueue {
                 },
             }
         }
-        Ok(())
+        Ok(record_bytes)
     }
 
     /// Adds the remaining parts of the partial write, and returns whether all fitted.

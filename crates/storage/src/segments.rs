@@ -74,6 +74,11 @@ impl UsedSegment {
             .is_some_and(|filled| self.live_bytes * 100 < u64::from(filled) * NEARLY_EMPTY_LIVE_PERCENT)
     }
 
+    fn get_reclaimable_bytes(&self) -> u64 {
+        let is_reclaimable = self.filled_bytes.is_none() || self.is_sparse(Pressure::Critical);
+        if is_reclaimable { u64::from(self.segment_bytes).saturating_sub(self.live_bytes) } else { 0 }
+    }
+
     fn get_compactable_bytes(&self) -> Option<u32> {
         self.filled_bytes.filter(|_| !self.is_postponed)
     }
@@ -93,6 +98,8 @@ pub struct FreeSegment {
 pub struct SegmentTable {
     pub used: HashMap<u32, UsedSegment>,
     pub used_bytes: u64,
+    /// The bytes without live records in the head, and in the segments that are sparse under critical pressure.
+    pub reclaimable_bytes: u64,
     pub free_bytes: u64,
     /// The count of segments in use that are marked as damaged.
     pub damaged_count: usize,
@@ -117,32 +124,34 @@ impl SegmentTable {
             is_damaged: false,
             is_postponed: false,
         };
+        self.reclaimable_bytes += segment.get_reclaimable_bytes();
         self.used.insert(segment.pin.get_slot(), segment);
     }
 
     /// Notes that a segment gets no more records.
     pub fn seal_segment(&mut self, slot: u32, filled_bytes: u32) {
-        self.get_used(slot).filled_bytes = Some(filled_bytes);
+        self.update_segment(slot, |segment| segment.filled_bytes = Some(filled_bytes));
         self.check_liveness(slot);
     }
 
     /// Marks a segment for compaction if it is in use.
     pub fn mark_damaged(&mut self, slot: u32) {
         self.settled_pressure = None;
-        if let Some(segment) = self.used.get_mut(&slot).filter(|segment| !segment.is_damaged) {
-            segment.is_damaged = true;
+        if self.used.get(&slot).is_some_and(|segment| !segment.is_damaged) {
+            self.update_segment(slot, |segment| segment.is_damaged = true);
             self.damaged_count += 1;
         }
     }
 
     /// Excludes a segment in use from compaction until [`Self::resume_postponed`].
     pub fn postpone_segment(&mut self, slot: u32) {
-        self.get_used(slot).is_postponed = true;
+        self.update_segment(slot, |segment| segment.is_postponed = true);
     }
 
     pub fn resume_postponed(&mut self) {
         self.settled_pressure = None;
         self.used.values_mut().for_each(|segment| segment.is_postponed = false);
+        self.reclaimable_bytes = self.used.values().map(UsedSegment::get_reclaimable_bytes).sum();
     }
 
     pub fn pin_segment(&self, slot: u32) -> SegmentPin {
@@ -150,29 +159,36 @@ impl SegmentTable {
     }
 
     pub fn add_record(&mut self, location: Location) {
-        let segment = self.get_used(location.slot);
-        segment.live_bytes += get_footprint(location.span.length as usize) as u64;
-        segment.live_record_count += 1;
+        self.update_segment(location.slot, |segment| {
+            segment.live_bytes += get_footprint(location.span.length as usize) as u64;
+            segment.live_record_count += 1;
+        });
     }
 
     pub fn remove_record(&mut self, location: Location) {
-        let segment = self.get_used(location.slot);
-        segment.live_bytes -= get_footprint(location.span.length as usize) as u64;
-        segment.live_record_count -= 1;
+        self.update_segment(location.slot, |segment| {
+            segment.live_bytes -= get_footprint(location.span.length as usize) as u64;
+            segment.live_record_count -= 1;
+        });
         self.check_liveness(location.slot);
     }
 
-    fn get_used(&mut self, slot: u32) -> &mut UsedSegment {
-        self.used.get_mut(&slot).expect("a segment with a live record is in use")
+    fn update_segment(&mut self, slot: u32, update: impl FnOnce(&mut UsedSegment)) {
+        let segment = self.used.get_mut(&slot).expect("a segment with a live record is in use");
+        self.reclaimable_bytes -= segment.get_reclaimable_bytes();
+        update(segment);
+        self.reclaimable_bytes += segment.get_reclaimable_bytes();
     }
 
     fn check_liveness(&mut self, slot: u32) {
         let segment = &self.used[&slot];
         if segment.live_record_count == 0 && segment.filled_bytes.is_some() {
+            self.reclaimable_bytes -= segment.get_reclaimable_bytes();
             let UsedSegment { pin, segment_bytes, is_damaged, .. } =
                 self.used.remove(&slot).expect("the segment was just found");
             self.damaged_count -= usize::from(is_damaged);
             self.used_bytes -= u64::from(segment_bytes);
+            debug_assert!(self.reclaimable_bytes <= self.used_bytes);
             self.add_free(FreeSegment { pin, segment_bytes, is_erased: false, freed_at: Instant::now() });
         } else if segment.is_sparse(Pressure::Critical) {
             self.settled_pressure = None;

@@ -48,6 +48,8 @@ pub struct Shared {
     pub staging_queue: tokio::sync::Mutex<()>,
     /// The length of the fragments that are staged or being written.
     pub staged_bytes: AtomicU64,
+    /// The length of the replica records that are not in a batch yet.
+    pub queued_record_bytes: AtomicU64,
     /// Wakes the stores that wait for a staging page or for compaction.
     pub space_changed: Notify,
     /// Asks the writer to store the superblock again and to leave the head segment. The scrub sets it.
@@ -80,6 +82,7 @@ impl Shared {
             work_queued: Condvar::new(),
             staging_queue: tokio::sync::Mutex::new(()),
             staged_bytes: AtomicU64::new(0),
+            queued_record_bytes: AtomicU64::new(0),
             space_changed: Notify::new(),
             is_renewal_requested: AtomicBool::new(false),
             busy_since: Mutex::new(None),
@@ -102,14 +105,17 @@ impl Shared {
 
     pub fn get_space(&self) -> Space {
         let staged_bytes = self.staged_bytes.load(Ordering::Relaxed);
+        let queued_record_bytes = self.queued_record_bytes.load(Ordering::Relaxed);
         let file_system = self.get_file_system_space(FILE_SYSTEM_SPACE_LIFETIME);
         let inventory = self.inventory.lock();
         Space {
             capacity_bytes: self.capacity_bytes,
             file_system,
-            used_bytes: inventory.segments.used_bytes + staged_bytes,
+            used_bytes: inventory.segments.used_bytes,
+            queued_bytes: staged_bytes + queued_record_bytes,
+            reclaimable_bytes: inventory.segments.reclaimable_bytes,
             free_bytes: inventory.segments.free_bytes,
-            replica_bytes: inventory.replica_bytes,
+            replica_bytes: inventory.replica_bytes + queued_record_bytes,
         }
     }
 

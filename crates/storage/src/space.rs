@@ -1,10 +1,11 @@
 //! Space policy: which fragments are admitted, how large a new segment is, and how eagerly space is reclaimed.
 //!
 //! Two limits apply, the configured capacity and the file system's free space, which other servers may share. Each has
-//! a reserve. Client fragments leave all of it and maintenance fragments half of it. Replica records and compaction are
-//! never refused, because deleting data needs both.
+//! a reserve: a fixed part, and room to write every replica again. Client fragments leave all of it and maintenance
+//! fragments half of it. Replica records and compaction are never refused here, because deleting data needs both.
+//! Instead, group leaders refuse the commits that grow their state once [`Space::get_log_level`] says so.
 
-use epochstore_protocol::Shortage;
+use epochstore_protocol::{Shortage, UsageLevel};
 
 use crate::disk::FileSystemSpace;
 use crate::format::SEGMENT_BYTES_MIN;
@@ -16,6 +17,8 @@ const RESERVE_BYTES_MIN: u64 = 4 * SEGMENT_BYTES_MIN as u64;
 const RESERVE_DIVISOR: u64 = 32;
 const FILE_SYSTEM_RESERVE_BYTES_MIN: u64 = 32 << 20;
 const FILE_SYSTEM_RESERVE_BYTES_MAX: u64 = 2 << 30;
+/// Upper bound of the estimated count of targets on one file system.
+const SHARING_TARGET_COUNT_MAX: u64 = 32;
 /// A file system with room for this many times a target's data is not short because of a pool, however full it is.
 const FILE_SYSTEM_SHARE_DIVISOR: u64 = 256;
 /// A pool that keeps two checkpoints and is 70% full while it writes a third must have freed the oldest by then.
@@ -58,24 +61,72 @@ impl Pressure {
 pub struct Space {
     pub capacity_bytes: Option<u64>,
     pub file_system: FileSystemSpace,
-    /// Segments in use, and admitted fragments that are not written yet.
+    /// Segments in use.
     pub used_bytes: u64,
+    /// Admitted fragments and replica records that are not written yet.
+    pub queued_bytes: u64,
+    /// The part of `used_bytes` that the head has left, or that compaction frees under critical pressure.
+    pub reclaimable_bytes: u64,
     /// Free segments.
     pub free_bytes: u64,
-    /// Live replica records. A new checkpoint needs as much again before they die.
+    /// Live and queued replica records.
     pub replica_bytes: u64,
 }
 
+/// The state of the capacity or of the file system.
+struct Limit {
+    remaining_bytes: u64,
+    fixed_reserve_bytes: u64,
+    replica_reserve_bytes: u64,
+}
+
 impl Space {
+    /// A failover stores a replica's new image before it removes the old one, and the loss of two of six servers gives
+    /// the others half as many replicas again. So the replicas must be able to triple.
+    fn iter_limits(&self) -> impl Iterator<Item = Limit> {
+        // The other targets on the file system need that room too. Their count is unknown, so all its files count as theirs.
+        let file_system_used_bytes = self.file_system.total_bytes.saturating_sub(self.file_system.available_bytes);
+        let target_count =
+            (file_system_used_bytes / (self.used_bytes + self.free_bytes).max(1)).clamp(1, SHARING_TARGET_COUNT_MAX);
+        let file_system = Limit {
+            remaining_bytes: (self.file_system.available_bytes + self.free_bytes).saturating_sub(self.queued_bytes),
+            fixed_reserve_bytes: self.get_file_system_reserve(),
+            replica_reserve_bytes: (target_count + 1) * self.replica_bytes,
+        };
+        let capacity = self.capacity_bytes.map(|capacity| Limit {
+            remaining_bytes: capacity.saturating_sub(self.used_bytes + self.queued_bytes),
+            fixed_reserve_bytes: (capacity / RESERVE_DIVISOR).max(RESERVE_BYTES_MIN),
+            replica_reserve_bytes: 2 * self.replica_bytes,
+        });
+        capacity.into_iter().chain([file_system])
+    }
+
     /// Returns how many more bytes of fragments with `priority` are admitted.
     pub fn get_available_bytes(&self, priority: Priority) -> u64 {
         let divisor = if priority == Priority::Client { 1 } else { 2 };
-        let file_system_bytes =
-            self.file_system.available_bytes.saturating_sub(self.get_file_system_reserve() / divisor) + self.free_bytes;
-        self.capacity_bytes.map_or(file_system_bytes, |capacity| {
-            let reserve = (capacity / RESERVE_DIVISOR).max(RESERVE_BYTES_MIN) + self.replica_bytes;
-            capacity.saturating_sub(self.used_bytes + reserve / divisor).min(file_system_bytes)
-        })
+        let get_available = |limit: Limit| {
+            limit.remaining_bytes.saturating_sub((limit.fixed_reserve_bytes + limit.replica_reserve_bytes) / divisor)
+        };
+        self.iter_limits().map(get_available).min().unwrap_or(0)
+    }
+
+    /// Returns which commits the replicas on this target can store.
+    ///
+    /// Commits may use a quarter of the fixed reserve, so that every admitted fragment can be committed. Dead records
+    /// count only if compaction is so far behind that it would run out of segments.
+    pub fn get_log_level(&self) -> UsageLevel {
+        let get_level = |limit: Limit| {
+            let (remaining, eighth) = (limit.remaining_bytes, limit.fixed_reserve_bytes / 8);
+            let obtainable = remaining + self.reclaimable_bytes;
+            if remaining < 2 * eighth || obtainable < 3 * eighth + limit.replica_reserve_bytes / 2 {
+                UsageLevel::ReserveExhausted
+            } else if remaining < 3 * eighth || obtainable < 6 * eighth + limit.replica_reserve_bytes {
+                UsageLevel::Exhausted
+            } else {
+                UsageLevel::Available
+            }
+        };
+        self.iter_limits().map(get_level).max().unwrap_or_default()
     }
 
     fn get_file_system_reserve(&self) -> u64 {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochstore_protocol::{
     ContainerId, CopyId, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, Shortage, Span,
-    StorageStatus, StripeScope, compute_crc32c,
+    StorageStatus, StripeScope, UsageLevel, compute_crc32c,
 };
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
@@ -176,8 +176,11 @@ impl Target {
             let is_final = is_settled && self.shared.staged_bytes.load(Ordering::Relaxed) == 0;
             if is_final || first_attempt_at.get_or_insert_with(Instant::now).elapsed() > COMPACTION_TIMEOUT {
                 return Err(Error::NoSpace(format!(
-                    "target {} has {available_bytes} bytes available for a fragment of {length} bytes",
-                    self.shared.disk.path.display()
+                    "target {} has {available_bytes} bytes of disk space available for a fragment of {length} bytes; \
+                     it uses {} bytes, of which {} are log space",
+                    self.shared.disk.path.display(),
+                    space.used_bytes,
+                    space.replica_bytes
                 )));
             }
             self.shared.signal_writer(|_| ());
@@ -278,10 +281,13 @@ impl Target {
     /// Queues replica writes, and calls `on_durable` once they and all earlier ones are durable. It is never called if
     /// the target fails first.
     ///
-    /// This never blocks and is never refused for space, so the caller bounds its outstanding writes. An `Append` to a
-    /// replica that does not exist is ignored.
+    /// This never blocks and is never refused for space, so the caller bounds its outstanding writes and follows
+    /// [`Self::get_log_level`]. An `Append` to a replica that does not exist is ignored.
     pub fn write_replicas(&self, writes: Vec<(ReplicaKey, ReplicaWrite)>, on_durable: impl FnOnce() + Send + 'static) {
         let writes = writes.into_iter().map(|(key, write)| ReplicaRequest::Write(key, write));
+        let writes = writes.inspect(|write| {
+            self.shared.queued_record_bytes.fetch_add(write.get_record_bytes(), Ordering::Relaxed);
+        });
         let mut requests = writes.chain([ReplicaRequest::Notify(Box::new(on_durable))]);
         self.shared.signal_writer(|queues| {
             if queues.stop_reason.is_none() {
@@ -313,7 +319,9 @@ impl Target {
 
     /// Returns the space and I/O counters. `available_bytes` is what client fragments may still use.
     pub fn get_status(&self) -> StorageStatus {
-        let available_bytes = self.shared.get_space().get_available_bytes(Priority::Client);
+        let space = self.shared.get_space();
+        let (available_bytes, log_level) = (space.get_available_bytes(Priority::Client), space.get_log_level());
+        let is_full = available_bytes <= STORED_FRAGMENT_BYTES_MAX as u64 || log_level > UsageLevel::Available;
         let counters = &self.shared.disk.counters;
         let inventory = self.shared.inventory.lock();
         StorageStatus {
@@ -321,6 +329,9 @@ impl Target {
             stored_bytes: inventory.fragments.stored_bytes,
             used_bytes: inventory.segments.used_bytes,
             available_bytes,
+            log_bytes: space.replica_bytes,
+            log_level,
+            full_target_count: is_full.into(),
             device_write_bytes: counters.write_bytes.load(Ordering::Relaxed),
             device_read_bytes: counters.read_bytes.load(Ordering::Relaxed),
             device_read_count: counters.read_count.load(Ordering::Relaxed),
@@ -332,6 +343,11 @@ impl Target {
     /// Returns how urgently old versions should be dropped: moderately below 40% available, severely below 15%.
     pub fn get_shortage(&self) -> Shortage {
         self.shared.get_space().get_shortage()
+    }
+
+    /// Returns which commits the groups with a replica on this target may still admit.
+    pub fn get_log_level(&self) -> UsageLevel {
+        self.shared.get_space().get_log_level()
     }
 
     /// Returns how long the current write has made no progress, or zero if there is none.

@@ -77,6 +77,7 @@ impl Writer {
     }
 
     fn run_until_closed(&mut self) -> Result<()> {
+        self.log.allocate_spare();
         loop {
             self.pacer.wait_for_batch();
             let is_closing = self.collect_work();
@@ -140,6 +141,7 @@ impl Writer {
             Some(idle_at)
         } else {
             self.log.advance_watermark()?;
+            self.log.allocate_spare();
             self.log.erase_free_segment(now)?
         };
         let deadlines = [idle_deadline, self.log.delete_free_segment(now)?, self.compactor.run_step(now)];
@@ -184,7 +186,7 @@ impl Writer {
     /// Fills a batch without entries. Replica records go first, because commits wait for them.
     fn fill_batch(&mut self, batch: &mut Batch) -> Result<()> {
         batch.remaining_bytes = self.log.get_remaining_bytes().min(self.shared.tuning.batch_bytes_max as usize);
-        self.replicas.fill_batch(batch)?;
+        self.shared.queued_record_bytes.fetch_sub(self.replicas.fill_batch(batch)?, Ordering::Relaxed);
         self.compactor.fill_batch(batch, !self.backlog.is_empty());
         batch.add_staged(&self.backlog);
         Ok(())

@@ -57,7 +57,8 @@ impl Fixture {
     /// Returns the paths of the segment files, in the order of their creation.
     pub fn list_segments(&self) -> Vec<PathBuf> {
         let paths = fs::read_dir(&self.options.directory).unwrap().map(|entry| entry.unwrap().path());
-        let mut paths: Vec<_> = paths.filter(|path| path != &self.get_superblock_path()).collect();
+        let mut paths: Vec<_> =
+            paths.filter(|path| path != &self.get_superblock_path() && !path.ends_with("spare")).collect();
         paths.sort();
         paths
     }

@@ -96,6 +96,21 @@ fn a_submitted_read_is_refused_without_memory_and_its_neighbours_are_served() {
 }
 
 #[test]
+fn a_read_wakes_the_reader_after_it_has_refused_all_requests() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..1, 100);
+    let start_time = std::time::Instant::now();
+    for _ in 0..100 {
+        let (sender, receiver) = mpsc::channel();
+        target.submit_read(get_scope(0), get_copy(0, 1).fragment, &[], TestReceiver { has_memory: false, sender });
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(Err(100)));
+        verify_fragments(&target, 0..1, 100);
+        assert!(start_time.elapsed() < TIMEOUT, "reads wait for the reader's idle timeout");
+    }
+}
+
+#[test]
 fn invalid_requests_are_refused() {
     let fixture = Fixture::new();
     let (target, _) = fixture.open_target();

@@ -1,16 +1,16 @@
 //! Freeing, compaction, capacity limits and a full file system.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, ReplicaWrite, Shortage};
+use epochstore_protocol::{Error, ReplicaWrite, Shortage, UsageLevel};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::fixture::*;
-use crate::disk::FileSystemSpace;
+use crate::disk::{Disk, FileSystemSpace};
 use crate::space::{Pressure, Space};
 use crate::{Priority, Target};
 
@@ -80,6 +80,7 @@ fn a_full_target_refuses_clients_first_and_recovers_after_scattered_deletes() {
     let client_count = fill_target(&target, 0, Priority::Client);
     assert!(u64::from(client_count) * FRAGMENT_BYTES as u64 > CAPACITY_BYTES * 3 / 4, "client_count={client_count}");
     assert_eq!(target.get_shortage(), Shortage::Severe);
+    assert_eq!(target.get_log_level(), UsageLevel::Available, "admitted fragments can be committed");
     let total_count = fill_target(&target, client_count, Priority::Maintenance);
     assert!(total_count > client_count);
     let replica = create_replica(&target, 0, generate_bytes(1, MIB));
@@ -192,11 +193,49 @@ fn enospc_refuses_fragments_and_delays_replica_records() {
 }
 
 #[test]
+fn an_exhausted_log_has_room_for_new_images_and_recovers_after_a_checkpoint() {
+    let fixture = create_small_fixture();
+    let (target, _) = fixture.open_target();
+    let mut replica = create_replica(&target, 0, generate_bytes(0, 100));
+    while target.get_log_level() == UsageLevel::Available {
+        append_record(&target, &mut replica, generate_bytes(1, FRAGMENT_BYTES));
+    }
+    let log_bytes = replica.records.len() * FRAGMENT_BYTES;
+    assert!((16 * MIB..22 * MIB).contains(&log_bytes), "log_bytes={log_bytes}");
+    assert_eq!(target.get_log_level(), UsageLevel::Exhausted);
+
+    create_replica(&target, 1, generate_bytes(2, 2 * log_bytes));
+    assert_eq!(target.get_log_level(), UsageLevel::ReserveExhausted);
+    assert!(fixture.measure_file_bytes() <= CAPACITY_BYTES);
+
+    write_replica(&target, 1, ReplicaWrite::Remove);
+    create_replica(&target, 0, generate_bytes(0, 100));
+    wait_until(|| target.get_log_level() == UsageLevel::Available);
+    store_fragments(&target, 0..400, FRAGMENT_BYTES);
+}
+
+#[test]
+fn a_target_that_restarts_on_a_full_file_system_logs_to_its_spare() {
+    let fixture = Fixture::new();
+    store_fragments(&fixture.open_target().0, 0..38, FRAGMENT_BYTES);
+    let disk = Arc::new(Disk::open(&fixture.options.directory).unwrap());
+    disk.faults.simulation.lock().is_full = true;
+    let (target, _) = Target::start(disk, &fixture.options, fixture.tuning).unwrap();
+    let replica = create_replica(&target, 0, generate_bytes(0, FRAGMENT_BYTES));
+    drop(target);
+    let (target, replicas) = fixture.open_target();
+    assert!(replicas == [replica]);
+    verify_fragments(&target, 0..38, FRAGMENT_BYTES);
+}
+
+#[test]
 fn shared_file_system_space_is_short_before_it_refuses_clients() {
     let get_space = |available_mib: u64, used_mib: u64| Space {
         capacity_bytes: None,
         file_system: FileSystemSpace { available_bytes: available_mib << 20, total_bytes: 32 << 30 },
         used_bytes: used_mib << 20,
+        queued_bytes: 0,
+        reclaimable_bytes: 0,
         free_bytes: 0,
         replica_bytes: 0,
     };
