@@ -4,7 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{ContainerId, Epoch, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result};
+use epochstore_protocol::{
+    ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, Result,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::leader::HorizonLimits;
@@ -12,7 +14,7 @@ use crate::leader_call::{REQUEST_TIMEOUT, RETRY_DELAY_MAX, call_leader};
 use crate::message::LeaderRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::relay::{MergeableRequest, PARENT_TIMEOUT, merge_request};
-use crate::state::VersionedCatalog;
+use crate::state::{VersionedCatalog, validate_name};
 use crate::{Caller, detector, format};
 
 /// How long a missing map may take to arrive from other servers before the leader is asked.
@@ -20,6 +22,18 @@ const MAP_FETCH_DELAY: Duration = Duration::from_millis(20);
 const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
+    // A name of any length would otherwise be stored in the log of every voter.
+    match &request {
+        PoolRequest::CreateContainer { name, .. } => validate_name("container", name)?,
+        PoolRequest::RecordSnapshot { name, .. }
+        | PoolRequest::RenewSnapshot { name, .. }
+        | PoolRequest::DeleteSnapshot { name, .. }
+            if name.len() > NAME_BYTES_MAX =>
+        {
+            validate_name("snapshot", name)?
+        }
+        _ => {}
+    }
     match request {
         PoolRequest::Format { servers, group_count } => format::format_pool(node, servers, group_count).await,
         PoolRequest::ReportUnreachable { instance, is_refused } => {

@@ -11,7 +11,8 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use epochstore_client::{Array, Container, Epoch, ReadPosition, Segment, Snapshot};
+use epochstore_client::{Array, Container, Epoch, ReadPosition, Segment};
+use epochstore_protocol::LeaseKey;
 use epochstore_server::parse_size;
 use indicatif::ProgressBar;
 use tokio::task::JoinHandle;
@@ -123,31 +124,30 @@ impl Transfer {
     }
 }
 
-/// An expiring snapshot that is renewed in the background. Its failures are ignored: a read at an epoch that was
+/// A lease that is renewed in the background. Its failures are ignored: a read at an epoch that was
 /// reclaimed fails with an error of its own.
 struct EpochPin {
     container: Container,
-    name: String,
+    key: LeaseKey,
     renewal: JoinHandle<()>,
 }
 
 impl EpochPin {
     async fn try_create(container: &Container, epoch: Epoch) -> Option<Self> {
-        let name = format!("get-{:016x}", rand::random::<u64>());
-        let source = Snapshot { name: name.clone(), epoch, expiry_time: None };
-        timeout(PIN_TIMEOUT, container.copy_snapshot(&source, &name, Some(PIN_LIFETIME))).await.ok()?.ok()?;
+        let key = LeaseKey::draw_key().ok()?;
+        timeout(PIN_TIMEOUT, container.hold_lease(key, epoch, PIN_LIFETIME)).await.ok()?.ok()?;
         let renewed_container = container.clone();
         let renewal = tokio::spawn(async move {
             loop {
                 sleep(PIN_RENEWAL_INTERVAL).await;
-                let _ = renewed_container.renew_snapshot(&source.name, PIN_LIFETIME).await;
+                let _ = renewed_container.hold_lease(key, epoch, PIN_LIFETIME).await;
             }
         });
-        Some(Self { container: container.clone(), name, renewal })
+        Some(Self { container: container.clone(), key, renewal })
     }
 
     async fn release_snapshot(self) {
         self.renewal.abort();
-        let _ = timeout(PIN_TIMEOUT, self.container.delete_expiring_snapshot(&self.name)).await;
+        let _ = timeout(PIN_TIMEOUT, self.container.release_lease(self.key)).await;
     }
 }

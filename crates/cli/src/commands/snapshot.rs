@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use epochstore_client::{Difference, ReadPosition};
+use epochstore_protocol::{RunMarker, SnapshotKind};
 
 use crate::context::Context;
 use crate::output::{format_unix_time, print_line, print_table};
@@ -85,13 +86,20 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Delete { container, name } => {
             let container = context.open_container(&container).await?;
-            let snapshot = container.get_snapshot(&name).await?;
-            context.confirm_action(&format!("Delete snapshot {name:?} of container {:?}", container.get_name()))?;
-            match snapshot.expiry_time {
-                Some(_) => Ok(container.delete_expiring_snapshot(&name).await?),
-                None => Ok(container.delete_snapshot(&name).await?),
-            }
+            let kind = describe_kind(container.get_snapshot(&name).await?.get_kind());
+            context.confirm_action(&format!("Delete {kind} {name:?} of container {:?}", container.get_name()))?;
+            Ok(container.delete_snapshot(&name).await?)
         }
+    }
+}
+
+fn describe_kind(kind: SnapshotKind) -> &'static str {
+    match kind {
+        SnapshotKind::User => "snapshot",
+        SnapshotKind::Lease => "reader lease",
+        SnapshotKind::Run(RunMarker::Candidate, _) => "commit candidate",
+        SnapshotKind::Run(RunMarker::Checkpoint, _) => "checkpoint",
+        SnapshotKind::Run(RunMarker::Pin, _) => "checkpoint pin",
     }
 }
 

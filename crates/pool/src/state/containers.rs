@@ -10,12 +10,16 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::VersionedCatalog;
+use super::{Caller, VersionedCatalog};
 
 /// How long a client that died between `BeginSnapshot` and `RecordSnapshot` freezes the horizon.
 pub(super) const PROVISIONAL_PIN_LIFETIME: Duration = Duration::from_secs(30);
 /// Upper bound of one container's provisional pins.
 const PROVISIONAL_PIN_COUNT_MAX: usize = 4096;
+/// Upper bound of the pool's provisional pins.
+const POOL_PROVISIONAL_PIN_COUNT_MAX: usize = 32_768;
+/// Read-only credentials are refused at one in this many of either bound, so they cannot block a commit.
+const READ_ONLY_PIN_DIVISOR: usize = 4;
 /// An advance that stops short of its `limit` must be at least this long.
 const HORIZON_STEP_MIN: Duration = Duration::from_secs(1);
 const REVOKED_CREDENTIAL_COUNT_MAX: usize = 65_536;
@@ -90,19 +94,38 @@ impl ContainerTable {
         Ok(())
     }
 
-    pub fn begin_snapshot(&mut self, now: Duration, token: RequestToken, container: ContainerId) -> Result<Epoch> {
+    pub fn begin_snapshot(
+        &mut self,
+        now: Duration,
+        caller: Option<Caller>,
+        token: RequestToken,
+        container: ContainerId,
+    ) -> Result<Epoch> {
         let horizon = self.catalog.get_record(container)?.retention.horizon;
-        let freeze = self.freezes.entry(container).or_default();
-        if freeze.pins.len() >= PROVISIONAL_PIN_COUNT_MAX && !freeze.pins.contains_key(&token) {
-            return Err(Error::Unavailable(format!(
-                "{PROVISIONAL_PIN_COUNT_MAX} snapshots are already being created in container {container}"
-            )));
+        if !self.freezes.get(&container).is_some_and(|freeze| freeze.pins.contains_key(&token)) {
+            self.verify_pin_capacity(caller, container)?;
         }
+        let freeze = self.freezes.entry(container).or_default();
         let pin = freeze.pins.entry(token).or_insert(ProvisionalPin {
             frozen_horizon: horizon.max(freeze.deferred_horizon),
             expiry_time: now.saturating_add(PROVISIONAL_PIN_LIFETIME),
         });
         Ok(pin.frozen_horizon)
+    }
+
+    fn verify_pin_capacity(&self, caller: Option<Caller>, container: ContainerId) -> Result<()> {
+        let divisor = if caller.is_some_and(|caller| caller.is_read_only) { READ_ONLY_PIN_DIVISOR } else { 1 };
+        let container_count = self.freezes.get(&container).map_or(0, |freeze| freeze.pins.len());
+        let pool_count: usize = self.freezes.values().map(|freeze| freeze.pins.len()).sum();
+        if container_count >= PROVISIONAL_PIN_COUNT_MAX / divisor
+            || caller.is_some() && pool_count >= POOL_PROVISIONAL_PIN_COUNT_MAX / divisor
+        {
+            return Err(Error::NoSpace(format!(
+                "the pool service's table of unfinished snapshots is full, with {container_count} in container \
+                 {container} and {pool_count} in the pool; each expires after {PROVISIONAL_PIN_LIFETIME:?}"
+            )));
+        }
+        Ok(())
     }
 
     pub fn release_provisional_pin(&mut self, container: ContainerId, token: RequestToken) {
@@ -267,7 +290,7 @@ pub(super) fn quote_name(name: &str) -> String {
     format!("{:.120}", format!("{name:?}"))
 }
 
-fn validate_name(kind: &str, name: &str) -> Result<()> {
+pub(crate) fn validate_name(kind: &str, name: &str) -> Result<()> {
     if !(1..=NAME_BYTES_MAX).contains(&name.len()) {
         let length = name.len();
         return Err(Error::InvalidArgument(format!("{kind} name has {length} bytes; expected 1 to {NAME_BYTES_MAX}")));

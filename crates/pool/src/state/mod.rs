@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use catalog::{CatalogDelta, VersionedCatalog};
 use containers::ContainerTable;
+pub(crate) use containers::validate_name;
 pub use servers::MembershipChange;
 use servers::ServerTable;
 pub use snapshots::Caller;
@@ -97,7 +98,7 @@ impl PoolState {
         if self.servers.is_none() && !matches!(request, PoolRequest::Format { .. }) {
             return Err(make_unformatted_error());
         }
-        let Some(key) = TokenKey::from_request(request) else { return self.execute_once(now, caller, request) };
+        let Some(key) = TokenKey::from_request(caller, request) else { return self.execute_once(now, caller, request) };
         if let Some(result) = self.tokens.get_result(key) {
             return result.clone();
         }
@@ -184,7 +185,7 @@ impl PoolState {
                 self.owners.remove(container);
             }
             PoolRequest::BeginSnapshot { token, container } => {
-                return self.containers.begin_snapshot(now, *token, *container).map(PoolReply::Horizon);
+                return self.containers.begin_snapshot(now, caller, *token, *container).map(PoolReply::Horizon);
             }
             PoolRequest::RecordSnapshot { token, container, name, epoch, lifetime } => {
                 let snapshot =

@@ -56,6 +56,12 @@ impl PoolState {
             let admission = self.verify_unattributed_capacity(&snapshot.name);
             return self.containers.record_snapshot(container, snapshot, admission);
         };
+        if SnapshotKind::parse_name(&snapshot.name) != SnapshotKind::User {
+            let name = snapshot.name;
+            return Err(Error::InvalidArgument(format!(
+                "snapshot name {name:?} is reserved for checkpoints and their readers; choose another name"
+            )));
+        }
         self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot)
     }
 

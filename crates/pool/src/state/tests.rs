@@ -1,5 +1,7 @@
 //! Tests the pool state machine: map changes, containers, snapshots and horizons.
 
+mod snapshots;
+
 use epochstore_protocol::{
     CatalogVersion, ConfigurationId, ContainerOptions, CredentialId, Incarnation, MapVersion, NewServer, Redundancy,
     Retention, ServerId, ServerState, decode, encode,

@@ -1,11 +1,14 @@
 //! The results of recent updates by retry token, so that a repeated request returns its first result.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use epochstore_protocol::{ContainerId, PoolReply, PoolRequest, RequestToken, Result};
+use epochstore_protocol::{ContainerId, CredentialId, PoolReply, PoolRequest, RequestToken, Result};
 use serde::{Deserialize, Serialize};
 
-/// Upper bound of the remembered results. The oldest is dropped first.
+use super::Caller;
+
+/// Upper bound of the remembered results.
 pub(super) const TOKEN_COUNT_MAX: usize = 8192;
 
 /// A token with its scope, so that a credential for one container cannot read the results of another.
@@ -14,15 +17,34 @@ pub(super) enum TokenKey {
     CreateContainer(RequestToken),
     RecordSnapshot(ContainerId, RequestToken),
     DeleteSnapshot(ContainerId, RequestToken),
+    /// Replaces the two above since disk format 3.
+    ChangeSnapshot {
+        credential: CredentialId,
+        container: ContainerId,
+        token: RequestToken,
+        is_deletion: bool,
+    },
 }
 
 impl TokenKey {
     /// Returns `None` for the requests that are idempotent by themselves.
-    pub fn from_request(request: &PoolRequest) -> Option<Self> {
-        match *request {
-            PoolRequest::CreateContainer { token, .. } => Some(Self::CreateContainer(token)),
-            PoolRequest::RecordSnapshot { container, token, .. } => Some(Self::RecordSnapshot(container, token)),
-            PoolRequest::DeleteSnapshot { container, token, .. } => Some(Self::DeleteSnapshot(container, token)),
+    pub fn from_request(caller: Option<Caller>, request: &PoolRequest) -> Option<Self> {
+        let (container, token, is_deletion) = match *request {
+            PoolRequest::CreateContainer { token, .. } => return Some(Self::CreateContainer(token)),
+            PoolRequest::RecordSnapshot { container, token, .. } => (container, token, false),
+            PoolRequest::DeleteSnapshot { container, token, .. } => (container, token, true),
+            _ => return None,
+        };
+        Some(match caller {
+            Some(Caller { credential, .. }) => Self::ChangeSnapshot { credential, container, token, is_deletion },
+            None if is_deletion => Self::DeleteSnapshot(container, token),
+            None => Self::RecordSnapshot(container, token),
+        })
+    }
+
+    fn get_credential(self) -> Option<CredentialId> {
+        match self {
+            Self::ChangeSnapshot { credential, .. } => Some(credential),
             _ => None,
         }
     }
@@ -41,11 +63,20 @@ impl TokenTable {
 
     pub fn insert_result(&mut self, key: TokenKey, result: Result<PoolReply>) {
         if self.insertion_order.len() >= TOKEN_COUNT_MAX
-            && let Some(oldest) = self.insertion_order.pop_front()
+            && let Some(oldest) = self.insertion_order.remove(self.choose_eviction())
         {
             self.results.remove(&oldest);
         }
         self.results.insert(key, result);
         self.insertion_order.push_back(key);
+    }
+
+    /// Returns the index of the oldest result of the credential that has most, so that none can evict another's few.
+    fn choose_eviction(&self) -> usize {
+        let mut shares = BTreeMap::new();
+        for (index, key) in self.insertion_order.iter().enumerate() {
+            shares.entry(key.get_credential()).or_insert((0, Reverse(index))).0 += 1;
+        }
+        shares.into_values().max().map_or(0, |(_, Reverse(oldest_index))| oldest_index)
     }
 }

@@ -1,0 +1,139 @@
+//! Tests the kinds and owners of snapshots, and the bounds of the catalog and the other tables.
+
+use epochstore_protocol::{CatalogClass, CheckpointId, LeaseKey, RunMarker, SnapshotKind};
+
+use super::*;
+
+const WRITER: Caller = Caller { credential: CredentialId(1), is_read_only: false };
+const READER: Caller = Caller { credential: CredentialId(2), is_read_only: true };
+const OTHER_READER: Caller = Caller { credential: CredentialId(3), ..READER };
+const ID: CheckpointId = CheckpointId { serial: 7, step: 1 };
+const KEY: LeaseKey = LeaseKey { id: 1, secret: 2 };
+const EPOCH: Epoch = Epoch(5);
+
+fn execute_as(state: &mut PoolState, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
+    state.execute_request_as(NOW, Some(caller), &request)
+}
+
+fn make_marker(marker: RunMarker) -> PoolRequest {
+    let lifetime = (marker == RunMarker::Candidate).then_some(SECOND);
+    PoolRequest::RecordRunMarker { token: 0, container: CONTAINER, marker, id: ID, epoch: EPOCH, lifetime }
+}
+
+fn make_lease(key: LeaseKey) -> PoolRequest {
+    PoolRequest::HoldLease { container: CONTAINER, key, epoch: EPOCH, lifetime: SECOND }
+}
+
+fn make_deletion(token: u64, name: &str) -> PoolRequest {
+    PoolRequest::DeleteSnapshot { token, container: CONTAINER, name: name.into(), is_expiring_only: false }
+}
+
+fn list_kinds(state: &PoolState) -> Vec<SnapshotKind> {
+    state.get_catalog().containers[&CONTAINER].snapshots.iter().map(Snapshot::get_kind).collect()
+}
+
+/// Records snapshots with long and then short names until each is refused, and returns the last refusal.
+fn fill_catalog(state: &mut PoolState, caller: Caller, container: ContainerId) -> String {
+    let mut tokens = 0..;
+    let [_, refusal] = [1024, 1].map(|width| {
+        let record_snapshot = |token| {
+            let (name, lifetime) = (format!("{token:width$}"), Some(SECOND));
+            execute_as(state, caller, PoolRequest::RecordSnapshot { token, container, name, epoch: EPOCH, lifetime })
+                .err()
+        };
+        tokens.find_map(record_snapshot).unwrap()
+    });
+    assert!(matches!(refusal, Error::NoSpace(_)), "{refusal}");
+    refusal.to_string()
+}
+
+#[test]
+fn no_named_request_creates_blocks_renews_or_deletes_another_kind() {
+    let markers = [RunMarker::Candidate, RunMarker::Checkpoint, RunMarker::Pin];
+    let cases = markers.map(|marker| (marker.format_name(ID), WRITER, make_marker(marker)));
+    for (name, creator, creation) in cases.into_iter().chain([(KEY.format_name(), READER, make_lease(KEY))]) {
+        let mut state = create_pool(5);
+        for (token, caller, lifetime) in [(1, READER, Some(SECOND)), (2, WRITER, Some(SECOND)), (3, WRITER, None)] {
+            let result = execute_as(&mut state, caller, make_recording(token, &name, EPOCH, lifetime));
+            assert!(matches!(result, Err(Error::InvalidArgument(_))), "{name}: {result:?}");
+        }
+        let first = execute_as(&mut state, creator, creation.clone()).unwrap();
+        let renewal = PoolRequest::RenewSnapshot { container: CONTAINER, name: name.clone(), lifetime: 9 * SECOND };
+        for (caller, request) in [(WRITER, renewal.clone()), (READER, renewal), (READER, make_deletion(4, &name))] {
+            let result = execute_as(&mut state, caller, request);
+            assert!(matches!(result, Err(Error::PermissionDenied(_))), "{name}: {result:?}");
+        }
+        assert_eq!(execute_as(&mut state, creator, creation), Ok(first));
+        assert_eq!(list_kinds(&state), [SnapshotKind::parse_name(&name)]);
+    }
+}
+
+#[test]
+fn a_reader_ends_only_its_own_protection() {
+    let mut state = create_pool(5);
+    execute_as(&mut state, READER, make_lease(KEY)).unwrap();
+    execute_as(&mut state, READER, make_recording(1, "analysis", EPOCH, Some(SECOND))).unwrap();
+    let make_release = |key| PoolRequest::ReleaseLease { container: CONTAINER, key };
+    let wrong_key = LeaseKey { secret: 3, ..KEY };
+    for (caller, request) in [
+        (READER, make_release(wrong_key)),
+        (READER, make_lease(wrong_key)),
+        (OTHER_READER, make_deletion(2, "analysis")),
+    ] {
+        assert!(matches!(execute_as(&mut state, caller, request), Err(Error::PermissionDenied(_))));
+    }
+    let mut expired = state.clone();
+    expired.expire_pins(NOW + SECOND);
+    assert_eq!(expired.owners, OwnerTable::new());
+    execute_as(&mut state, READER, make_release(KEY)).unwrap();
+    execute_as(&mut state, READER, make_deletion(2, "analysis")).unwrap();
+    assert_eq!(list_kinds(&state), []);
+}
+
+#[test]
+fn an_earlier_log_keeps_its_checkpoints_and_its_imitations_are_harmless() {
+    let mut state = create_pool(5);
+    for (token, marker, lifetime) in [(1, RunMarker::Checkpoint, None), (2, RunMarker::Pin, Some(SECOND))] {
+        state.execute_request_as(NOW, None, &make_recording(token, &marker.format_name(ID), EPOCH, lifetime)).unwrap();
+    }
+    let checkpoint = SnapshotKind::Run(RunMarker::Checkpoint, ID);
+    assert_eq!(list_kinds(&state), [checkpoint, SnapshotKind::User]);
+    execute_as(&mut state, WRITER, make_marker(RunMarker::Pin)).unwrap();
+    assert_eq!(list_kinds(&state), [checkpoint, SnapshotKind::Run(RunMarker::Pin, ID)]);
+}
+
+#[test]
+fn full_classes_block_neither_commits_nor_restarts_nor_deletions() {
+    let mut state = create_pool(5);
+    (2..=5).for_each(|token| drop(state.execute_request(NOW, &make_creation(token, &token.to_string())).unwrap()));
+    assert!(fill_catalog(&mut state, READER, CONTAINER).contains("read-only credentials in container \"storm\""));
+    let refusal = (2..).find_map(|id| execute_as(&mut state, READER, make_lease(LeaseKey { id, secret: 0 })).err());
+    assert!(matches!(refusal, Some(Error::NoSpace(_))));
+    for container in 1..=4 {
+        assert!(fill_catalog(&mut state, WRITER, ContainerId(container)).contains("named snapshots in container"));
+    }
+    assert!(fill_catalog(&mut state, WRITER, ContainerId(5)).contains("named snapshots in the pool"));
+    let full = state.list_catalog_usage().into_iter().filter(|usage| usage.is_full() && usage.container.is_none());
+    assert_eq!(Vec::from_iter(full.map(|usage| usage.class)), [CatalogClass::Snapshots]);
+
+    let markers = [RunMarker::Candidate, RunMarker::Checkpoint, RunMarker::Pin].map(make_marker);
+    let others =
+        [make_lease(KEY), make_deletion(0, &format!("{:1024}", 100)), make_recording(u64::MAX, "a", EPOCH, None)];
+    for request in markers.into_iter().chain(others) {
+        execute_as(&mut state, WRITER, request).unwrap();
+    }
+}
+
+#[test]
+fn a_reader_exhausts_neither_the_provisional_pins_nor_the_tokens_of_a_writer() {
+    let mut state = create_pool(5);
+    let make_beginning = |token| PoolRequest::BeginSnapshot { token, container: CONTAINER };
+    assert_eq!((0..).find(|&token| execute_as(&mut state, READER, make_beginning(token)).is_err()), Some(1024));
+    execute_as(&mut state, WRITER, make_beginning(u64::MAX)).unwrap();
+
+    let first = execute_as(&mut state, WRITER, make_recording(1, "a", EPOCH, None)).unwrap();
+    for token in 0..tokens::TOKEN_COUNT_MAX as u64 + 10 {
+        execute_as(&mut state, READER, make_deletion(token, "missing")).unwrap_err();
+    }
+    assert_eq!(execute_as(&mut state, WRITER, make_recording(1, "a", EPOCH, None)), Ok(first));
+}
