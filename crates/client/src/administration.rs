@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use epochstore_placement::choose_group_count;
 use epochstore_protocol::{
-    CredentialId, Error, NewServer, PoolRequest, Request, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId,
+    ContainerId, CredentialId, Error, NewServer, PoolRequest, Request, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN,
+    ServerId,
 };
-use epochstore_transport::{Connector, Credential, Payload};
+use epochstore_transport::{Connector, Credential, Payload, PoolFile};
 
 use crate::Pool;
 use crate::support::{RetryTimer, add_context, run_requests};
+
+/// How long a revocation waits for a server that the map lists as reachable.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Pool {
     /// Creates a pool on running servers that belong to none yet. Without `group_count`, it follows from the server
@@ -44,6 +48,22 @@ impl Pool {
         })
     }
 
+    /// Restarts a pool service that has lost a majority of its voters, from the longest surviving log. `pool_file` needs
+    /// the server key, and every server that `lost_servers` does not name must answer. `docs/operations.md` has the risks.
+    pub async fn recover_service(pool_file: &PoolFile, lost_servers: Vec<String>) -> Result<()> {
+        let contacts = Vec::from_iter(pool_file.servers.iter().filter(|address| !lost_servers.contains(address)));
+        let request = Request::Pool(PoolRequest::Recover { lost_servers });
+        let connector = Connector::new(pool_file.credential.clone());
+        let mut cause = "all are declared lost".to_owned();
+        for address in contacts {
+            match connector.send_request(address, &request, Payload::new()).await {
+                Err(error @ (Error::Disconnected { .. } | Error::Unavailable(_))) => cause = error.to_string(),
+                result => return result.map(drop),
+            }
+        }
+        Err(Error::Unavailable(format!("no server in the pool file can coordinate the recovery: {cause}")))
+    }
+
     /// Adds servers. Each takes its share of the data once it has started.
     pub async fn extend(&self, servers: Vec<NewServer>) -> Result<()> {
         self.update_service(PoolRequest::Extend(servers)).await
@@ -64,9 +84,19 @@ impl Pool {
         self.update_service(PoolRequest::Reintegrate(servers)).await
     }
 
-    /// Makes every server refuse a credential.
+    /// Makes every server refuse a credential, and returns when all that are reachable do.
     pub async fn revoke_credential(&self, credential: CredentialId) -> Result<()> {
-        self.update_service(PoolRequest::RevokeCredential(credential)).await
+        self.update_service(PoolRequest::RevokeCredential(credential)).await?;
+        // Any lookup first brings the server's catalog up to date. A server that cannot answer it is failing, and gets
+        // the catalog before it rejoins.
+        let lookup = Request::Pool(PoolRequest::GetContainer(ContainerId::default()));
+        let (placement, connector) =
+            (self.get_session().get_placement(), Connector::new(self.shared.credential.clone()));
+        let reachable = placement.get_map().servers.iter().filter(|entry| entry.is_reachable());
+        let lookups =
+            Vec::from_iter(reachable.map(|entry| connector.send_request(&entry.address, &lookup, Payload::new())));
+        let _ = tokio::time::timeout(REVOCATION_TIMEOUT, futures::future::join_all(lookups)).await;
+        Ok(())
     }
 
     /// Makes every reachable server verify all that it stores, and returns when all have finished. There is no

@@ -13,6 +13,7 @@ use crate::leader::HorizonLimits;
 use crate::leader_call::{REQUEST_TIMEOUT, RETRY_DELAY_MAX, call_leader};
 use crate::message::LeaderRequest;
 use crate::node::{Node, run_with_timeout};
+use crate::raft::recover_service;
 use crate::relay::{MergeableRequest, PARENT_TIMEOUT, merge_request};
 use crate::state::{VersionedCatalog, validate_name};
 use crate::{Caller, detector, format};
@@ -36,13 +37,16 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
     }
     match request {
         PoolRequest::Format { servers, group_count } => format::format_pool(node, servers, group_count).await,
+        PoolRequest::Recover { lost_servers } => recover_service(node, &lost_servers).await.map(|()| PoolReply::Done),
         PoolRequest::ReportUnreachable { instance, is_refused } => {
             detector::handle_report(node, instance, is_refused);
             Ok(PoolReply::Done)
         }
-        PoolRequest::OpenContainer(name) => read_catalog(node, |catalog| catalog.open_container(&name)).await,
-        PoolRequest::GetContainer(container) => read_catalog(node, |catalog| catalog.get_container(container)).await,
-        PoolRequest::ListContainers => read_catalog(node, |catalog| Ok(catalog.list_containers())).await,
+        PoolRequest::OpenContainer(name) => read_catalog(node, caller, |catalog| catalog.open_container(&name)).await,
+        PoolRequest::GetContainer(container) => {
+            read_catalog(node, caller, |catalog| catalog.get_container(container)).await
+        }
+        PoolRequest::ListContainers => read_catalog(node, caller, |catalog| Ok(catalog.list_containers())).await,
         PoolRequest::AdvanceHorizon { container, limit, is_urgent } => {
             advance_horizon(node, container, limit, is_urgent).await
         }
@@ -59,10 +63,13 @@ async fn synchronize_view(node: &Arc<Node>) -> Result<()> {
 
 async fn read_catalog(
     node: &Arc<Node>,
+    caller: Caller,
     read: impl FnOnce(&VersionedCatalog) -> Result<PoolReply>,
 ) -> Result<PoolReply> {
     synchronize_view(node).await?;
-    read(&node.view.get_state().publication.catalog)
+    let catalog = &node.view.get_state().publication.catalog;
+    caller.verify_not_revoked(catalog.get_catalog())?;
+    read(catalog)
 }
 
 async fn advance_horizon(node: &Arc<Node>, container: ContainerId, limit: Epoch, is_urgent: bool) -> Result<PoolReply> {
@@ -75,7 +82,7 @@ async fn advance_horizon(node: &Arc<Node>, container: ContainerId, limit: Epoch,
     match get_record() {
         Ok(record) => Ok(PoolReply::Container(record)),
         // Only a linearizable read may say that the container does not exist.
-        Err(_) => read_catalog(node, |catalog| catalog.get_container(container)).await,
+        Err(_) => read_catalog(node, Caller::SERVER, |catalog| catalog.get_container(container)).await,
     }
 }
 

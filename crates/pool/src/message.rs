@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Caller;
 use crate::detector::Finding;
 use crate::leader::HorizonLimits;
-use crate::raft::{LogId, VoterId, VoterRequest};
+use crate::raft::{LogId, RecoveryPlan, VoterId, VoterRequest};
 use crate::relay::MergeableRequest;
 use crate::view::{MapStamp, Update, Versions};
 
@@ -37,6 +37,10 @@ pub(crate) enum PeerRequest {
     Leader { known: Versions, request: LeaderRequest },
     /// Asks the sender's parent to merge the request with others. Answered by `Update`.
     Relay { child: ServerId, known: Versions, request: MergeableRequest },
+    /// Answered by `Survey`.
+    Survey,
+    /// Makes the server's voter the only one of a new Raft group. Answered by `()`.
+    Recover(Box<RecoveryPlan>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::coalescer::Coalescer;
 use crate::datagram::{self, DatagramSocket};
 use crate::detector::{self, Detector};
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
-use crate::raft::{Voter, VoterSlot};
+use crate::raft::{Voter, VoterSlot, describe_server};
 use crate::relay::{self, Relay};
 use crate::timekeeping::{self, Timekeeper};
 use crate::view::{Publication, Versions, View};
@@ -139,6 +139,8 @@ impl Node {
                 PeerRequest::MeasureDisk => encode_reply(&detector::measure_disk(self).await?),
                 PeerRequest::Inspect { address } => encode_reply(&format::handle_inspect(self, &address)?),
                 PeerRequest::Found(server) => encode_reply(&Voter::found_service(self, server).await?),
+                PeerRequest::Survey => encode_reply(&describe_server(self)),
+                PeerRequest::Recover(plan) => encode_reply(&Voter::refound_service(self, *plan).await?),
                 PeerRequest::Join { leader_log } => encode_reply(&Voter::join_service(self, leader_log).await?),
                 PeerRequest::Voter(id, request) => {
                     let voter = self.voter.get_voter().filter(|voter| voter.id == id);

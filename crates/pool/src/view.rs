@@ -63,7 +63,7 @@ impl LeaderHint {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Update {
     map: Option<(MapDelta, MapStamp)>,
-    catalog: Option<CatalogDelta>,
+    pub catalog: Option<CatalogDelta>,
 }
 
 /// A map and a catalog, from which updates are computed.

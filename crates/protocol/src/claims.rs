@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ContainerId, CredentialId, PoolId};
+use crate::{ContainerId, CredentialId, Error, PoolId};
 
 /// The rights of a credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,4 +28,11 @@ pub struct Claims {
     pub role: Role,
     /// Seconds since 1970 after which servers refuse the credential.
     pub expiry_unix_seconds: Option<u64>,
+}
+
+impl Claims {
+    /// Returns the answer to a container credential that opens another name, whether or not that name exists.
+    pub fn make_name_refusal(&self) -> Error {
+        Error::PermissionDenied(format!("credential {} is limited to a container with another name", self.id))
+    }
 }

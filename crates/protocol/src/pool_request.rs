@@ -170,6 +170,12 @@ pub enum PoolRequest {
         /// The lease.
         key: LeaseKey,
     },
+    /// Restarts a pool service that has lost a majority of its voters, from the longest surviving log. Answered by `Done`,
+    /// or by `ConditionFailed` if that is unnecessary or known to be unsafe.
+    Recover {
+        /// The addresses of servers that will never return with their state. All others must answer.
+        lost_servers: Vec<String>,
+    },
 }
 
 /// The state of the pool service.

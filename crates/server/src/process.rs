@@ -94,7 +94,7 @@ async fn serve_until_exit(
             monitored_targets.iter().map(Target::get_stall_duration).max().unwrap_or_default()
         }),
     })?;
-    let service = Arc::new(ServerService::new(node.clone()));
+    let service = Arc::new(ServerService::new(node.clone(), key.credential.clone(), config.get_advertised_address()));
     tokio::spawn(serve(listener, key.credential.clone(), service.clone()));
     tokio::spawn(serve_metrics(metrics_listener, service.clone()));
     #[cfg(target_env = "gnu")]

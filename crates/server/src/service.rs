@@ -1,16 +1,19 @@
 //! Dispatches authenticated and authorized requests.
 
+mod pool_gateway;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use epochstore_pool::{Caller, PoolNode};
+use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Epoch, Error, GroupId, MapVersion, Request, Response, Result,
+    Catalog, Claims, CredentialId, Epoch, Error, GroupId, GroupRequest, MapVersion, Request, Response, Result,
 };
-use epochstore_transport::{Responder, Service};
+use epochstore_transport::{Credential, Responder, Service};
 use tokio::sync::{SetOnce, watch};
 
+use self::pool_gateway::PoolGateway;
 use crate::data_plane::DataPlane;
 use crate::group_driver::Input;
 
@@ -20,6 +23,9 @@ const REGISTRATION_WAIT: Duration = Duration::from_secs(1);
 /// The request handler of a server. Until registration it serves only the pool service's traffic.
 pub(crate) struct ServerService {
     node: PoolNode,
+    credential: Credential,
+    advertised_address: String,
+    gateway: Arc<PoolGateway>,
     catalogs: watch::Receiver<Arc<Catalog>>,
     data_plane: SetOnce<DataPlane>,
     pub(crate) request_count: AtomicU64,
@@ -28,10 +34,13 @@ pub(crate) struct ServerService {
 }
 
 impl ServerService {
-    pub(crate) fn new(node: PoolNode) -> Self {
+    pub(crate) fn new(node: PoolNode, credential: Credential, advertised_address: String) -> Self {
         Self {
             catalogs: node.watch_catalog(),
+            gateway: Arc::new(PoolGateway::new(node.clone(), credential.clone())),
             node,
+            credential,
+            advertised_address,
             data_plane: SetOnce::new(),
             request_count: 0.into(),
             pool_request_count: 0.into(),
@@ -67,10 +76,14 @@ fn respond_later(responder: Responder, work: impl Future<Output = Result<Respons
 impl Service for ServerService {
     const RESERVES_PAYLOADS: bool = true;
 
-    async fn handle_request(&self, claims: &Claims, request: Request, payload: &[u8], responder: Responder) {
+    async fn handle_request(&self, claims: &Claims, mut request: Request, payload: &[u8], responder: Responder) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         if matches!(request, Request::Pool(_) | Request::PoolPeer(_)) {
             self.pool_request_count.fetch_add(1, Ordering::Relaxed);
+        }
+        if let Request::Group { request: GroupRequest::Commit(commit), .. } = &mut request {
+            // A group's results, watermarks, intents and decisions are keyed by the id alone.
+            commit.id.client = self.credential.derive_client_id(commit.container, commit.id.client);
         }
         match request {
             Request::Fragment { map_version, scope, request } => {
@@ -115,11 +128,10 @@ impl Service for ServerService {
                 respond_later(responder, async move { maintenance?.run_sweep().await.map(|()| Response::Done) });
             }
             Request::Pool(request) => {
-                let (node, caller) = (self.node.clone(), Caller::from(claims));
-                respond_later(
-                    responder,
-                    async move { node.execute_request_as(caller, request).await.map(Response::Pool) },
-                );
+                let (gateway, claims, issuer) = (self.gateway.clone(), *claims, responder.issuer);
+                respond_later(responder, async move {
+                    gateway.execute_request(claims, issuer, request).await.map(Response::Pool)
+                });
             }
             Request::PoolPeer(message) => {
                 let node = self.node.clone();
@@ -130,6 +142,15 @@ impl Service for ServerService {
 
     fn get_wall_time(&self) -> Option<Duration> {
         self.node.get_clock().get_wall_time()
+    }
+
+    fn get_advertised_address(&self) -> Option<&str> {
+        Some(&self.advertised_address)
+    }
+
+    /// The answer to the registration carries the leader's catalog.
+    fn check_readiness(&self) -> Result<()> {
+        self.get_data_plane().map(drop)
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {

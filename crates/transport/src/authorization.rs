@@ -35,7 +35,7 @@ pub fn authorize(claims: &Claims, request: &Request) -> Result<()> {
 pub fn authorize_response(claims: &Claims, response: &Response) -> Result<()> {
     match response {
         Response::Pool(PoolReply::Container(record)) => {
-            check_right(claims, "opening this container", Right::Read(record.id))
+            check_right(claims, "opening a container", Right::Read(record.id)).map_err(|_| claims.make_name_refusal())
         }
         _ => Ok(()),
     }
@@ -137,6 +137,8 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::DeleteSnapshot { container, .. } | PoolRequest::ReleaseLease { container, .. } => {
             ("deleting a snapshot", Right::Read(container))
         }
+        // Without the pool service, no server can tell whether an administrator credential is revoked.
+        PoolRequest::Recover { .. } => ("recovering the pool service", Right::Serve),
         PoolRequest::AdvanceHorizon { .. } => ("advancing a horizon", Right::Serve),
         PoolRequest::GetConfigurations(_) => ("reading group configurations", Right::Administer),
         PoolRequest::SwapConfigurations(_) => ("swapping group configurations", Right::Serve),

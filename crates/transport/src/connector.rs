@@ -270,6 +270,7 @@ impl ConnectionTask {
 
     async fn open_stream(&self) -> Result<TcpStream> {
         let socket_addresses = resolve_address(&self.connection.address).await.map_err(convert_io_error)?;
+        let connect_time = std::time::Instant::now();
         let connect = timeout(CONNECT_TIMEOUT, TcpStream::connect(&socket_addresses[..])).await;
         if !matches!(connect, Ok(Ok(_))) {
             refresh_address(&self.connection.address);
@@ -281,7 +282,9 @@ impl ConnectionTask {
             return Err(convert_io_error(std::io::ErrorKind::ConnectionRefused.into()));
         }
         configure_stream(&stream)?;
-        let handshake = timeout(HANDSHAKE_TIMEOUT, authenticate_server(&mut stream, &self.dialer.credential)).await;
+        let handshake =
+            authenticate_server(&mut stream, &self.dialer.credential, &self.connection.address, connect_time);
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await;
         handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
         self.dialer.is_credential_verified.store(true, Ordering::Relaxed);
         Ok(stream)

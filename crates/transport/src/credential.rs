@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use epochstore_protocol::{Claims, CredentialId, Error, PoolId, Result, Role, draw_random_bytes, encode};
+use epochstore_protocol::{Claims, ContainerId, CredentialId, Error, PoolId, Result, Role, draw_random_bytes, encode};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -20,6 +20,7 @@ pub(crate) enum Purpose {
     ServerProof = 2,
     ClientProof = 3,
     Datagram = 4,
+    ClientId = 5,
 }
 
 /// An HMAC-SHA-256 key.
@@ -119,6 +120,14 @@ impl Credential {
     pub fn open_datagram<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
         let (bytes, tag) = datagram.split_last_chunk::<DATAGRAM_TAG_BYTES>()?;
         self.secret.verify_tag(Purpose::Datagram, bytes, tag).then_some(bytes)
+    }
+
+    /// Returns the id under which groups record the commits of `client` to `container`. `self` is the server credential,
+    /// so all servers agree on it, and no client can choose an id that collides with one in another container.
+    pub fn derive_client_id(&self, container: ContainerId, client: u64) -> u64 {
+        let scope = u128::from(container.0) << u64::BITS | u128::from(client);
+        let tag = self.secret.compute_tag(Purpose::ClientId, &scope.to_le_bytes());
+        u64::from_le_bytes(*tag.first_chunk().expect("a tag has more than 8 bytes"))
     }
 
     pub(crate) fn get_identity(&self) -> Identity {

@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! client -> server   Hello: identity, client nonce
-//! server -> client   Challenge: server nonce, HMAC(secret, ServerProof, transcript)
+//! server -> client   Challenge: server nonce, endpoint, HMAC(secret, ServerProof, transcript)
 //! client -> server   HMAC(secret, ClientProof, transcript), followed at once by requests
 //! ```
 //!
-//! The transcript is the wire version, the identity and both nonces, so a recorded proof is useless on another
-//! connection.
+//! The transcript is the wire version, the identity, both nonces and the endpoint, so a recorded proof is useless on
+//! another connection. The client checks the endpoint before it sends its proof, so a relay never obtains one.
 
-use std::time::Duration;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result, WIRE_FORMAT_VERSION, decode, encode};
 use rustix::net::{SendFlags, send};
@@ -39,26 +40,85 @@ struct Hello {
 #[derive(Serialize, Deserialize)]
 struct Challenge {
     nonce: Nonce,
+    endpoint: Endpoint,
     proof: Proof,
 }
 
-/// Runs the client's side of the handshake.
-pub(crate) async fn authenticate_server(stream: &mut TcpStream, credential: &Credential) -> Result<()> {
+/// The server's end of a connection, as the server sees it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Endpoint {
+    server_address: SocketAddr,
+    client_address: SocketAddr,
+    advertised_address: Option<String>,
+    /// A lower bound of the time for which the server has held its port.
+    listen_duration: Duration,
+}
+
+impl Endpoint {
+    pub(crate) fn new(stream: &TcpStream, advertised_address: Option<&str>, listen_time: Instant) -> Result<Self> {
+        let (server_address, client_address) = get_addresses(stream)?;
+        let advertised_address = advertised_address.map(String::from);
+        Ok(Self { server_address, client_address, advertised_address, listen_duration: listen_time.elapsed() })
+    }
+
+    /// Refuses an endpoint that is not the other end of `stream`, which was opened to `address` after `connect_time`.
+    ///
+    /// Address translation changes the socket addresses. Then the server must be the intended one, and must have held
+    /// its port since before `connect_time`, so that no other process can have accepted `stream` there.
+    fn verify_connection(&self, stream: &TcpStream, address: &str, connect_time: Instant) -> Result<()> {
+        let (client_address, server_address) = get_addresses(stream)?;
+        let is_same_socket = self.server_address == server_address;
+        let is_intended_server = is_same_socket || self.advertised_address.as_deref() == Some(address);
+        if is_same_socket && self.client_address == client_address
+            || is_intended_server && self.listen_duration > connect_time.elapsed()
+        {
+            return Ok(());
+        }
+        // The caller treats an I/O error like a stopped server, and uses the others.
+        Err(Error::Io(format!(
+            "the connection to {address} is relayed: the server that answered has listened on {} for {:?} and \
+             advertises {}",
+            self.server_address,
+            self.listen_duration,
+            self.advertised_address.as_deref().unwrap_or("no other address")
+        )))
+    }
+}
+
+/// Returns the local and the peer address, in a form that is equal on IPv4 and dual-stack sockets.
+fn get_addresses(stream: &TcpStream) -> Result<(SocketAddr, SocketAddr)> {
+    let normalize = |address: SocketAddr| SocketAddr::new(address.ip().to_canonical(), address.port());
+    let (local, peer) = (stream.local_addr().map_err(convert_io_error)?, stream.peer_addr().map_err(convert_io_error)?);
+    Ok((normalize(local), normalize(peer)))
+}
+
+/// Runs the client's side of the handshake, on a `stream` that was opened to `address` after `connect_time`.
+pub(crate) async fn authenticate_server(
+    stream: &mut TcpStream,
+    credential: &Credential,
+    address: &str,
+    connect_time: Instant,
+) -> Result<()> {
     let hello = Hello { identity: credential.get_identity(), nonce: generate_random_bytes() };
     write_message(stream, FrameKind::Handshake, &hello, SendFlags::empty()).await?;
     let challenge: Challenge = read_message(stream).await?;
-    let transcript = encode_transcript(&hello, challenge.nonce);
+    let transcript = encode_transcript(&hello, challenge.nonce, &challenge.endpoint);
     if !credential.secret.verify_tag(Purpose::ServerProof, &transcript, &challenge.proof) {
         return Err(create_proof_error(&hello.identity));
     }
+    challenge.endpoint.verify_connection(stream, address, connect_time)?;
     // A connection is opened for a request, so the proof shares a TCP segment and the server's wakeup with that.
     let proof = credential.secret.compute_tag(Purpose::ClientProof, &transcript);
     write_message(stream, FrameKind::Handshake, &proof, SendFlags::MORE).await
 }
 
 /// Runs the server's side of the handshake, and tells a client that fails it why.
-pub(crate) async fn authenticate_client(stream: &mut TcpStream, credential: &Credential) -> Result<Identity> {
-    let result = challenge_client(stream, credential).await;
+pub(crate) async fn authenticate_client(
+    stream: &mut TcpStream,
+    credential: &Credential,
+    endpoint: Endpoint,
+) -> Result<Identity> {
+    let result = challenge_client(stream, credential, endpoint).await;
     if let Err(error) = &result {
         // The client may have disconnected, and `error` is the cause to report in either case.
         let _ = write_message(stream, FrameKind::Refusal, error, SendFlags::empty()).await;
@@ -66,12 +126,12 @@ pub(crate) async fn authenticate_client(stream: &mut TcpStream, credential: &Cre
     result
 }
 
-async fn challenge_client(stream: &mut TcpStream, credential: &Credential) -> Result<Identity> {
+async fn challenge_client(stream: &mut TcpStream, credential: &Credential, endpoint: Endpoint) -> Result<Identity> {
     let hello: Hello = read_message(stream).await?;
     let secret = credential.recompute_secret(&hello.identity)?;
     let nonce = generate_random_bytes();
-    let transcript = encode_transcript(&hello, nonce);
-    let challenge = Challenge { nonce, proof: secret.compute_tag(Purpose::ServerProof, &transcript) };
+    let transcript = encode_transcript(&hello, nonce, &endpoint);
+    let challenge = Challenge { nonce, endpoint, proof: secret.compute_tag(Purpose::ServerProof, &transcript) };
     write_message(stream, FrameKind::Handshake, &challenge, SendFlags::empty()).await?;
     let proof: Proof = read_message(stream).await?;
     if !secret.verify_tag(Purpose::ClientProof, &transcript, &proof) {
@@ -80,8 +140,8 @@ async fn challenge_client(stream: &mut TcpStream, credential: &Credential) -> Re
     Ok(hello.identity)
 }
 
-fn encode_transcript(hello: &Hello, server_nonce: Nonce) -> Vec<u8> {
-    encode(&(WIRE_FORMAT_VERSION, hello, server_nonce))
+fn encode_transcript(hello: &Hello, server_nonce: Nonce, endpoint: &Endpoint) -> Vec<u8> {
+    encode(&(WIRE_FORMAT_VERSION, hello, server_nonce, endpoint))
 }
 
 fn create_proof_error(identity: &Identity) -> Error {
@@ -123,5 +183,24 @@ async fn read_message<T: DeserializeOwned>(stream: &mut TcpStream) -> Result<T> 
                 Error::Malformed(format!("handshake refused: {}", error.to_string().replace(char::is_control, " ")))
             }
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn translated_addresses_are_accepted_only_for_the_intended_server() {
+        let listener = crate::bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (intended, other) = (listener.local_addr().unwrap(), "127.0.0.2:1".parse().unwrap());
+        let stream = TcpStream::connect(intended).await.unwrap();
+        for (server_address, advertised, expected) in
+            [(intended, "b:1", true), (other, "a:1", true), (other, "b:1", false)]
+        {
+            let (advertised_address, listen_duration) = (Some(advertised.into()), Duration::MAX);
+            let endpoint = Endpoint { server_address, client_address: other, advertised_address, listen_duration };
+            assert_eq!(endpoint.verify_connection(&stream, "a:1", Instant::now()).is_ok(), expected);
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use epochstore_protocol::{Claims, Error, PAYLOAD_BYTES_MAX, Response, Result};
+use epochstore_protocol::{Claims, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 
 use crate::authorization::authorize_response;
@@ -121,17 +121,19 @@ pub struct Responder {
     charge: Option<Charge>,
     /// Held by a fetch whose payload is not reserved yet. It bounds their count.
     deferral: Option<OwnedSemaphorePermit>,
+    /// The administrator credential that derived the sender's, and whose revocation also ends that.
+    pub issuer: Option<CredentialId>,
 }
 
 impl Responder {
     pub(crate) fn new(channel: &Arc<ReplyChannel>, request_id: u64, deferral: Option<OwnedSemaphorePermit>) -> Self {
         let mut charge = Charge { channel: channel.clone(), bytes: 0, permit: None };
         charge.raise_to(REQUEST_CHARGE_BYTES_MIN);
-        Self { request_id, charge: Some(charge), deferral }
+        Self { request_id, charge: Some(charge), deferral, issuer: None }
     }
 
     pub(crate) fn for_notification() -> Self {
-        Self { request_id: 0, charge: None, deferral: None }
+        Self { request_id: 0, charge: None, deferral: None, issuer: None }
     }
 
     /// Like [`Self::reserve_payload`], but returns false if it would have to wait.

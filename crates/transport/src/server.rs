@@ -7,11 +7,11 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochstore_protocol::{
-    Claims, CredentialId, Error, FRAGMENT_BYTES_MAX, FragmentRequest, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request,
-    Result, Role, decode, get_unix_time,
+    Claims, CredentialId, Error, FRAGMENT_BYTES_MAX, FragmentRequest, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX,
+    PoolRequest, Request, Result, Role, decode, get_unix_time,
 };
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -23,7 +23,7 @@ use crate::budget::Budget;
 use crate::buffer_pool::BufferPool;
 use crate::credential::{Credential, Identity};
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
-use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_client};
+use crate::handshake::{Endpoint, HANDSHAKE_TIMEOUT, authenticate_client};
 use crate::reader::FrameReader;
 use crate::responder::{ReplyChannel, Responder};
 use crate::socket::get_open_file_limit;
@@ -61,6 +61,16 @@ pub trait Service: Send + Sync + 'static {
         Some(get_unix_time())
     }
 
+    /// Returns the address under which peers reach this server, if address translation may lie between them.
+    fn get_advertised_address(&self) -> Option<&str> {
+        None
+    }
+
+    /// Fails until [`Self::is_revoked`] knows every revocation from before this process started.
+    fn check_readiness(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns whether `credential` was revoked. It is called for every request from a client.
     fn is_revoked(&self, credential: CredentialId) -> bool;
 }
@@ -72,6 +82,7 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
     let server = Arc::new(Server {
         credential,
         service,
+        listen_time: Instant::now(),
         pool: BufferPool::new(),
         handshakes: Budget::new("budget for handshakes", open_file_limit / 2),
         // An eighth of the descriptors is reserved for peers and files.
@@ -89,6 +100,7 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
 struct Server<S> {
     credential: Credential,
     service: Arc<S>,
+    listen_time: Instant,
     pool: Arc<BufferPool>,
     handshakes: Budget,
     clients: PeerClass,
@@ -161,7 +173,8 @@ impl<S: Service> Server<S> {
     }
 
     async fn run_handshake(&self, stream: &mut TcpStream, _permit: OwnedSemaphorePermit) -> Result<Identity> {
-        let handshake = self.handshakes.wait_for_peer(|| 1, authenticate_client(stream, &self.credential));
+        let endpoint = Endpoint::new(stream, self.service.get_advertised_address(), self.listen_time)?;
+        let handshake = self.handshakes.wait_for_peer(|| 1, authenticate_client(stream, &self.credential, endpoint));
         let timeout_error = |_| Error::Unavailable(format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timeout_error)?
     }
@@ -218,7 +231,7 @@ impl<S: Service> Connection<'_, S> {
     async fn dispatch_frame(&self, frame: Frame<'_>) -> Result<()> {
         self.channel.wait_for_window().await;
         let request = self.decode_request(frame.message);
-        let responder = match frame.kind {
+        let mut responder = match frame.kind {
             FrameKind::Request => {
                 let payload_bytes = request.as_ref().ok().and_then(estimate_reply_payload_bytes);
                 let may_defer = S::RESERVES_PAYLOADS && payload_bytes.is_some();
@@ -233,6 +246,7 @@ impl<S: Service> Connection<'_, S> {
             FrameKind::Notification => Responder::for_notification(),
             kind => return Err(Error::Malformed(format!("expected a request, but received a {kind:?} frame"))),
         };
+        responder.issuer = self.identity.issuer.map(|issuer| issuer.id);
         match request {
             Ok(request) => self.service.handle_request(&self.identity.claims, request, frame.payload, responder).await,
             Err(error) => responder.send(Err(error)),
@@ -241,9 +255,15 @@ impl<S: Service> Connection<'_, S> {
     }
 
     fn decode_request(&self, message: &[u8]) -> Result<Request> {
+        // It is read first, so that readiness cannot begin between the revocation check and the request.
+        let readiness = self.service.check_readiness();
         self.identity.check_validity(&*self.service)?;
         let request = decode(message)?;
         authorize(&self.identity.claims, &request)?;
+        // `Format` precedes every revocation, and changes nothing in a pool that exists.
+        if self.identity.claims.role != Role::Server && !matches!(request, Request::Pool(PoolRequest::Format { .. })) {
+            readiness?;
+        }
         Ok(request)
     }
 }

@@ -62,6 +62,14 @@ pub enum Command {
     Reintegrate(ServerSelection),
     /// Verify everything that the servers store, and repair what is corrupt
     Scrub,
+    /// Restart the pool service from a surviving voter, after three or four voters have lost their state for good
+    ///
+    /// It needs --pool server-key.toml. Changes that only the lost voters recorded are undone; see docs/operations.md.
+    Recover {
+        /// Servers that will never return with their data. All others must be running
+        #[arg(long = "lost", value_name = "HOST[:PORT]", value_delimiter = ',')]
+        lost_servers: Vec<ServerSpecification>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -103,6 +111,7 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             let (pool, servers) = resolve_servers(context, selection).await?;
             Ok(pool.reintegrate_servers(servers).await?)
         }
+        Command::Recover { lost_servers } => recover_service(context, &lost_servers).await,
         Command::Scrub => scrub_pool(&context.connect_pool().await?).await,
     }
 }
@@ -163,6 +172,15 @@ async fn format_pool(context: &Context, list_path: &Path, group_count: Option<u1
     let status = pool.wait_until_serving(server_count, timeout.saturating_sub(start_time.elapsed())).await?;
     drop(spinner);
     print_line(format!("pool {} serves with {server_count} servers and {} groups", status.pool_id, status.group_count))
+}
+
+async fn recover_service(context: &Context, lost_servers: &[ServerSpecification]) -> Result<()> {
+    let pool_file = context.load_pool_file()?;
+    context.confirm_action("Replace the pool service, and undo any change that only its lost voters recorded")?;
+    Pool::recover_service(&pool_file, lost_servers.iter().map(ServerSpecification::get_address).collect()).await?;
+    print_line(
+        "the pool service continues from the longest surviving log; `epochstore wait` returns once the pool serves",
+    )
 }
 
 async fn resolve_servers(context: &Context, selection: ServerSelection) -> Result<(Pool, Vec<ServerId>)> {

@@ -3,7 +3,9 @@
 mod api;
 #[path = "../common/mod.rs"]
 pub mod common;
+mod credentials;
 mod model;
+mod quorum_loss;
 mod replay;
 mod rollback;
 

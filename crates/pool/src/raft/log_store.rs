@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochstore_protocol::Result;
+use openraft::alias::EntryPayloadOf;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
@@ -121,6 +122,23 @@ impl LogStore {
         self.replace_image(|image| {
             if minimum_vote > image.vote {
                 image.vote = minimum_vote;
+            }
+        })
+        .await
+    }
+
+    /// Passes the log to the voter that `vote` names, and appends `payloads` in its term, in one atomic write.
+    pub async fn reassign_log(&self, vote: Vote, payloads: [EntryPayloadOf<Types>; 2]) -> io::Result<()> {
+        self.replace_image(|image| {
+            // After a crash during the installation of a snapshot, the entries can end before it.
+            let snapshot_end = image.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
+            if let Some(last) = snapshot_end.filter(|&last| Some(last) > image.get_last_entry_id()) {
+                image.apply_record(Record::TruncateAfter(None));
+                image.apply_record(Record::Purge(last));
+            }
+            (image.id, image.vote) = (vote.leader_id.node_id, Some(vote));
+            for (index, payload) in (image.get_last_entry_id().map_or(0, |last| last.index + 1)..).zip(payloads) {
+                image.apply_record(Record::Entry(Entry { log_id: LogId::new(vote.leader_id, index), payload }));
             }
         })
         .await

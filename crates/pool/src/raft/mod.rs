@@ -6,6 +6,7 @@ mod election;
 mod log_file;
 mod log_store;
 mod network;
+mod quorum_loss;
 mod recovery;
 mod state_machine;
 #[cfg(test)]
@@ -20,9 +21,11 @@ use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use network::{PeerHealth, VoterRequest};
+pub(crate) use quorum_loss::{RecoveryPlan, describe_server, recover_service};
 pub(crate) use state_machine::StateMachine;
 pub(crate) use voter::{Voter, VoterSlot};
 
+use crate::state::CatalogDelta;
 use crate::{Caller, MembershipChange};
 
 pub(crate) type VoterId = u64;
@@ -51,6 +54,8 @@ pub(crate) enum Operation {
     ExecuteAs(Caller, PoolRequest),
     /// Each pin keeps at this command's time the lifetime that it had at the previous command's.
     RebaseClock,
+    /// The first entry after a loss of the quorum, with the newest catalog that a server had cached.
+    Recover(Option<CatalogDelta>),
 }
 
 impl fmt::Display for Command {

@@ -15,6 +15,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::quorum_loss::is_superseded;
 use super::{LogId, Membership, Vote, Voter, VoterId, VoterRequest, is_quorum};
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
@@ -116,7 +117,7 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
         let now = Instant::now();
         majority_time = (coverage != Coverage::Insufficient).then(|| majority_time.unwrap_or(now));
         let is_grace_over = majority_time.is_some_and(|time| now >= time + GRACE_PERIOD);
-        if has_committed_entry && (coverage == Coverage::Complete || is_grace_over) {
+        if has_committed_entry && !is_superseded(node, voter) && (coverage == Coverage::Complete || is_grace_over) {
             let vote =
                 statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });
             return Comparison { vote, last_log_id: longest.last_log_id };

@@ -46,7 +46,9 @@ impl ServiceState {
 
     fn apply_command(&mut self, log_id: LogId, Command { time, operation }: Command) -> Result<PoolReply> {
         let leader = log_id.leader_id.node_id;
-        if let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
+        // No leader issued a `Recover` entry, so it has no time.
+        if !matches!(operation, Operation::Recover(_))
+            && let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
             && (previous_leader != leader || matches!(operation, Operation::RebaseClock))
         {
             self.pool.rebase_clock(previous_time, time);
@@ -61,6 +63,7 @@ impl ServiceState {
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
             Operation::ExpirePins => self.pool.expire_pins(time),
             Operation::RebaseClock => {}
+            Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
         }
         if let Some(map) = self.pool.get_map().filter(|map| Some(map.version) != previous_version) {
             // The founder's random id identifies this history.

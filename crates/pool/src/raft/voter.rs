@@ -7,18 +7,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{Error, Result, ServerId};
-use openraft::Snapshot;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, Snapshot};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::log_store::LogStore;
 use super::network::{AppendReply, Network};
+use super::quorum_loss::is_superseded;
 use super::recovery::{self, VoterStatus};
 use super::{
-    LogId, PeerHealth, Raft, StateMachine, Vote, VoterHost, VoterId, VoterRequest, convert_raft_error, create_config,
-    election,
+    Command, LogId, Operation, PeerHealth, Raft, RecoveryPlan, StateMachine, Vote, VoterHost, VoterId, VoterRequest,
+    convert_raft_error, create_config, election,
 };
 use crate::format::is_formatted;
 use crate::leader::Leader;
@@ -104,6 +105,25 @@ impl Voter {
         Ok(Self::start(node, Self::create_store(node).await?, StartKind::Learner))
     }
 
+    /// Answers `Recover`. The id changes, so that voters of the old group cannot address this one.
+    pub async fn refound_service(node: &Arc<Node>, plan: RecoveryPlan) -> Result<()> {
+        let RecoveryPlan { survivor, host, term, catalog } = plan;
+        let _transition = node.voter.transition.lock().await;
+        let voter = node.voter.get_voter().filter(|voter| voter.id == survivor);
+        let voter = voter.ok_or_else(|| Error::ConditionFailed(format!("voter {survivor} was replaced meanwhile")))?;
+        let id: VoterId = rand::random();
+        let membership = openraft::Membership::new(vec![[id].into()], BTreeMap::from([(id, host)]));
+        let command = Command { time: Duration::ZERO, operation: Operation::Recover(catalog) };
+        let payloads =
+            [EntryPayload::Normal(command), EntryPayload::Membership(membership.map_err(convert_store_error)?)];
+        tracing::warn!(term, last_log_id = ?voter.store.get_last_log_id(), "recovering the pool service from this voter");
+        voter.is_discarded.send_replace(true);
+        voter.stop_raft().await;
+        voter.store.reassign_log(Vote::new(term, id), payloads).await.map_err(convert_store_error)?;
+        Self::start(node, voter.store.clone(), StartKind::Restart);
+        Ok(())
+    }
+
     async fn create_store(node: &Node) -> Result<LogStore> {
         let store = LogStore::create(&node.options.directory, rand::random())?;
         store.rewrite_file(None).await.map_err(convert_store_error)?;
@@ -147,18 +167,24 @@ impl Voter {
         }
         tracing::info!(voter = self.id, "discarding the state of a replaced voter");
         *node.voter.voter.lock() = None;
+        self.stop_raft().await;
+        self.store.remove_file().await.map_err(convert_store_error)
+    }
+
+    async fn stop_raft(&self) {
         if let Some(raft) = self.raft.get() {
             // An error means that it has stopped already.
             let _ = raft.shutdown().await;
         }
-        self.store.remove_file().await.map_err(convert_store_error)
     }
 
     async fn wait_for_replacement(&self, node: &Arc<Node>) {
         loop {
             sleep(MEMBERSHIP_CHECK_INTERVAL).await;
             let is_active = self.has_recent_append.swap(false, Ordering::Relaxed) || self.get_leader().is_some();
-            if !is_active && call_leader(node, LeaderRequest::IsMember(self.id)).await == Ok(false) {
+            if (!is_active || is_superseded(node, self))
+                && call_leader(node, LeaderRequest::IsMember(self.id)).await == Ok(false)
+            {
                 return;
             }
         }

@@ -8,6 +8,10 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+/// How many catalog versions and container ids a recovery takes for used by the log entries that were lost.
+const LOST_VERSION_COUNT: u64 = 1 << 32;
+const LOST_CONTAINER_COUNT: u32 = 1 << 16;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VersionedCatalog {
     catalog: Arc<Catalog>,
@@ -81,6 +85,18 @@ impl VersionedCatalog {
     pub(super) fn add_revocation(&mut self, credential: CredentialId) {
         self.begin_version().revoked_credentials.insert(credential);
         self.revocation_version = self.catalog.version;
+    }
+
+    /// Moves past every version and container id that lost entries can have assigned, because groups and credentials
+    /// still refer to those. Every part counts as changed, so the next delta replaces a copy from the lost history.
+    pub(super) fn skip_lost_history(&mut self) {
+        let catalog = self.begin_version();
+        catalog.version.0 = catalog.version.0.saturating_add(LOST_VERSION_COUNT);
+        catalog.last_container.0 = catalog.last_container.0.saturating_add(LOST_CONTAINER_COUNT);
+        let version = catalog.version;
+        catalog.containers.values_mut().for_each(|record| Arc::make_mut(record).retention.version = version);
+        self.changed_versions.values_mut().for_each(|changed_version| *changed_version = version);
+        (self.deletion_version, self.revocation_version) = (version, version);
     }
 
     fn begin_version(&mut self) -> &mut Catalog {

@@ -10,7 +10,7 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, VersionedCatalog};
+use super::{Caller, CatalogDelta, VersionedCatalog};
 
 /// How long a client that died between `BeginSnapshot` and `RecordSnapshot` freezes the horizon.
 pub(super) const PROVISIONAL_PIN_LIFETIME: Duration = Duration::from_secs(30);
@@ -48,6 +48,14 @@ pub(super) struct ContainerTable {
 impl ContainerTable {
     pub fn get_catalog(&self) -> &VersionedCatalog {
         &self.catalog
+    }
+
+    pub fn recover_catalog(&mut self, cached: Option<CatalogDelta>) {
+        if cached.is_some_and(|delta| self.catalog.apply_delta(delta)) {
+            // Their containers may be deleted. A snapshot without its pin is refused if the horizon passes it.
+            self.freezes.clear();
+        }
+        self.catalog.skip_lost_history();
     }
 
     pub fn create_container(

@@ -98,6 +98,7 @@ impl PoolState {
         if self.servers.is_none() && !matches!(request, PoolRequest::Format { .. }) {
             return Err(make_unformatted_error());
         }
+        caller.map_or(Ok(()), |caller| caller.verify_not_revoked(self.get_catalog()))?;
         let Some(key) = TokenKey::from_request(caller, request) else { return self.execute_once(now, caller, request) };
         if let Some(result) = self.tokens.get_result(key) {
             return result.clone();
@@ -105,6 +106,12 @@ impl PoolState {
         let result = self.execute_once(now, caller, request);
         self.tokens.insert_result(key, result.clone());
         result
+    }
+
+    /// Continues after a loss of log entries, from the catalog that a server has `cached` if that is newer.
+    pub(crate) fn recover_catalog(&mut self, cached: Option<CatalogDelta>) {
+        self.containers.recover_catalog(cached);
+        self.prune_owners();
     }
 
     /// Applies registrations, failures and readmissions as one map version. Stale changes are skipped.
@@ -166,8 +173,8 @@ impl PoolState {
             PoolRequest::Drain(servers) => self.get_servers_mut()?.drain_servers(servers)?,
             PoolRequest::Exclude(servers) => self.get_servers_mut()?.exclude_servers(servers)?,
             PoolRequest::Reintegrate(servers) => self.get_servers_mut()?.reintegrate_servers(servers)?,
-            PoolRequest::GetServiceStatus => {
-                return Err(Error::InvalidArgument("GetServiceStatus needs a running pool service".into()));
+            PoolRequest::GetServiceStatus | PoolRequest::Recover { .. } => {
+                return Err(Error::InvalidArgument(format!("{request:?} needs running servers")));
             }
             PoolRequest::ReportUnreachable { .. } => {}
             PoolRequest::CreateContainer { name, options, .. } => {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Claims, ContainerId, CredentialId, Epoch, Error, LeaseKey, Result, Role, Snapshot, SnapshotKind,
+    Catalog, Claims, ContainerId, CredentialId, Epoch, Error, LeaseKey, Result, Role, Snapshot, SnapshotKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,17 +17,29 @@ use super::quota::compute_charge;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
     pub(super) credential: CredentialId,
+    pub(super) issuer: Option<CredentialId>,
     pub(super) is_read_only: bool,
 }
 
 impl Caller {
     /// A server of the pool.
-    pub const SERVER: Self = Self { credential: CredentialId(0), is_read_only: false };
-}
+    pub const SERVER: Self = Self { credential: CredentialId(0), issuer: None, is_read_only: false };
 
-impl From<&Claims> for Caller {
-    fn from(claims: &Claims) -> Self {
-        Self { credential: claims.id, is_read_only: matches!(claims.role, Role::ReadOnly(_)) }
+    /// Returns the holder of `claims`, which the administrator credential `issuer` or else the root key derived.
+    pub fn new(claims: &Claims, issuer: Option<CredentialId>) -> Self {
+        match claims.role {
+            Role::Server => Self::SERVER,
+            role => Self { credential: claims.id, issuer, is_read_only: matches!(role, Role::ReadOnly(_)) },
+        }
+    }
+
+    /// Repeats the check of the server that received the request, whose catalog can be older than `catalog`.
+    pub(crate) fn verify_not_revoked(self, catalog: &Catalog) -> Result<()> {
+        let mut credentials = self.issuer.into_iter().chain([self.credential]).filter(|_| self != Self::SERVER);
+        match credentials.find(|id| catalog.revoked_credentials.contains(id)) {
+            Some(id) => Err(Error::PermissionDenied(format!("credential {id} was revoked"))),
+            None => Ok(()),
+        }
     }
 }
 

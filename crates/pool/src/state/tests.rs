@@ -261,3 +261,19 @@ fn catalog_delta_from_any_older_version_reproduces_the_catalog() {
     }
     assert_eq!(decode::<PoolState>(&encode(&state)), Ok(state));
 }
+
+#[test]
+fn recovery_adopts_a_cached_catalog_and_reuses_no_id_or_version() {
+    for is_cached in [true, false] {
+        let mut survivor = create_pool(5);
+        let mut lost = survivor.clone();
+        lost.execute_request(NOW, &make_creation(1, "newer")).unwrap();
+        let mut cache = lost.get_versioned_catalog().clone();
+        survivor.recover_catalog(cache.compute_delta(CatalogVersion(0)).filter(|_| is_cached));
+        survivor.execute_request(NOW, &make_creation(2, "newest")).unwrap();
+        let name = survivor.get_catalog().containers.get(&ContainerId(2)).map(|record| record.name.as_str());
+        assert_eq!(name, is_cached.then_some("newer"));
+        cache.apply_delta(survivor.get_versioned_catalog().compute_delta(cache.get_catalog().version).unwrap());
+        assert_eq!(&cache, survivor.get_versioned_catalog());
+    }
+}

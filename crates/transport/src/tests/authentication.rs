@@ -79,32 +79,63 @@ async fn expiry_and_revocation_apply_to_open_connections_and_derived_credentials
     }
 }
 
+type Challenge = ([u8; 16], crate::handshake::Endpoint, [u8; 32]);
+
 #[tokio::test]
 async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
     let server = TestServer::start_new_pool();
     let proxy = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
     let credential = server.derive_administrator();
-    let mut client = TcpStream::connect(proxy.local_addr().unwrap()).await.unwrap();
+    let proxy_address = server.service.advertised_address.get_or_init(|| proxy.local_addr().unwrap().to_string());
+    let mut client = TcpStream::connect(proxy_address).await.unwrap();
     let record_handshake = async {
         let (mut downstream, mut upstream) =
             (proxy.accept().await.unwrap().0, TcpStream::connect(&server.address).await.unwrap());
         let hello: (crate::credential::Identity, [u8; 16]) = read_message(&mut downstream, FrameKind::Handshake).await;
         let hello = encode_frame(FrameKind::Handshake, &hello, &[]);
         upstream.write_all(&hello).await.unwrap();
-        let challenge: ([u8; 16], [u8; 32]) = read_message(&mut upstream, FrameKind::Handshake).await;
+        let challenge: Challenge = read_message(&mut upstream, FrameKind::Handshake).await;
         let challenge = encode_frame(FrameKind::Handshake, &challenge, &[]);
         downstream.write_all(&challenge).await.unwrap();
         let proof: [u8; 32] = read_message(&mut downstream, FrameKind::Handshake).await;
         [hello, challenge, encode_frame(FrameKind::Handshake, &proof, &[])]
     };
-    let (result, frames) = tokio::join!(authenticate_server(&mut client, &credential), record_handshake);
+    // The age of the connection is not under test.
+    let connect_time = std::time::Instant::now() + Duration::from_secs(3600);
+    let (result, frames) =
+        tokio::join!(authenticate_server(&mut client, &credential, proxy_address, connect_time), record_handshake);
     result.unwrap();
     assert!(!frames.concat().windows(8).any(|window| window == &credential.secret.0[..8]));
 
     let mut replay = TcpStream::connect(&server.address).await.unwrap();
     replay.write_all(&[&frames[0][..], &frames[2]].concat()).await.unwrap();
-    read_message::<([u8; 16], [u8; 32])>(&mut replay, FrameKind::Handshake).await;
+    read_message::<Challenge>(&mut replay, FrameKind::Handshake).await;
     assert_contains(read_message::<Error>(&mut replay, FrameKind::Refusal).await, "does not match");
+}
+
+#[tokio::test]
+async fn process_on_a_stopped_servers_port_cannot_relay_a_handshake() {
+    for is_target_restarted in [false, true] {
+        let credential = Credential::generate_pool();
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let relay_connection = async {
+            let mut downstream = listener.accept().await.unwrap().0;
+            drop(listener);
+            let server =
+                TestServer::start_at(if is_target_restarted { &address } else { "127.0.0.1:0" }, credential.clone());
+            server.service.advertised_address.set(server.address.clone()).unwrap();
+            let mut upstream = TcpStream::connect(&server.address).await.unwrap();
+            let _ = tokio::io::copy_bidirectional(&mut downstream, &mut upstream).await;
+            server
+        };
+        let connector = Connector::new(credential.clone());
+        let request = connector.send_request(&address, &create_fetch(1), Payload::new());
+        let (result, server) = limit_time(async { tokio::join!(request, relay_connection) }).await;
+        assert!(matches!(result, Err(Error::Disconnected { was_sent: false, .. })), "{result:?}");
+        assert_contains(result.unwrap_err(), "is relayed");
+        assert_eq!(server.service.requests.lock().len(), 0);
+    }
 }
 
 #[test]

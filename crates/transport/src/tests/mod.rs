@@ -30,6 +30,7 @@ const SCOPE: StripeScope = StripeScope { container: CONTAINER, group: GroupId(0)
 /// Echoes a store's payload, answers a fetch with zeros, and keeps the responder of a scrub.
 #[derive(Default)]
 struct TestService {
+    advertised_address: std::sync::OnceLock<String>,
     requests: Mutex<Vec<Request>>,
     responders: Mutex<Vec<Responder>>,
     revoked_credentials: Mutex<BTreeSet<CredentialId>>,
@@ -52,6 +53,10 @@ impl Service for TestService {
             Request::Scrub if !payload.is_empty() => self.responders.lock().push(responder),
             _ => responder.send_payload(Response::Done, Bytes::copy_from_slice(payload)),
         }
+    }
+
+    fn get_advertised_address(&self) -> Option<&str> {
+        self.advertised_address.get().map(String::as_str)
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {
@@ -88,7 +93,9 @@ impl TestServer {
     async fn open_authenticated_stream(&self) -> TcpStream {
         let mut stream = TcpStream::connect(&self.address).await.unwrap();
         stream.set_nodelay(true).unwrap();
-        authenticate_server(&mut stream, &self.derive_administrator()).await.unwrap();
+        authenticate_server(&mut stream, &self.derive_administrator(), &self.address, std::time::Instant::now())
+            .await
+            .unwrap();
         stream
     }
 

@@ -58,6 +58,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, PoolRequest::GetConfigurations(vec![])),
         (Administrator, PoolRequest::RevokeCredential(CredentialId(1))),
         (Server, PoolRequest::AdvanceHorizon { container, limit: epoch, is_urgent: true }),
+        (Server, PoolRequest::Recover { lost_servers: vec![] }),
         (Server, PoolRequest::SwapConfigurations(vec![])),
     ];
     let mut requests = vec![

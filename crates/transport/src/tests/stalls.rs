@@ -193,11 +193,26 @@ async fn cancelled_requests_release_their_payloads_while_the_server_is_paused() 
     let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (proxy_address, server_address) = (proxy.local_addr().unwrap().to_string(), server.address.clone());
     let connector = Connector::new(server.derive_administrator());
+    server.service.advertised_address.set(proxy_address.clone()).unwrap();
     // The proxy forwards bytes only while this future is polled.
     let mut forwarding = Box::pin(async {
-        let mut client = proxy.accept().await.unwrap().0;
-        tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(server_address).await.unwrap()).await
+        loop {
+            let mut client = proxy.accept().await.unwrap().0;
+            let result =
+                tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(&server_address).await.unwrap())
+                    .await;
+            if !server.service.requests.lock().is_empty() {
+                break result;
+            }
+        }
     });
+    // Through a proxy, a handshake succeeds once the server has listened for longer than the handshake takes.
+    let connect =
+        async { while connector.send_request(&proxy_address, &create_fetch(1), Payload::new()).await.is_err() {} };
+    tokio::select! {
+        result = &mut forwarding => panic!("the connection ended: {result:?}"),
+        () = limit_time(connect) => {}
+    }
     let mut store_through_proxy = async || {
         tokio::select! {
             result = &mut forwarding => panic!("the connection ended: {result:?}"),

@@ -4,8 +4,8 @@ use epochstore_protocol::{CatalogClass, CheckpointId, LeaseKey, RunMarker, Snaps
 
 use super::*;
 
-const WRITER: Caller = Caller { credential: CredentialId(1), is_read_only: false };
-const READER: Caller = Caller { credential: CredentialId(2), is_read_only: true };
+const WRITER: Caller = Caller { credential: CredentialId(1), issuer: None, is_read_only: false };
+const READER: Caller = Caller { credential: CredentialId(2), issuer: Some(CredentialId(9)), is_read_only: true };
 const OTHER_READER: Caller = Caller { credential: CredentialId(3), ..READER };
 const ID: CheckpointId = CheckpointId { serial: 7, step: 1 };
 const KEY: LeaseKey = LeaseKey { id: 1, secret: 2 };
@@ -34,7 +34,7 @@ fn list_kinds(state: &PoolState) -> Vec<SnapshotKind> {
 
 /// Records snapshots with long and then short names until each is refused, and returns the last refusal.
 fn fill_catalog(state: &mut PoolState, caller: Caller, container: ContainerId) -> String {
-    let mut tokens = 0..;
+    let mut tokens = caller.credential.0 * 10_000..;
     let [_, refusal] = [1024, 1].map(|width| {
         let record_snapshot = |token| {
             let (name, lifetime) = (format!("{token:width$}"), Some(SECOND));
@@ -118,7 +118,7 @@ fn full_classes_block_neither_commits_nor_restarts_nor_deletions() {
 
     let markers = [RunMarker::Candidate, RunMarker::Checkpoint, RunMarker::Pin].map(make_marker);
     let others =
-        [make_lease(KEY), make_deletion(0, &format!("{:1024}", 100)), make_recording(u64::MAX, "a", EPOCH, None)];
+        [make_lease(KEY), make_deletion(0, &format!("{:1024}", 10_000)), make_recording(u64::MAX, "a", EPOCH, None)];
     for request in markers.into_iter().chain(others) {
         execute_as(&mut state, WRITER, request).unwrap();
     }
@@ -136,4 +136,14 @@ fn a_reader_exhausts_neither_the_provisional_pins_nor_the_tokens_of_a_writer() {
         execute_as(&mut state, READER, make_deletion(token, "missing")).unwrap_err();
     }
     assert_eq!(execute_as(&mut state, WRITER, make_recording(1, "a", EPOCH, None)), Ok(first));
+}
+
+#[test]
+fn a_request_that_is_logged_after_a_revocation_is_refused() {
+    for revoked in [READER.credential, READER.issuer.unwrap()] {
+        let mut state = create_pool(5);
+        state.execute_request(NOW, &PoolRequest::RevokeCredential(revoked)).unwrap();
+        assert!(matches!(execute_as(&mut state, READER, make_lease(KEY)), Err(Error::PermissionDenied(_))));
+        execute_as(&mut state, WRITER, make_lease(KEY)).unwrap();
+    }
 }

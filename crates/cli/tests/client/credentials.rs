@@ -1,0 +1,120 @@
+//! A container credential has no effect outside its role.
+
+use std::time::{Duration, Instant};
+
+use epochstore_client::{Pool, PoolFile, ReadPosition};
+use epochstore_protocol::*;
+use epochstore_transport::{Connector, Payload};
+
+use crate::start_cluster;
+
+const LIFETIME: Duration = Duration::from_secs(3600);
+
+async fn connect_with_role(administrator: &PoolFile, role: Role) -> Pool {
+    let credential = administrator.credential.derive(role, None).unwrap();
+    Pool::connect_with(PoolFile { servers: administrator.servers.clone(), credential }, Default::default())
+        .await
+        .unwrap()
+}
+
+/// Commits a write without mutations, which also declares all lower sequence numbers completed.
+async fn commit_empty_write(pool: &Pool, container: ContainerId, group: GroupId, id: CommitId) -> Result<Response> {
+    let placement = pool.get_session().get_placement();
+    let parts = vec![CommitPart { group, stripes: vec![], writes: vec![vec![]] }];
+    let commit =
+        Commit { id, completed_below: id.sequence, container, minimum_epoch: Epoch::ZERO, fence_token: None, parts };
+    let request =
+        Request::Group { map_version: placement.get_map().version, group, request: GroupRequest::Commit(commit) };
+    pool.get_session().call_server(placement.get_layout(group).get_leader().unwrap(), request).await
+}
+
+#[tokio::test]
+async fn ids_epochs_and_names_do_not_cross_containers() {
+    let cluster = start_cluster(5);
+    let pool_file = PoolFile::load(&cluster.get_pool_path()).unwrap();
+    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let storm = administrator.create_container("storm", Default::default()).await.unwrap();
+    let other = administrator.create_container("other", Default::default()).await.unwrap();
+    let array = storm.open_or_create_byte_array("data").await.unwrap();
+    array.write_bytes(0, "old").await.unwrap();
+
+    // A lookup shows the writer's `client` in the stripe id.
+    let reader = connect_with_role(&pool_file, Role::ReadOnly(storm.get_id())).await;
+    let group_count = reader.get_session().get_placement().get_map().parameters.group_count;
+    let group = epochstore_placement::locate_chunk(group_count, storm.get_id(), array.get_object(), 0);
+    let regions = vec![ChunkRegion { chunk: 0, bounds: ChunkBox::from_byte_range(0, 3) }];
+    let query = Query::Extents { object: array.get_object(), regions };
+    let request =
+        GroupRequest::Read { container: storm.get_id(), epoch: ReadEpoch::Latest { minimum: Epoch::ZERO }, query };
+    let reply = reader.get_session().call_group(group, request).await.unwrap();
+    let GroupReply::Read { result: QueryResult::Extents { stripes, .. }, .. } = reply else { panic!("{reply:?}") };
+    let StripeId { generation, client, .. } = stripes[0].id;
+
+    let other_writer = connect_with_role(&pool_file, Role::ReadWrite(other.get_id())).await;
+    for offset in 0..4 {
+        let id = CommitId { generation: Generation(generation.0 + offset), client, sequence: 2 };
+        commit_empty_write(&other_writer, other.get_id(), group, id).await.unwrap();
+    }
+    array.write_bytes(0, "new").await.unwrap();
+    let mut actual = [0; 3];
+    array.read_into(&[(0..3).into()], &ReadPosition::Latest, &mut actual, &[0]).await.unwrap();
+    assert_eq!(&actual, b"new");
+    for (pool, container, sequence) in [(&other_writer, &other, 2000), (&administrator, &storm, 1000)] {
+        commit_empty_write(pool, container.get_id(), group, CommitId { generation, client: 1, sequence })
+            .await
+            .unwrap();
+    }
+
+    let container = reader.open_container("storm").await.unwrap();
+    for epoch in [Epoch::from_unix_time(get_unix_time() + LIFETIME), Epoch::MAX] {
+        let source = Snapshot { name: String::new(), epoch, expiry_time: None };
+        for result in [
+            container.copy_snapshot(&source, "analysis", Some(LIFETIME)).await,
+            container.hold_lease(LeaseKey { id: 1, secret: 1 }, epoch, LIFETIME).await,
+            other.record_checkpoint(&source, RunMarker::Checkpoint, CheckpointId { serial: 1, step: 1 }).await,
+        ] {
+            assert!(matches!(result, Err(Error::EpochInFuture { .. })), "{result:?}");
+        }
+    }
+    let unclosed = Snapshot { name: String::new(), epoch: Epoch::from_unix_time(get_unix_time()), expiry_time: None };
+    reader.get_session().call_group(GroupId(1), GroupRequest::Close(unclosed.epoch)).await.unwrap();
+    container.copy_snapshot(&unclosed, "analysis", Some(LIFETIME)).await.unwrap();
+    let reply = reader.get_session().call_group(GroupId(2), GroupRequest::GetLastEpoch).await.unwrap();
+    assert!(matches!(reply, GroupReply::Epoch(epoch) if epoch >= unclosed.epoch), "{reply:?}");
+
+    let open_name = async |name| reader.open_container(name).await.map(drop).unwrap_err();
+    assert_eq!(open_name("other").await, open_name("missing").await);
+}
+
+#[tokio::test]
+async fn revoked_credential_is_refused_at_once_and_throughout_a_restart() {
+    let cluster = start_cluster(5);
+    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let container = administrator.create_container("storm", Default::default()).await.unwrap().get_id();
+    let PoolFile { servers, credential } = PoolFile::load(&cluster.get_pool_path()).unwrap();
+    let revoked = credential.derive(Role::ReadWrite(container), None).unwrap();
+    administrator.revoke_credential(revoked.claims.id).await.unwrap();
+    let connector = Connector::new(revoked);
+    let requests = [
+        Request::GetMap { known_version: MapVersion(0), minimum_version: MapVersion(0) },
+        Request::Pool(PoolRequest::GetContainer(container)),
+        Request::Pool(PoolRequest::BeginSnapshot { token: 1, container }),
+    ];
+    let is_denied_everywhere = async || {
+        let mut is_denied = true;
+        for address in &servers {
+            for request in &requests {
+                let error = connector.send_request(address, request, Payload::new()).await.unwrap_err();
+                is_denied &= matches!(error, Error::PermissionDenied(_));
+            }
+        }
+        is_denied
+    };
+    assert!(is_denied_everywhere().await);
+    cluster.stop().unwrap();
+    (0..5).for_each(|index| cluster.start_server(index).unwrap());
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_denied_everywhere().await {
+        assert!(Instant::now() < deadline, "the servers did not rejoin");
+    }
+}

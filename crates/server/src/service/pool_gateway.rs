@@ -1,0 +1,118 @@
+//! The checks of a client's pool service request that need the groups or the client's role.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use epochstore_pool::{Caller, PoolNode};
+use epochstore_protocol::{
+    Claims, ContainerId, CredentialId, Epoch, Error, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
+    PoolRequest, Result, Role, SnapshotKind,
+};
+use epochstore_session::{Session, SessionOptions};
+use epochstore_transport::Credential;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+
+/// Shorter than a client's timeout, so that the client learns which group does not answer.
+const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Passes clients' requests to the pool service.
+pub(super) struct PoolGateway {
+    node: PoolNode,
+    credential: Credential,
+    /// Started by the first request that needs the groups.
+    session: OnceLock<Session>,
+}
+
+impl PoolGateway {
+    pub(super) fn new(node: PoolNode, credential: Credential) -> Self {
+        Self { node, credential, session: OnceLock::new() }
+    }
+
+    pub(super) async fn execute_request(
+        &self,
+        claims: Claims,
+        issuer: Option<CredentialId>,
+        request: PoolRequest,
+    ) -> Result<PoolReply> {
+        if let PoolRequest::RecordSnapshot { container, epoch, .. }
+        | PoolRequest::RecordRunMarker { container, epoch, .. }
+        | PoolRequest::HoldLease { container, epoch, .. } = request
+        {
+            let is_lease = matches!(request, PoolRequest::HoldLease { .. });
+            if !self.is_epoch_verified(container, epoch, is_lease) {
+                self.verify_issued_epoch(epoch).await?;
+                // Failover in every group takes a log that ends below a snapshot for an old disk.
+                if !is_lease && matches!(claims.role, Role::ReadOnly(_)) {
+                    let groups = self.list_groups().await?;
+                    try_join_all(groups.map(|group| self.request_epoch(group, GroupRequest::Close(epoch)))).await?;
+                }
+            }
+        }
+        let is_open_by_name = matches!(request, PoolRequest::OpenContainer(_));
+        match (self.node.execute_request_as(Caller::new(&claims, issuer), request).await, claims.role) {
+            (Err(Error::NotFound(_)), Role::ReadOnly(own) | Role::ReadWrite(own))
+                if is_open_by_name && !self.is_deleted(own) =>
+            {
+                Err(claims.make_name_refusal())
+            }
+            // Once its own container is deleted, no name exists for a credential.
+            (Ok(PoolReply::Container(record)), Role::ReadOnly(own) | Role::ReadWrite(own)) if self.is_deleted(own) => {
+                Err(Error::NotFound(format!("container {:?}", record.name)))
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn is_deleted(&self, container: ContainerId) -> bool {
+        self.node.watch_catalog().borrow().is_deleted(container)
+    }
+
+    /// Returns whether a snapshot at `epoch` has already passed the checks that a new one needs.
+    fn is_epoch_verified(&self, container: ContainerId, epoch: Epoch, is_lease: bool) -> bool {
+        let record = self.node.watch_catalog().borrow().containers.get(&container).cloned();
+        let mut snapshots = record.iter().flat_map(|record| &record.snapshots);
+        snapshots.any(|snapshot| snapshot.epoch == epoch && (is_lease || snapshot.get_kind() != SnapshotKind::Lease))
+    }
+
+    /// Refuses an epoch that neither the pool's time nor any group has reached. Clients write above every snapshot that
+    /// they have listed, so such an epoch would stop them.
+    async fn verify_issued_epoch(&self, epoch: Epoch) -> Result<()> {
+        let mut last_epoch = Epoch::from_unix_time(self.node.get_clock().get_time());
+        if epoch <= last_epoch {
+            return Ok(());
+        }
+        // A new snapshot's epoch is closed in every group, so the first answer normally suffices.
+        let (mut groups, mut failure) = (self.list_groups().await?, None);
+        for group_count in [1, usize::MAX] {
+            let requests =
+                groups.by_ref().take(group_count).map(|group| self.request_epoch(group, GroupRequest::GetLastEpoch));
+            let mut replies: FuturesUnordered<_> = requests.collect();
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(group_epoch) if epoch <= group_epoch => return Ok(()),
+                    Ok(group_epoch) => last_epoch = last_epoch.max(group_epoch),
+                    Err(error) => failure = Some(error),
+                }
+            }
+        }
+        Err(failure.unwrap_or(Error::EpochInFuture { epoch, last_epoch }))
+    }
+
+    async fn list_groups(&self) -> Result<std::vec::IntoIter<GroupId>> {
+        let group_count = self.node.wait_for_map(MapVersion(1)).await?.parameters.group_count;
+        Ok(Vec::from_iter((0..group_count).map(GroupId)).into_iter())
+    }
+
+    async fn request_epoch(&self, group: GroupId, request: GroupRequest) -> Result<Epoch> {
+        let options = SessionOptions { timeout: GROUP_TIMEOUT, ..SessionOptions::default() };
+        let session = self.session.get_or_init(|| {
+            Session::for_server(self.credential.clone(), options, self.node.watch_map(), self.node.get_clock().clone())
+        });
+        match session.call_group(group, request).await? {
+            GroupReply::Epoch(epoch) => Ok(epoch),
+            _ => Err(Error::Malformed(format!("group {group} did not answer with an epoch"))),
+        }
+    }
+}
