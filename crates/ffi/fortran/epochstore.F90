@@ -55,11 +55,13 @@
 #define TYPED_MODULE epochstore_typed_float32
 #define ELEMENT real(c_float)
 #define DATA_TYPE EPOCHSTORE_FLOAT32
+#define HAS_FIXED_RANKS
 #include "epochstore_typed.inc"
 
 #define TYPED_MODULE epochstore_typed_float64
 #define ELEMENT real(c_double)
 #define DATA_TYPE EPOCHSTORE_FLOAT64
+#define HAS_FIXED_RANKS
 #include "epochstore_typed.inc"
 
 #define TYPED_MODULE epochstore_typed_complex64

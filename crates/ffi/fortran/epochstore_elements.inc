@@ -76,3 +76,16 @@
     request%code = read_buffer(request, DATA_TYPE, c_loc(values), request%element_count * (storage_size(values) / 8))
   end subroutine
 #endif
+
+  subroutine read_scalar(request, value)
+    type(request_t), intent(inout) :: request
+    ELEMENT, intent(inout) :: value
+#ifdef IS_TEXT
+    character(len(value)) :: values(1)
+#else
+    ELEMENT :: values(1)
+#endif
+    values(1) = value
+    call read_elements(request, values)
+    value = values(1)
+  end subroutine

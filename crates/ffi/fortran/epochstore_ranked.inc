@@ -1,6 +1,6 @@
-! The template of the public subroutines for one element type and one rank.
+! The template of the public subroutines for one element type and one rank, or any rank.
 !
-! `values` has an assumed shape and no other attribute, because gfortran passes every layout correctly only to such an
+! `values` is neither `contiguous` nor a pointer, because gfortran passes some layouts wrongly to such an
 ! argument: see journal/fortran-array-arguments.md. It is packed, unless it is contiguous, where it is passed on.
 
   subroutine PASTE(put_values_)RANK(checkpoint, name, values, SELECTION_ARGUMENTS, status)
@@ -81,11 +81,26 @@
     type(request_t), pointer :: request
     request => create_request(kind, checkpoint, name, shape(values, c_int64_t), &
                               SELECTION_ARGUMENTS, variable=variable)
-#if RANK == 0
-    if (request%code == EPOCHSTORE_OK) call write_elements(request, [values])
+    if (request%code == EPOCHSTORE_OK) then
+#ifndef HAS_FIXED_RANKS
+      select rank (values)
+      rank (0); call write_elements(request, [values])
+      rank (1); call write_elements(request, values(::unit_stride))
+      rank (2); call write_elements(request, values(::unit_stride, :))
+      rank (3); call write_elements(request, values(::unit_stride, :, :))
+      rank (4); call write_elements(request, values(::unit_stride, :, :, :))
+      rank (5); call write_elements(request, values(::unit_stride, :, :, :, :))
+      rank (6); call write_elements(request, values(::unit_stride, :, :, :, :, :))
+      rank (7); call write_elements(request, values(::unit_stride, :, :, :, :, :, :))
+      rank (8); call write_elements(request, values(::unit_stride, :, :, :, :, :, :, :))
+      rank default; request%code = reject_argument('the array has an assumed size, or a rank above 8')
+      end select
+#elif RANK == 0
+      call write_elements(request, [values])
 #else
-    if (request%code == EPOCHSTORE_OK) call write_elements(request, values)
+      call write_elements(request, values)
 #endif
+    end if
     call finish_request(request, status)
   end subroutine
 
@@ -100,20 +115,26 @@
     type(request_t), pointer :: request
     request => create_request(kind, checkpoint, name, shape(values, c_int64_t), &
                               SELECTION_ARGUMENTS, variable=variable)
-#if RANK == 0
-    block
-#ifdef IS_TEXT
-      character(len(values)) :: elements(1)
+    if (request%code == EPOCHSTORE_OK) then
+#ifndef HAS_FIXED_RANKS
+      select rank (values)
+      rank (0); call read_scalar(request, values)
+      rank (1); call read_elements(request, values(::unit_stride))
+      rank (2); call read_elements(request, values(::unit_stride, :))
+      rank (3); call read_elements(request, values(::unit_stride, :, :))
+      rank (4); call read_elements(request, values(::unit_stride, :, :, :))
+      rank (5); call read_elements(request, values(::unit_stride, :, :, :, :))
+      rank (6); call read_elements(request, values(::unit_stride, :, :, :, :, :))
+      rank (7); call read_elements(request, values(::unit_stride, :, :, :, :, :, :))
+      rank (8); call read_elements(request, values(::unit_stride, :, :, :, :, :, :, :))
+      rank default; request%code = reject_argument('the array has an assumed size, or a rank above 8')
+      end select
+#elif RANK == 0
+      call read_scalar(request, values)
 #else
-      ELEMENT :: elements(1)
+      call read_elements(request, values)
 #endif
-      elements(1) = values
-      if (request%code == EPOCHSTORE_OK) call read_elements(request, elements)
-      values = elements(1)
-    end block
-#else
-    if (request%code == EPOCHSTORE_OK) call read_elements(request, values)
-#endif
+    end if
     call finish_request(request, status)
   end subroutine
 #undef RANK

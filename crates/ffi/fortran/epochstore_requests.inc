@@ -7,6 +7,8 @@ module epochstore_requests
   integer, parameter :: SELECTION_REQUEST = 1, ZERO_COPY_REQUEST = 2, EXTENTS_REQUEST = 3, ATTRIBUTE_REQUEST = 4
   ! A zero-copy put of a smaller array copies it, which takes less time than waiting for the servers.
   integer(c_size_t), parameter :: ZERO_COPY_BYTES_MIN = 16 * 1024**2
+  ! gfortran takes the array in a `select rank` block for contiguous, unless it is a section with a variable stride.
+  integer, protected :: unit_stride = 1
 
   type :: request_t
     integer :: kind

@@ -210,6 +210,8 @@ contains
       call epochstore_get(attached, 'grid', interior, start=NUMBERS, stride=NUMBERS)
     end associate
     call check_box(__LINE__)
+    call epochstore_get(attached, 'grid', box(:, 2:4, :, 2:3))
+    call check_condition(all(box(:, 2:4, :, 2:3) == grid(:3, :3, :, :2)) .and. count(box /= 0) == 18, __LINE__)
     ranges = range_t(1, 1)
     ranges(2, :) = [range_t(2, 5), range_t(1, 9)]
     call epochstore_get_extents(attached, 'grid', actual, ranges%first, ranges%length)
