@@ -92,13 +92,15 @@ impl Run {
         if fence.is_none() || must_protect_arrays || records.iter().any(|record| self.is_leftover(record)) {
             self.advance_fence(attempt.serial, attempt.serial).await?;
             // Read again, since the earlier job could add records until the fence was raised.
-            self.reclaim_leftovers(&object).await?;
+            self.reclaim_leftovers(&object).await.map_err(Error::mark_possibly_applied)?;
         }
         // From here on a rollback fails the commit, so none can undo the restoration below unnoticed.
         let status = if is_exclusive { AttemptStatus::Open } else { AttemptStatus::OpenOverlapping };
-        ownership.creation_epoch = create_record(&object, AttemptRecord { attempt, status }).await?;
+        ownership.creation_epoch =
+            create_record(&object, AttemptRecord { attempt, status }).await.map_err(Error::mark_possibly_applied)?;
         if is_exclusive {
-            (ownership.inherited_arrays, ownership.access) = self.inherit_arrays(&object, attempt, base).await?;
+            (ownership.inherited_arrays, ownership.access) =
+                self.inherit_arrays(&object, attempt, base).await.map_err(Error::mark_possibly_applied)?;
         }
         let writer = CheckpointWriter::new(self.get_container(), attempt, ownership.access, Some(ownership));
         Ok(CheckpointWriter { _commit_waiter: self.commit_waiter.clone(), ..writer })

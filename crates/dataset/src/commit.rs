@@ -63,10 +63,7 @@ impl Ownership {
         // An abort is safe even if the checkpoint was recorded after all, since it leaves snapshots as they are.
         let cleanup_result = match &result {
             Ok(_) => self.finish_commit().await,
-            Err(Error::Unavailable(_) | Error::OutcomeUnknown(_)) => {
-                tokio::time::timeout(UNAVAILABLE_ABORT_TIMEOUT, self.abort_attempt()).await.unwrap_or(Ok(()))
-            }
-            Err(_) => self.abort_attempt().await,
+            Err(_) => run_cleanup(&result, self.abort_attempt()).await,
         };
         // This does not change the commit's result. The next attempt repeats it.
         if let Err(error) = cleanup_result {
@@ -91,7 +88,9 @@ impl Ownership {
             Err(error) => return Err(error),
         }
         let status = self.run.choose_final_status(self.attempt, status != AttemptStatus::Unlisted);
-        remove_attempt(&object, self.attempt, self.access.is_exclusive(), status).await
+        remove_attempt(&object, self.attempt, self.access.is_exclusive(), status)
+            .await
+            .map_err(Error::mark_possibly_applied)
     }
 
     async fn record_checkpoint(&self) -> Result<Snapshot> {
@@ -106,7 +105,7 @@ impl Ownership {
         };
         let result = result.await;
         // If this fails, the candidate expires.
-        let _ = container.delete_snapshot(&candidate.name).await;
+        let _ = run_cleanup(&result, container.delete_snapshot(&candidate.name)).await;
         result
     }
 
@@ -151,6 +150,16 @@ impl Ownership {
 
     fn release(&self) {
         self.run.shared.job.lock().open_serials.remove(&self.attempt.serial);
+    }
+}
+
+/// Runs `cleanup`, but only briefly if `result` shows that the caller has already waited for a whole timeout.
+async fn run_cleanup<T>(result: &Result<T>, cleanup: impl Future<Output = Result<()>>) -> Result<()> {
+    match result {
+        Err(Error::Unavailable(_) | Error::OutcomeUnknown(_)) => {
+            tokio::time::timeout(UNAVAILABLE_ABORT_TIMEOUT, cleanup).await.unwrap_or(Ok(()))
+        }
+        _ => cleanup.await,
     }
 }
 

@@ -20,7 +20,7 @@ impl Run {
         self.check_background_commits()?;
         let object = open_run_object(self.get_container());
         object.put(SETTINGS_DKEY, KEEP_COUNT_AKEY, encode_record(&keep_count)).await?;
-        self.apply_retention().await
+        self.apply_retention().await.map_err(Error::mark_possibly_applied)
     }
 
     /// Returns the setting of [`Self::set_retention`].

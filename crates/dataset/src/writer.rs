@@ -235,9 +235,9 @@ impl CheckpointWriter {
             return Ok(());
         }
         self.shared.queue.close();
-        // Zero-copy buffers must be released, whatever becomes of their writes.
-        let _ = self.shared.queue.wait_for_puts().await;
-        ownership.abort_attempt().await
+        // Zero-copy buffers must be released, whatever becomes of their writes. The two run together, so that they share
+        // one timeout. That is safe because the abort fences this process's puts like those of any other rank.
+        tokio::join!(self.shared.queue.wait_for_puts(), ownership.abort_attempt()).1
     }
 
     /// Ends this process's part. An attached handle flushes. The process that began the attempt waits for the commit

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, Result, decode};
+use epochstore_protocol::{Backoff, Error, Result, decode, draw_random_id};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +21,7 @@ pub(crate) const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
 /// Sends `request` until a leader answers it, and applies the update in the response.
 pub(crate) async fn call_leader<T: DeserializeOwned>(node: &Arc<Node>, request: LeaderRequest) -> Result<T> {
     let deadline = Instant::now() + REQUEST_TIMEOUT;
-    let mut retry_delay = RETRY_DELAY_MIN;
+    let mut backoff = Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX);
     let mut cause = "this server knows no leader: the pool is not formatted, or too few voters are running".to_owned();
     let retry_request = async {
         loop {
@@ -36,8 +36,7 @@ pub(crate) async fn call_leader<T: DeserializeOwned>(node: &Arc<Node>, request: 
                     }
                     result => return Some(result),
                 }
-                sleep(retry_delay).await;
-                retry_delay = RETRY_DELAY_MAX.min(retry_delay * 2);
+                sleep(backoff.take_delay(draw_random_id().unwrap_or_default())).await;
                 None
             };
             let leader_change = node.view.wait_for_state(|state| {

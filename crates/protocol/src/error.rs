@@ -28,7 +28,8 @@ pub enum Error {
     /// Nothing was written. Delete data or extend the pool, then retry.
     #[error("no space: {0}; delete snapshots or arrays, or extend the pool")]
     NoSpace(String),
-    /// The pool cannot serve the request now, and nothing was changed. Retry later.
+    /// The pool cannot serve the call now, and nothing was changed. Retry later. A client whose update gets no verdict
+    /// returns [`Error::OutcomeUnknown`] instead.
     #[error("unavailable: {0}")]
     Unavailable(String),
     /// Too few fragments are readable. The data becomes readable again if the named servers return.
@@ -120,6 +121,17 @@ pub enum Error {
         /// Whether the peer may have received the request.
         was_sent: bool,
     },
+}
+
+impl Error {
+    /// Returns the error for a call that may already have changed something when this error ended it.
+    pub fn mark_possibly_applied(self) -> Self {
+        match self {
+            Self::Unavailable(message) => Self::OutcomeUnknown(message),
+            Self::Disconnected { .. } => Self::OutcomeUnknown(self.to_string()),
+            other => other,
+        }
+    }
 }
 
 /// Returns the [`Error::Io`] for a failure to perform `action`, such as "read", on `path`.

@@ -149,10 +149,7 @@ impl Session {
                 break error;
             }
         };
-        match error {
-            Error::Unavailable(message) if is_update && may_be_applied => Err(Error::OutcomeUnknown(message)),
-            error => Err(error),
-        }
+        Err(if is_update && may_be_applied { error.mark_possibly_applied() } else { error })
     }
 
     /// Sends a request to a group's leader. Commits go through [`Session::write`] instead.

@@ -81,8 +81,8 @@ fn is_transient(error: &Error) -> bool {
     )
 }
 
-/// Returns whether a request that ended with `error` may have taken effect, or may still do so. `Unavailable` is
-/// included because a server answers with it when it drops a request unfinished.
+/// Returns whether a request that ended with `error` may have taken effect, or may still do so. A server's `Unavailable`
+/// is no verdict: it may have passed the request on. The application then gets `OutcomeUnknown`.
 pub(crate) fn is_ambiguous(error: &Error) -> bool {
     matches!(error, Error::Disconnected { was_sent: true, .. } | Error::Unavailable(_) | Error::OutcomeUnknown(_))
 }

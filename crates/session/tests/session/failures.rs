@@ -215,3 +215,16 @@ async fn requests_leave_a_minority_whose_contact_keeps_the_old_map() {
         assert_eq!(result, Ok(Ok(())), "is_pool_request={is_pool_request}");
     }
 }
+
+#[tokio::test]
+async fn answers_to_map_checks_do_not_extend_the_timeout_of_held_requests() {
+    let (pool, timeout) = (MockPool::start(3), Duration::from_secs(3));
+    let session = pool.connect(SessionOptions { timeout, ..Default::default() }).await;
+    pool.lock_state().minority = Some(((0..3).map(ServerId).collect(), session.get_placement().get_map().clone()));
+    let data = make_data(1, 10);
+    let calls = async {
+        tokio::join!(write_chunk(&session, 0, &data), session.call_group(GroupId(0), GroupRequest::GetLastEpoch))
+    };
+    let results = tokio::time::timeout(3 * timeout, calls).await.unwrap();
+    assert!(matches!(results, (Err(Error::OutcomeUnknown(_)), Err(Error::Unavailable(_)))), "{results:?}");
+}
