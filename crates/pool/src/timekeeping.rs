@@ -74,6 +74,9 @@ pub(crate) async fn start_clock(node: &Arc<Node>) {
             clock.start_from_peers(now, &samples) || is_leader && clock.start_from_wall_clocks(now, &samples)
         });
         if !clock.is_started() {
+            if sample_timeout == SAMPLE_TIMEOUT_MAX {
+                tracing::warn!(reply_count = samples.len(), "waiting for the pool time from other servers over UDP");
+            }
             sleep(SAMPLE_TIMEOUT_MIN).await;
             sample_timeout = SAMPLE_TIMEOUT_MAX.min(2 * sample_timeout);
         }

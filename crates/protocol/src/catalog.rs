@@ -75,7 +75,7 @@ pub struct Snapshot {
     pub name: String,
     /// The pinned epoch.
     pub epoch: Epoch,
-    /// Time since 1970, by the pool service's clock, after which the snapshot is deleted.
+    /// The pool time, which counts from 1970, after which the snapshot is deleted.
     pub expiry_time: Option<Duration>,
 }
 

@@ -133,7 +133,7 @@ pub enum Response {
     Map {
         /// What the sender lacks.
         delta: MapDelta,
-        /// The server's clock, from which the client derives generations and snapshot epochs.
+        /// The pool time, from which the client derives generations and snapshot epochs.
         clock: Epoch,
     },
     /// The fragment is durable on this instance.
