@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, GroupId};
+use crate::{Error, Generation, GroupId, Result};
 
 const GROUP_BITS: u32 = 14;
 const TICK_MICROSECONDS: u64 = 4;
 const TICK_MAX: u64 = u64::MAX >> GROUP_BITS;
 /// How far requests can push epochs beyond the pool time. Such epochs only count writes until the time reaches them.
 const EPOCH_LEAD_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
+/// How far the generation of an id or a copy can be beyond the pool time.
+const GENERATION_LEAD_MAX: Duration = Duration::from_secs(24 * 3600);
 
 /// Upper bound of a pool's `group_count`.
 pub const GROUP_COUNT_MAX: usize = 1 << GROUP_BITS;
@@ -65,6 +67,20 @@ impl Generation {
 /// Returns the highest epoch that a request can make a group issue or close at `pool_time`.
 pub fn compute_epoch_limit(pool_time: Duration) -> Epoch {
     Epoch::from_unix_time(pool_time.saturating_add(EPOCH_LEAD_MAX))
+}
+
+/// Returns the highest generation that servers accept at `pool_time`.
+pub fn compute_generation_limit(pool_time: Duration) -> Generation {
+    Epoch::from_unix_time(pool_time.saturating_add(GENERATION_LEAD_MAX)).to_generation()
+}
+
+/// Refuses a generation that the expiry fence would not reach for a long time. `subject` names what has it.
+pub fn check_generation_limit(subject: impl fmt::Display, generation: Generation, pool_time: Duration) -> Result<()> {
+    let limit = compute_generation_limit(pool_time);
+    if generation > limit {
+        return Err(Error::InvalidArgument(format!("{subject} has generation={generation}; the limit is {limit}")));
+    }
+    Ok(())
 }
 
 impl fmt::Display for Epoch {

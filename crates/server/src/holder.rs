@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::locate_target;
-use epochstore_protocol::{CopyId, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope};
+use epochstore_protocol::{
+    CopyId, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope, check_generation_limit,
+};
 use epochstore_storage::{Priority, ReadReceiver, Target};
 use epochstore_stripe::verify_fragment;
 use epochstore_transport::Responder;
@@ -60,7 +62,8 @@ impl DataPlane {
         bytes: &[u8],
         responder: Responder,
     ) {
-        if let Err(error) = verify_fragment(copy.fragment, bytes) {
+        let admission = check_generation_limit("a fragment", copy.generation, self.view.node.get_clock().get_time());
+        if let Err(error) = admission.and_then(|()| verify_fragment(copy.fragment, bytes)) {
             return responder.send(Err(error));
         }
         self.maintenance.handle_store(scope, copy, is_client);

@@ -15,6 +15,7 @@ use futures::future::try_join_all;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/wall_clock.so"));
+const LIBRARY_NAME: &str = "wall_clock.so";
 /// How far the pool time and the epochs may be from this host's clock.
 const TIME_ERROR_MAX: Duration = Duration::from_secs(60);
 
@@ -27,7 +28,7 @@ pub struct ClockLibrary {
 impl ClockLibrary {
     /// Preloads the library into each server that `cluster` starts from now on.
     pub fn install(cluster: &LocalCluster) -> Result<Self> {
-        let descriptor = memfd_create("wall_clock.so", MemfdFlags::CLOEXEC);
+        let descriptor = memfd_create(LIBRARY_NAME, MemfdFlags::CLOEXEC);
         let mut file = File::from(descriptor.context("cannot create the file of the clock library")?);
         file.write_all(LIBRARY)?;
         let mut libraries = std::env::var_os("LD_PRELOAD").unwrap_or_default();
@@ -48,6 +49,14 @@ pub fn set_clock_offsets(cluster: &LocalCluster, servers: &[usize], offset_secon
         file.write_all(&offset_seconds.to_ne_bytes())?;
         file.persist(get_offset_path(cluster, server))?;
     }
+    Ok(())
+}
+
+/// Fails if the running `server` has not loaded the library, so that an offset would have no effect.
+pub(super) fn verify_library_loaded(cluster: &LocalCluster, server: usize) -> Result<()> {
+    let pid = cluster.find_pid(server)?.with_context(|| format!("server {server} is not running"))?;
+    let mappings = std::fs::read_to_string(format!("/proc/{pid}/maps"))?;
+    ensure!(mappings.contains(LIBRARY_NAME), "cannot step the clock of server {server}: it ignored LD_PRELOAD");
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::index;
 use tokio::time::sleep;
 
-use super::clocks::{set_clock_offsets, verify_pool_time};
+use super::clocks::{set_clock_offsets, verify_library_loaded, verify_pool_time};
 use super::disk::{copy_directory, corrupt_files};
 use super::{FaultKind, FaultSchedule, KindSequence};
 use crate::clients::Clients;
@@ -137,6 +137,7 @@ impl Injector<'_> {
     async fn step_clocks(&mut self, kind: FaultKind, victims: &[usize]) -> Result<()> {
         // A pool that is starting takes its time from most of the wall clocks.
         self.wait_for_status("every group is served", is_serving).await?;
+        verify_library_loaded(self.cluster, victims[0])?;
         let sign = if self.rng.random() { 1 } else { -1 };
         set_clock_offsets(self.cluster, victims, sign * self.rng.random_range(CLOCK_STEP_YEARS) * YEAR_SECONDS)?;
         if kind == FaultKind::StepClock {

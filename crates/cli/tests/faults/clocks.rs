@@ -5,11 +5,14 @@ use std::time::Duration;
 use epochstore_checker::{ClockLibrary, set_clock_offsets, verify_pool_time};
 use epochstore_client::{ContainerOptions, Pool, PoolFile, ReadPosition};
 use epochstore_local_cluster::{StartOptions, TemporaryCluster};
-use epochstore_protocol::{Role, get_unix_time};
+use epochstore_protocol::{
+    CopyId, Error, FragmentId, FragmentRequest, Generation, GroupId, Role, ServerId, StripeId, StripeScope,
+    get_unix_time,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::common::{build_cluster_options, create_cluster, generate_bytes};
-use crate::harness::{POOL_SLOTS, TIMEOUT, Victim, choose_victim, wait_for_down_servers, wait_for_status};
+use crate::harness::{POOL_SLOTS, TIMEOUT, TestPool, Victim, choose_victim, wait_for_down_servers, wait_for_status};
 
 const SERVERS: [usize; 6] = [0, 1, 2, 3, 4, 5];
 const YEAR_SECONDS: i64 = 365 * 24 * 3600;
@@ -89,4 +92,16 @@ async fn a_pool_whose_state_is_decades_ahead_of_all_clocks_writes_and_frees_spac
         let stored_bytes = status.containers[0].stored_bytes;
         assert_eq!(stored_bytes, *first_stored_bytes.get_or_insert(stored_bytes));
     }
+}
+
+#[tokio::test]
+async fn a_holder_refuses_a_copy_that_would_never_become_garbage() {
+    let test = TestPool::start(5).await;
+    let container = test.pool.create_container("run", ContainerOptions::default()).await.unwrap().get_id();
+    let generation = Generation(u32::MAX);
+    let fragment = FragmentId { stripe: StripeId { generation, client: 1, sequence: 0 }, index: 0 };
+    let (scope, request) =
+        (StripeScope { container, group: GroupId(0) }, FragmentRequest::Store(CopyId { fragment, generation }));
+    let error = test.pool.get_session().call_holder(ServerId(0), scope, request, Default::default()).await.err();
+    assert!(matches!(&error, Some(Error::InvalidArgument(message)) if message.contains("generation=")), "{error:?}");
 }

@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{CommitId, Epoch, Error, Generation, Result, compute_epoch_limit};
+use epochstore_protocol::{
+    CommitId, Epoch, Error, Generation, Result, check_generation_limit, compute_epoch_limit, compute_generation_limit,
+};
 
 use super::Leader;
 use crate::context::Context;
 
-/// How far the generation of a commit or stripe id can be beyond the pool time.
-const GENERATION_LEAD_MAX: Duration = Duration::from_secs(24 * 3600);
 /// Upper bound of the difference between two servers' values of the pool time, plus the ticks of the commits that are
 /// admitted but not yet applied.
 const LIMIT_MARGIN: Duration = Duration::from_secs(3600);
@@ -33,11 +33,7 @@ impl Leader {
     /// Each write takes one tick, so commits of many writes can use epochs faster than time passes. At the limit, they
     /// wait for it to advance.
     pub(super) fn check_commit_limits(&self, id: CommitId, generation: Generation, context: &Context) -> Result<()> {
-        let generation_max = Epoch::from_unix_time(context.get_pool_time() + GENERATION_LEAD_MAX).to_generation();
-        if generation > generation_max {
-            let message = format!("commit {id} has generation={generation}; the limit is {generation_max}");
-            return Err(Error::InvalidArgument(message));
-        }
+        check_generation_limit(format_args!("commit {id}"), generation, context.get_pool_time())?;
         let (last_epoch, limit) = (self.replica.state.last_epoch, compute_epoch_limit(context.get_pool_time()));
         if last_epoch > limit { Err(self.build_limit_error(last_epoch, limit)) } else { Ok(()) }
     }
@@ -56,7 +52,8 @@ impl Leader {
         // A client's generation counts only as far as the epochs confirm it: earlier releases accepted a year's lead.
         let generation_time = state.outcomes.iter_generations().max().map(Generation::to_unix_time);
         let generation_time = generation_time.map(|time| time.min(state.last_epoch.to_unix_time()));
-        let generation_time = generation_time.filter(|time| *time > now + GENERATION_LEAD_MAX + LIMIT_MARGIN);
+        let generation_time =
+            generation_time.filter(|time| *time > compute_generation_limit(now + LIMIT_MARGIN).to_unix_time());
         // A fence is the generation after one that was current.
         let fence_time =
             state.outcomes.get_fence().to_unix_time().checked_sub(Duration::from_secs(1)).filter(|time| *time > now);
