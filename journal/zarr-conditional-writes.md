@@ -1,0 +1,21 @@
+# Concurrent writes to one Zarr chunk
+
+**Problem.** Zarr writes part of a chunk with `get`, a merge and `set`. With 16 threads on one chunk, every call succeeded
+and most elements were lost. The store has conditional commits, but Zarr's `Store` interface does not say which `get`
+belongs to which `set`.
+
+| option | outcome |
+|---|---|
+| Remember each key's last read epoch in the store | Threads share a store, so one thread's read validates another's stale write. An old plain read would also fail a later whole overwrite. |
+| A context variable or the current task | Zarr 3.1.6 runs the `get` and the `set` in sibling tasks. |
+| A codec pipeline of our own | It is selected by process-wide configuration, so it would affect other stores. |
+| A lock per chunk | A writer would wait for a peer. |
+| The calling `StorePath` | Zarr creates one per chunk and operation, and both reads and writes through it. **Chosen.** |
+
+The others were rejected from Zarr's source, without being built. The store finds the `StorePath` on the call stack, which
+also works through wrapping stores. That depends on how Zarr is written, so `test_zarr.py` checks the outcome for chunks,
+shards and format 2. The deletion of a chunk that has become all fill is conditional too. A call that does not come from a
+`StorePath` stays unconditional.
+
+With 4 processes writing 32 single elements, 32 writes succeeded on separate chunks, 14 on one chunk and 21 on one shard
+(one run each). Exactly the acknowledged ones were stored. The store cannot retry for the caller: it sees only encoded bytes.
