@@ -13,7 +13,7 @@ import math
 import multiprocessing.util
 import os
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import numpy as np
@@ -116,6 +116,20 @@ class _LocalWriter:
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
 
+    def run_put(self, queue_values: Callable[[], None]) -> None:
+        """Call `queue_values`. A copy outside a `with` block then flushes, and fails the commit if it dies first."""
+        if self.is_owner or self.block_depth:
+            queue_values()
+            return
+        self.native.announce_puts()
+        try:
+            queue_values()
+        except InvalidArgumentError:
+            # A refused put has changed nothing, so the attempt can still commit.
+            self.native.flush()
+            raise
+        self.native.flush()
+
     def flush_before_copy(self) -> None:
         if self.process_id == os.getpid() and not self.has_ended and (self.is_owner or self.block_depth):
             # A failed put is permanent, so the next flush or commit reports it.
@@ -215,6 +229,8 @@ class CheckpointWriter(Handle[_LocalWriter]):
 
     def __enter__(self) -> Self:
         local = self._get_native()
+        if not local.is_owner:
+            local.native.announce_puts()
         local.block_depth += 1
         if local.is_owner and not isinstance(self, _WorkerView):
             local.commits_after_last_block = True
@@ -316,12 +332,15 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         With `zero_copy`, `values` must stay unchanged until the next flush or commit returns. The copy is then avoided
         if `values` is a C-contiguous array of the variable's dtype, and `key` is a box without steps.
         """
+        self.checkpoint._get_native().run_put(lambda: self._write_selection(key, values, zero_copy))
+
+    def _write_selection(self, key: Any, values: ArrayLike, zero_copy: bool) -> None:
         selection = parse_key(key, self.shape)
         array = broadcast_values(self._convert_values(values), selection.shape)
         if isinstance(selection, BoxSelection):
             self._write_boxes(selection.boxes, selection.view_boxes(array).ravel(), zero_copy=False)
             return
-        target, view = self._get_put_target(), selection.view_hyperslab(array)
+        target, view = self._get_native(), selection.view_hyperslab(array)
         if self.dtype.kind == "O":
             target.put_strings(selection.hyperslab, view.ravel().tolist())
         elif zero_copy and _is_shared(view, values):
@@ -335,8 +354,13 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         `starts` has shape `(box_count, ndim)`, or `(box_count,)` for a 1-D variable, and `counts` is broadcast to it.
         `values` is the concatenation of the boxes' row-major elements. For `zero_copy`, see `put`.
         """
-        elements = self._convert_values(values).ravel()
-        self._write_boxes(build_boxes(starts, counts, self.shape), elements, zero_copy and _is_shared(elements, values))
+
+        def write_values() -> None:
+            elements = self._convert_values(values).ravel()
+            boxes = build_boxes(starts, counts, self.shape)
+            self._write_boxes(boxes, elements, zero_copy and _is_shared(elements, values))
+
+        self.checkpoint._get_native().run_put(write_values)
 
     def _attach_native(self) -> _native.VariableWriter:
         return self.checkpoint._get_native().native.open_variable(self.name)
@@ -344,12 +368,8 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
     def _convert_values(self, values: ArrayLike) -> NDArray[Any]:
         return convert_values(values, self.dtype, f"the values of variable {self.name!r}", lambda: self.fill_value)
 
-    def _get_put_target(self) -> _native.VariableWriter:
-        local, native = self.checkpoint._get_native(), self._get_native()
-        return native if local.is_owner or local.block_depth else native.make_synchronous()
-
     def _write_boxes(self, boxes: NDArray[np.uint64], elements: NDArray[Any], zero_copy: bool) -> None:
-        target = self._get_put_target()
+        target = self._get_native()
         if self.dtype.kind != "O":
             (target.put_shared if zero_copy else target.put_many)(boxes, elements)
             return

@@ -40,11 +40,14 @@ except KeyboardInterrupt:
 
 # The handler interrupts a call that holds the run's lock, and needs that lock in this thread and in another.
 HANDLER_SCRIPT = """
-import concurrent.futures, signal, sys, epochstore
+import concurrent.futures, os, signal, sys, epochstore
 run = epochstore.connect(sys.argv[1], timeout=3600).container("run")
 
 def write_checkpoints(signal_number, frame):
     print("handling", flush=True)
+    if os.fork() == 0:
+        sys.exit(0)
+    assert os.wait()[1] == 0
     run.begin_checkpoint(2).commit()
     concurrent.futures.ThreadPoolExecutor().submit(lambda: run.begin_checkpoint(3).commit()).result()
     sys.exit(0)

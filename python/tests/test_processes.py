@@ -12,6 +12,7 @@ import subprocess
 import sys
 import textwrap
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -37,6 +38,19 @@ def die_in_block(variable: epochstore.VariableWriter) -> None:
     with variable.checkpoint:
         variable[0] = 1
         os._exit(0)
+
+
+def die_before_put(variable: epochstore.VariableWriter) -> None:
+    with variable.checkpoint:
+        os._exit(0)
+
+
+def die_in_conversion(variable: epochstore.VariableWriter) -> None:
+    class LazyValues:
+        def __array__(self) -> None:
+            os._exit(0)
+
+    variable[:] = LazyValues()
 
 
 def read_row(variable: epochstore.Variable, row: int) -> list[int]:
@@ -83,10 +97,11 @@ def test_inherited_handles_write_after_the_parents_queued_puts(run: epochstore.R
     assert [read_row(run.open_checkpoint()["numbers"], row) for row in range(4)] == [[0], [1], [2], [3]]
 
 
-def test_commit_fails_if_a_worker_dies_with_queued_puts(run: epochstore.Run) -> None:
+@pytest.mark.parametrize("target", [die_in_block, die_before_put, die_in_conversion])
+def test_commit_fails_if_a_worker_dies_with_queued_puts(run: epochstore.Run, target: Callable[..., None]) -> None:
     with pytest.raises(epochstore.ConditionFailedError, match="1 ranks"), run.begin_checkpoint(0) as checkpoint:
         variable = checkpoint.define("v", 1, "i8")
-        worker = multiprocessing.get_context("fork").Process(target=die_in_block, args=(variable,))
+        worker = multiprocessing.get_context("fork").Process(target=target, args=(variable,))
         worker.start()
         worker.join()
 

@@ -168,6 +168,12 @@ impl CheckpointWriter {
         store_attributes(&self.shared.object, self.shared.attempt, &normalized).await
     }
 
+    /// Makes the commit fail until this handle's next flush, as a put does. Call it before a long preparation of puts,
+    /// during which the process may die.
+    pub async fn announce_puts(&self) -> Result<()> {
+        self.shared.queue.run_put(false, std::future::ready(Ok(()))).await
+    }
+
     /// Returns when every earlier put through this handle is durable, or with the first failure. Each rank flushes
     /// before the commit.
     pub async fn flush(&self) -> Result<()> {

@@ -5,7 +5,7 @@
 
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
@@ -95,13 +95,16 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
     let runtime = get_runtime(py)?;
     let result = py.detach(|| -> PyResult<Result<T>> {
         let _guards = (HostStateGuard::save_state(), runtime.enter());
-        let mut future = pin!(call());
+        // A signal handler may fork, and the child may return here.
+        let mut future = ProcessLocal::from(Box::pin(call()));
         loop {
             let check_time = Instant::now() + SIGNAL_CHECK_INTERVAL;
-            if let Some(result) = poll_until(future.as_mut(), || check_time.checked_duration_since(Instant::now())) {
+            if let Some(result) =
+                poll_until(Pin::as_mut(&mut future.value), || check_time.checked_duration_since(Instant::now()))
+            {
                 return Ok(result);
             }
-            if let Some(result) = run_signal_handlers(runtime, future.as_mut())? {
+            if let Some(result) = run_signal_handlers(runtime, Pin::as_mut(&mut future.value))? {
                 return Ok(result);
             }
         }
@@ -124,26 +127,35 @@ fn poll_until<F: Future>(mut future: Pin<&mut F>, get_timeout: impl Fn() -> Opti
 ///
 /// A handler may call this library, and wait for a lock or for queue space that `future` holds. So another thread polls
 /// `future` for as long as the handlers run.
-fn run_signal_handlers<F: Future<Output: Send> + Send>(
+fn run_signal_handlers<T: Send>(
     runtime: &Runtime,
-    future: Pin<&mut F>,
-) -> PyResult<Option<F::Output>> {
+    future: Pin<&mut (impl Future<Output = Result<T>> + Send)>,
+) -> PyResult<Option<Result<T>>> {
     let are_handlers_running = AtomicBool::new(true);
-    thread::scope(|scope| {
-        let poller = thread::Builder::new().name("epochstore".into()).spawn_scoped(scope, || {
-            let _runtime_guard = runtime.enter();
-            poll_until(future, || are_handlers_running.load(Ordering::Acquire).then_some(SIGNAL_CHECK_INTERVAL))
-        });
-        // Attaching fails only in a daemon thread while the interpreter exits.
-        let handler_result = Python::try_attach(|py| py.check_signals()).transpose();
-        are_handlers_running.store(false, Ordering::Release);
+    let poll_future = || {
+        let _runtime_guard = runtime.enter();
+        poll_until(future, || are_handlers_running.load(Ordering::Acquire).then_some(SIGNAL_CHECK_INTERVAL))
+    };
+    // SAFETY: the thread is joined below, also after a panic, except in a forked child, where it does not exist.
+    // `thread::scope` would wait for it forever there.
+    let poller = unsafe { thread::Builder::new().name("epochstore".into()).spawn_unchecked(poll_future) };
+    let process_id = process::id();
+    // Attaching fails only in a daemon thread while the interpreter exits.
+    let handler_result = panic::catch_unwind(|| Python::try_attach(|py| py.check_signals()).transpose());
+    are_handlers_running.store(false, Ordering::Release);
+    let output = if process::id() == process_id {
         // At the process's thread limit there is no poller, and Ctrl-C must still work.
-        let output = poller.ok().and_then(|poller| {
+        poller.ok().and_then(|poller| {
             poller.thread().unpark();
             poller.join().unwrap_or_else(|payload| panic::resume_unwind(payload))
-        });
-        handler_result.map(|_| output)
-    })
+        })
+    } else {
+        std::mem::forget(poller);
+        Some(Err(Error::OutcomeUnknown(format!(
+            "a signal handler forked; this call continues in process {process_id}"
+        ))))
+    };
+    handler_result.unwrap_or_else(|payload| panic::resume_unwind(payload)).map(|_| output)
 }
 
 /// Waits up to `timeout` for this process's commits, then prints those that are unfinished or have unreported errors.

@@ -46,6 +46,10 @@ impl NativeWriter {
         })
     }
 
+    fn announce_puts(&self, py: Python<'_>) -> PyResult<()> {
+        block_on(py, async || self.0.announce_puts().await)
+    }
+
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
         block_on(py, async || self.0.flush().await)
     }
@@ -85,10 +89,6 @@ impl NativeVariableWriter {
 
     fn load_fill_value(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
         block_on(py, async || self.0.load_fill_value().await)
-    }
-
-    fn make_synchronous(&self) -> Self {
-        Self(VariableWriter::clone(&self.0).make_synchronous().into())
     }
 
     fn put(&self, hyperslab: HyperslabTuple, values: &Bound<'_, PyAny>) -> PyResult<()> {
