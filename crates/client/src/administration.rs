@@ -44,7 +44,7 @@ impl Pool {
             }
         };
         tokio::time::timeout(timeout, attempts).await.unwrap_or_else(|_| {
-            Err(Error::Unavailable(format!("server {address} did not format the pool within timeout={timeout:?}")))
+            Err(Error::OutcomeUnknown(format!("server {address} did not format the pool within timeout={timeout:?}")))
         })
     }
 

@@ -46,6 +46,7 @@ impl Leader {
         self.check_commit_limits(header.id, stripe_generations.fold(header.id.generation, Ord::max), context)?;
         header.minimum_epoch = header.minimum_epoch.max(context.get_clock());
         self.admit_update(header.id, &update, context)?;
+        self.replica.state.charge_commit(header.id, container, &context.options)?;
         Ok(LoggedPart { header, update, are_receipts_valid })
     }
 

@@ -13,6 +13,8 @@ use crate::fault::InjectedFault;
 const TRANSACTION_COUNT_MAX: usize = 1 << 16;
 /// Upper bound of the deduplication table's client records and results.
 const OUTCOME_COUNT_MAX: usize = 1 << 21;
+/// The part of [`OUTCOME_COUNT_MAX`] that one container can take.
+const CONTAINER_OUTCOME_COUNT_MAX: usize = OUTCOME_COUNT_MAX / 2;
 
 impl GroupState {
     /// Returns the result of an id that must not be applied again.
@@ -21,6 +23,20 @@ impl GroupState {
             return None;
         }
         self.decisions.get(&id).map(|decision| Ok(decision.epoch)).or_else(|| self.outcomes.get_outcome(id))
+    }
+
+    /// Delays a new commit while its container has its whole share of the deduplication table. It changes nothing that
+    /// is replicated, and the leader calls it before it logs the commit.
+    pub fn charge_commit(&mut self, id: CommitId, container: ContainerId, options: &HostOptions) -> Result<()> {
+        if self.outcomes.try_charge_client(id.client, container, CONTAINER_OUTCOME_COUNT_MAX)
+            || self.get_outcome(id, options).is_some()
+            || self.intents.contains_key(&id)
+        {
+            return Ok(());
+        }
+        let reason =
+            format!("container {container} has {CONTAINER_OUTCOME_COUNT_MAX} entries in its deduplication table");
+        Err(Error::GroupNotReady { group: self.group, reason })
     }
 
     pub(super) fn apply_commit(

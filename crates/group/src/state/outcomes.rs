@@ -3,7 +3,7 @@
 //! A result is dropped when its client reports that it has finished with it, or when the expiry fence has passed it
 //! and it is a full expiry window old. Either way its id is refused from then on, so it is never applied twice.
 
-use epochstore_protocol::{CommitId, Epoch, Error, Generation, Result};
+use epochstore_protocol::{CommitId, ContainerId, Epoch, Error, Generation, Result};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -16,6 +16,15 @@ pub(crate) struct OutcomeTable {
     /// No result depends on its order of iteration.
     clients: HashMap<u64, ClientRecord>,
     result_count: usize,
+    #[serde(skip)]
+    shares: Shares,
+}
+
+/// The part of the table that each container uses. Only the leader keeps it, for checks that precede the log.
+#[derive(Clone, Debug, Default)]
+struct Shares {
+    containers: HashMap<u64, ContainerId>,
+    entry_counts: HashMap<ContainerId, usize>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,6 +59,19 @@ impl OutcomeTable {
         self.clients.len() + self.result_count
     }
 
+    /// Counts the record and the results of `client` towards `container`, unless that has `entry_count_max` entries.
+    pub fn try_charge_client(&mut self, client: u64, container: ContainerId, entry_count_max: usize) -> bool {
+        let entry_count = self.shares.entry_counts.entry(container).or_default();
+        if *entry_count >= entry_count_max {
+            return false;
+        }
+        self.shares.containers.entry(client).or_insert_with(|| {
+            *entry_count += 1 + self.clients.get(&client).map_or(0, |record| record.results.len());
+            container
+        });
+        true
+    }
+
     /// Returns the generation that the fence must pass before each client's record can be dropped.
     pub fn iter_generations(&self) -> impl Iterator<Item = Generation> {
         self.clients.values().map(|client| client.generation_max)
@@ -76,7 +98,7 @@ impl OutcomeTable {
     /// Records the result of `id` unless it has one, and drops its client's results below `completed_below`.
     pub fn record_outcome(&mut self, id: CommitId, completed_below: u32, result: Result<Epoch>, position: LogPosition) {
         let client = self.clients.entry(id.client).or_default();
-        self.result_count = self.result_count.saturating_sub(client.results.len());
+        let previous_count = client.results.len();
         client.generation_max = client.generation_max.max(id.generation);
         // A request cannot complete itself: its own result must survive until it is delivered.
         client.completed_below = client.completed_below.max(completed_below.min(id.sequence));
@@ -88,7 +110,11 @@ impl OutcomeTable {
             let key = (id.sequence, id.generation);
             client.results.insert(index, StoredResult { key, position, result: result.map_err(Box::new) });
         }
-        self.result_count += client.results.len();
+        let share =
+            self.shares.containers.get(&id.client).and_then(|container| self.shares.entry_counts.get_mut(container));
+        for count in share.into_iter().chain([&mut self.result_count]) {
+            *count = count.saturating_sub(previous_count) + client.results.len();
+        }
     }
 
     /// Raises the fence, and drops what is below it and was recorded at or before `position`.
@@ -102,6 +128,11 @@ impl OutcomeTable {
         });
         self.clients.shrink_to(2 * self.clients.len());
         self.result_count = self.clients.values().map(|client| client.results.len()).sum();
+        for (client, container) in std::mem::take(&mut self.shares).containers {
+            if self.clients.contains_key(&client) {
+                self.try_charge_client(client, container, usize::MAX);
+            }
+        }
     }
 }
 
@@ -123,6 +154,22 @@ mod tests {
         assert_eq!(table.get_outcome(make_id(5, 99)), Some(Ok(Epoch(99))));
         assert_eq!(table.get_outcome(make_id(5, 98)), Some(Err(Error::Expired { fence: Generation(0) })));
         assert_eq!(table.get_outcome(make_id(5, 100)), None);
+    }
+
+    #[test]
+    fn a_container_fills_only_its_share_until_its_entries_expire() {
+        let mut table = OutcomeTable::default();
+        for generation in [5, 6] {
+            let mut try_commit = |container, client, sequence, completed_below| {
+                let id = CommitId { client, ..make_id(generation, sequence) };
+                let is_admitted = table.try_charge_client(client, ContainerId(container), 10);
+                is_admitted.then(|| table.record_outcome(id, completed_below, Ok(Epoch(1)), LogPosition(1)))
+            };
+            assert_eq!((0..100).filter_map(|sequence| try_commit(1, 1, sequence, 0)).count(), 9);
+            assert_eq!((100..200).filter_map(|client| try_commit(2, client, 0, 0)).count(), 5);
+            assert_eq!((0..100).filter_map(|sequence| try_commit(3, 3, sequence, sequence)).count(), 100);
+            table.expire_outcomes(Generation(generation + 1), LogPosition(1));
+        }
     }
 
     #[test]

@@ -185,3 +185,24 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
         Ok(Snapshot { meta, snapshot })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{ContainerId, RunMarker, SnapshotKind};
+
+    use super::*;
+
+    /// The fixture has checkpoints 1 and 2, an expiring snapshot that is named like checkpoint 99, and a named snapshot.
+    #[test]
+    fn snapshot_of_disk_format_2_keeps_exactly_its_real_checkpoints() {
+        let state = ServiceState::decode_snapshot(include_bytes!("../../tests/fixtures/service-snapshot-format-2.bin"))
+            .unwrap();
+        let snapshots = &state.pool.get_catalog().containers[&ContainerId(1)].snapshots;
+        let steps = snapshots.iter().map(|snapshot| match snapshot.get_kind() {
+            SnapshotKind::Run(RunMarker::Checkpoint, id) => Some(id.step),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(steps), [Some(1), Some(2), None, None]);
+        assert_eq!(ServiceState::decode_snapshot(&state.encode_snapshot()).unwrap().pool, state.pool);
+    }
+}
