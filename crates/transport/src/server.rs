@@ -257,7 +257,7 @@ impl<S: Service> Connection<'_, S> {
     fn decode_request(&self, message: &[u8]) -> Result<Request> {
         // It is read first, so that readiness cannot begin between the revocation check and the request.
         let readiness = self.service.check_readiness();
-        self.identity.check_validity(&*self.service)?;
+        self.identity.check_validity(self.service)?;
         let request = decode(message)?;
         authorize(&self.identity.claims, &request)?;
         // `Format` precedes every revocation, and changes nothing in a pool that exists.
