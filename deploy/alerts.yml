@@ -59,3 +59,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt fragments. Rebuild repairs them; check the disks."
+      - alert: EpochstoreNoSpace
+        expr: epochstore_full_targets > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes for lack of space. Delete data or extend the pool."
+      - alert: EpochstoreIndexMemoryShort
+        expr: epochstore_index_memory_bytes / epochstore_index_memory_limit_bytes >= 0.9
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its index memory, and refuses writes at 100%."
+      - alert: EpochstoreCatalogNearlyFull
+        expr: max by (job) (epochstore_catalog_usage_ratio) >= 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A share of the catalog of {{ $labels.job }} is {{ $value | humanizePercentage }} full. See `epochstore status --json`."
+      - alert: EpochstoreWrongClock
+        expr: abs(epochstore_clock_offset_seconds) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the pool's by {{ $value }} s."

@@ -57,5 +57,5 @@ pub use host::{HostStateGuard, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;
 pub use replacement::ArrayReplacement;
-pub use status::{ContainerSpace, PoolStatus, ServerSummary};
+pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary};
 pub use view::{ReadPosition, Versioned};

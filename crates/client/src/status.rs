@@ -1,26 +1,27 @@
 //! The state of a whole pool, aggregated from what each reachable server reports.
 
+mod health;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply,
-    PoolRequest, Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus, StorageStatus,
-    TargetSpace, VOTER_COUNT,
+    CatalogUsage, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap,
+    PoolReply, PoolRequest, Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus,
+    StorageStatus, TargetSpace, VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub use self::health::Health;
+use self::health::{assess_health, find_slow_servers, list_problems};
 use crate::Pool;
 use crate::support::reject_reply;
 
 /// A server or pool service that takes longer to report its status counts as unresponsive.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
-/// A server is slow if its commit latency exceeds the pool's median by this factor, and also the minimum below.
-const SLOW_LATENCY_FACTOR: u64 = 5;
-const SLOW_LATENCY_MICROSECONDS_MIN: u64 = 50_000;
 
 /// The state of a pool. Counts cover the servers that answered and the groups that they serve.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,10 @@ pub struct PoolStatus {
     pub pool_id: String,
     /// Version of the pool map.
     pub map_version: u64,
+    /// The overall verdict.
+    pub health: Health,
+    /// A description of each exhausted resource and wrong clock.
+    pub problems: Vec<String>,
     /// Count of servers that are `Up` in the map.
     pub servers_up: usize,
     /// Count of servers that are `Down` in the map.
@@ -41,7 +46,7 @@ pub struct PoolStatus {
     pub down_servers: Vec<ServerId>,
     /// The servers that are `Up` but did not answer.
     pub unresponsive_servers: Vec<ServerId>,
-    /// The servers whose disks commit much more slowly than the median.
+    /// The servers that store records much more slowly than the median server.
     pub slow_servers: Vec<ServerId>,
     /// Count of `Up` servers that answered under another map version, or that precede the pool service's.
     pub stale_server_count: usize,
@@ -61,6 +66,8 @@ pub struct PoolStatus {
     pub stripe_count: u64,
     /// Count of stripes that lack a fragment.
     pub degraded_stripe_count: u64,
+    /// Whether a stripe lacks more fragments than it has parities.
+    pub has_unreadable_stripes: bool,
     /// Count of stripes with a fragment that rebuild still has to move.
     pub misplaced_stripe_count: u64,
     /// Count of (group, holder) pairs whose inventory has yet to be compared with the index.
@@ -76,6 +83,10 @@ pub struct PoolStatus {
     pub rebuilt_stripes_per_second: u64,
     /// Time until rebuild ends at that rate, while it is running.
     pub rebuild_seconds_remaining: Option<f64>,
+    /// Why rebuild waits, in the waiting group with the least redundancy.
+    pub rebuild_obstacle: Option<String>,
+    /// The usage of each bound of the pool service's catalog.
+    pub catalog_usage: Vec<CatalogUsage>,
     /// Count of index entries, once per group.
     pub index_entry_count: u64,
     /// Payload bytes that index entries reference.
@@ -147,6 +158,12 @@ pub struct ServerSummary {
     pub led_group_count: usize,
     /// Its space and I/O counters, if it answered.
     pub storage: Option<StorageStatus>,
+    /// The estimated memory of its indexes, if it answered.
+    pub index_memory_bytes: Option<u64>,
+    /// The index memory from which it refuses new data, if it answered.
+    pub index_memory_limit_bytes: Option<u64>,
+    /// Its wall clock minus the median of the servers' clocks, if it answered.
+    pub clock_offset_seconds: Option<i64>,
     /// The address of its Prometheus endpoint, if it answered and has one.
     pub metrics_address: Option<String>,
 }
@@ -232,6 +249,9 @@ fn aggregate_status(
             incarnation: entry.incarnation.0,
             led_group_count: report.map_or(0, |report| report.groups.len()),
             storage: report.map(|report| report.storage),
+            index_memory_bytes: report.map(|report| report.index_memory_bytes),
+            index_memory_limit_bytes: report.map(|report| report.index_memory_limit_bytes),
+            clock_offset_seconds: report.map(|report| report.clock_offset_seconds),
             metrics_address: report.and_then(|report| resolve_metrics_address(&report.metrics_address, &entry.address)),
         });
     }
@@ -245,11 +265,19 @@ fn aggregate_status(
         ordered_reports.iter().flat_map(|report| &report.groups).map(|group| (group.group, group)).collect();
     status.unserved_group_count = status.group_count.saturating_sub(groups.len());
     status.add_groups(groups.values().copied(), records);
+    let missing_count_max = groups.values().map(|group| group.missing_fragment_count_max).max().unwrap_or(0);
+    status.has_unreadable_stripes = usize::from(missing_count_max) > PARITY_FRAGMENT_COUNT;
+    let unfinished = groups.values().filter(|group| {
+        group.degraded_stripe_count + group.misplaced_stripe_count > 0 || group.unverified_holder_count > 0
+    });
+    let obstacles =
+        unfinished.filter_map(|group| Some((group.missing_fragment_count_max, group.rebuild_obstacle.as_ref()?)));
+    status.rebuild_obstacle =
+        obstacles.max_by_key(|(missing_count, _)| *missing_count).map(|(_, obstacle)| obstacle.clone());
 
     if let Some(service) = service {
         let live_voter_count = service.voters.iter().filter(|voter| reports_by_server.contains_key(voter)).count();
         let spare_voter_count = live_voter_count.saturating_sub(VOTER_COUNT / 2 + 1);
-        let missing_count_max = groups.values().map(|group| group.missing_fragment_count_max).max().unwrap_or(0);
         // Leaders do not yet count the fragments of a server that has failed but is still `Up`.
         let lost_count = usize::from(missing_count_max) + status.unresponsive_servers.len();
         if status.unserved_group_count == 0 {
@@ -257,7 +285,10 @@ fn aggregate_status(
         }
         status.service_leader = Some(service.leader);
         status.service_voters = service.voters;
+        status.catalog_usage = service.catalog_usage;
     }
+    status.problems = list_problems(reports, &status.catalog_usage);
+    status.health = assess_health(&status);
     status
 }
 
@@ -323,15 +354,6 @@ fn resolve_metrics_address(metrics_address: &str, server_address: &str) -> Optio
     Some(host.map_or_else(|| address.to_string(), |host| format!("{host}:{}", address.port())))
 }
 
-fn find_slow_servers(reports: &[ServerStatus]) -> Vec<ServerId> {
-    let mut latencies: Vec<_> = reports.iter().map(|report| report.storage.commit_latency_microseconds).collect();
-    latencies.sort_unstable();
-    let median = latencies.get(latencies.len() / 2).copied().unwrap_or(0);
-    let threshold = median.saturating_mul(SLOW_LATENCY_FACTOR).max(SLOW_LATENCY_MICROSECONDS_MIN);
-    let slow_reports = reports.iter().filter(|report| report.storage.commit_latency_microseconds > threshold);
-    slow_reports.map(|report| report.instance.server).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use epochstore_protocol::{
@@ -361,6 +383,10 @@ mod tests {
             maintenance: MaintenanceStatus::default(),
             metrics_address: Default::default(),
             target_spaces: Vec::new(),
+            index_memory_bytes: 10,
+            index_memory_limit_bytes: 100,
+            clock_offset_seconds: 1,
+            backup_latencies: Vec::new(),
             groups: vec![GroupStatus { group: GroupId(index), containers: vec![usage], ..Default::default() }],
         });
         (map.clone(), reports.collect())
@@ -414,6 +440,40 @@ mod tests {
             report.target_spaces = vec![TargetSpace { file_system, file_system_free_bytes: 100, available_bytes }];
         }
         assert_eq!(aggregate_with_service(&map, &reports).available_bytes, 100 + 20 + 90);
+    }
+
+    #[test]
+    fn an_exhausted_resource_or_a_wrong_clock_is_not_healthy() {
+        type InjectFault = fn(&mut ServerStatus);
+        let faults: [(InjectFault, &str); 3] = [
+            (|report| report.storage.full_target_count = 1, "no space"),
+            (|report| report.index_memory_bytes = 100, "index memory"),
+            (|report| report.clock_offset_seconds = -3600, "-3600 s"),
+        ];
+        for (inject_fault, expected) in faults {
+            let (map, mut reports) = make_pool();
+            assert_eq!(aggregate_with_service(&map, &reports).health, Health::Healthy);
+            inject_fault(&mut reports[4]);
+            let PoolStatus { health, problems, .. } = aggregate_with_service(&map, &reports);
+            assert_eq!((health, problems.len()), (Health::Impaired, 1));
+            assert!(problems[0].contains(expected) && problems[0].contains("server 4"), "{problems:?}");
+        }
+        let class = epochstore_protocol::CatalogClass::Snapshots;
+        let usage = CatalogUsage { class, container: Some("storm".into()), used_bytes: 9, limit_bytes: 9 };
+        assert!(list_problems(&[], &[usage])[0].contains("storm"));
+    }
+
+    #[test]
+    fn peer_latencies_identify_a_slow_server_but_not_its_backups() {
+        let (map, mut reports) = make_pool();
+        for (leader, report) in (0..).zip(&mut reports) {
+            let backups = (1..4).map(|offset| (leader + offset) % 6);
+            report.backup_latencies = backups
+                .map(|backup| (ServerId(backup), if leader == 2 || backup == 2 { 200_000 } else { 1000 }))
+                .collect();
+        }
+        let status = aggregate_with_service(&map, &reports);
+        assert_eq!((status.health, status.slow_servers), (Health::Impaired, vec![ServerId(2)]));
     }
 
     #[test]

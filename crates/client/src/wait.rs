@@ -140,6 +140,10 @@ impl AwaitedWork {
             (status.misplaced_stripe_count, "stripes are misplaced"),
             (status.unverified_holder_count, "fragment inventories are unverified"),
         ]);
+        let rebuild_obstacle = rebuild_obstacle.map(|work| match &status.rebuild_obstacle {
+            Some(reason) => format!("{work} (rebuild waits because {reason})"),
+            None => work,
+        });
         if self.map_version != status.map_version || rebuild_obstacle.is_some() {
             (self.map_version, self.stable_start_time) = (status.map_version, now);
         }

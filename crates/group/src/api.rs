@@ -13,6 +13,8 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::MemoryBudget;
+
 /// The driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -43,6 +45,8 @@ pub struct HostOptions {
     pub link_bytes_min: usize,
     /// A witness gets the index once its group has logged nothing for a twentieth of this, and at the latest after this.
     pub backfill_delay_max: Duration,
+    /// The index memory, which all hosts of a server share. The default has no limit.
+    pub memory: Arc<MemoryBudget>,
     /// The safety rule to break.
     #[cfg(feature = "fault-injection")]
     pub injected_fault: Option<crate::InjectedFault>,
@@ -61,6 +65,7 @@ impl HostOptions {
             transfer_chunk_bytes: 1 << 20,
             link_bytes_min: 1 << 20,
             backfill_delay_max: Duration::from_secs(20),
+            memory: Arc::new(MemoryBudget::new(u64::MAX)),
             #[cfg(feature = "fault-injection")]
             injected_fault: None,
         }
@@ -169,7 +174,8 @@ pub enum Action {
         /// The stripes.
         stripes: Vec<StripeLocation>,
     },
-    /// This host began or stopped serving the group, or its members changed, or its index may have stripes to rewrite.
+    /// This host began or stopped serving the group, or its members changed, or its index may have stripes to rewrite
+    /// or has made memory short.
     GroupChanged(GroupId),
     /// A peer has this map version, so the driver should fetch it.
     RequireMap(MapVersion),

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_placement::Placement;
-use epochstore_protocol::{Error, GroupId, RecoveredReplica, Resource, Result, ServerInstance, UsageLevel};
+use epochstore_protocol::{Error, GroupId, RecoveredReplica, Resource, Result, ServerId, ServerInstance, UsageLevel};
 
 use crate::context::Context;
 use crate::fault::InjectedFault;
 use crate::group::Group;
 use crate::message::PeerMessage;
 use crate::pool_client::PoolUpdate;
-use crate::{Action, Event, HostOptions, LeaderView, Now};
+use crate::{Action, Event, HostOptions, LeaderView, MemoryBudget, Now};
 
 /// The state machine of all groups on one target.
 ///
@@ -33,6 +33,21 @@ struct HostedGroup {
     group: Group,
     is_dirty: bool,
     deadline: Option<Duration>,
+    /// Its share of the memory budget.
+    charged_bytes: u64,
+}
+
+impl HostedGroup {
+    fn update_charge(&mut self, id: GroupId, context: &mut Context) {
+        let (memory, current_bytes) = (&context.options.memory, self.group.estimate_memory_bytes());
+        if current_bytes != self.charged_bytes {
+            let previous_shortage = memory.get_shortage();
+            memory.update_charge(&mut self.charged_bytes, current_bytes);
+            if memory.get_shortage() > previous_shortage {
+                context.actions.push_back(Action::GroupChanged(id));
+            }
+        }
+    }
 }
 
 impl GroupHost {
@@ -104,6 +119,9 @@ impl GroupHost {
             self.update_group(group, |group, context| group.handle_timeout(context));
         }
         self.flush_groups();
+        // A leader applies records during its flush, and a backup announces a new level during the next.
+        self.set_usage_level(Resource::IndexMemory, self.context.options.memory.get_level());
+        self.flush_groups();
         if self.context.options.has_fault(InjectedFault::AcknowledgeBeforePersistence) {
             self.handle_persisted(u64::MAX);
             self.flush_groups();
@@ -131,6 +149,17 @@ impl GroupHost {
         self.groups.iter().filter(|(_, hosted)| hosted.group.get_leader().is_some()).map(|(id, _)| *id).collect()
     }
 
+    /// Returns how long each backup of each served group has recently taken to store a record.
+    pub fn list_backup_latencies(&self) -> Vec<(ServerId, Duration)> {
+        let leaders = self.groups.values().filter_map(|hosted| hosted.group.get_leader());
+        leaders.flat_map(|leader| leader.iter_backup_latencies(self.context.now.monotonic)).collect()
+    }
+
+    /// Returns the index memory that this host shares with the others of its server.
+    pub fn get_memory_budget(&self) -> &Arc<MemoryBudget> {
+        &self.context.options.memory
+    }
+
     /// Returns how often each rare branch of the protocol was taken since the last call, by name. Tests use it to show
     /// that they reach those branches.
     pub fn take_rare_events(&mut self) -> BTreeMap<&'static str, u64> {
@@ -151,12 +180,13 @@ impl GroupHost {
     }
 
     fn update_group(&mut self, id: GroupId, update: impl FnOnce(&mut Group, &mut Context)) {
-        let create_group = || HostedGroup { group: Group::new(id), is_dirty: false, deadline: None };
+        let create_group = || HostedGroup { group: Group::new(id), is_dirty: false, deadline: None, charged_bytes: 0 };
         let hosted = self.groups.entry(id).or_insert_with(create_group);
         if !std::mem::replace(&mut hosted.is_dirty, true) {
             self.dirty_groups.push(id);
         }
         update(&mut hosted.group, &mut self.context);
+        hosted.update_charge(id, &mut self.context);
     }
 
     fn flush_groups(&mut self) {
@@ -164,6 +194,7 @@ impl GroupHost {
             let Some(hosted) = self.groups.get_mut(&id) else { continue };
             hosted.is_dirty = false;
             hosted.group.flush(&mut self.context);
+            hosted.update_charge(id, &mut self.context);
             let deadline = hosted.group.get_deadline();
             if let Some(previous) = hosted.deadline.filter(|previous| Some(*previous) != deadline) {
                 self.deadlines.remove(&(previous, id));

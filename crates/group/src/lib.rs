@@ -21,7 +21,9 @@ mod entry;
 mod fault;
 mod group;
 mod host;
+mod latency;
 mod leader;
+mod memory;
 mod message;
 mod pool_client;
 mod replica;
@@ -33,3 +35,4 @@ pub use api::{Action, Event, HostOptions, LeaderView, MaintenanceCommand, Now, R
 #[cfg(feature = "fault-injection")]
 pub use fault::InjectedFault;
 pub use host::GroupHost;
+pub use memory::MemoryBudget;

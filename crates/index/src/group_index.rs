@@ -135,6 +135,13 @@ impl GroupIndex {
         self.memory_bytes
     }
 
+    /// Returns whether splitting the extents that `update` overlaps would take more than `bytes_max` of memory.
+    pub fn exceeds_split_memory(&self, update: &IndexUpdate, bytes_max: usize) -> bool {
+        self.containers
+            .get(&update.container)
+            .is_some_and(|container| container.exceeds_split_memory(update, bytes_max))
+    }
+
     /// Returns whether `key` has a value in the latest state.
     pub fn has_value(&self, container: ContainerId, key: &ValueKey) -> bool {
         self.read_container(container, |container| container.values.find_visible(key, LAST_EPOCH).is_some())

@@ -50,6 +50,18 @@ impl IndexUpdate {
         self.writes.iter().flatten()
     }
 
+    /// Returns the boxes that the update writes or punches.
+    pub(crate) fn iter_regions(&self) -> impl Iterator<Item = (ObjectId, &ChunkRegion)> {
+        self.iter_mutations().flat_map(|mutation| {
+            let (object, extents, regions) = match mutation {
+                Mutation::WriteExtents { object, extents, .. } => (*object, &extents[..], &[][..]),
+                Mutation::PunchExtents { object, regions } => (*object, &[][..], &regions[..]),
+                _ => Default::default(),
+            };
+            extents.iter().map(|extent| &extent.region).chain(regions).map(move |region| (object, region))
+        })
+    }
+
     /// Returns whether the update destroys `object`, or any object for `None`.
     pub(crate) fn destroys_object(&self, object: Option<ObjectId>) -> bool {
         self.iter_mutations().any(|mutation| {

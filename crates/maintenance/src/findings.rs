@@ -25,6 +25,8 @@ pub(crate) struct Findings {
     /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
     lacking: BTreeMap<StripeKey, LackingHolders>,
     reports: BTreeSet<(ContainerId, FragmentId)>,
+    /// Why the last round of rebuild left work.
+    pub rebuild_obstacle: Option<String>,
 }
 
 impl Findings {

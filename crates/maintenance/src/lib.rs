@@ -34,7 +34,7 @@ mod verify;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_group::{LeaderView, MaintenanceCommand};
+use epochstore_group::{LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, ServerInstance, Shortage,
@@ -68,6 +68,9 @@ pub trait GroupHosts: Send + Sync + 'static {
 
     /// Writes a replica whose stored bytes are damaged again, from memory.
     fn rewrite_replica(&self, replica: ReplicaKey);
+
+    /// Returns the index memory that the hosts share.
+    fn get_memory_budget(&self) -> Arc<MemoryBudget>;
 
     /// Sets whether horizons advance without regard to history windows.
     fn set_pressure(&self, shortage: Shortage);

@@ -42,8 +42,10 @@ pub(crate) async fn monitor_pressure(context: Arc<Context>) {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         monitor.is_check_requested.store(false, Ordering::Relaxed);
+        let memory = context.hosts.get_memory_budget();
+        memory.set_fragment_count(context.targets.iter().map(|target| target.get_status().fragment_count).sum());
         let is_memory_short = count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.targets.len() as u64;
-        let memory_shortage = if is_memory_short { Shortage::Severe } else { Shortage::None };
+        let memory_shortage = if is_memory_short { Shortage::Severe } else { memory.get_shortage() };
         let shortage = context.targets.iter().map(Target::get_shortage).fold(memory_shortage, Shortage::max);
         let is_under_pressure = shortage > Shortage::None;
         monitor.is_under_pressure.store(is_under_pressure, Ordering::Relaxed);

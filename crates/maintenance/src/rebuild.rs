@@ -103,6 +103,13 @@ impl<'a> Rebuild<'a> {
             if self.context.read_group(self.group.id, |_| ()).is_err() {
                 return;
             }
+            self.group.findings.lock().rebuild_obstacle = match &outcome {
+                Err(error) => Some(format!("it failed and is being retried: {error}")),
+                Ok(()) if has_former_members && !is_grace_over => {
+                    Some(format!("a server gets {GRACE_PERIOD:?} to return before its data moves"))
+                }
+                Ok(()) => None,
+            };
             if let Err(error) = outcome {
                 backoff.log_failure(format_args!("rebuild of group {}", self.group.id), &error);
                 backoff.wait_after_failure().await;
@@ -115,7 +122,9 @@ impl<'a> Rebuild<'a> {
             }
             tokio::select! {
                 () = self.group.new_findings.notified() => {}
-                () = sleep_until(grace_deadline.unwrap_or_else(Instant::now)), if grace_deadline.is_some() => {}
+                () = sleep_until(grace_deadline.unwrap_or_else(Instant::now)), if grace_deadline.is_some() => {
+                    self.group.findings.lock().rebuild_obstacle = None;
+                }
             }
         }
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use epochstore_group::LeaderView;
-use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PoolMap};
+use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PARITY_FRAGMENT_COUNT, PoolMap};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -73,7 +73,9 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let findings = led_group.findings.lock();
     let unverified_count = servers.map_or(layout.members.len(), |servers| servers.list_unverified(&findings).len());
     status.unverified_holder_count = unverified_count as u32 + u32::from(findings.has_reports());
+    status.rebuild_obstacle.clone_from(&findings.rebuild_obstacle);
     drop(findings);
+    status.holders.extend(&layout.replicas);
 
     count_findings(context, &led_group, map, &mut status)?;
     context
@@ -81,6 +83,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
             status.last_epoch = view.last_epoch;
             status.unverified_holder_count += u32::from(view.has_witness);
             for (_, holders, stripe_count) in view.index.iter_holder_lists() {
+                status.holders.extend(holders);
                 record_unreadable(&mut status, count_unreadable_fragments(map, holders, &[]), stripe_count);
                 if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {
                     status.misplaced_stripe_count += stripe_count;
@@ -98,6 +101,13 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
         })
         .ok()?;
     status.pending_delete_count += context.deletes.get_pending_count(group);
+    if usize::from(status.missing_fragment_count_max) > PARITY_FRAGMENT_COUNT {
+        let absent: Vec<_> =
+            status.holders.iter().filter(|&&holder| !is_reachable(map, holder)).map(|holder| holder.0).collect();
+        status.rebuild_obstacle = Some(format!(
+            "stripes lack more than {PARITY_FRAGMENT_COUNT} fragments; their absent holders are servers {absent:?}"
+        ));
+    }
     Some(status)
 }
 

@@ -1,13 +1,16 @@
 //! Produces findings: compares restarted holders with the index, and checks reports of bad fragments.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use epochstore_protocol::{
-    ContainerId, FragmentId, FragmentRequest, Response, Result, ServerId, StripeLocation, StripeScope,
+    ContainerId, Error, FragmentId, FragmentRequest, PoolRequest, Response, Result, ServerId, StripeLocation,
+    StripeScope,
 };
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use smallvec::SmallVec;
+use tokio::time::timeout;
 
 use crate::context::{Context, create_response_error};
 use crate::led_group::{GroupServers, LedGroup};
@@ -15,6 +18,7 @@ use crate::plan::is_readable;
 
 /// Upper bound of the reports of one group that are checked concurrently.
 const CONCURRENT_CHECK_COUNT_MAX: usize = 8;
+const CATALOG_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Compares every unverified holder with the index, in one scan. A holder that fails does not stop the others.
 pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers: &GroupServers) -> Result<()> {
@@ -86,10 +90,20 @@ async fn check_report(
     let scope = StripeScope { container, group: group.id };
     if is_readable(servers.placement.get_map(), holder, &lacking_holders)
         && context.fetch_fragment(scope, &stripe, fragment.index).await?.is_none()
+        // The fragment may have been freed or moved, and then deleted, during the fetch.
+        && context.read_group(group.id, |view| view.index.is_copy_referenced(container, fragment, holder))?
     {
-        tracing::warn!(stripe = %stripe.id, index = fragment.index, %holder, "a fragment is missing or corrupt");
-        context.counters.add_corrupt_fragment();
         group.insert_lacking(key, holder);
+        if !is_container_deleted(context, container).await {
+            tracing::warn!(stripe = %stripe.id, index = fragment.index, %holder, "a fragment is missing or corrupt");
+            context.counters.add_corrupt_fragment();
+        }
     }
     Ok(())
+}
+
+/// A holder drops a deleted container's fragments as soon as it has the catalog, which this server may get later.
+async fn is_container_deleted(context: &Context, container: ContainerId) -> bool {
+    let lookup = timeout(CATALOG_LOOKUP_TIMEOUT, context.session.call_pool(PoolRequest::GetContainer(container)));
+    context.get_catalog().is_deleted(container) || matches!(lookup.await, Ok(Err(Error::NotFound(_))))
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Catalog, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, SharedClock, decode,
+    Catalog, CatalogUsage, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, SharedClock,
+    decode,
 };
 use epochstore_transport::Credential;
 use tokio::runtime::Handle;
@@ -156,6 +157,12 @@ impl PoolNode {
     /// Like [`Self::execute_request`], for a request that `caller` sent.
     pub async fn execute_request_as(&self, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
         self.run_task(|node| async move { forwarding::execute_request(&node, caller, request).await }).await
+    }
+
+    /// Returns the usage of the catalog's bounds if this server leads the pool service, and otherwise nothing.
+    pub fn list_catalog_usage(&self) -> Vec<CatalogUsage> {
+        let leader = self.node.voter.get_voter().and_then(|voter| voter.get_leader());
+        leader.map(|leader| leader.list_catalog_usage()).unwrap_or_default()
     }
 
     /// Answers `Request::PoolPeer`. That can take seconds, so the connection must keep reading requests meanwhile.

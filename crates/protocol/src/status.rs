@@ -1,8 +1,10 @@
 //! What a server reports about itself and the groups that it leads.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ContainerId, Epoch, GroupId, MapVersion, ServerInstance};
+use crate::{ContainerId, Epoch, GroupId, MapVersion, ServerId, ServerInstance};
 
 /// The space and I/O counters of a server's targets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,10 @@ pub struct GroupStatus {
     pub unverified_holder_count: u32,
     /// Count of unreferenced fragments whose holders have not yet confirmed the delete.
     pub pending_delete_count: u64,
+    /// The servers with an index replica, or with a fragment that the index references.
+    pub holders: BTreeSet<ServerId>,
+    /// Why rebuild waits, if it does.
+    pub rebuild_obstacle: Option<String>,
     /// The containers with entries or stripes.
     pub containers: Vec<ContainerUsage>,
 }
@@ -125,6 +131,14 @@ pub struct ServerStatus {
     pub storage: StorageStatus,
     /// The space of each target.
     pub target_spaces: Vec<TargetSpace>,
+    /// The estimated memory of its index replicas and fragment indexes.
+    pub index_memory_bytes: u64,
+    /// The index memory from which it refuses new data.
+    pub index_memory_limit_bytes: u64,
+    /// Its wall clock minus the median of the servers' clocks.
+    pub clock_offset_seconds: i64,
+    /// The microseconds that each backup of each of its groups has recently taken to store a record.
+    pub backup_latencies: Vec<(ServerId, u64)>,
     /// Its background work.
     pub maintenance: MaintenanceStatus,
     /// The groups that it leads and serves under `map_version`.

@@ -14,6 +14,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub const DEFAULT_PORT: u16 = 7400;
 /// Upper bound of a server's target count.
 pub const TARGET_COUNT_MAX: usize = 256;
+/// Lower bound of `index_memory`.
+const INDEX_MEMORY_BYTES_MIN: u64 = 1 << 20;
 
 /// The settings of one server process, from a TOML file or from flags.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,9 @@ pub struct ServerConfig {
     /// Bytes that each target may use. The default is the file system's free space.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_size")]
     pub capacity: Option<u64>,
+    /// Bytes of index memory from which writes are refused. The default is a sixth of the server's memory.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_size")]
+    pub index_memory: Option<u64>,
     /// The address of the Prometheus endpoint. The default is a free loopback port, which `status` shows.
     #[serde(default = "get_default_metrics_address")]
     pub metrics_listen: SocketAddr,
@@ -81,6 +86,7 @@ impl ServerConfig {
             advertise: None,
             seeds: Vec::new(),
             capacity: None,
+            index_memory: None,
             metrics_listen: get_default_metrics_address(),
             scrub_interval_seconds: None,
         }
@@ -123,6 +129,11 @@ impl ServerConfig {
             return Err(Error::InvalidArgument(format!(
                 "directories must list 1 to {TARGET_COUNT_MAX} paths, got {}",
                 self.directories.len()
+            )));
+        }
+        if let Some(byte_count) = self.index_memory.filter(|byte_count| *byte_count < INDEX_MEMORY_BYTES_MIN) {
+            return Err(Error::InvalidArgument(format!(
+                "index_memory={byte_count}; the minimum is {INDEX_MEMORY_BYTES_MIN} bytes"
             )));
         }
         if self.listen.port() == 0 {

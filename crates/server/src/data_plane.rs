@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_group::{GroupHost, HostOptions};
+use epochstore_group::{GroupHost, HostOptions, MemoryBudget};
 use epochstore_maintenance::{Maintenance, MaintenanceOptions};
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
@@ -17,6 +17,7 @@ use epochstore_transport::{Connector, Credential};
 use crate::file_system::FileSystem;
 use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
 use crate::group_hosts::LocalHosts;
+use crate::memory_limit::compute_default_index_memory;
 use crate::view::PoolView;
 
 /// The targets, group hosts and background work of a registered server.
@@ -26,6 +27,7 @@ pub(crate) struct DataPlane {
     pub(crate) targets: Vec<Target>,
     pub(crate) hosts: Arc<LocalHosts>,
     pub(crate) maintenance: Maintenance,
+    memory: Arc<MemoryBudget>,
     file_systems: Vec<FileSystem>,
     metrics_address: SocketAddr,
 }
@@ -39,13 +41,17 @@ impl DataPlane {
         file_systems: Vec<FileSystem>,
         metrics_address: SocketAddr,
         scrub_interval: Duration,
+        index_memory_bytes: Option<u64>,
     ) -> Result<Self> {
         let instance = node.wait_for_registration().await?;
         let view = PoolView::start(node.clone(), node.wait_for_map(MapVersion(1)).await?);
+        let compute_default = || compute_default_index_memory(view.get_placement().get_map(), instance.server);
+        let memory = Arc::new(MemoryBudget::new(index_memory_bytes.unwrap_or_else(compute_default)));
         let target_count = recovered_targets.len() as u16;
         let (mut targets, mut handles, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
         for (target_index, (target, replicas)) in (0..).zip(recovered_targets) {
-            let options = HostOptions::new(instance, target_index, target_count);
+            let options =
+                HostOptions { memory: memory.clone(), ..HostOptions::new(instance, target_index, target_count) };
             #[cfg(feature = "fault-injection")]
             let options = crate::injection::inject_faults(options, &target)?;
             let host = GroupHost::new(options, replicas);
@@ -86,7 +92,7 @@ impl DataPlane {
         for ((handle, target), receiver) in hosts.0.iter().zip(&targets).zip(receivers) {
             tokio::spawn(GroupDriver::new(context.clone(), handle.clone(), target.clone()).run(receiver));
         }
-        Ok(Self { instance, view, targets, hosts, maintenance, file_systems, metrics_address })
+        Ok(Self { instance, view, targets, hosts, maintenance, memory, file_systems, metrics_address })
     }
 
     pub(crate) fn get_status(&self) -> ServerStatus {
@@ -103,6 +109,10 @@ impl DataPlane {
             metrics_address: self.metrics_address.to_string(),
             storage,
             target_spaces,
+            index_memory_bytes: self.memory.get_used_bytes(),
+            index_memory_limit_bytes: self.memory.get_limit_bytes(),
+            clock_offset_seconds: self.view.node.get_clock().get_wall_clock_offset_seconds().round() as i64,
+            backup_latencies: self.hosts.list_backup_latencies(),
             maintenance: self.maintenance.get_status(),
             groups: self.maintenance.list_group_statuses(),
         }

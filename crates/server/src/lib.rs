@@ -14,6 +14,7 @@ mod group_hosts;
 mod holder;
 #[cfg(feature = "fault-injection")]
 mod injection;
+mod memory_limit;
 mod metrics;
 mod process;
 mod service;

@@ -65,7 +65,9 @@ fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMa
         ("pool_service_requests_total", "Requests received for the pool service.", &service.pool_request_count),
     ];
     let requests = requests.map(|(name, help, count)| (name, help, count.load(Ordering::Relaxed) as f64));
-    for (name, help, value) in metrics.into_iter().chain(requests).chain([registered]) {
+    let catalog_help = "Usage of the fullest share of the catalog, if this server leads the pool service.";
+    let catalog = ("catalog_usage_ratio", catalog_help, compute_catalog_usage_ratio(service));
+    for (name, help, value) in metrics.into_iter().chain(requests).chain([registered, catalog]) {
         if name.ends_with("_total") {
             let counter = Counter::new(name, help)?;
             counter.inc_by(value);
@@ -77,6 +79,11 @@ fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMa
         }
     }
     TextEncoder::new().encode_to_string(&registry.gather())
+}
+
+fn compute_catalog_usage_ratio(service: &ServerService) -> f64 {
+    let usages = service.get_data_plane().map(|plane| plane.view.node.list_catalog_usage()).unwrap_or_default();
+    usages.iter().map(|usage| usage.used_bytes as f64 / usage.limit_bytes as f64).fold(0.0, f64::max)
 }
 
 /// Returns the name, help text and value of each metric. A name that ends in `_total` is a counter.
@@ -95,6 +102,10 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
         ("pool_groups", "Groups in the pool.", u64::from(map.parameters.group_count)),
         ("served_groups", "Groups that this server leads and serves.", groups.len() as u64),
         ("index_entries", "Index entries of the served groups.", entry_count),
+        ("index_memory_bytes", "Estimated memory of index replicas and fragment indexes.", status.index_memory_bytes),
+        ("index_memory_limit_bytes", "Index memory from which new data is refused.", status.index_memory_limit_bytes),
+        ("log_bytes", "Bytes of the images and logs of index replicas.", storage.log_bytes),
+        ("full_targets", "Targets that refuse new data for lack of space.", storage.full_target_count.into()),
         ("degraded_stripes", "Stripes of the served groups that lack a fragment.", degraded_count),
         ("misplaced_stripes", "Stripes of the served groups with a fragment on a non-member.", misplaced_count),
         ("missing_fragments_max", "The most fragments that one stripe of the served groups lacks.", missing_count_max),
@@ -114,5 +125,7 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
     let latency = Duration::from_micros(storage.commit_latency_microseconds).as_secs_f64();
     let mut metrics = integers.map(|(name, help, value)| (name, help, value as f64)).to_vec();
     metrics.push(("commit_latency_seconds", "Moving average of the duration of one group commit.", latency));
+    let clock_offset = status.clock_offset_seconds as f64;
+    metrics.push(("clock_offset_seconds", "This server's wall clock minus the median of the servers.", clock_offset));
     metrics
 }

@@ -111,6 +111,7 @@ async fn serve_until_exit(
             file_systems,
             metrics_address,
             scrub_interval,
+            config.index_memory,
         )
         .await?;
         tracing::info!(server = %plane.instance.server, incarnation = %plane.instance.incarnation, "registered");

@@ -133,7 +133,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
             transfer_chunk_bytes,
             link_bytes_min,
             backfill_delay_max,
-            ..*options
+            ..options.clone()
         };
         add_bug.iter().for_each(|add_bug| add_bug(options));
     };

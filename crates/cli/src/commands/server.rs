@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Bytes that each target may use [default: the file system's free space]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     capacity: Option<u64>,
+    /// Bytes of index memory from which writes are refused [default: a sixth of the server's memory]
+    #[arg(long, env = "EPOCHSTORE_INDEX_MEMORY", value_name = "SIZE", value_parser = parse_size)]
+    index_memory: Option<u64>,
     /// The address of the Prometheus endpoint [default: a free loopback port]
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
@@ -75,6 +78,7 @@ fn build_config(arguments: Arguments) -> Result<ServerConfig> {
     config.advertise = arguments.advertise.or(config.advertise);
     config.seeds.extend(arguments.seeds);
     config.capacity = arguments.capacity.or(config.capacity);
+    config.index_memory = arguments.index_memory.or(config.index_memory);
     config.metrics_listen = arguments.metrics_listen.unwrap_or(config.metrics_listen);
     Ok(config)
 }

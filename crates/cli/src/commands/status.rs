@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
-use epochstore_client::{ContainerSpace, Error, PoolStatus, ServerId, ServerSummary};
+use epochstore_client::{ContainerSpace, Error, Health, PoolStatus, ServerId, ServerSummary};
 use indicatif::HumanDuration;
 
 use crate::context::Context;
@@ -59,6 +59,7 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
     let fields = [
         ("pool", Some(format!("{}, map version {}", status.pool_id, status.map_version))),
         ("health", Some(describe_health(status))),
+        ("problems", (!status.problems.is_empty()).then(|| status.problems.join(&format!("\n{:14}", "")))),
         ("servers", Some(servers)),
         ("down", describe_servers(status, &status.down_servers)),
         ("unresponsive", describe_servers(status, &status.unresponsive_servers)),
@@ -70,7 +71,7 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
             (status.corrupt_fragment_count > 0).then(|| format!("{} fragments found", status.corrupt_fragment_count)),
         ),
         ("space", Some(format!("{live} live, {stored} stored, {used} of disk used, {available} available"))),
-        ("index", Some(format!("{} entries, {} stripes", status.index_entry_count, status.stripe_count))),
+        ("index", Some(describe_index(status))),
     ];
     let lines: Vec<_> = fields.into_iter().filter_map(|(name, value)| Some(format!("{name:14}{}", value?))).collect();
     let mut sections = vec![lines.join("\n")];
@@ -90,16 +91,30 @@ fn describe_health(status: &PoolStatus) -> String {
     if status.unserved_group_count > 0 {
         return format!("unavailable: {} of {} groups are not served", status.unserved_group_count, status.group_count);
     }
-    let is_degraded = status.degraded_stripe_count > 0
-        || !status.unresponsive_servers.is_empty()
-        || status.servers_down > 0
-        || status.service_leader.is_none();
-    let state = if is_degraded { "degraded" } else { "healthy" };
+    let state = match status.health {
+        Health::Healthy => "healthy",
+        Health::Impaired => "impaired",
+        Health::Degraded => "degraded",
+        Health::Unavailable => return "unavailable: some stripes have too few readable fragments".to_owned(),
+    };
     match status.tolerated_failure_count {
         0 => format!("{state}; tolerates no further server failure"),
         1 => format!("{state}; tolerates 1 more server failure"),
         count => format!("{state}; tolerates {count} more server failures"),
     }
+}
+
+fn describe_index(status: &PoolStatus) -> String {
+    let usages =
+        status.servers.iter().filter_map(|server| server.index_memory_bytes.zip(server.index_memory_limit_bytes));
+    let (used_bytes, limit_bytes) = usages.min_by_key(|(used, limit)| limit.saturating_sub(*used)).unwrap_or_default();
+    format!(
+        "{} entries, {} stripes, {} of {} of memory on the fullest server",
+        status.index_entry_count,
+        status.stripe_count,
+        format_bytes(used_bytes),
+        format_bytes(limit_bytes)
+    )
 }
 
 fn describe_servers(status: &PoolStatus, servers: &[ServerId]) -> Option<String> {
@@ -117,9 +132,11 @@ fn describe_servers(status: &PoolStatus, servers: &[ServerId]) -> Option<String>
 fn describe_rebuild(status: &PoolStatus) -> Option<String> {
     let PoolStatus { degraded_stripe_count, misplaced_stripe_count, rebuilt_stripes_per_second, .. } = *status;
     let remaining_time = status.rebuild_seconds_remaining.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    let progress = remaining_time.map_or("waiting".to_owned(), |time| {
-        format!("{rebuilt_stripes_per_second} stripes/s, {} remaining", HumanDuration(time))
-    });
+    let rate =
+        remaining_time.map(|time| format!("{rebuilt_stripes_per_second} stripes/s, {} remaining", HumanDuration(time)));
+    let obstacle = status.rebuild_obstacle.as_ref().map(|reason| format!("waiting because {reason}"));
+    let progress = rate.into_iter().chain(obstacle).reduce(|rate, obstacle| format!("{rate}; partly {obstacle}"));
+    let progress = progress.unwrap_or_else(|| "starting".to_owned());
     (degraded_stripe_count + misplaced_stripe_count > 0)
         .then(|| format!("{degraded_stripe_count} degraded and {misplaced_stripe_count} misplaced stripes; {progress}"))
 }
@@ -156,6 +173,7 @@ mod tests {
     #[test]
     fn rebuild_is_shown_with_its_remaining_time() {
         let status = PoolStatus {
+            health: Health::Degraded,
             degraded_stripe_count: 300,
             rebuilt_stripes_per_second: 10,
             rebuild_seconds_remaining: Some(30.0),

@@ -6,6 +6,7 @@ mod checkpoints;
 pub mod common;
 mod data;
 mod lifecycle;
+mod limits;
 mod monitoring;
 mod stored_pool;
 mod support;

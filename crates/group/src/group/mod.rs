@@ -101,6 +101,12 @@ impl Group {
         }
     }
 
+    /// Returns the estimated memory of the largest replica. Others exist only during a failover, which has headroom.
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        let leader_bytes = self.get_leader().map_or(0, Leader::estimate_memory_bytes);
+        self.replicas.values().map(|replica| replica.state.estimate_memory_bytes()).fold(leader_bytes, u64::max)
+    }
+
     pub fn handle_map(&mut self, context: &mut Context) {
         self.update_role(context);
         match &mut self.role {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use epochstore_index::{GroupIndex, IndexUpdate};
-use epochstore_protocol::{CommitId, ContainerId, Error, Mutation, Result, UsageLevel, ValueData};
+use epochstore_protocol::{CommitId, ContainerId, Error, Mutation, Resource, Result, UsageLevel, ValueData};
 
 use super::Leader;
 use crate::context::Context;
@@ -17,6 +17,8 @@ const RECORD_BYTES_MAX: usize = 512;
 const VALUE_OVERHEAD_BYTES: usize = 64;
 /// The count of small commits of each [`Growth`] that a container can make beyond the level that refuses them.
 const ALLOWANCE_COMMIT_COUNT: u32 = 32;
+/// The memory that an entry takes once it is applied, per byte of its encoding.
+const LOG_EXPANSION_FACTOR: usize = 4;
 
 /// How a commit can grow the state, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,18 +49,37 @@ impl Allowances {
 impl Leader {
     /// Fails with `NoSpace` if a replica lacks a resource for `update`.
     pub(super) fn admit_update(&mut self, id: CommitId, update: &IndexUpdate, context: &mut Context) -> Result<()> {
-        let own_levels = (context.options.instance.server, context.usage_levels);
-        let exhausted = (self.log.iter_usage_levels().chain([own_levels]))
+        let result = self.check_resources(update, context);
+        let state = &self.replica.state;
+        // The retry of a logged commit adds nothing, and must get its first result.
+        result.or_else(|error| {
+            let is_logged = state.get_outcome(id, &context.options).is_some() || state.intents.contains_key(&id);
+            if is_logged { Ok(()) } else { Err(error) }
+        })
+    }
+
+    /// Includes the entries that are admitted but not applied, so that concurrent commits cannot pass the limit.
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        self.replica.state.estimate_memory_bytes() + (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR) as u64
+    }
+
+    fn check_resources(&mut self, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+        let (state, memory, own_server) =
+            (&self.replica.state, &context.options.memory, context.options.instance.server);
+        if state.index.exceeds_split_memory(update, memory.get_unused_bytes().try_into().unwrap_or(usize::MAX)) {
+            return Err(Error::NoSpace(format!(
+                "server {own_server} lacks the index memory to split the extents that the write overlaps in group {}",
+                self.group
+            )));
+        }
+        let mut own_levels = context.usage_levels;
+        own_levels.set_level(Resource::IndexMemory, memory.get_level());
+        let exhausted = (self.log.iter_usage_levels().chain([(own_server, own_levels)]))
             .filter_map(|(server, levels)| Some((levels.find_exhausted()?, server)));
         let Some(((level, resource), server)) = exhausted.max() else {
             self.allowances.0.clear();
             return Ok(());
         };
-        let state = &self.replica.state;
-        // The retry of a logged commit adds nothing, and must get its first result.
-        if state.get_outcome(id, &context.options).is_some() || state.intents.contains_key(&id) {
-            return Ok(());
-        }
         let is_admitted = match classify_update(update, &state.index) {
             Growth::Removal => true,
             Growth::Restructuring | Growth::RecordUpdate if level < UsageLevel::ReserveExhausted => true,

@@ -12,10 +12,11 @@ use epochstore_protocol::{
     ConfigurationId, Error, GroupId, LOG_ENTRY_BYTES_MAX, Result, ServerId, ServerInstance, UsageLevels, encode_into,
 };
 
-use super::Waiter;
+use super::{Leader, Waiter};
 use crate::HostOptions;
 use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
+use crate::latency::RecentLatencies;
 use crate::message::{BackupProgress, PeerMessage};
 use crate::replica::Replica;
 use crate::timer::find_earliest;
@@ -60,6 +61,7 @@ struct Backup {
     progress: BackupProgress,
     /// A probe round, and the last record that was sent before it. If the answer lacks that record, it was lost.
     loss_check: Option<(u64, LogPosition)>,
+    latencies: RecentLatencies,
 }
 
 pub(super) struct Batch {
@@ -76,6 +78,14 @@ struct Confirmation {
     waiter: Waiter,
 }
 
+impl Leader {
+    /// Returns how long each backup has recently taken to store a record.
+    pub fn iter_backup_latencies(&self, now: Duration) -> impl Iterator<Item = (ServerId, Duration)> {
+        let backups = self.log.backups.iter();
+        backups.filter_map(move |backup| Some((backup.instance.server, backup.latencies.compute_trimmed_mean(now)?)))
+    }
+}
+
 impl ReplicatedLog {
     pub fn new(replica: &Replica) -> Self {
         let position = replica.state.position;
@@ -84,7 +94,9 @@ impl ReplicatedLog {
         Self {
             group: replica.state.group,
             configuration: replica.configuration.id,
-            backups: backups.map(|&instance| Backup { instance, progress, loss_check: None }).collect(),
+            backups: backups
+                .map(|&instance| Backup { instance, progress, loss_check: None, latencies: RecentLatencies::default() })
+                .collect(),
             last_position: position,
             open_buffer: Vec::new(),
             open_entries: Vec::new(),
@@ -96,6 +108,11 @@ impl ReplicatedLog {
             next_usage_probe_time: Duration::ZERO,
             confirmations: VecDeque::new(),
         }
+    }
+
+    /// Returns the encoded size of the entries that are not applied yet.
+    pub fn get_unapplied_bytes(&self) -> usize {
+        self.pending_bytes + self.open_buffer.len()
     }
 
     /// Refuses new work while the queues are full.
@@ -184,6 +201,10 @@ impl ReplicatedLog {
     pub fn handle_acknowledgment(&mut self, sender: ServerInstance, reported: BackupProgress, context: &mut Context) {
         let Some(backup) = self.backups.iter_mut().find(|backup| backup.instance == sender) else { return };
         let progress = &mut backup.progress;
+        let oldest_awaited = self.batches.iter().find(|batch| batch.position > progress.durable);
+        if let Some(batch) = oldest_awaited.filter(|batch| batch.position <= reported.durable) {
+            backup.latencies.add_sample(batch.send_time, context.now.monotonic);
+        }
         progress.round = progress.round.max(reported.round);
         progress.received = progress.received.max(reported.received);
         progress.durable = progress.durable.max(reported.durable);

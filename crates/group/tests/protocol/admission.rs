@@ -1,14 +1,15 @@
 //! Commits while a replica has exhausted a resource.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_group::Event;
+use epochstore_group::{Event, MemoryBudget};
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, Epoch, Error, GroupRequest, Mutation, Resource, Result, ServerId, UsageLevel, Value,
-    ValueData, ValueKey,
+    ChunkBox, ChunkRegion, CommitPart, Epoch, Error, Extent, GroupRequest, Mutation, Resource, Result, ServerId, Span,
+    StripeShape, UsageLevel, Value, ValueData, ValueKey,
 };
-use epochstore_simulator::Cluster;
+use epochstore_simulator::{CONTAINER, Cluster};
 
 use crate::requests::{ARRAY, FIRST, KEY, LATEST, Requests, SECOND};
 
@@ -71,4 +72,61 @@ fn small_values_cannot_use_up_the_reserve_for_deletions() {
         commit_mutation(&mut cluster, &mutation).unwrap();
     }
     assert_eq!(cluster.read(FIRST, LATEST), Ok(None));
+}
+
+const MEMORY_LIMIT_BYTES: u64 = 1 << 20;
+
+fn start_with_memory_limit(seed: u64) -> Cluster {
+    Cluster::start_with(seed, |options| options.memory = Arc::new(MemoryBudget::new(MEMORY_LIMIT_BYTES)))
+}
+
+#[track_caller]
+fn assert_memory_refusal(result: Result<Epoch>) {
+    assert!(matches!(&result, Err(Error::NoSpace(message)) if message.contains("index memory")), "{result:?}");
+}
+
+#[test]
+fn index_memory_bounds_concurrent_commits_across_a_failover_and_returns_after_a_deletion() {
+    let mut cluster = start_with_memory_limit(3);
+    let version = cluster.write(&[FIRST], 1);
+    let commits: Vec<_> =
+        (0..2000).map(|number| cluster.build_metadata_commit(&[FIRST], &build_put(number, 2000))).collect();
+    let tokens: Vec<_> = commits.iter().map(|commit| cluster.submit_commit(commit)).collect();
+    tokens.into_iter().for_each(|token| drop(cluster.wait_for_reply(token)));
+    let refused = commits.iter().find(|commit| cluster.commit(commit).is_err()).unwrap();
+    let memory_bytes = cluster.get_view(FIRST).unwrap().index.get_memory_bytes() as u64;
+    assert!((MEMORY_LIMIT_BYTES * 3 / 4..MEMORY_LIMIT_BYTES).contains(&memory_bytes), "{memory_bytes}");
+
+    cluster.kill_server(cluster.get_leader(FIRST));
+    cluster.run_until(|cluster| cluster.get_view(FIRST).is_some());
+    assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    assert_memory_refusal(cluster.commit(refused));
+
+    commit_mutation(&mut cluster, &Mutation::PunchObject(KEY.object)).unwrap();
+    cluster.run_until_idle();
+    cluster.write(&[FIRST], 2);
+}
+
+#[test]
+fn a_small_commit_that_would_split_too_many_extents_is_refused() {
+    let mut cluster = start_with_memory_limit(4);
+    let mut write_lines = |line_count: u32, dimension: usize| {
+        let stripe = cluster.build_stripe(FIRST, StripeShape { payload_bytes: 1 << 16, data_count: 1 });
+        let extents = (0..line_count).map(|start| {
+            let mut bounds = ChunkBox([Span { start: 0, length: 256 }; 2][..].into());
+            bounds.0[dimension] = Span { start, length: 1 };
+            Extent::new(CONTAINER, ARRAY, ChunkRegion { chunk: 0, bounds }, stripe.id, start * 256)
+        });
+        let write = Mutation::WriteExtents { object: ARRAY, validated_epoch: Epoch::ZERO, extents: extents.collect() };
+        let commit = cluster.build_commit_from_parts(vec![CommitPart {
+            group: FIRST,
+            stripes: vec![stripe],
+            writes: vec![vec![write]],
+        }]);
+        cluster.commit(&commit)
+    };
+    write_lines(256, 0).unwrap();
+    write_lines(256, 0).unwrap();
+    assert_memory_refusal(write_lines(256, 1));
+    write_lines(1, 1).unwrap();
 }

@@ -4,12 +4,15 @@ mod exclusion;
 mod horizons;
 mod lifetimes;
 mod membership;
+mod redundancy;
 mod voters;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_protocol::{PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, VOTER_COUNT};
+use epochstore_protocol::{
+    CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, VOTER_COUNT,
+};
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -42,6 +45,8 @@ pub(crate) struct Leader {
     confirmation: Coalescer,
     changes: mpsc::Sender<membership::QueuedChange>,
     suspects: Mutex<exclusion::SuspectTable>,
+    /// Held from the redundancy check of an administrator's exclusion until its commit.
+    exclusion_lock: tokio::sync::Mutex<()>,
     horizons: horizons::HorizonQueue,
     /// Signalled after a request that can create a pin with an earlier expiry time.
     pin_created: Notify,
@@ -67,6 +72,7 @@ impl Leader {
             confirmation: Coalescer::default(),
             changes,
             suspects: Mutex::default(),
+            exclusion_lock: tokio::sync::Mutex::default(),
             horizons: horizons::HorizonQueue::default(),
             pin_created: Notify::new(),
         };
@@ -94,6 +100,9 @@ impl Leader {
 
     pub async fn handle_request(&self, node: &Arc<Node>, request: LeaderRequest) -> Result<Bytes> {
         Ok(match request {
+            LeaderRequest::Execute(caller, PoolRequest::Exclude(servers)) => {
+                encode_reply(&self.exclude_servers(node, caller, servers).await?)
+            }
             LeaderRequest::Execute(caller, request) => encode_reply(&self.execute_request(caller, request).await?),
             LeaderRequest::Synchronize => encode_reply(&self.read_latest_map().await.map(drop)?),
             LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
@@ -119,7 +128,7 @@ impl Leader {
                 let leader = membership.get_node(&self.leadership.1).map(|host| host.server);
                 let leader = leader.ok_or_else(|| convert_raft_error("the leader is being replaced"))?;
                 let voters = list_voter_servers(&membership, |id| self.is_established_voter(id));
-                let catalog_usage = self.machine.read_state(PoolState::list_catalog_usage);
+                let catalog_usage = self.list_catalog_usage();
                 Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage }))
             }
             PoolRequest::GetConfigurations(groups) => {
@@ -153,6 +162,10 @@ impl Leader {
             self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(convert_raft_error)
         };
         self.confirmation.join_round(|()| (), run_round).await
+    }
+
+    pub fn list_catalog_usage(&self) -> Vec<CatalogUsage> {
+        self.machine.read_state(PoolState::list_catalog_usage)
     }
 
     async fn read_latest_map(&self) -> Result<Arc<PoolMap>> {

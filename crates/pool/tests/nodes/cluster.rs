@@ -38,6 +38,9 @@ struct PeerService {
 
 impl Service for PeerService {
     async fn handle_request(&self, _: &Claims, request: Request, _: &[u8], responder: Responder) {
+        if matches!(request, Request::GetStatus) {
+            return responder.send(Err(epochstore_protocol::Error::Unavailable("this server has no groups".into())));
+        }
         let Request::PoolPeer(message) = request else { panic!("a pool node sent {request:?}") };
         while self.faults.is_ignoring_requests.load(Ordering::Relaxed) {
             sleep(POLL_INTERVAL).await;

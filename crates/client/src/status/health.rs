@@ -1,0 +1,113 @@
+//! The verdict on a pool, and the conditions that refuse or delay its clients' operations.
+
+use std::collections::BTreeMap;
+
+use epochstore_protocol::{CatalogUsage, ServerId, ServerStatus, VOTER_COUNT};
+use serde::{Deserialize, Serialize};
+
+use super::PoolStatus;
+
+/// A server is slow if a latency exceeds the pool's median by this factor, and also the minimum below.
+const SLOW_LATENCY_FACTOR: u64 = 5;
+const SLOW_LATENCY_MICROSECONDS_MIN: u64 = 50_000;
+/// A large write is refused before the usage reaches the limit, so index memory is reported from this percentage on.
+const INDEX_MEMORY_PERCENTAGE_MAX: u64 = 90;
+/// A clock that differs by more from the median of the servers is reported.
+const CLOCK_OFFSET_SECONDS_MAX: u64 = 5;
+/// Upper bound of the servers that one problem names.
+const NAMED_SERVER_COUNT_MAX: usize = 10;
+
+/// The worst condition of a pool.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Nothing needs attention.
+    #[default]
+    Healthy,
+    /// Redundancy is complete, but a server is slow or [`PoolStatus::problems`] is not empty.
+    Impaired,
+    /// A server, a voter or a fragment is missing, but all data is readable.
+    Degraded,
+    /// Some data cannot be read or written.
+    Unavailable,
+}
+
+pub(super) fn assess_health(status: &PoolStatus) -> Health {
+    if status.unserved_group_count > 0 || status.has_unreadable_stripes {
+        Health::Unavailable
+    } else if status.degraded_stripe_count > 0
+        || !status.unresponsive_servers.is_empty()
+        || status.servers_down > 0
+        || status.service_voters.len() < VOTER_COUNT
+    {
+        Health::Degraded
+    } else if !status.problems.is_empty() || !status.slow_servers.is_empty() {
+        Health::Impaired
+    } else {
+        Health::Healthy
+    }
+}
+
+pub(super) fn list_problems(reports: &[ServerStatus], catalog_usage: &[CatalogUsage]) -> Vec<String> {
+    let describe_problem = |problem: &str, describe_server: fn(&ServerStatus) -> Option<String>| {
+        let mut servers: Vec<_> = (reports.iter())
+            .filter_map(|report| Some(format!("server {} ({})", report.instance.server, describe_server(report)?)))
+            .collect();
+        if servers.len() > NAMED_SERVER_COUNT_MAX {
+            let omitted_count = servers.split_off(NAMED_SERVER_COUNT_MAX).len();
+            servers.push(format!("and {omitted_count} more"));
+        }
+        (!servers.is_empty()).then(|| format!("{problem}: {}", servers.join(", ")))
+    };
+    let server_problems = [
+        describe_problem("no space, so writes are refused", |ServerStatus { storage, .. }| {
+            (storage.full_target_count > 0).then(|| format!("{} full targets", storage.full_target_count))
+        }),
+        describe_problem("index memory is short, and writes are refused at 100%", |report| {
+            let percentage = report.index_memory_bytes.saturating_mul(100) / report.index_memory_limit_bytes.max(1);
+            (percentage >= INDEX_MEMORY_PERCENTAGE_MAX).then(|| format!("{percentage}%"))
+        }),
+        describe_problem("wrong clock, which the pool ignores", |report| {
+            let offset = report.clock_offset_seconds;
+            (offset.unsigned_abs() > CLOCK_OFFSET_SECONDS_MAX).then(|| format!("{offset:+} s"))
+        }),
+    ];
+    let full_usages = catalog_usage.iter().filter(|usage| usage.is_full());
+    server_problems
+        .into_iter()
+        .flatten()
+        .chain(full_usages.map(|usage| format!("the catalog is full: {usage}")))
+        .collect()
+}
+
+/// Compares the servers by their own disk latency, and by the latency that the leaders of their groups observe.
+pub(super) fn find_slow_servers(reports: &[ServerStatus]) -> Vec<ServerId> {
+    let disk_latencies =
+        reports.iter().map(|report| (report.instance.server, report.storage.commit_latency_microseconds));
+    // A slow leader observes that all its backups are slow, so each leader has one vote on each.
+    let votes = reports.iter().flat_map(|report| compute_medians(report.backup_latencies.iter().copied(), 1));
+    let mut servers = [find_outliers(disk_latencies.collect()), find_outliers(compute_medians(votes, 2))].concat();
+    servers.sort_unstable();
+    servers.dedup();
+    servers
+}
+
+fn find_outliers(latencies: Vec<(ServerId, u64)>) -> Vec<ServerId> {
+    let median = compute_median(latencies.iter().map(|(_, latency)| *latency).collect());
+    let threshold = median.saturating_mul(SLOW_LATENCY_FACTOR).max(SLOW_LATENCY_MICROSECONDS_MIN);
+    latencies.into_iter().filter(|(_, latency)| *latency > threshold).map(|(server, _)| server).collect()
+}
+
+/// Returns the median of each server that has at least `sample_count_min` samples.
+fn compute_medians(samples: impl Iterator<Item = (ServerId, u64)>, sample_count_min: usize) -> Vec<(ServerId, u64)> {
+    let mut samples_by_server = BTreeMap::<_, Vec<_>>::new();
+    samples.for_each(|(server, sample)| samples_by_server.entry(server).or_default().push(sample));
+    samples_by_server.retain(|_, samples| samples.len() >= sample_count_min);
+    samples_by_server.into_iter().map(|(server, samples)| (server, compute_median(samples))).collect()
+}
+
+/// Returns the lower median, or zero without samples.
+fn compute_median(mut samples: Vec<u64>) -> u64 {
+    samples.sort_unstable();
+    samples.get(samples.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+}

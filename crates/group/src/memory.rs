@@ -1,0 +1,83 @@
+//! The index memory of a server, which its hosts share.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use epochstore_protocol::{Shortage, UsageLevel};
+
+use crate::state::GroupState;
+
+/// The reserve above the limit is this fraction of it.
+const RESERVE_DIVISOR: u64 = 4;
+/// The memory of one entry in a target's fragment index.
+const FRAGMENT_ENTRY_BYTES: u64 = 48;
+/// The memory of one client record or result in a deduplication table.
+const OUTCOME_BYTES: u64 = 64;
+
+impl GroupState {
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        // The count comes from an image, which may be damaged.
+        let outcome_count = u32::try_from(self.outcomes.get_size()).unwrap_or(u32::MAX);
+        self.index.get_memory_bytes() as u64 + u64::from(outcome_count) * OUTCOME_BYTES
+    }
+}
+
+/// The estimated memory of a server's index replicas and fragment indexes, and its limit.
+#[derive(Debug)]
+pub struct MemoryBudget {
+    limit_bytes: u64,
+    replica_bytes: AtomicU64,
+    fragment_count: AtomicU64,
+}
+
+impl MemoryBudget {
+    /// Returns an unused budget.
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, replica_bytes: AtomicU64::new(0), fragment_count: AtomicU64::new(0) }
+    }
+
+    /// Returns the usage from which commits of new data are refused.
+    pub fn get_limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    /// Returns the estimated usage.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.replica_bytes.load(Ordering::Relaxed) + self.fragment_count.load(Ordering::Relaxed) * FRAGMENT_ENTRY_BYTES
+    }
+
+    /// Records how many fragments the server's targets store.
+    pub fn set_fragment_count(&self, fragment_count: u64) {
+        self.fragment_count.store(fragment_count, Ordering::Relaxed);
+    }
+
+    /// Returns which history windows must end early, so that overwritten versions do not cause refusals.
+    pub fn get_shortage(&self) -> Shortage {
+        match self.get_used_bytes() {
+            used_bytes if used_bytes >= self.limit_bytes / 8 * 7 => Shortage::Severe,
+            used_bytes if used_bytes >= self.limit_bytes / 2 => Shortage::Moderate,
+            _ => Shortage::None,
+        }
+    }
+
+    /// Returns what is left of the limit and the reserve.
+    pub(crate) fn get_unused_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_add(self.limit_bytes / RESERVE_DIVISOR).saturating_sub(self.get_used_bytes())
+    }
+
+    pub(crate) fn get_level(&self) -> UsageLevel {
+        if self.get_used_bytes() < self.limit_bytes {
+            UsageLevel::Available
+        } else if self.get_unused_bytes() > 0 {
+            UsageLevel::Exhausted
+        } else {
+            UsageLevel::ReserveExhausted
+        }
+    }
+
+    /// Replaces a group's share, `charged_bytes`, with `current_bytes`.
+    pub(crate) fn update_charge(&self, charged_bytes: &mut u64, current_bytes: u64) {
+        // The wrapping addition subtracts if the share has shrunk.
+        let difference = current_bytes.wrapping_sub(std::mem::replace(charged_bytes, current_bytes));
+        self.replica_bytes.fetch_add(difference, Ordering::Relaxed);
+    }
+}

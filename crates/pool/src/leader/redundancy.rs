@@ -1,0 +1,174 @@
+//! Refuses an administrator's exclusion of servers that stored data still needs.
+//!
+//! The pool map does not show whether the data of an earlier exclusion, failure or replaced disk has been rebuilt, so
+//! the groups' leaders are asked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Error, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result, ServerEntry,
+    ServerId, ServerState,
+};
+use epochstore_transport::{Connector, Payload};
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Leader;
+use crate::Caller;
+use crate::node::Node;
+use crate::raft::Operation;
+
+/// How long the groups get to finish a failover. Together with one `STATUS_TIMEOUT` it fits in `LEADER_TIMEOUT`.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Upper bound of the status requests in flight.
+const REQUEST_COUNT_MAX: usize = 128;
+
+impl Leader {
+    pub(super) async fn exclude_servers(
+        &self,
+        node: &Arc<Node>,
+        caller: Caller,
+        servers: Vec<ServerId>,
+    ) -> Result<PoolReply> {
+        let commit_exclusion =
+            |servers| self.commit_operation(Operation::ExecuteAs(caller, PoolRequest::Exclude(servers)));
+        let _exclusive = self.exclusion_lock.lock().await;
+        // An exclusion that timed out may still be in the log. This empty one is applied after it.
+        commit_exclusion(Vec::new()).await?;
+        let (connector, deadline) = (node.create_connector(), Instant::now() + SETTLE_TIMEOUT);
+        loop {
+            let map = self.get_map()?;
+            let groups = fetch_group_statuses(&connector, &map).await;
+            let is_complete =
+                groups.len() == usize::from(map.parameters.group_count) && self.get_map()?.version == map.version;
+            let verdict = groups.iter().try_for_each(|group| check_group(&map, &servers, group));
+            if is_complete && verdict.is_ok() {
+                break;
+            }
+            if Instant::now() >= deadline {
+                verdict.and(check_unreported_groups(&*self.get_map()?, &servers))?;
+                break;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        commit_exclusion(servers).await
+    }
+}
+
+/// Returns the status of each group that is served under `map`.
+async fn fetch_group_statuses(connector: &Connector, map: &PoolMap) -> Vec<GroupStatus> {
+    let deadline = Instant::now() + STATUS_TIMEOUT;
+    let fetch_groups = async |entry: &ServerEntry| {
+        let reply = connector.send_request(&entry.address, &Request::GetStatus, Payload::new());
+        match timeout_at(deadline, reply).await.map(|reply| reply.map(|reply| reply.response)) {
+            Ok(Ok(Response::Status(status))) if status.map_version == map.version => status.groups,
+            _ => Vec::new(),
+        }
+    };
+    let requests: Vec<_> =
+        map.servers.iter().filter(|entry| entry.state == ServerState::Up).map(|entry| fetch_groups(entry)).collect();
+    stream::iter(requests).buffer_unordered(REQUEST_COUNT_MAX).concat().await
+}
+
+fn is_reachable(map: &PoolMap, server: ServerId) -> bool {
+    map.get_server(server).is_some_and(ServerEntry::is_reachable)
+}
+
+fn is_excluded(map: &PoolMap, server: ServerId) -> bool {
+    map.get_server(server).is_some_and(|entry| entry.state == ServerState::Excluded)
+}
+
+/// Refuses to make data of `group` unreadable, or to keep out a `Down` server whose return would make it readable.
+fn check_group(map: &PoolMap, servers: &[ServerId], group: &GroupStatus) -> Result<()> {
+    let holders = group.holders.iter().copied();
+    let removed: Vec<_> =
+        holders.clone().filter(|&holder| servers.contains(&holder) && !is_excluded(map, holder)).collect();
+    let missing_count = usize::from(group.missing_fragment_count_max);
+    let loss_count = match removed.iter().filter(|&&server| is_reachable(map, server)).count() {
+        0 => missing_count.min(removed.len() + holders.filter(|&holder| is_excluded(map, holder)).count()),
+        reachable_count => missing_count + group.unverified_holder_count as usize + reachable_count,
+    };
+    if removed.is_empty() || loss_count <= PARITY_FRAGMENT_COUNT {
+        return Ok(());
+    }
+    Err(Error::InvalidArgument(format!(
+        "servers {:?} hold data of group {}, which survives only {PARITY_FRAGMENT_COUNT} losses and has \
+         {missing_count} missing fragments and {} unverified holders; exclude fewer servers, or run `epochstore wait` \
+         until the rebuild has finished",
+        removed.iter().map(|server| server.0).collect::<Vec<_>>(),
+        group.group,
+        group.unverified_holder_count
+    )))
+}
+
+/// Assumes that a group that did not report has data on every server that has ever started.
+fn check_unreported_groups(map: &PoolMap, servers: &[ServerId]) -> Result<()> {
+    let is_any_reachable = servers.iter().any(|&server| is_reachable(map, server));
+    let lost = map.iter_servers().filter(|(server, entry)| {
+        let is_absent = entry.state == ServerState::Excluded || is_any_reachable && entry.state == ServerState::Down;
+        entry.has_started() && (is_absent || servers.contains(server))
+    });
+    let lost: Vec<_> = lost.map(|(server, _)| server.0).collect();
+    let is_new_loss = |&server: &ServerId| lost.contains(&server.0) && !is_excluded(map, server);
+    if lost.len() <= PARITY_FRAGMENT_COUNT || !servers.iter().any(is_new_loss) {
+        return Ok(());
+    }
+    Err(Error::InvalidArgument(format!(
+        "some groups are not served and may have data on servers {lost:?}, but data survives only \
+         {PARITY_FRAGMENT_COUNT} losses; run `epochstore wait` first"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{Incarnation, MapVersion, PoolId, PoolParameters};
+
+    use super::*;
+
+    /// Servers 0 and 1 are excluded, 2 is down, and 3 to 7 are up.
+    fn build_map() -> PoolMap {
+        let states = [ServerState::Excluded, ServerState::Excluded, ServerState::Down].into_iter();
+        let servers = states.chain([ServerState::Up; 5]).map(|state| ServerEntry {
+            address: String::new(),
+            fault_domain: String::new(),
+            state,
+            incarnation: Incarnation(1),
+            changed_version: MapVersion(1),
+        });
+        let parameters = PoolParameters { pool: PoolId(1), group_count: 1, initial_server_count: 8 };
+        PoolMap { servers: servers.collect(), ..PoolMap::new(parameters) }
+    }
+
+    #[test]
+    fn an_exclusion_follows_the_redundancy_that_a_group_reports() {
+        for (holders, missing_count, unverified_count, servers, is_allowed) in [
+            (3..7, 0, 0, 3..5, true),
+            (3..7, 0, 0, 3..6, false),
+            (3..7, 1, 0, 3..5, false),
+            (3..7, 0, 1, 3..5, false),
+            (1..7, 2, 0, 3..4, false),
+            (1..7, 2, 0, 2..3, true),
+            (1..7, 2, 0, 7..8, true),
+            (0..7, 3, 0, 2..3, false),
+            (0..7, 3, 0, 1..2, true),
+        ] {
+            let group = GroupStatus {
+                holders: holders.map(ServerId).collect(),
+                missing_fragment_count_max: missing_count,
+                unverified_holder_count: unverified_count,
+                ..GroupStatus::default()
+            };
+            let servers: Vec<_> = servers.map(ServerId).collect();
+            assert_eq!(check_group(&build_map(), &servers, &group).is_ok(), is_allowed, "{servers:?} in {group:?}");
+        }
+    }
+
+    #[test]
+    fn earlier_exclusions_count_while_a_group_does_not_report() {
+        let results = [1, 2, 3].map(|server| check_unreported_groups(&build_map(), &[ServerId(server)]).is_ok());
+        assert_eq!(results, [true, false, false]);
+    }
+}
