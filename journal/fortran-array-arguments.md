@@ -1,0 +1,41 @@
+# Fortran array arguments
+
+## The problem
+
+With gfortran, a put of an `associate` name for a section, and a zero-copy put of `cells%salinity`, stored other elements
+and returned status 0. The module relied on the compiler to pack a `contiguous` argument and to describe a pointer's target.
+
+## What gfortran 12.2 passes correctly
+
+A generated program passed each of 27 numeric and 14 character expressions to each of 13 dummy declarations, for reading and
+for writing.
+
+| dummy argument | wrong values | compiler crash |
+|---|---|---|
+| `contiguous`, of assumed rank or shape | an `associate` name for a section | |
+| `pointer, intent(in)` | every component, `z%im`, sections of pointers to components | |
+| `class(*) :: x(:)` | every component and complex part, and pointers to them | |
+| assumed rank, typed or `type(*)` | none | `z%im` |
+| assumed shape, typed or `type(*)` | none | |
+
+So `start`, `count` and `shape`, which were `class(*)`, had the same fault. One expression failed with every declaration that
+compiled: `texts(3:6)` of an array with deferred length. No declaration can correct that.
+
+## The design
+
+- **Values** have no attribute. Real types have one procedure per rank, for `z%im`. One per rank for every type took 24 to 26 s
+  to compile at `-O2`, against 6 to 12 s for this design and 4 s before, on a loaded machine.
+- **Indexes** are `type(*)`, and their element size comes from the C descriptor. Generic interfaces cannot tell optional arguments
+  of two kinds apart.
+- **Zero-copy** cannot outlive the call. A pointer dummy loses a component's offset, so it could only refuse one, and it gets a
+  temporary for a vector subscript. Any other dummy gets a temporary that looks like the caller's array. So an array of 16 MiB
+  or more is sent and flushed within the call, and a smaller one is copied. The threshold is an estimate, not a measurement. The
+  cost is that a large zero-copy put does not overlap with computation; `epochstore_put` does.
+
+## Wrong guesses
+
+- `type(*), optional :: start(:)` crashes at run time when an absent one is passed on. Assumed rank works.
+- Inside `select rank`, gfortran takes the array for contiguous, even as `values(:)`. A section with a variable stride of 1 makes it
+  check. `tests/layouts.F90` caught this at once.
+- Functions with a result of deferred length keep the length in a static variable, so the module was not thread-safe. They now
+  have computed lengths.
