@@ -95,10 +95,12 @@ class AttributeWriter:
         self._variable_name = variable_name
 
     def update(self, attributes: Mapping[str, Any]) -> None:
-        """Set several attributes with one write."""
+        """Set several attributes, or none if one is refused."""
         encoded = [(self._variable_name, name, encode_attribute(name, value)) for name, value in attributes.items()]
         if encoded:
-            self._checkpoint._get_native().native.set_attributes(encoded)
+            local = self._checkpoint._get_native()
+            local.native.set_attributes(encoded)
+            local.flush_if_synchronous()
 
     def __setitem__(self, name: str, value: Any) -> None:
         self.update({name: value})
@@ -116,9 +118,18 @@ class _LocalWriter:
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
 
+    @property
+    def is_synchronous(self) -> bool:
+        """Whether each call must be durable when it returns, because no flush or commit is certain to follow."""
+        return not (self.is_owner or self.block_depth)
+
+    def flush_if_synchronous(self) -> None:
+        if self.is_synchronous:
+            self.native.flush()
+
     def run_put(self, queue_values: Callable[[], None]) -> None:
         """Call `queue_values`. A copy outside a `with` block then flushes, and fails the commit if it dies first."""
-        if self.is_owner or self.block_depth:
+        if not self.is_synchronous:
             queue_values()
             return
         self.native.announce_puts()
@@ -131,7 +142,7 @@ class _LocalWriter:
         self.native.flush()
 
     def flush_before_copy(self) -> None:
-        if self.process_id == os.getpid() and not self.has_ended and (self.is_owner or self.block_depth):
+        if self.process_id == os.getpid() and not self.has_ended and not self.is_synchronous:
             # A failed put is permanent, so the next flush or commit reports it.
             with contextlib.suppress(Error):
                 self.native.flush()
@@ -198,12 +209,14 @@ class CheckpointWriter(Handle[_LocalWriter]):
             bool(incremental),
             None if chunks is None else [check_integer("chunks", length, 1) for length in chunks],
         )
-        variable = VariableWriter(self, name, self._get_native().native.define_variable(name, definition))
+        local = self._get_native()
+        variable = VariableWriter(self, name, local.native.define_variable(name, definition))
+        local.flush_if_synchronous()
         variable.attrs.update(attrs or {})
         return variable
 
     def __getitem__(self, name: str) -> VariableWriter:
-        """Open a variable that any rank has defined."""
+        """Open a variable that any rank has defined. A copy that defines it in a `with` block must have flushed."""
         return VariableWriter(self, name, self._get_native().native.open_variable(name))
 
     def flush(self) -> None:
@@ -304,7 +317,8 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
     """The attempt, for a worker: its `with` block queues the puts, and flushes them on exit."""
 
     def __init__(self, checkpoint: CheckpointWriter, name: str, native: _native.VariableWriter) -> None:
-        super().__init__(name, Definition(*native.get_definition()))
+        self._definition = Definition(*native.get_definition())
+        super().__init__(name, self._definition)
         self.checkpoint = _WorkerView(checkpoint)
         self._set_native(native)
 
@@ -363,7 +377,7 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         self.checkpoint._get_native().run_put(write_values)
 
     def _attach_native(self) -> _native.VariableWriter:
-        return self.checkpoint._get_native().native.open_variable(self.name)
+        return self.checkpoint._get_native().native.attach_variable(self.name, self._definition)
 
     def _convert_values(self, values: ArrayLike) -> NDArray[Any]:
         return convert_values(values, self.dtype, f"the values of variable {self.name!r}", lambda: self.fill_value)

@@ -249,6 +249,8 @@ def test_worker_exit_waits_for_commits_and_prints_their_failures(run: epochstore
 
 def test_dead_attempt_is_deleted_by_id(run: epochstore.Run) -> None:
     run_script(run, "run.begin_checkpoint(0).define('v', 1, 'f8'); os._exit(0)")
-    assert run.list_arrays()
-    run.delete_checkpoint(id=run.list_checkpoints()[0].id)
-    assert run.list_arrays() == []
+    attempt_id = run.list_checkpoints()[0].id
+    attempt_object = run.open_object(2**127 - 2**65 + attempt_id)
+    assert attempt_object.list_keys()
+    run.delete_checkpoint(id=attempt_id)
+    assert attempt_object.list_keys() == []

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use epochstore_placement::{locate_chunk, locate_dkey};
 use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, Mutation, ObjectId, PoolId, Result,
-    StripeScope,
+    ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, Mutation, ObjectId, PoolId, Redundancy,
+    Result, StripeScope,
 };
 use epochstore_session::{Session, Write, WriteOperation};
 use serde::{Deserialize, Serialize};
@@ -93,8 +93,16 @@ impl Container {
 
     /// Commits `operations` atomically. An empty list changes nothing and returns the highest epoch seen so far.
     pub(crate) async fn commit_operations(&self, operations: Vec<WriteOperation>) -> Result<Epoch> {
-        let ContainerHandle { id, options, fence_token, .. } = *self.handle;
-        let redundancy = options.choose_redundancy(operations.iter().map(WriteOperation::get_data_bytes).sum());
+        let byte_count = operations.iter().map(WriteOperation::get_data_bytes).sum();
+        self.commit_with_redundancy(operations, self.handle.options.choose_redundancy(byte_count)).await
+    }
+
+    pub(crate) async fn commit_with_redundancy(
+        &self,
+        operations: Vec<WriteOperation>,
+        redundancy: Redundancy,
+    ) -> Result<Epoch> {
+        let ContainerHandle { id, fence_token, .. } = *self.handle;
         self.get_session().write(Write { container: id, redundancy, fence_token, operations }).await
     }
 

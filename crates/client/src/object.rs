@@ -1,9 +1,14 @@
 //! Objects of single values, addressed by (dkey, akey).
 
-use bytes::Bytes;
-use epochstore_protocol::{Epoch, Error, ObjectId, Result, ValueKey};
+use std::future::ready;
 
-use crate::values::{list_akeys, list_dkeys, read_values, validate_key};
+use bytes::Bytes;
+use epochstore_protocol::{Epoch, Error, INLINE_VALUE_BYTES_MAX, ObjectId, Result, ValueKey};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::task::unconstrained;
+
+use crate::values::{list_akeys, list_dkeys, read_values, scan_values, validate_key};
 use crate::view::{View, retry_read};
 use crate::{Container, ReadPosition, Versioned};
 
@@ -88,6 +93,20 @@ impl Object {
         batch.commit().await
     }
 
+    /// Returns the remainder of [`Self::put`] as soon as the value has left this process, so that it arrives even if the
+    /// process is then suspended. The caller must await the remainder, which retries and has the result.
+    pub async fn send_put(&self, dkey: &[u8], akey: &[u8], value: Vec<u8>) -> BoxFuture<'static, Result<Epoch>> {
+        // The first poll queues the only request of an inline value.
+        let (is_inline, group) = (value.len() <= INLINE_VALUE_BYTES_MAX, self.container.locate_dkey(self.id, dkey));
+        let (object, dkey, akey) = (self.clone(), dkey.to_vec(), akey.to_vec());
+        let mut put = async move { object.put(&dkey, &akey, value).await }.boxed();
+        tokio::select! {
+            biased;
+            result = unconstrained(&mut put) => ready(result).boxed(),
+            () = self.container.get_session().wait_until_sent(group), if is_inline => put,
+        }
+    }
+
     /// Sets a value only if the current one was written at `expected_epoch`, or, for `None`, if there is none.
     /// Otherwise fails with [`Error::ConditionFailed`].
     pub async fn put_if(
@@ -131,6 +150,13 @@ impl Object {
         let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
         retry_read!(view, list_dkeys(&mut view, self.id, &range.prefix, range.after.clone(), range.limit).await)
             .map(|keys| range.cut_page(keys))
+    }
+
+    /// Reads the values of all dkeys that start with `dkey_prefix`, in any order. This asks every group.
+    pub async fn scan_values(&self, dkey_prefix: &[u8], position: &ReadPosition) -> Result<Vec<Bytes>> {
+        let prefix = self.build_key(dkey_prefix, &[])?.dkey;
+        let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
+        retry_read!(view, scan_values(&mut view, self.id, &prefix).await).map(|values| values.value)
     }
 
     /// Lists the akeys of a dkey.

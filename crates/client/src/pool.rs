@@ -2,11 +2,12 @@
 
 use std::fmt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, GroupReply, GroupRequest, PoolId, PoolReply,
-    PoolRequest, Result, draw_random_id,
+    PoolRequest, Result, Ticket, draw_random_id,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::{Credential, PoolFile};
@@ -33,6 +34,9 @@ pub(crate) struct SharedPool {
     pub(crate) group_count: u16,
     pub(crate) directory_lookups: DirectoryLookups,
     pub(crate) fetches: SharedFetches,
+    /// Where this connection's streams start, and their total length so far.
+    pub(crate) first_stream_group: OnceLock<u16>,
+    pub(crate) stream_bytes: AtomicU64,
     container_lookups: Coalescer<ContainerKey, Arc<ContainerRecord>>,
     gather_budget: Semaphore,
 }
@@ -60,6 +64,8 @@ impl Pool {
             group_count,
             directory_lookups: DirectoryLookups::default(),
             fetches: SharedFetches::default(),
+            first_stream_group: OnceLock::new(),
+            stream_bytes: AtomicU64::new(0),
             container_lookups: Coalescer::default(),
             gather_budget: Semaphore::new(GATHER_BYTES_MAX as usize),
         };
@@ -115,6 +121,14 @@ impl Pool {
     pub async fn list_containers(&self) -> Result<Vec<Arc<ContainerRecord>>> {
         match self.get_session().call_pool(PoolRequest::ListContainers).await? {
             PoolReply::Containers(records) => Ok(records),
+            other => Err(reject_reply(other)),
+        }
+    }
+
+    /// Returns a ticket that is above every ticket that any client received before this call, under any clock skew.
+    pub async fn draw_ticket(&self) -> Result<Ticket> {
+        match self.get_session().call_pool(PoolRequest::DrawTicket).await? {
+            PoolReply::Ticket(ticket) => Ok(ticket),
             other => Err(reject_reply(other)),
         }
     }

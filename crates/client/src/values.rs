@@ -26,7 +26,7 @@ pub(crate) fn validate_key(key: &[u8]) -> Result<()> {
 
 /// Returns the operation that sets a single value.
 pub(crate) fn build_put_operation(key: ValueKey, bytes: Bytes) -> WriteOperation {
-    WriteOperation::Value { checksum: compute_value_checksum(&key, &bytes), key, bytes }
+    WriteOperation::Value { checksum: compute_value_checksum(&key, &bytes), key, parts: vec![bytes] }
 }
 
 fn compute_value_checksum(key: &ValueKey, bytes: &[u8]) -> u32 {
@@ -183,6 +183,24 @@ pub(crate) async fn list_dkeys(
         }
     }
     Ok(dkeys)
+}
+
+/// Reads the values of all dkeys that start with `prefix`.
+pub(crate) async fn scan_values(view: &mut View<'_>, object: ObjectId, prefix: &Bytes) -> Result<Vec<Bytes>> {
+    let build_query = |group, after| (group, Query::ListKeys { object, dkey_prefix: prefix.clone(), after });
+    let mut queries =
+        Vec::from_iter(view.container.get_pool().list_groups().into_iter().map(|group| build_query(group, None)));
+    let mut all_keys = Vec::new();
+    while !queries.is_empty() {
+        let results = view.run_queries(queries.clone()).await?;
+        for ((group, _), result) in std::mem::take(&mut queries).into_iter().zip(results) {
+            let QueryResult::Keys { keys, is_truncated } = result else { return Err(reject_reply(result)) };
+            queries.extend(keys.last().filter(|_| is_truncated).map(|last| build_query(group, Some(last.clone()))));
+            all_keys.extend(keys.into_iter().map(|(dkey, akey)| ValueKey { object, dkey, akey }));
+        }
+    }
+    let values = read_values(view, &all_keys).await?.into_iter().zip(&all_keys);
+    values.map(|(value, key)| value.map(|value| value.value).ok_or_else(|| reject_reply(key))).collect()
 }
 
 /// Returns the highest valid key below `key`, because a listing's lower bound is exclusive.

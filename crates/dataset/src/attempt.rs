@@ -191,8 +191,9 @@ impl Run {
             && !self.shared.job.lock().open_serials.contains(&record.attempt.serial)
     }
 
-    /// Raises the fence to `limit`, or to the oldest open attempt other than `serial` if that is lower.
-    pub(crate) async fn advance_fence(&self, serial: u64, limit: u64) -> Result<()> {
+    /// Raises the fence to `limit`, or to the oldest open attempt other than `serial` if that is lower. Returns the
+    /// epoch from which the fence is at `limit`, if it is.
+    pub(crate) async fn advance_fence(&self, serial: u64, limit: u64) -> Result<Option<Epoch>> {
         let fence = {
             let mut job = self.shared.job.lock();
             let fence = job.open_serials.iter().filter(|open| **open != serial).fold(limit, |low, open| low.min(*open));
@@ -200,9 +201,9 @@ impl Run {
             job.fence = job.fence.map(|earlier| earlier.max(fence));
             fence
         };
-        self.get_container().with_fence_token(limit).raise_write_fence(fence).await?;
+        let epoch = self.get_container().with_fence_token(limit).raise_write_fence(fence).await?;
         self.shared.job.lock().fence.get_or_insert(fence);
-        Ok(())
+        Ok((fence == limit).then_some(epoch))
     }
 
     async fn reclaim_leftovers(&self, object: &Object) -> Result<()> {

@@ -3,6 +3,7 @@
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::format::open_attempt_object;
 use crate::incremental::discard_arrays;
 use crate::names::{ATTEMPTS_DKEY, AttemptId, WRITER_DKEY_COUNT};
 use crate::record::{decode_record, encode_record, list_array_names, read_records};
@@ -78,7 +79,8 @@ pub(crate) async fn remove_attempt(
     for dkey in writer_dkeys.chain([attempt.format_values_dkey()]) {
         batch.punch_dkey(object, dkey.as_bytes())?;
     }
-    // This removes `INTACT_AKEY` before any array, so a commit fails unless its snapshot has all the data.
+    batch.punch_object(&open_attempt_object(container, attempt))?;
+    // This removes `INTACT_AKEY` no later than any data, so a commit fails unless its snapshot has all the data.
     let prefix = attempt.format_array_prefix();
     let (_, names) = tokio::try_join!(batch.commit(), list_array_names(container, &prefix, &ReadPosition::Latest))?;
     container.delete_arrays(&Vec::from_iter(names)).await?;

@@ -1,10 +1,11 @@
-//! Typed attributes of a checkpoint or of its variables. Each is one single value, put if absent.
+//! Typed attributes of a checkpoint or of its variables. A checkpoint without a manifest stores each as a value.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Object, ReadPosition, Result};
+use indexmap::IndexMap;
+use indexmap::map::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::DataType;
@@ -75,11 +76,10 @@ impl Attribute {
         format!("attribute {:?} of {owner}", self.name)
     }
 
-    fn encode(&self, index: usize) -> Result<Vec<u8>> {
+    pub(crate) fn validate(&self) -> Result<()> {
         validate_name("attribute", &self.name)?;
         self.variable.iter().try_for_each(|name| validate_name("variable", name))?;
-        let record = encode_record(&(index as u32, self));
-        if record.len() > ATTRIBUTE_BYTES_MAX {
+        if encode_record(self).len() > ATTRIBUTE_BYTES_MAX {
             return Err(Error::InvalidArgument(format!("{} exceeds {ATTRIBUTE_BYTES_MAX} bytes", self.describe())));
         }
         if let AttributeValue::Array { data_type, shape, bytes } = &self.value {
@@ -92,7 +92,7 @@ impl Attribute {
                 )));
             }
         }
-        Ok(record)
+        Ok(())
     }
 
     fn check_repetition(&self, existing: &Self) -> Result<()> {
@@ -123,32 +123,35 @@ pub(crate) async fn load_fill_attributes(
         .collect()
 }
 
-/// Stores those of `attributes` that are absent, and checks that the others are identical.
-pub(crate) async fn store_attributes(object: &Object, attempt: AttemptId, attributes: &[Attribute]) -> Result<()> {
-    let dkey = attempt.format_values_dkey();
-    let mut distinct = BTreeMap::new();
-    for (index, attribute) in attributes.iter().enumerate() {
-        let (first, _) = distinct.entry(attribute.format_akey()).or_insert((attribute, attribute.encode(index)?));
-        attribute.check_repetition(first)?;
+/// Attributes with distinct names, in the order in which they were added.
+#[derive(Default)]
+pub(crate) struct AttributeSet(IndexMap<String, Attribute, foldhash::fast::RandomState>);
+
+impl AttributeSet {
+    /// Returns whether `attribute` is present, and fails if it is with another value.
+    pub(crate) fn check_presence(&self, attribute: &Attribute) -> Result<bool> {
+        self.0
+            .get(&attribute.format_akey())
+            .map_or(Ok(false), |existing| attribute.check_repetition(existing).map(|()| true))
     }
-    let keys: Vec<_> = distinct.keys().map(|akey| (&dkey, akey)).collect();
-    // Each lost race makes another of the attributes present, so the loop ends.
-    loop {
-        let stored = object.get_many(&keys, &ReadPosition::Latest).await?.value;
-        let mut batch = object.get_container().begin_batch();
-        for ((akey, (attribute, record)), stored) in distinct.iter().zip(stored) {
-            match stored {
-                Some(stored) => attribute.check_repetition(&decode_record::<AttributeRecord>(&stored.value)?.1)?,
-                None => {
-                    batch.require_value(object, dkey.as_bytes(), akey.as_bytes(), None)?;
-                    batch.put_value(object, dkey.as_bytes(), akey.as_bytes(), record.clone())?;
-                }
+
+    pub(crate) fn find_value(&self, variable: &str, name: &str) -> Option<&AttributeValue> {
+        self.0.get(&format_akey(variable, name)).map(|attribute| &attribute.value)
+    }
+
+    /// Fails if `attribute` is present with another value.
+    pub(crate) fn add_attribute(&mut self, attribute: Attribute) -> Result<()> {
+        match self.0.entry(attribute.format_akey()) {
+            Entry::Occupied(existing) => attribute.check_repetition(existing.get()),
+            Entry::Vacant(entry) => {
+                entry.insert(attribute);
+                Ok(())
             }
         }
-        match batch.commit().await {
-            Err(Error::ConditionFailed(_)) => {}
-            result => return result.map(drop),
-        }
+    }
+
+    pub(crate) fn into_list(self) -> Vec<Attribute> {
+        self.0.into_values().collect()
     }
 }
 

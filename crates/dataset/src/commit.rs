@@ -1,6 +1,6 @@
 //! The end of an attempt in the process that began it.
 //!
-//! A commit takes an expiring snapshot, verifies that the attempt is complete in it, and only then records it as a
+//! A commit merges the ranks' flush records into a manifest, takes an expiring snapshot, verifies that the attempt is complete in it, and only then records it as a
 //! checkpoint. So nothing that races with the commit can change what was verified.
 
 use std::time::Duration;
@@ -12,10 +12,12 @@ use tokio::sync::OwnedRwLockReadGuard;
 use crate::attempt_record::{AttemptStatus, is_attempt_intact, load_status, remove_attempt};
 use crate::background::RunningCommit;
 use crate::coverage::verify_coverage;
+use crate::format::{FlushRecord, Manifest, ManifestHead, open_attempt_object};
 use crate::incremental::{ArraySources, IncrementalAccess, remove_omitted_arrays};
 use crate::names::AttemptId;
-use crate::queue::verify_writers;
 use crate::record::open_run_object;
+use crate::variable_reader::Storage;
+use crate::write::{load_flush_records, merge_records};
 use crate::{CheckpointInfo, CheckpointReader, Run};
 
 /// The lifetime of the snapshot that a commit verifies before it gives it a permanent name.
@@ -37,6 +39,14 @@ pub(crate) struct Ownership {
 pub(crate) struct CommitGuard {
     running: RunningCommit,
     _lock: OwnedRwLockReadGuard<()>,
+}
+
+/// What a commit has stored before it takes its snapshot.
+struct StoredManifest {
+    head: ManifestHead,
+    manifest: Manifest,
+    /// The merged records, if an older open attempt keeps the fence from refusing further ones.
+    unfenced_records: Option<Vec<FlushRecord>>,
 }
 
 impl Ownership {
@@ -84,7 +94,7 @@ impl Ownership {
         };
         match self.run.advance_fence(serial, serial + 1).await {
             // A later attempt or job has raised the fence further.
-            Ok(()) | Err(Error::Fenced { .. }) => {}
+            Ok(_) | Err(Error::Fenced { .. }) => {}
             Err(error) => return Err(error),
         }
         let status = self.run.choose_final_status(self.attempt, status != AttemptStatus::Unlisted);
@@ -96,11 +106,17 @@ impl Ownership {
     async fn record_checkpoint(&self) -> Result<Snapshot> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         // A later attempt of this job may have raised the fence, but never past an open attempt.
-        self.run.advance_fence(serial, serial + 1).await?;
-        remove_omitted_arrays(&container.with_fence_token(serial + 1), self.attempt, &self.inherited_arrays).await?;
+        let fence_epoch = self.run.advance_fence(serial, serial + 1).await?;
+        let stored = match Box::pin(self.store_manifest(fence_epoch)).await {
+            // Records that are missing or incomplete may only be a consequence.
+            Err(error @ (Error::ConditionFailed(_) | Error::Corrupt(_))) => {
+                return self.verify_intact(&ReadPosition::Latest).await.and(Err(error));
+            }
+            result => result?,
+        };
         let candidate = container.create_candidate(self.attempt.into(), CANDIDATE_LIFETIME).await?;
         let result = async {
-            self.verify_candidate(&candidate).await?;
+            self.verify_candidate(&candidate, stored).await?;
             container.record_checkpoint(&candidate, RunMarker::Checkpoint, self.attempt.into()).await
         };
         let result = result.await;
@@ -109,25 +125,46 @@ impl Ownership {
         result
     }
 
-    async fn verify_candidate(&self, candidate: &Snapshot) -> Result<()> {
-        let (container, position) = (self.run.get_container(), ReadPosition::Epoch(candidate.epoch));
-        let object = open_run_object(container);
-        let (is_intact, writers_result) = tokio::join!(
-            is_attempt_intact(&object, self.attempt, self.creation_epoch, &position),
-            verify_writers(&object, self.attempt, &position),
-        );
-        if !is_intact? {
-            return Err(Error::ConditionFailed(format!(
-                "step {} cannot commit: a rollback, a deletion or a newer job ended the attempt",
-                self.attempt.step
-            )));
+    async fn store_manifest(&self, fence_epoch: Option<Epoch>) -> Result<StoredManifest> {
+        let container = self.run.get_container().with_fence_token(self.attempt.serial + 1);
+        let (object, step) = (open_attempt_object(&container, self.attempt), self.attempt.step);
+        // Every group has logged the fence's epoch, so a read at it needs no further round between servers.
+        let position = fence_epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch);
+        let records = match load_flush_records(&object, step, &position).await {
+            Err(Error::EpochReclaimed { .. }) => load_flush_records(&object, step, &ReadPosition::Latest).await?,
+            result => result?,
+        };
+        let (head, manifest) = merge_records(&object, &records).await?.store(&object, self.attempt).await?;
+        remove_omitted_arrays(&container, self.attempt, &manifest, &self.inherited_arrays).await?;
+        Ok(StoredManifest { head, manifest, unfenced_records: fence_epoch.is_none().then_some(records) })
+    }
+
+    async fn verify_intact(&self, position: &ReadPosition) -> Result<()> {
+        let object = open_run_object(self.run.get_container());
+        if is_attempt_intact(&object, self.attempt, self.creation_epoch, position).await? {
+            return Ok(());
         }
-        writers_result?;
-        let candidate = CheckpointReader::new(container, self.attempt, candidate.clone());
+        Err(Error::ConditionFailed(format!(
+            "step {} cannot commit: a rollback, a deletion or a newer job ended the attempt",
+            self.attempt.step
+        )))
+    }
+
+    async fn verify_candidate(&self, candidate: &Snapshot, stored: StoredManifest) -> Result<()> {
+        let (container, position) = (self.run.get_container(), ReadPosition::Epoch(candidate.epoch));
+        let (object, step) = (open_attempt_object(container, self.attempt), self.attempt.step);
+        self.verify_intact(&position).await?;
+        if let Some(merged_records) = stored.unfenced_records
+            && merged_records != load_flush_records(&object, step, &position).await?
+        {
+            return Err(Error::ConditionFailed(format!("step {step} cannot commit: a rank flushed during the commit")));
+        }
+        let candidate = CheckpointReader::new(container, self.attempt, candidate.clone())
+            .with_manifest(stored.head, stored.manifest)?;
         let (mut variables, mut checkpoints) =
             tokio::try_join!(candidate.list_variables(), self.run.load_checkpoints())?;
         // These have every element of their base, which need not be the latest checkpoint.
-        variables.retain(|variable| !self.inherited_arrays.contains_key(variable.array.get_name()));
+        variables.retain(|variable| !matches!(&variable.storage, Storage::Array(array) if self.inherited_arrays.contains_key(array.get_name())));
         let mut latest = checkpoints.pop_last();
         while let Some((attempt, snapshot)) = latest {
             let result = verify_coverage(&variables, &CheckpointReader::new(container, attempt, snapshot)).await;

@@ -1,13 +1,13 @@
 //! Which elements of a variable were written, from metadata alone, and the rule that a commit must not lose any.
 
-use epochstore_client::{Error, Result, Selection};
+use epochstore_client::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::hyperslab::PIECE_COUNT_MAX;
-use crate::{CheckpointReader, Hyperslab, VariableReader};
+use crate::format::Tiling;
+use crate::geometry::Union;
+use crate::variable_reader::Storage;
+use crate::{CheckpointReader, VariableReader};
 
-/// Upper bound of the chunks that a count looks up. With default chunks, that is 2 PiB or more.
-const CHUNK_COUNT_MAX: u64 = 1 << 28;
 /// A commit checks this many variables at once.
 const CONCURRENT_VARIABLE_COUNT: usize = 32;
 
@@ -23,56 +23,25 @@ pub struct Coverage {
 impl VariableReader {
     /// Counts the unwritten elements, from metadata alone.
     pub async fn check_coverage(&self) -> Result<Coverage> {
-        let chunks = self.select_chunks();
-        if chunks.get_element_count() > CHUNK_COUNT_MAX {
-            return Err(Error::InvalidArgument(format!(
-                "variable {:?} has {:?} chunks; a coverage check allows {CHUNK_COUNT_MAX}",
-                self.name, chunks.count
-            )));
-        }
-        let mut written_count = 0;
-        for region in self.iter_lookup_regions() {
-            written_count += count_elements(&self.find_written(&region).await?);
-        }
-        let element_count = self.definition.select_all().get_element_count();
-        Ok(Coverage { element_count, unwritten_count: element_count.saturating_sub(written_count) })
+        let (written, element_count) =
+            (self.measure_coverage(false).await?, self.definition.select_all().get_element_count());
+        Ok(Coverage { element_count, unwritten_count: element_count.saturating_sub(written.element_count) })
     }
 
-    /// Returns a box of unwritten elements, if there is any.
-    async fn find_unwritten_region(&self) -> Result<Option<Selection>> {
-        for region in self.iter_lookup_regions() {
-            let written = self.find_written(&region).await?;
-            if let Some(gap) = find_gap(region, written) {
-                return Ok(Some(gap));
+    async fn is_complete(&self) -> Result<bool> {
+        match &self.storage {
+            Storage::Streams(checkpoint, variable) if checkpoint.index.get_tiling(*variable) == Tiling::Incomplete => {
+                Ok(false)
             }
+            _ => Ok(self.measure_coverage(true).await?.gap.is_none()),
         }
-        Ok(None)
     }
 
-    async fn find_written(&self, region: &Selection) -> Result<Vec<Selection>> {
-        Ok(self.array.find_written(std::slice::from_ref(region), &self.checkpoint.get_position()).await?.written)
-    }
-
-    /// Returns the indexes of all chunks.
-    fn select_chunks(&self) -> Hyperslab {
-        let definition = self.array.get_definition();
-        let lengths = definition.get_shape().iter().zip(definition.get_chunk_shape());
-        let grid: Vec<_> = lengths.map(|(length, &chunk_length)| length.div_ceil(chunk_length)).collect();
-        Selection::new(&vec![0; grid.len()], &grid).into()
-    }
-
-    /// Cuts the array into boxes of as many chunks as one lookup allows.
-    fn iter_lookup_regions(&self) -> impl Iterator<Item = Selection> + Send {
-        let definition = self.array.get_definition();
-        let (shape, chunk_shape) = (definition.get_shape(), definition.get_chunk_shape());
-        self.select_chunks().iter_slabs(|part| part.get_element_count() <= PIECE_COUNT_MAX).map(move |slab| {
-            let mut region = slab.part.get_bounds();
-            for (dimension, (start, count)) in region.start.iter_mut().zip(&mut region.count).enumerate() {
-                *start *= chunk_shape[dimension];
-                *count = count.saturating_mul(chunk_shape[dimension]).min(shape[dimension] - *start);
-            }
-            region
-        })
+    async fn measure_coverage(&self, needs_only_gap: bool) -> Result<Union> {
+        match &self.storage {
+            Storage::Streams(checkpoint, variable) => checkpoint.index.measure_coverage(*variable).await,
+            Storage::Array(array) => self.open_array(array).measure_coverage(&self.name, needs_only_gap).await,
+        }
     }
 }
 
@@ -83,17 +52,17 @@ pub(crate) async fn verify_coverage(variables: &[VariableReader], latest: &Check
 }
 
 async fn verify_variable(variable: &VariableReader, latest: &CheckpointReader) -> Result<()> {
-    if variable.definition.fill_value.is_some() {
+    if variable.definition.fill_value.is_some() || variable.is_complete().await? {
         return Ok(());
     }
-    let Some(gap) = variable.find_unwritten_region().await? else { return Ok(()) };
     let earlier = match latest.open_variable(&variable.name).await {
         Err(Error::NotFound(_)) => return Ok(()),
         result => result?,
     };
-    if earlier.definition.shape.contains(&0) || earlier.find_unwritten_region().await?.is_some() {
+    if earlier.definition.shape.contains(&0) || !earlier.is_complete().await? {
         return Ok(());
     }
+    let Some(gap) = variable.measure_coverage(true).await?.gap else { return Ok(()) };
     let dimension_count = variable.definition.shape.len();
     Err(Error::ConditionFailed(format!(
         "step {} cannot commit: variable {:?} has unwritten elements at start={:?} count={:?}, although step {} wrote \
@@ -104,54 +73,4 @@ async fn verify_variable(variable: &VariableReader, latest: &CheckpointReader) -
         &gap.count[..dimension_count],
         latest.get_step()
     )))
-}
-
-fn count_elements(boxes: &[Selection]) -> u64 {
-    boxes.iter().map(Selection::get_element_count).fold(0, u64::saturating_add)
-}
-
-/// Returns a box in `region` that overlaps none of `written`, which are disjoint and inside `region`.
-fn find_gap(mut region: Selection, mut written: Vec<Selection>) -> Option<Selection> {
-    // Each round cuts the region at a face of a written box, and keeps a side that lacks elements.
-    while count_elements(&written) < region.get_element_count() {
-        let Some(pivot) = written.get(written.len() / 2) else { return Some(region) };
-        let dimension = (0..region.count.len()).find(|&index| pivot.count[index] < region.count[index])?;
-        let (start, end) = (region.start[dimension], region.start[dimension] + region.count[dimension]);
-        let cut = if pivot.start[dimension] > start { pivot.start[dimension] } else { start + pivot.count[dimension] };
-        let mut sides = [(start, cut), (cut, end)].into_iter().filter_map(|(low, high)| {
-            let boxes: Vec<_> = written.iter().filter_map(|part| clip_box(part, dimension, low, high)).collect();
-            Some((clip_box(&region, dimension, low, high)?, boxes))
-        });
-        (region, written) = sides.find(|(side, boxes)| count_elements(boxes) < side.get_element_count())?;
-    }
-    None
-}
-
-/// Returns the part of `selection` whose indexes in `dimension` are in `low..high`.
-fn clip_box(selection: &Selection, dimension: usize, low: u64, high: u64) -> Option<Selection> {
-    let start = selection.start[dimension].max(low);
-    let end = (selection.start[dimension] + selection.count[dimension]).min(high);
-    (start < end).then(|| {
-        let mut clipped = selection.clone();
-        (clipped.start[dimension], clipped.count[dimension]) = (start, end - start);
-        clipped
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn gap_is_the_block_that_a_decomposition_lacks() {
-        let region = Selection::new(&[0, 0], &[6, 12]);
-        let blocks: Vec<_> = (0..12).map(|index| Selection::new(&[index / 4 * 2, index % 4 * 3], &[2, 3])).collect();
-        for index in 0..blocks.len() {
-            let mut written = blocks.clone();
-            let missing = written.swap_remove(index);
-            assert_eq!(find_gap(region.clone(), written), Some(missing));
-        }
-        assert_eq!(find_gap(region.clone(), Vec::new()), Some(region.clone()));
-        assert_eq!(find_gap(region, blocks), None);
-    }
 }

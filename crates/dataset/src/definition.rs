@@ -53,6 +53,14 @@ impl VariableDefinition {
         self.find_defect().map_or(Ok(()), |defect| Err(Error::InvalidArgument(format!("variable {name:?}: {defect}"))))
     }
 
+    /// Checks that `requested` repeats this definition, which the variable `name` has in `scope`.
+    pub(crate) fn check_repetition(&self, name: &str, requested: &Self, scope: &str) -> Result<()> {
+        if self == requested {
+            return Ok(());
+        }
+        Err(Error::AlreadyExists(format!("variable {name:?} is {self:?} in {scope}, which differs from {requested:?}")))
+    }
+
     pub(crate) fn get_element_bytes(&self) -> usize {
         self.data_type.get_element_bytes() as usize
     }

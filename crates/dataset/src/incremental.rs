@@ -9,6 +9,7 @@ use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::attempt_record::{AttemptStatus, load_status};
+use crate::format::Manifest;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{decode_record, encode_record, list_array_names, open_run_object};
 
@@ -145,15 +146,13 @@ pub(crate) async fn restore_arrays(
 pub(crate) async fn remove_omitted_arrays(
     container: &Container,
     attempt: AttemptId,
+    manifest: &Manifest,
     sources: &ArraySources,
 ) -> Result<()> {
-    if sources.is_empty() {
-        return Ok(());
-    }
-    let prefix = attempt.format_array_prefix();
-    let defined_names = list_array_names(container, &prefix, &ReadPosition::Latest).await?;
     let mut omitted = sources.clone();
-    omitted.retain(|name, _| !defined_names.contains(&name.replacen(INCREMENTAL_PREFIX, &prefix, 1)));
+    for variable in manifest.variables.iter().filter(|variable| variable.definition.is_incremental) {
+        omitted.remove(&format!("{INCREMENTAL_PREFIX}{}", variable.name));
+    }
     if omitted.is_empty() {
         return Ok(());
     }

@@ -3,8 +3,8 @@
 //! A [`Run`] is a container that holds checkpoints. One process begins an attempt and shares its [`WriterHandle`].
 //! Every rank defines variables, puts its parts and flushes. Then the first process commits.
 //!
-//! Each attempt writes arrays of its own, so an unwritten region reads as the fill value. The commit records a snapshot
-//! and removes those arrays from the latest state. A checkpoint is therefore complete exactly if its snapshot exists,
+//! Each attempt writes streams of its own, so an unwritten region reads as the fill value. The commit records a snapshot
+//! and removes those streams from the latest state. A checkpoint is therefore complete exactly if its snapshot exists,
 //! and deleting that snapshot frees its space. Only incremental variables keep one array across attempts.
 //!
 //! ```no_run
@@ -33,12 +33,12 @@ mod coverage;
 mod data_type;
 mod definition;
 mod fill_value;
-mod hyperslab;
+mod format;
+mod geometry;
 mod incremental;
 mod lease;
-mod memory;
 mod names;
-mod queue;
+mod read;
 mod reader;
 mod record;
 mod retention;
@@ -46,6 +46,7 @@ mod run;
 mod strings;
 mod variable_reader;
 mod variable_writer;
+mod write;
 mod writer;
 
 pub use attributes::{ATTRIBUTE_BYTES_MAX, Attribute, AttributeValue};
@@ -53,8 +54,7 @@ pub use background::{report_background_commits, wait_for_background_commits};
 pub use coverage::Coverage;
 pub use data_type::DataType;
 pub use definition::VariableDefinition;
-pub use hyperslab::Hyperslab;
-pub use memory::MemoryLayout;
+pub use geometry::{BoxList, Decomposition, Hyperslab, MemoryLayout};
 pub use reader::{CheckpointReader, ReaderHandle};
 pub use run::{CheckpointInfo, CheckpointSelector, Run};
 pub use variable_reader::VariableReader;

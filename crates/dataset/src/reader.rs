@@ -4,11 +4,16 @@ use std::sync::Arc;
 
 use epochstore_client::{Array, Container, ContainerHandle, Epoch, Error, Pool, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use crate::attributes::{load_attributes, load_fill_attributes};
+use crate::format::{MANIFEST_AKEY, Manifest, ManifestHead, open_attempt_object};
+use crate::geometry::DecompositionCache;
 use crate::lease::Lease;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
+use crate::read::{CheckpointIndex, StreamedCheckpoint};
 use crate::record::{decode_record, encode_record, open_run_object};
+use crate::variable_reader::Storage;
 use crate::{Attribute, CheckpointSelector, Run, VariableDefinition, VariableReader};
 
 /// How often an open chooses again when retention removes its choice in between.
@@ -21,6 +26,16 @@ pub struct CheckpointReader {
     pub(crate) attempt: AttemptId,
     snapshot: Arc<Snapshot>,
     lease: Option<Arc<Lease>>,
+    pub(crate) shared: Arc<SharedReader>,
+}
+
+/// What a reader loads on first use.
+#[derive(Default)]
+pub(crate) struct SharedReader {
+    /// `None` if each variable is stored as an array.
+    head: OnceCell<Option<ManifestHead>>,
+    streamed: OnceCell<Arc<StreamedCheckpoint>>,
+    pub(crate) decompositions: DecompositionCache,
 }
 
 /// What another process needs to read the same checkpoint. It contains no secret.
@@ -29,6 +44,8 @@ pub struct ReaderHandle {
     container: ContainerHandle,
     attempt: AttemptId,
     snapshot: Snapshot,
+    /// Spares every rank a request to the same group.
+    head: Option<Option<ManifestHead>>,
 }
 
 impl ReaderHandle {
@@ -50,7 +67,8 @@ impl Run {
         let mut retry_count = 0;
         loop {
             let (attempt, snapshot) = self.find_checkpoint(selector).await?;
-            match CheckpointReader::new(self.get_container(), attempt, snapshot).protect().await {
+            let reader = CheckpointReader::new(self.get_container(), attempt, snapshot);
+            match tokio::try_join!(reader.clone().protect(), reader.load_head()).map(|(reader, _)| reader) {
                 Err(Error::EpochReclaimed { .. }) if retry_count < OPEN_RETRY_COUNT_MAX => retry_count += 1,
                 result => return result.inspect(|_| self.shared.job.lock().lineage.record_open(attempt)),
             }
@@ -61,12 +79,24 @@ impl Run {
 impl CheckpointReader {
     /// Joins a checkpoint that another process opened, without any request. It is safe from retention while that
     /// process keeps it open, or after [`Self::protect`].
-    pub fn attach(pool: &Pool, ReaderHandle { container, attempt, snapshot }: ReaderHandle) -> Result<Self> {
-        Ok(Self::new(&pool.attach_container(container)?, attempt, snapshot))
+    pub fn attach(pool: &Pool, ReaderHandle { container, attempt, snapshot, head }: ReaderHandle) -> Result<Self> {
+        let shared = Arc::new(SharedReader { head: OnceCell::new_with(head), ..SharedReader::default() });
+        Ok(Self { shared, ..Self::new(&pool.attach_container(container)?, attempt, snapshot) })
     }
 
     pub(crate) fn new(container: &Container, attempt: AttemptId, snapshot: Snapshot) -> Self {
-        Self { container: container.clone(), attempt, snapshot: snapshot.into(), lease: None }
+        Self { container: container.clone(), attempt, snapshot: snapshot.into(), lease: None, shared: Arc::default() }
+    }
+
+    /// Returns this reader with the manifest that its commit has just stored.
+    pub(crate) fn with_manifest(self, head: ManifestHead, manifest: Manifest) -> Result<Self> {
+        let index =
+            CheckpointIndex::new(open_attempt_object(&self.container, self.attempt), self.get_position(), manifest)?;
+        let streamed = Arc::new(StreamedCheckpoint::new(index)).into();
+        Ok(Self {
+            shared: Arc::new(SharedReader { head: Some(head).into(), streamed, ..SharedReader::default() }),
+            ..self
+        })
     }
 
     /// Returns a reader that keeps the checkpoint from retention by itself.
@@ -88,6 +118,7 @@ impl CheckpointReader {
             container: self.container.export_handle(),
             attempt: self.attempt,
             snapshot: Snapshot::clone(&self.snapshot),
+            head: self.shared.head.get().copied(),
         }
     }
 
@@ -108,6 +139,13 @@ impl CheckpointReader {
 
     /// Opens every variable, in the order of their definition.
     pub async fn list_variables(&self) -> Result<Vec<VariableReader>> {
+        if let Some(streamed) = self.load_manifest().await? {
+            let mut variables = Vec::new();
+            for variable in 0..streamed.index.manifest.variables.len() as u32 {
+                variables.push(self.open_listed_variable(streamed, variable).await?);
+            }
+            return Ok(variables);
+        }
         let mut arrays =
             self.container.list_arrays(&self.attempt.format_array_prefix(), &self.get_position()).await?.value;
         arrays.sort_by_key(Array::get_creation_epoch);
@@ -116,24 +154,88 @@ impl CheckpointReader {
 
     /// Opens a variable. Fails with [`Error::NotFound`] if the checkpoint has none of that name.
     pub async fn open_variable(&self, name: &str) -> Result<VariableReader> {
-        match self.container.open_array(&(self.attempt.format_array_prefix() + name), &self.get_position()).await {
-            Ok(array) => Ok(self.build_variables(vec![array]).await?.remove(0)),
-            Err(Error::NotFound(_)) => Err(Error::NotFound(format!(
-                "variable {name:?} in the checkpoint at step {} of run {:?}",
-                self.get_step(),
-                self.container.get_name()
-            ))),
-            Err(error) => Err(error),
-        }
+        let variable = match self.load_manifest().await? {
+            Some(streamed) => match streamed.index.find_variable(name) {
+                Some(variable) => Some(self.open_listed_variable(streamed, variable).await?),
+                None => None,
+            },
+            None => Box::pin(self.find_array_variable(name)).await?,
+        };
+        variable.ok_or_else(|| {
+            let (step, run) = (self.get_step(), self.container.get_name());
+            Error::NotFound(format!("variable {name:?} in the checkpoint at step {step} of run {run:?}"))
+        })
     }
 
     /// Returns the attributes of the checkpoint and all its variables, in the order in which they were set.
     pub async fn list_attributes(&self) -> Result<Vec<Attribute>> {
-        load_attributes(&open_run_object(&self.container), self.attempt, &self.get_position()).await
+        match self.load_manifest().await? {
+            Some(streamed) => streamed.index.load_attributes().await,
+            None => load_attributes(&open_run_object(&self.container), self.attempt, &self.get_position()).await,
+        }
     }
 
     pub(crate) fn get_position(&self) -> ReadPosition {
         ReadPosition::Epoch(self.snapshot.epoch)
+    }
+
+    async fn load_head(&self) -> Result<Option<ManifestHead>> {
+        let load = async {
+            let (object, dkey) = (open_run_object(&self.container), self.attempt.format_values_dkey());
+            let stored = object.get(dkey.as_bytes(), MANIFEST_AKEY, &self.get_position()).await?.value;
+            stored.map(|stored| decode_record(&stored.value)).transpose()
+        };
+        self.shared.head.get_or_try_init(|| load).await.copied()
+    }
+
+    /// Returns `None` if the checkpoint stores each variable as an array.
+    async fn load_manifest(&self) -> Result<Option<&Arc<StreamedCheckpoint>>> {
+        if let Some(streamed) = self.shared.streamed.get() {
+            return Ok(Some(streamed));
+        }
+        let Some(head) = Box::pin(self.load_head()).await? else { return Ok(None) };
+        let load = Box::pin(async {
+            let object = open_attempt_object(&self.container, self.attempt);
+            Ok(Arc::new(StreamedCheckpoint::new(CheckpointIndex::load(object, self.get_position(), head).await?)))
+        });
+        self.shared.streamed.get_or_try_init(|| load).await.map(Some)
+    }
+
+    async fn open_listed_variable(&self, streamed: &Arc<StreamedCheckpoint>, variable: u32) -> Result<VariableReader> {
+        let listed = streamed.index.get_variable(variable);
+        self.build_variable(
+            listed.name.clone(),
+            listed.definition.clone(),
+            Storage::Streams(streamed.clone(), variable),
+        )
+        .await
+    }
+
+    async fn build_variable(
+        &self,
+        name: Arc<str>,
+        definition: Arc<VariableDefinition>,
+        mut storage: Storage,
+    ) -> Result<VariableReader> {
+        if definition.is_incremental {
+            let (array_name, position) = (format!("{INCREMENTAL_PREFIX}{name}"), self.get_position());
+            storage = Storage::Array(Box::pin(self.container.open_array(&array_name, &position)).await?);
+        }
+        let chunk_shape = match &storage {
+            Storage::Array(array) => array.get_definition().get_chunk_shape().into(),
+            Storage::Streams(streamed, _) => {
+                definition.build_array_definition(&name, streamed.index.manifest.server_count)?.get_chunk_shape().into()
+            }
+        };
+        Ok(VariableReader { checkpoint: self.clone(), name, definition, chunk_shape, storage })
+    }
+
+    async fn find_array_variable(&self, name: &str) -> Result<Option<VariableReader>> {
+        match self.container.open_array(&(self.attempt.format_array_prefix() + name), &self.get_position()).await {
+            Ok(array) => Ok(self.build_variables(vec![array]).await?.pop()),
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     async fn build_variables(&self, arrays: Vec<Array>) -> Result<Vec<VariableReader>> {
@@ -142,13 +244,10 @@ impl CheckpointReader {
         let fill_attributes =
             load_fill_attributes(&open_run_object(&self.container), self.attempt, &names, &position).await?;
         let mut variables = Vec::new();
-        for ((mut array, name), fill_attribute) in arrays.into_iter().zip(names).zip(fill_attributes) {
+        for ((array, name), fill_attribute) in arrays.into_iter().zip(names).zip(fill_attributes) {
             let mut definition = VariableDefinition::from_array_definition(&name, array.get_definition())?;
             definition.fill_value = definition.resolve_fill_value(fill_attribute.as_ref());
-            if definition.is_incremental {
-                array = self.container.open_array(&format!("{INCREMENTAL_PREFIX}{name}"), &position).await?;
-            }
-            variables.push(VariableReader { checkpoint: self.clone(), name, definition: Arc::new(definition), array });
+            variables.push(self.build_variable(name, Arc::new(definition), Storage::Array(array)).await?);
         }
         Ok(variables)
     }

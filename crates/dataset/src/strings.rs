@@ -1,11 +1,12 @@
-//! Variable-length strings. A put stores its texts in single values, and the array holds references into them.
+//! Variable-length strings. A put stores its texts in single values, and the elements are references into them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochstore_client::{Error, Object, ReadPosition, Result};
+use epochstore_client::{Container, Error, Object, ReadPosition, Result};
 use epochstore_protocol::draw_random_id;
 
 use crate::names::AttemptId;
+use crate::record::open_run_object;
 
 /// A reference is a little-endian 64-bit blob id, 32-bit offset and 32-bit length. Blob 0 means unwritten.
 pub(crate) const REFERENCE_BYTES: usize = 16;
@@ -14,8 +15,11 @@ const BLOB_BYTES_TARGET: usize = 1 << 20;
 /// Upper bound of the length of one string.
 const STRING_BYTES_MAX: usize = 32 << 20;
 
-fn format_blob_akey(blob: u64) -> String {
-    format!("strings/{blob:016x}")
+/// Where the blobs of one attempt are.
+pub(crate) struct StringStore {
+    object: Object,
+    /// The dkey of all blobs. Without one each blob has its own, so that they spread over the groups.
+    shared_dkey: Option<String>,
 }
 
 pub(crate) fn validate_strings(texts: &[impl AsRef<str>]) -> Result<()> {
@@ -25,46 +29,64 @@ pub(crate) fn validate_strings(texts: &[impl AsRef<str>]) -> Result<()> {
     }
 }
 
-/// Stores valid `texts` and returns their concatenated references.
-pub(crate) async fn store_strings(object: &Object, attempt: AttemptId, texts: &[impl AsRef<str>]) -> Result<Vec<u8>> {
-    let dkey = attempt.format_values_dkey();
-    let mut references = Vec::with_capacity(texts.len() * REFERENCE_BYTES);
-    let mut texts = texts.iter().peekable();
-    while texts.peek().is_some() {
-        let (blob_id, mut blob) = (draw_random_id()? | 1, Vec::new());
-        while let Some(text) = texts.next_if(|_| blob.len() < BLOB_BYTES_TARGET) {
-            let text = text.as_ref().as_bytes();
-            let reference = u128::from(blob_id) | (blob.len() as u128) << 64 | (text.len() as u128) << 96;
-            references.extend(reference.to_le_bytes());
-            blob.extend(text);
-        }
-        // The condition turns a repeated random id into an error instead of another put's text.
-        object.put_if(dkey.as_bytes(), format_blob_akey(blob_id).as_bytes(), None, blob).await?;
+impl StringStore {
+    pub(crate) fn new(attempt_object: Object) -> Self {
+        Self { object: attempt_object, shared_dkey: None }
     }
-    Ok(references)
-}
 
-/// Returns the text of each of the concatenated `references`.
-pub(crate) async fn load_strings(
-    object: &Object,
-    attempt: AttemptId,
-    position: &ReadPosition,
-    references: &[u8],
-    fill: &[u8],
-) -> Result<Vec<String>> {
-    let references = || references.as_chunks::<REFERENCE_BYTES>().0.iter().map(|bytes| u128::from_le_bytes(*bytes));
-    let blob_ids: BTreeSet<u64> = references().map(|reference| reference as u64).filter(|&blob| blob != 0).collect();
-    let dkey = attempt.format_values_dkey();
-    let keys: Vec<_> = blob_ids.iter().map(|&blob| (&dkey, format_blob_akey(blob))).collect();
-    let blobs: BTreeMap<_, _> = blob_ids.into_iter().zip(object.get_many(&keys, position).await?.value).collect();
-    let resolve = |reference: u128| {
-        let (offset, length) = ((reference >> 64) as u32 as usize, (reference >> 96) as usize);
-        let bytes = match blobs.get(&(reference as u64)) {
-            Some(blob) => blob.as_ref()?.value.get(offset..offset + length)?,
-            None => fill,
+    /// Returns the store of a checkpoint that has no manifest.
+    pub(crate) fn new_for_arrays(container: &Container, attempt: AttemptId) -> Self {
+        Self { object: open_run_object(container), shared_dkey: Some(attempt.format_values_dkey()) }
+    }
+
+    /// Returns a blob's dkey and akey.
+    fn format_key(&self, blob: u64) -> (String, String) {
+        let akey = format!("strings/{blob:016x}");
+        (self.shared_dkey.as_ref().unwrap_or(&akey).clone(), akey)
+    }
+
+    /// Stores valid `texts` and returns their concatenated references.
+    pub(crate) async fn store_strings(&self, texts: &[impl AsRef<str>]) -> Result<Vec<u8>> {
+        let mut references = Vec::with_capacity(texts.len() * REFERENCE_BYTES);
+        let mut texts = texts.iter().peekable();
+        while texts.peek().is_some() {
+            let (blob_id, mut blob) = (draw_random_id()? | 1, Vec::new());
+            while let Some(text) = texts.next_if(|_| blob.len() < BLOB_BYTES_TARGET) {
+                let text = text.as_ref().as_bytes();
+                let reference = u128::from(blob_id) | (blob.len() as u128) << 64 | (text.len() as u128) << 96;
+                references.extend(reference.to_le_bytes());
+                blob.extend(text);
+            }
+            let (dkey, akey) = self.format_key(blob_id);
+            // The condition turns a repeated random id into an error instead of another put's text.
+            self.object.put_if(dkey.as_bytes(), akey.as_bytes(), None, blob).await?;
+        }
+        Ok(references)
+    }
+
+    /// Returns the text of each of the concatenated `references`.
+    pub(crate) async fn load_strings(
+        &self,
+        position: &ReadPosition,
+        references: &[u8],
+        fill: &[u8],
+    ) -> Result<Vec<String>> {
+        let references = || references.as_chunks::<REFERENCE_BYTES>().0.iter().map(|bytes| u128::from_le_bytes(*bytes));
+        let blob_ids: BTreeSet<u64> =
+            references().map(|reference| reference as u64).filter(|&blob| blob != 0).collect();
+        let keys: Vec<_> = blob_ids.iter().map(|&blob| self.format_key(blob)).collect();
+        let blobs: BTreeMap<_, _> =
+            blob_ids.into_iter().zip(self.object.get_many(&keys, position).await?.value).collect();
+        let resolve = |reference: u128| {
+            let (offset, length) = ((reference >> 64) as u32 as usize, (reference >> 96) as usize);
+            let bytes = match blobs.get(&(reference as u64)) {
+                Some(blob) => blob.as_ref()?.value.get(offset..offset + length)?,
+                None => fill,
+            };
+            str::from_utf8(bytes).ok().map(str::to_owned)
         };
-        str::from_utf8(bytes).ok().map(str::to_owned)
-    };
-    let reject = |reference| Error::Corrupt(format!("string reference {reference:032x} names no stored UTF-8 text"));
-    references().map(|reference| resolve(reference).ok_or_else(|| reject(reference))).collect()
+        let reject =
+            |reference| Error::Corrupt(format!("string reference {reference:032x} names no stored UTF-8 text"));
+        references().map(|reference| resolve(reference).ok_or_else(|| reject(reference))).collect()
+    }
 }

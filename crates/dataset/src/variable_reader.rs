@@ -2,19 +2,12 @@
 
 use std::sync::Arc;
 
-use epochstore_client::{Array, Error, Result, Selection};
+use epochstore_client::{Array, Coordinates, Error, Result, Selection};
 
-use crate::hyperslab::{SLAB_BYTES_MAX, Slab, convert_scalar_selection};
-use crate::memory::Strides;
-use crate::record::open_run_object;
-use crate::strings::{REFERENCE_BYTES, load_strings};
-use crate::{CheckpointReader, Hyperslab, MemoryLayout, VariableDefinition};
-
-/// A stepped slab is read whole if it has at most this many bytes per selected element or this ratio of excess.
-const EXCESS_BYTES_MAX: u64 = 16 << 10;
-const EXCESS_RATIO_MAX: u64 = 4;
-/// Upper bound of the slabs in one read.
-const SLAB_COUNT_MAX: usize = 16_384;
+use crate::geometry::{OwnedBoxList, Strides};
+use crate::read::{ArrayReader, Destination, StreamedCheckpoint};
+use crate::strings::{REFERENCE_BYTES, StringStore};
+use crate::{BoxList, CheckpointReader, Decomposition, Hyperslab, MemoryLayout, VariableDefinition};
 
 /// A variable of a complete checkpoint.
 #[derive(Clone)]
@@ -22,7 +15,15 @@ pub struct VariableReader {
     pub(crate) checkpoint: CheckpointReader,
     pub(crate) name: Arc<str>,
     pub(crate) definition: Arc<VariableDefinition>,
-    pub(crate) array: Array,
+    pub(crate) chunk_shape: Coordinates,
+    pub(crate) storage: Storage,
+}
+
+#[derive(Clone)]
+pub(crate) enum Storage {
+    /// With the variable's index in the manifest.
+    Streams(Arc<StreamedCheckpoint>, u32),
+    Array(Array),
 }
 
 impl VariableReader {
@@ -38,7 +39,7 @@ impl VariableReader {
 
     /// Returns the shape of a chunk, which suits parallel readers as a unit of work.
     pub fn get_chunk_shape(&self) -> &[u64] {
-        &self.array.get_definition().get_chunk_shape()[..self.definition.shape.len()]
+        &self.chunk_shape[..self.definition.shape.len()]
     }
 
     /// Reads a hyperslab into `buffer`. Unwritten elements get the fill value, and other bytes stay as they are.
@@ -49,12 +50,30 @@ impl VariableReader {
 
     /// Reads any number of boxes into `buffer`, as the concatenation of their row-major elements.
     pub async fn get_many(&self, selections: &[Selection], buffer: &mut [u8]) -> Result<()> {
+        let boxes = OwnedBoxList::from_selections(&self.name, &self.definition.shape, selections)?;
+        self.get_decomposed(&self.prepare_boxes(boxes.get_list())?, buffer).await
+    }
+
+    /// Returns the decomposition of `boxes`. A list that this checkpoint has seen recently is not prepared again.
+    pub fn prepare_boxes(&self, boxes: BoxList<'_>) -> Result<Decomposition> {
+        self.checkpoint.shared.decompositions.find_or_prepare(&self.name, &self.definition.shape, boxes)
+    }
+
+    /// Like [`Self::get_many`], for a prepared list.
+    pub async fn get_decomposed(&self, decomposition: &Decomposition, buffer: &mut [u8]) -> Result<()> {
         self.definition.check_call(&self.name, false)?;
-        selections.iter().try_for_each(|selection| {
-            Hyperslab::from(selection.clone()).validate(&self.name, &self.definition.shape)
-        })?;
-        let selected = selections.iter().filter(|selection| selection.get_element_count() > 0);
-        self.read_boxes(&selected.cloned().map(convert_scalar_selection).collect::<Vec<_>>(), buffer).await
+        let element_bytes = self.definition.get_element_bytes();
+        decomposition.check_buffer(&self.name, &self.definition.shape, element_bytes, buffer.len())?;
+        match &self.storage {
+            _ if buffer.is_empty() => Ok(()),
+            Storage::Array(array) => {
+                Box::pin(self.open_array(array).read_boxes(&decomposition.list_array_boxes(), buffer)).await
+            }
+            Storage::Streams(checkpoint, variable) => {
+                let destination = self.build_destination(buffer, decomposition.list_layouts(element_bytes));
+                checkpoint.read_elements(*variable, decomposition, destination).await
+            }
+        }
     }
 
     /// Reads a hyperslab of a string variable, in row-major order.
@@ -69,8 +88,11 @@ impl VariableReader {
         references.resize(byte_count, 0);
         self.get_elements(hyperslab, &mut references, &MemoryLayout::Dense).await?;
         let (checkpoint, fill) = (&self.checkpoint, self.definition.fill_value.as_deref().unwrap_or_default());
-        let object = open_run_object(&checkpoint.container);
-        load_strings(&object, checkpoint.attempt, &checkpoint.get_position(), &references, fill).await
+        let store = match &self.storage {
+            Storage::Streams(streamed, _) => StringStore::new(streamed.index.object.clone()),
+            Storage::Array(_) => StringStore::new_for_arrays(&checkpoint.container, checkpoint.attempt),
+        };
+        store.load_strings(&checkpoint.get_position(), &references, fill).await
     }
 
     async fn get_elements(&self, hyperslab: &Hyperslab, buffer: &mut [u8], layout: &MemoryLayout) -> Result<()> {
@@ -78,58 +100,22 @@ impl VariableReader {
         if hyperslab.get_element_count() == 0 {
             return Ok(());
         }
-        let element_bytes = self.definition.get_element_bytes();
-        let strides = layout.resolve(&hyperslab.count, element_bytes, buffer.len())?;
-        if hyperslab.is_dense()
-            && let Some(range) = strides.find_contiguous_range(&hyperslab.count)
-        {
-            return self.read_boxes(&[hyperslab.get_bounds()], &mut buffer[range]).await;
-        }
-        let count_bytes = |part: &Hyperslab| part.get_bounds().get_element_count().saturating_mul(element_bytes as u64);
-        let is_efficient = |part: &Hyperslab| {
-            let bytes_per_element = EXCESS_RATIO_MAX * element_bytes as u64;
-            let is_row = part.count.iter().rev().skip(1).all(|&count| count == 1);
-            let allowed_bytes = if is_row { EXCESS_BYTES_MAX.max(bytes_per_element) } else { bytes_per_element };
-            count_bytes(part) <= SLAB_BYTES_MAX.min(part.get_element_count().saturating_mul(allowed_bytes))
-        };
-        let (mut slabs, mut byte_count) = (Vec::new(), 0);
-        let mut remaining = hyperslab.iter_slabs(is_efficient).peekable();
-        while let Some(slab) = remaining.next() {
-            byte_count += count_bytes(&slab.part);
-            slabs.push(slab);
-            if byte_count >= SLAB_BYTES_MAX || slabs.len() >= SLAB_COUNT_MAX || remaining.peek().is_none() {
-                self.read_slabs(&std::mem::take(&mut slabs), std::mem::take(&mut byte_count), &strides, buffer).await?;
+        let strides = layout.resolve(&hyperslab.count, self.definition.get_element_bytes(), buffer.len())?;
+        match &self.storage {
+            Storage::Array(array) => Box::pin(self.open_array(array).read_hyperslab(hyperslab, strides, buffer)).await,
+            Storage::Streams(checkpoint, variable) => {
+                let decomposition = Decomposition::from_hyperslab(&self.definition.shape, hyperslab);
+                let destination = self.build_destination(buffer, vec![(hyperslab.count.clone(), strides)]);
+                checkpoint.read_elements(*variable, &decomposition, destination).await
             }
         }
-        Ok(())
     }
 
-    /// Reads the bounds of `slabs`, which have `byte_count` bytes, and moves the selected elements into `buffer`.
-    async fn read_slabs(&self, slabs: &[Slab], byte_count: u64, strides: &Strides, buffer: &mut [u8]) -> Result<()> {
-        let element_bytes = self.definition.get_element_bytes();
-        let boxes: Vec<_> = slabs.iter().map(|slab| slab.part.get_bounds()).collect();
-        let (mut fetched, mut selected) = (vec![0; byte_count as usize], Vec::new());
-        self.read_boxes(&boxes, &mut fetched).await?;
-        let mut rest = &fetched[..];
-        for (Slab { origin, part }, bounds) in slabs.iter().zip(&boxes) {
-            let mut elements =
-                rest.split_off(..bounds.get_element_count() as usize * element_bytes).expect("the sizes add up");
-            if !part.is_dense() {
-                selected.resize(part.get_element_count() as usize * element_bytes, 0);
-                Strides::new_dense(&bounds.count, element_bytes).apply_step(&part.step).gather(
-                    &part.count,
-                    elements,
-                    &mut &mut selected[..],
-                );
-                elements = &selected;
-            }
-            strides.move_to(origin).scatter(&part.count, elements, buffer);
-        }
-        Ok(())
+    fn build_destination<'a>(&'a self, buffer: &'a mut [u8], targets: Vec<(Coordinates, Strides)>) -> Destination<'a> {
+        Destination { buffer, targets, fill_pattern: self.definition.get_fill_pattern() }
     }
 
-    async fn read_boxes(&self, boxes: &[Selection], buffer: &mut [u8]) -> Result<()> {
-        let position = self.checkpoint.get_position();
-        self.array.read_into(boxes, &position, buffer, self.definition.get_fill_pattern()).await.map(drop)
+    pub(crate) fn open_array<'a>(&'a self, array: &'a Array) -> ArrayReader<'a> {
+        ArrayReader { array, definition: &self.definition, position: self.checkpoint.get_position() }
     }
 }

@@ -1,24 +1,24 @@
 //! The handle through which ranks write one attempt.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_client::{Container, ContainerHandle, Error, Object, Pool, ReadPosition, Result};
+use epochstore_client::{Array, Container, ContainerHandle, Error, Pool, Result};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::attributes::store_attributes;
 use crate::background::CommitWaiter;
 use crate::commit::Ownership;
 use crate::fill_value::{FILL_VALUE_ATTRIBUTE, normalize_fill_attribute};
+use crate::format::{Schema, open_attempt_object};
+use crate::geometry::DecompositionCache;
 use crate::incremental::IncrementalAccess;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
-use crate::queue::PutQueue;
-use crate::record::{decode_record, encode_record, open_run_object};
+use crate::record::{decode_record, encode_record};
+use crate::write::{Declarations, Output};
 use crate::{Attribute, CheckpointInfo, VariableDefinition, VariableWriter};
 
 /// Upper bound of the wait in [`CheckpointWriter::abandon`].
@@ -33,11 +33,11 @@ pub struct CheckpointWriter {
 
 pub(crate) struct SharedWriter {
     pub(crate) attempt: AttemptId,
-    /// The run's object, through a container handle with the attempt's fence token.
-    pub(crate) object: Object,
-    pub(crate) queue: Arc<PutQueue>,
+    pub(crate) output: Arc<Output>,
+    pub(crate) declarations: Declarations,
+    pub(crate) decompositions: DecompositionCache,
     incremental_access: IncrementalAccess,
-    variables: Mutex<HashMap<String, (Arc<VariableDefinition>, epochstore_client::Array)>>,
+    incremental_arrays: Mutex<HashMap<Arc<str>, (Arc<VariableDefinition>, Array)>>,
     /// Present in the process that began the attempt.
     ownership: Option<Ownership>,
     /// The commit, once it has started. An abort holds the lock, so the two never overlap.
@@ -79,10 +79,18 @@ impl CheckpointWriter {
         incremental_access: IncrementalAccess,
         ownership: Option<Ownership>,
     ) -> Self {
-        let object = open_run_object(&container.with_fence_token(attempt.serial));
-        let queue = Arc::new(PutQueue::new(object.clone(), attempt));
-        let (variables, commit) = Default::default();
-        let shared = SharedWriter { attempt, object, queue, incremental_access, variables, ownership, commit };
+        let object = open_attempt_object(&container.with_fence_token(attempt.serial), attempt);
+        let output = Output::new(object, attempt.step, ownership.is_some());
+        let shared = SharedWriter {
+            attempt,
+            declarations: Declarations::new(output.clone()),
+            output,
+            decompositions: DecompositionCache::default(),
+            incremental_access,
+            incremental_arrays: Mutex::default(),
+            ownership,
+            commit: tokio::sync::Mutex::default(),
+        };
         Self { shared: Arc::new(shared), _commit_waiter: None }
     }
 
@@ -102,82 +110,72 @@ impl CheckpointWriter {
         self.shared.attempt.step
     }
 
-    /// Defines a variable. Any rank may repeat an identical definition; another one fails with
-    /// [`Error::AlreadyExists`].
+    /// Defines a variable. Any rank may repeat an identical definition. Another one fails with [`Error::AlreadyExists`]:
+    /// here if this handle knows the first, and otherwise at the commit.
     pub async fn define_variable(&self, name: &str, definition: VariableDefinition) -> Result<VariableWriter> {
-        validate_name("variable", name)?;
-        self.shared.queue.check_open()?;
-        let server_count = self.get_container().get_pool().get_session().get_placement().get_map().servers.len();
-        let array_definition = definition.build_array_definition(name, server_count)?;
-        if let Some(variable) = self.find_cached_variable(name) {
-            return check_repetition(name, &variable.definition, &definition, "this checkpoint").map(|()| variable);
-        }
-        if definition.is_incremental {
-            self.shared.incremental_access.check_definition(name, self.get_step())?;
-        }
-        let create_array = async |prefix: &str, scope: &str| {
-            let (container, array_name) = (self.get_container(), format!("{prefix}{name}"));
-            let array = container.open_or_create_array(&array_name, array_definition.clone()).await?;
-            let existing = VariableDefinition::from_array_definition(name, array.get_definition())?;
-            check_repetition(name, &existing, &definition, scope).map(|()| array)
-        };
-        // The data's array comes first, so that a listed variable always has one.
-        let incremental_array = match definition.is_incremental {
-            true => Some(create_array(INCREMENTAL_PREFIX, "the checkpoint that this one continues").await?),
-            false => None,
-        };
-        let listed_array = create_array(&self.shared.attempt.format_array_prefix(), "this checkpoint").await?;
-        let entry = (Arc::new(definition), incremental_array.unwrap_or(listed_array));
-        self.shared.variables.lock().insert(name.to_owned(), entry);
-        Ok(self.find_cached_variable(name).expect("the variable was just inserted"))
+        Ok(self.define_variables(vec![(name, definition)]).await?.remove(0))
     }
 
-    /// Opens a variable that any rank has defined.
-    pub async fn open_variable(&self, name: &str) -> Result<VariableWriter> {
-        if let Some(variable) = self.find_cached_variable(name) {
-            return Ok(variable);
+    /// Defines several variables, or none if one of them is refused.
+    pub async fn define_variables(&self, definitions: Vec<(&str, VariableDefinition)>) -> Result<Vec<VariableWriter>> {
+        self.shared.output.check_open()?;
+        let mut writers = Vec::new();
+        for (name, definition) in definitions {
+            writers.push(self.prepare_variable(name.into(), Arc::new(definition)).await?);
         }
-        let array_name = self.shared.attempt.format_array_prefix() + name;
-        match self.get_container().open_array(&array_name, &ReadPosition::Latest).await {
-            Ok(array) => {
-                self.define_variable(name, VariableDefinition::from_array_definition(name, array.get_definition())?)
-                    .await
-            }
-            Err(Error::NotFound(_)) => Err(Error::NotFound(format!(
-                "variable {name:?} is not defined in the attempt at step {}, or that attempt has ended",
+        let variables = writers.iter().map(|writer| (writer.name.clone(), writer.definition.clone())).collect();
+        self.shared.declarations.declare(Schema { variables, attributes: Vec::new() }).await?;
+        Ok(writers)
+    }
+
+    /// Opens a variable that another rank has defined as `definition`. Unless it is incremental, this needs no request.
+    pub async fn attach_variable(&self, name: &str, definition: VariableDefinition) -> Result<VariableWriter> {
+        let variable = self.prepare_variable(name.into(), Arc::new(definition)).await?;
+        self.shared.declarations.assume_variable(variable.name.clone(), variable.definition.clone()).map(|()| variable)
+    }
+
+    /// Opens a variable that this handle or the process that began the attempt has defined, or that another rank has
+    /// defined and flushed.
+    pub async fn open_variable(&self, name: &str) -> Result<VariableWriter> {
+        match self.shared.declarations.find_variable(name).await? {
+            Some((name, definition)) => self.build_variable(name, definition).await,
+            None => Err(Error::NotFound(format!(
+                "variable {name:?} is not defined in the attempt at step {}, the rank that defined it has not flushed, or \
+                 that attempt has ended",
                 self.get_step()
             ))),
-            Err(error) => Err(error),
         }
     }
 
-    /// Sets attributes of the checkpoint or its variables. Any rank may repeat an identical value; another one fails
-    /// with [`Error::AlreadyExists`].
+    /// Sets attributes of the checkpoint or its variables. Any rank may repeat an identical value; another one fails like
+    /// a conflicting definition.
     ///
     /// The attribute `_FillValue` of a defined variable declares its fill value. It is converted to the variable's type,
     /// and must equal [`VariableDefinition::fill_value`] if that is given.
     pub async fn set_attributes(&self, attributes: &[Attribute]) -> Result<()> {
-        self.shared.queue.check_open()?;
-        let mut normalized = Cow::Borrowed(attributes);
-        for (index, attribute) in attributes.iter().enumerate() {
+        self.shared.output.check_open()?;
+        let mut attributes = attributes.to_vec();
+        for attribute in &mut attributes {
+            attribute.validate()?;
             if let Some(name) = attribute.variable.as_ref().filter(|_| attribute.name == FILL_VALUE_ATTRIBUTE) {
                 let definition = self.open_variable(name).await?.definition;
-                normalized.to_mut()[index].value = normalize_fill_attribute(name, &definition, &attribute.value)?;
+                attribute.value = normalize_fill_attribute(name, &definition, &attribute.value)?;
             }
         }
-        store_attributes(&self.shared.object, self.shared.attempt, &normalized).await
+        self.shared.declarations.declare(Schema { variables: Vec::new(), attributes }).await
     }
 
     /// Makes the commit fail until this handle's next flush, as a put does. Call it before a long preparation of puts,
     /// during which the process may die.
     pub async fn announce_puts(&self) -> Result<()> {
-        self.shared.queue.run_put(false, std::future::ready(Ok(()))).await
+        self.shared.output.begin_call().await?.finish(Ok(()))
     }
 
-    /// Returns when every earlier put through this handle is durable, or with the first failure. Each rank flushes
+    /// Returns when every earlier put and declaration of this handle is durable, or with the first failure. Each rank flushes
     /// before the commit.
     pub async fn flush(&self) -> Result<()> {
-        self.shared.queue.flush().await
+        self.shared.decompositions.clear();
+        self.shared.output.flush().await
     }
 
     /// Flushes, then makes the checkpoint complete, atomically over all ranks and variables. Only the process that began
@@ -210,8 +208,8 @@ impl CheckpointWriter {
     /// Durably records that this rank cannot write its part, so that the commit fails with an error that quotes
     /// `reason`. Any handle can call it, also before its first put.
     pub async fn report_failure(&self, reason: &str) -> Result<()> {
-        self.shared.queue.check_open()?;
-        self.shared.queue.report_failure(reason).await
+        self.shared.output.check_open()?;
+        self.shared.output.report_failure(reason).await
     }
 
     /// Starts [`Self::abort`], or [`Self::report_failure`] on an attached handle, and waits at most a second for it. Use it
@@ -240,10 +238,10 @@ impl CheckpointWriter {
         {
             return Ok(());
         }
-        self.shared.queue.close();
+        self.shared.output.close();
         // Zero-copy buffers must be released, whatever becomes of their writes. The two run together, so that they share
         // one timeout. That is safe because the abort fences this process's puts like those of any other rank.
-        tokio::join!(self.shared.queue.wait_for_puts(), ownership.abort_attempt()).1
+        tokio::join!(self.shared.output.discard(), ownership.abort_attempt()).1
     }
 
     /// Ends this process's part. An attached handle flushes. The process that began the attempt waits for the commit
@@ -262,8 +260,8 @@ impl CheckpointWriter {
         if let Some(commit) = &*commit {
             return Ok(commit.clone());
         }
-        let queue = &self.shared.queue;
-        let commit_guard = ownership.announce_commit(|| queue.check_open().map(|()| queue.close())).await?;
+        let output = &self.shared.output;
+        let commit_guard = ownership.announce_commit(|| output.check_open().map(|()| output.close())).await?;
         let (writer, step) = (self.clone_for_task(), self.get_step());
         let task =
             tokio::spawn(
@@ -280,13 +278,13 @@ impl CheckpointWriter {
     }
 
     fn get_container(&self) -> &Container {
-        self.shared.object.get_container()
+        self.shared.output.object.get_container()
     }
 
     /// Even a refused commit or abort returns only after zero-copy buffers have been released.
     async fn require_ownership(&self, action: &str) -> Result<&Ownership> {
         if self.shared.ownership.is_none() {
-            let _ = self.shared.queue.wait_for_puts().await;
+            let _ = self.flush().await;
         }
         self.get_ownership(action)
     }
@@ -300,20 +298,35 @@ impl CheckpointWriter {
         })
     }
 
-    fn find_cached_variable(&self, name: &str) -> Option<VariableWriter> {
-        let (definition, array) = self.shared.variables.lock().get(name)?.clone();
-        Some(VariableWriter { checkpoint: self.clone(), name: name.into(), definition, array, is_synchronous: false })
+    async fn prepare_variable(&self, name: Arc<str>, definition: Arc<VariableDefinition>) -> Result<VariableWriter> {
+        validate_name("variable", &name)?;
+        definition.build_array_definition(&name, 1)?;
+        self.shared.declarations.check_variable(&name, &definition)?;
+        self.build_variable(name, definition).await
     }
-}
 
-fn check_repetition(
-    name: &str,
-    existing: &VariableDefinition,
-    requested: &VariableDefinition,
-    scope: &str,
-) -> Result<()> {
-    if existing == requested {
-        return Ok(());
+    async fn build_variable(&self, name: Arc<str>, definition: Arc<VariableDefinition>) -> Result<VariableWriter> {
+        let array = match definition.is_incremental {
+            true => Some(Box::pin(self.open_incremental_array(&name, &definition)).await?),
+            false => None,
+        };
+        Ok(VariableWriter { checkpoint: self.clone(), name, definition, array, is_synchronous: false })
     }
-    Err(Error::AlreadyExists(format!("variable {name:?} is {existing:?} in {scope}, which differs from {requested:?}")))
+
+    async fn open_incremental_array(&self, name: &Arc<str>, definition: &Arc<VariableDefinition>) -> Result<Array> {
+        if let Some((_, array)) =
+            self.shared.incremental_arrays.lock().get(name).filter(|cached| cached.0 == *definition)
+        {
+            return Ok(array.clone());
+        }
+        self.shared.incremental_access.check_definition(name, self.get_step())?;
+        let container = self.get_container();
+        let server_count = container.get_pool().get_session().get_placement().get_map().servers.len();
+        let array_definition = definition.build_array_definition(name, server_count)?;
+        let array = container.open_or_create_array(&format!("{INCREMENTAL_PREFIX}{name}"), array_definition).await?;
+        let existing = VariableDefinition::from_array_definition(name, array.get_definition())?;
+        existing.check_repetition(name, definition, "the checkpoint that this one continues")?;
+        self.shared.incremental_arrays.lock().insert(name.clone(), (definition.clone(), array.clone()));
+        Ok(array)
+    }
 }

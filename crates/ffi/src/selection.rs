@@ -3,9 +3,9 @@
 use std::ffi::c_int;
 
 use epochstore_client::Coordinates;
-use epochstore_dataset::{Hyperslab, MemoryLayout, VariableDefinition};
+use epochstore_dataset::{BoxList, Decomposition, Hyperslab, MemoryLayout, VariableDefinition};
 
-use crate::arguments::{convert_coordinates, convert_dimension_count, read_coordinates, read_slice};
+use crate::arguments::{convert_dimension_count, read_coordinates, read_slice};
 use crate::status::{Result, reject_argument};
 
 /// A hyperslab of a variable, and its position in a buffer. Zero-initialize it: only the first three fields are
@@ -70,8 +70,11 @@ pub struct Extents {
 }
 
 impl Extents {
-    /// Requires the crate's contract for the pointers in `self`.
-    pub(crate) unsafe fn read_boxes(&self) -> Result<Vec<epochstore_client::Selection>> {
+    /// Passes the boxes to `prepare`, without a copy. Requires the crate's contract for the pointers in `self`.
+    pub(crate) unsafe fn read_boxes(
+        &self,
+        prepare: impl FnOnce(BoxList<'_>) -> epochstore_client::Result<Decomposition>,
+    ) -> Result<Decomposition> {
         let length = convert_dimension_count(self.dimension_count)?;
         if length == 0 {
             return Err(reject_argument("extents need a dimension_count of at least 1"));
@@ -80,13 +83,14 @@ impl Extents {
             // SAFETY: the caller's guarantee.
             unsafe { read_slice(parameter, pointer, self.extent_count.saturating_mul(length)) }
         };
-        let starts = read("starts", self.starts)?.chunks(length);
-        let mut counts = if self.counts.is_null() { &[] } else { read("counts", self.counts)? }.chunks(length);
-        let convert_box = |start| {
-            let count = counts.next().map(|count| convert_coordinates("counts", count));
-            let count = count.unwrap_or_else(|| Ok(Coordinates::from_elem(1, length)))?;
-            Ok(epochstore_client::Selection { start: convert_coordinates("starts", start)?, count })
-        };
-        starts.map(convert_box).collect()
+        let starts: &[u64] = read("starts", self.starts.cast())?;
+        let counts = if self.counts.is_null() { None } else { Some(read("counts", self.counts.cast())?) };
+        for (parameter, values) in [("starts", starts), ("counts", counts.unwrap_or_default())] {
+            // Without an early exit, the compiler vectorizes this pass over a long list.
+            if values.iter().fold(0, |bits, value| bits | value).cast_signed() < 0 {
+                return Err(reject_argument(format!("{parameter} has a negative element")));
+            }
+        }
+        Ok(prepare(BoxList { box_count: self.extent_count, starts, counts })?)
     }
 }

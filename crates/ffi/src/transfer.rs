@@ -80,11 +80,11 @@ pub unsafe extern "C" fn epochstore_put_extents(
     run_call(|| unsafe {
         let (writer, variable) = open_writer(checkpoint, name)?;
         check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
-        let boxes = require_pointer("extents", extents)?.read_boxes()?;
+        let boxes = require_pointer("extents", extents)?.read_boxes(|boxes| variable.prepare_boxes(boxes))?;
         let buffer = read_slice("buffer", buffer.cast(), buffer_bytes)?;
         Ok(match has_flag(flags, EPOCHSTORE_ZERO_COPY)? {
-            true => writer.block_on(variable.put_shared(&boxes, Bytes::from_static(buffer))),
-            false => writer.block_on(variable.put_many(&boxes, buffer)),
+            true => writer.block_on(variable.put_decomposed_shared(&boxes, Bytes::from_static(buffer))),
+            false => writer.block_on(variable.put_decomposed(&boxes, buffer)),
         }?)
     })
 }
@@ -143,9 +143,9 @@ pub unsafe extern "C" fn epochstore_get_extents(
         let reader = get_reader(checkpoint)?;
         let variable = reader.open_variable(read_text("name", name)?)?;
         check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
-        let boxes = require_pointer("extents", extents)?.read_boxes()?;
+        let boxes = require_pointer("extents", extents)?.read_boxes(|boxes| variable.prepare_boxes(boxes))?;
         let buffer = borrow_output("buffer", buffer.cast(), buffer_bytes)?;
-        Ok(reader.checkpoint.block_on(variable.get_many(&boxes, buffer))?)
+        Ok(reader.checkpoint.block_on(variable.get_decomposed(&boxes, buffer))?)
     })
 }
 

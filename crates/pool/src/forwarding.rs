@@ -50,13 +50,15 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
         PoolRequest::AdvanceHorizon { container, limit, is_urgent } => {
             advance_horizon(node, container, limit, is_urgent).await
         }
+        PoolRequest::DrawTicket => {
+            run_merged(node, MergeableRequest::DrawTicket).await.map(|()| PoolReply::Ticket(node.relay.get_ticket()))
+        }
         request => call_leader(node, LeaderRequest::Execute(caller, request)).await,
     }
 }
 
-/// Makes the view include every change that completed before this call.
-async fn synchronize_view(node: &Arc<Node>) -> Result<()> {
-    let round = merge_request(node, MergeableRequest::Synchronize);
+async fn run_merged(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
+    let round = merge_request(node, request);
     // The margin lets a round's more specific error arrive first.
     run_with_timeout(PARENT_TIMEOUT + REQUEST_TIMEOUT + RETRY_DELAY_MAX, round).await
 }
@@ -66,7 +68,7 @@ async fn read_catalog(
     caller: Caller,
     read: impl FnOnce(&VersionedCatalog) -> Result<PoolReply>,
 ) -> Result<PoolReply> {
-    synchronize_view(node).await?;
+    run_merged(node, MergeableRequest::Synchronize).await?;
     let catalog = &node.view.get_state().publication.catalog;
     caller.verify_not_revoked(catalog.get_catalog())?;
     read(catalog)

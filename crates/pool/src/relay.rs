@@ -8,11 +8,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PoolMap, Result, ServerId};
+use epochstore_protocol::{Error, PoolMap, PoolReply, PoolRequest, Result, ServerId, Ticket};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+use crate::Caller;
 use crate::coalescer::Coalescer;
 use crate::leader::HorizonLimits;
 use crate::leader_call::call_leader;
@@ -28,22 +29,38 @@ const HORIZON_PARENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// While several children are active, a relay passes their requests on once per this interval.
 const MERGE_INTERVAL: Duration = Duration::from_millis(40);
 
-/// A request whose only result is a current view.
+/// In a pool of up to this many servers, each asks the leader for tickets directly: a small job's flush waits for one.
+const DIRECT_TICKET_SERVER_COUNT_MAX: usize = 40;
+
+/// A request whose only result is a current view, or a new ticket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MergeableRequest {
     Synchronize,
     AdvanceHorizons(HorizonLimits),
+    DrawTicket,
 }
 
 #[derive(Default)]
 pub(crate) struct Relay {
     synchronization: Coalescer,
     horizon_advances: Coalescer<HorizonLimits>,
+    ticket_draws: Coalescer,
+    highest_ticket: Mutex<Ticket>,
     /// The sender of the last relayed request, and the time at which it is or was passed on.
     last_release: Mutex<Option<(ServerId, Instant)>>,
 }
 
 impl Relay {
+    /// Returns the highest ticket that this server has received.
+    pub(crate) fn get_ticket(&self) -> Ticket {
+        *self.highest_ticket.lock()
+    }
+
+    fn record_ticket(&self, ticket: Ticket) {
+        let mut highest_ticket = self.highest_ticket.lock();
+        *highest_ticket = ticket.max(*highest_ticket);
+    }
+
     /// Returns when to pass on a request. A child that is the only active one is not delayed.
     fn schedule_release(&self, now: Instant, child: ServerId) -> Instant {
         let mut last_release = self.last_release.lock();
@@ -64,6 +81,9 @@ pub(crate) async fn merge_request(node: &Arc<Node>, request: MergeableRequest) -
             let run_round = |()| send_to_parent(node, MergeableRequest::Synchronize);
             node.relay.synchronization.join_round(|()| (), run_round).await
         }
+        MergeableRequest::DrawTicket => {
+            node.relay.ticket_draws.join_round(|()| (), |()| send_to_parent(node, MergeableRequest::DrawTicket)).await
+        }
         MergeableRequest::AdvanceHorizons(limits) => {
             let run_round = |batch| send_to_parent(node, MergeableRequest::AdvanceHorizons(batch));
             node.relay.horizon_advances.join_round(|batch| batch.add_limits(&limits), run_round).await
@@ -77,7 +97,7 @@ pub(crate) async fn relay_request(
     child: ServerId,
     known: Versions,
     request: MergeableRequest,
-) -> Result<Update> {
+) -> Result<(Update, Ticket)> {
     if node.view.get_instance().is_none() {
         return Err(Error::Unavailable(format!("server {} is not registered in a pool yet", node.get_address())));
     }
@@ -87,14 +107,14 @@ pub(crate) async fn relay_request(
         sleep_until(release_time).await;
     }
     merge_request(node, request).await?;
-    Ok(node.view.get_state().publication.compute_update(known))
+    Ok((node.view.get_state().publication.compute_update(known), node.relay.get_ticket()))
 }
 
 async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
-    if let Some((child, parent)) = find_relay(node) {
+    if let Some((child, parent)) = find_relay(node, &request) {
         let relayed = PeerRequest::Relay { child, known: node.view.get_versions(), request: request.clone() };
         let timeout = match request {
-            MergeableRequest::Synchronize => PARENT_TIMEOUT,
+            MergeableRequest::Synchronize | MergeableRequest::DrawTicket => PARENT_TIMEOUT,
             MergeableRequest::AdvanceHorizons(_) => HORIZON_PARENT_TIMEOUT,
         };
         // A new map or leader means that the parent, or a server above it, may have failed.
@@ -106,12 +126,25 @@ async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<(
             result = node.call_server(&parent, relayed, timeout) => result,
             () = tree_change => Err(Error::Unavailable("the map or the leader has changed".into())),
         };
-        match result.and_then(|update| node.view.apply_update(update)) {
+        let apply_reply = |(update, ticket)| {
+            node.relay.record_ticket(ticket);
+            node.view.apply_update(update)
+        };
+        match result.and_then(apply_reply) {
             Ok(()) => return Ok(()),
             Err(error) => tracing::debug!(parent, %error, "bypassing a relay"),
         }
     }
     match request {
+        MergeableRequest::DrawTicket => {
+            match call_leader(node, LeaderRequest::Execute(Caller::SERVER, PoolRequest::DrawTicket)).await? {
+                PoolReply::Ticket(ticket) => {
+                    node.relay.record_ticket(ticket);
+                    Ok(())
+                }
+                reply => Err(Error::Malformed(format!("the leader answered a request for a ticket with {reply:?}"))),
+            }
+        }
         MergeableRequest::Synchronize => call_leader(node, LeaderRequest::Synchronize).await,
         MergeableRequest::AdvanceHorizons(limits) => call_leader(node, LeaderRequest::AdvanceHorizons(limits)).await,
     }
@@ -122,8 +155,11 @@ fn get_tree_version(state: &ViewState) -> impl PartialEq + use<> {
 }
 
 /// Returns this server's id and its parent's address, unless the parent is the leader.
-fn find_relay(node: &Node) -> Option<(ServerId, String)> {
+fn find_relay(node: &Node, request: &MergeableRequest) -> Option<(ServerId, String)> {
     let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
+    if matches!(request, MergeableRequest::DrawTicket) && map.servers.len() <= DIRECT_TICKET_SERVER_COUNT_MAX {
+        return None;
+    }
     let leader = map.find_server(&node.view.get_leader()?.address)?.0;
     let parent = find_parent(&map, leader, server).filter(|&parent| parent != leader)?;
     Some((server, map.get_server(parent)?.address.clone()))

@@ -21,6 +21,7 @@ mod query;
 mod replica;
 mod resource;
 mod status;
+mod strided;
 mod system;
 
 pub use backoff::*;
@@ -41,4 +42,5 @@ pub use query::*;
 pub use replica::*;
 pub use resource::*;
 pub use status::*;
+pub use strided::*;
 pub use system::*;

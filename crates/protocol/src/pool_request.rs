@@ -176,6 +176,17 @@ pub enum PoolRequest {
         /// The addresses of servers that will never return with their state. All others must answer.
         lost_servers: Vec<String>,
     },
+    /// Answered by `Ticket`. Servers merge concurrent requests along a tree, so those may get the same one.
+    DrawTicket,
+}
+
+/// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The term and the voter id of the pool service's leader, which ascend with each change of the leader.
+    pub leadership: (u64, u64),
+    /// Counts that leader's tickets.
+    pub sequence: u64,
 }
 
 /// The state of the pool service.
@@ -208,4 +219,6 @@ pub enum PoolReply {
     Snapshot(Snapshot),
     /// Recorded configurations, in request order.
     Configurations(Vec<(GroupId, GroupConfiguration)>),
+    /// A ticket.
+    Ticket(Ticket),
 }

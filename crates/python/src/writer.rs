@@ -36,6 +36,16 @@ impl NativeWriter {
         Ok(NativeVariableWriter(variable.into()))
     }
 
+    fn attach_variable(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        definition: DefinitionTuple,
+    ) -> PyResult<NativeVariableWriter> {
+        let variable = block_on(py, async || self.0.attach_variable(name, import_definition(definition)?).await)?;
+        Ok(NativeVariableWriter(variable.into()))
+    }
+
     fn open_variable(&self, py: Python<'_>, name: &str) -> PyResult<NativeVariableWriter> {
         Ok(NativeVariableWriter(block_on(py, async || self.0.open_variable(name).await)?.into()))
     }

@@ -168,6 +168,16 @@ impl Session {
         }
     }
 
+    /// Returns once the commits that are queued for the leader of `group` have left this process. If they cannot, it never
+    /// returns, so the caller must also wait for their results.
+    pub async fn wait_until_sent(&self, group: GroupId) {
+        let placement = self.get_placement();
+        match find_leader(&placement, group).ok().and_then(|leader| placement.get_map().get_server(leader)) {
+            Some(entry) => self.shared.data_connections.main.wait_until_sent(&entry.address).await,
+            None => std::future::pending().await,
+        }
+    }
+
     /// Sends `request` once. A failed connection gives `Disconnected`, and a timeout gives `Unavailable`.
     /// `Request::Scrub` has no timeout: it ends when the server answers or the pool marks it down.
     pub async fn call_server(&self, server: ServerId, request: Request) -> Result<Response> {
@@ -308,6 +318,7 @@ fn is_update(request: &PoolRequest) -> bool {
             | PoolRequest::OpenContainer(_)
             | PoolRequest::GetContainer(_)
             | PoolRequest::ListContainers
+            | PoolRequest::DrawTicket
             | PoolRequest::BeginSnapshot { .. }
             | PoolRequest::GetConfigurations(_)
     )

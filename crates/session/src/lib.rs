@@ -17,6 +17,7 @@ mod call;
 mod clock;
 mod connections;
 mod fetches;
+mod gather;
 mod ids;
 #[cfg(feature = "fault-injection")]
 mod injection;

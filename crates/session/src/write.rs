@@ -57,8 +57,8 @@ pub enum WriteOperation {
     Value {
         /// The key.
         key: ValueKey,
-        /// The bytes.
-        bytes: Bytes,
+        /// The value is their concatenation.
+        parts: Vec<Bytes>,
         /// See `Value::checksum`.
         checksum: u32,
     },
@@ -76,7 +76,7 @@ impl WriteOperation {
     pub fn get_data_bytes(&self) -> usize {
         match self {
             Self::Extents { extents, .. } => extents.iter().map(|(_, data)| data.len()).sum(),
-            Self::Value { bytes, .. } => bytes.len(),
+            Self::Value { parts, .. } => parts.iter().map(Bytes::len).sum(),
             Self::Metadata { .. } => 0,
         }
     }

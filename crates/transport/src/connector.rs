@@ -132,6 +132,16 @@ impl Connector {
         }
     }
 
+    /// Returns once the kernel has all requests that are queued for `address`. If its connection fails it never returns,
+    /// so the caller must also wait for their replies.
+    pub async fn wait_until_sent(&self, address: &str) {
+        let connection = self.0.connections.read().get(address).cloned();
+        match connection {
+            Some(connection) => connection.outbox.wait_until_drained().await,
+            None => std::future::pending().await,
+        }
+    }
+
     /// Returns how long no byte has arrived from `address`, or `None` if no request to it is outstanding.
     pub fn get_silence(&self, address: &str) -> Option<Duration> {
         let connections = self.0.connections.read();

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::frame::EncodedFrame;
 use crate::socket::convert_io_error;
@@ -39,13 +39,24 @@ struct OutboxState<T> {
     bulk: VecDeque<Entry<T>>,
     control_bytes: usize,
     waker: Option<Waker>,
+    /// Whether every queued frame has been passed to the kernel, and the tasks that wait for that.
+    is_drained: bool,
+    drain_waiters: Vec<oneshot::Sender<()>>,
     is_closed: bool,
 }
 
 impl<T> Outbox<T> {
     pub(crate) fn new() -> Self {
         let (control, bulk) = (VecDeque::new(), VecDeque::new());
-        let state = OutboxState { control, bulk, control_bytes: 0, waker: None, is_closed: false };
+        let state = OutboxState {
+            control,
+            bulk,
+            control_bytes: 0,
+            waker: None,
+            is_drained: true,
+            drain_waiters: Vec::new(),
+            is_closed: false,
+        };
         Self { state: Mutex::new(state), release_request: Notify::new() }
     }
 
@@ -61,11 +72,27 @@ impl<T> Outbox<T> {
         } else {
             state.bulk.push_back((frame, attachment));
         }
+        state.is_drained = false;
         let waker = state.waker.take();
         drop(state);
         if let Some(waker) = waker {
             waker.wake();
         }
+    }
+
+    /// Returns once the kernel has all queued frames. That never happens after the outbox has been closed.
+    pub(crate) async fn wait_until_drained(&self) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if state.is_drained && !state.is_closed {
+                return;
+            }
+            state.drain_waiters.retain(|waiter| !waiter.is_closed());
+            state.drain_waiters.push(sender);
+        }
+        // The sender is dropped as the signal.
+        let _ = receiver.await;
     }
 
     /// Returns the size of the queued frames that have no payload.
@@ -143,6 +170,8 @@ impl<T> Outbox<T> {
             return Poll::Ready(None);
         }
         if frame_count == 0 {
+            state.is_drained = true;
+            state.drain_waiters.clear();
             state.control.shrink_to(IDLE_QUEUE_CAPACITY);
             state.bulk.shrink_to(IDLE_QUEUE_CAPACITY);
             state.waker = Some(context.waker().clone());

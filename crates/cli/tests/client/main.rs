@@ -8,6 +8,7 @@ mod model;
 mod quorum_loss;
 mod replay;
 mod rollback;
+mod streams;
 
 use epochstore_local_cluster::TemporaryCluster;
 

@@ -8,10 +8,11 @@ mod redundancy;
 mod voters;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, VOTER_COUNT,
+    CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, Ticket, VOTER_COUNT,
 };
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
@@ -50,6 +51,7 @@ pub(crate) struct Leader {
     horizons: horizons::HorizonQueue,
     /// Signalled after a request that can create a pin with an earlier expiry time.
     pin_created: Notify,
+    ticket_count: AtomicU64,
 }
 
 impl Leader {
@@ -75,6 +77,7 @@ impl Leader {
             exclusion_lock: tokio::sync::Mutex::default(),
             horizons: horizons::HorizonQueue::default(),
             pin_created: Notify::new(),
+            ticket_count: AtomicU64::new(0),
         };
         (Arc::new(leader), receiver)
     }
@@ -130,6 +133,12 @@ impl Leader {
                 let voters = list_voter_servers(&membership, |id| self.is_established_voter(id));
                 let catalog_usage = self.list_catalog_usage();
                 Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage }))
+            }
+            PoolRequest::DrawTicket => {
+                // No successor had issued a ticket when the request arrived, or a quorum would not confirm this leader.
+                self.confirm_leadership().await?;
+                let sequence = self.ticket_count.fetch_add(1, Ordering::Relaxed);
+                Ok(PoolReply::Ticket(Ticket { leadership: self.leadership, sequence }))
             }
             PoolRequest::GetConfigurations(groups) => {
                 self.read_latest_map().await?;

@@ -106,6 +106,20 @@ impl PlannedMutation {
     }
 }
 
+/// Cuts the concatenation of `buffers` into pieces of `piece_bytes`, of which the last may be shorter.
+fn split_buffers(buffers: &[Bytes], piece_bytes: usize) -> Vec<Vec<Bytes>> {
+    let (mut pieces, mut offset) = (Vec::<Vec<Bytes>>::new(), 0);
+    for mut buffer in buffers.iter().cloned() {
+        while !buffer.is_empty() {
+            let length = buffer.len().min(piece_bytes - offset % piece_bytes);
+            pieces.resize_with(offset / piece_bytes + 1, Vec::new);
+            pieces[offset / piece_bytes].push(buffer.split_to(length));
+            offset += length;
+        }
+    }
+    pieces
+}
+
 struct Planner<'a> {
     batch: &'a Batch,
     placement: &'a Placement,
@@ -128,23 +142,24 @@ impl Planner<'_> {
                     split_box(&region.bounds, stripe_bytes_max, &mut |bounds, range| {
                         let region = ChunkRegion { chunk: region.chunk, bounds };
                         self.commit_bytes += measure_encoding(&region);
-                        let slice =
-                            self.append_bytes(part_index, data.slice(range.start as usize..range.get_end() as usize));
+                        let slice = self
+                            .append_buffers(part_index, &[data.slice(range.start as usize..range.get_end() as usize)]);
                         self.add_extent(part_index, write_index, object, validated_epoch, (region, slice));
                     });
                     self.check_commit_bytes()?;
                 }
             }
-            &WriteOperation::Value { ref key, ref bytes, checksum } => {
+            &WriteOperation::Value { ref key, ref parts, checksum } => {
                 let part_index = self.find_or_add_part(locate_dkey(group_count, container, key.object, &key.dkey))?;
-                let mutation = if bytes.len() <= INLINE_VALUE_BYTES_MAX {
-                    self.commit_bytes += bytes.len();
-                    let value = Value { data: ValueData::Inline(bytes.clone()), checksum };
+                let byte_count = operation.get_data_bytes();
+                let mutation = if byte_count <= INLINE_VALUE_BYTES_MAX {
+                    self.commit_bytes += byte_count;
+                    let value = Value { data: ValueData::Inline(parts.concat().into()), checksum };
                     PlannedMutation::Complete(Mutation::PutValue { key: key.clone(), value })
                 } else {
-                    let piece_bytes = divide_evenly(bytes.len(), self.plan.parts[part_index].stripe_bytes_max as usize);
-                    let pieces = bytes.chunks(piece_bytes).map(|piece| bytes.slice_ref(piece));
-                    let slices = pieces.map(|piece| self.append_bytes(part_index, piece)).collect();
+                    let piece_bytes = divide_evenly(byte_count, self.plan.parts[part_index].stripe_bytes_max as usize);
+                    let pieces = split_buffers(parts, piece_bytes);
+                    let slices = pieces.iter().map(|piece| self.append_buffers(part_index, piece)).collect();
                     PlannedMutation::StripedValue { key: key.clone(), checksum, slices }
                 };
                 self.commit_bytes += measure_encoding(key);
@@ -175,11 +190,11 @@ impl Planner<'_> {
         Ok(part_index)
     }
 
-    /// Appends `bytes` to the part's last stripe, or to a new one if they do not fit.
-    fn append_bytes(&mut self, part_index: usize, bytes: Bytes) -> PlannedSlice {
+    /// Appends `buffers` to the part's last stripe, or to a new one if they do not fit.
+    fn append_buffers(&mut self, part_index: usize, buffers: &[Bytes]) -> PlannedSlice {
         let Plan { stripes, container, parts } = &mut self.plan;
         let part = &mut parts[part_index];
-        let length = bytes.len() as u32;
+        let length = buffers.iter().map(Bytes::len).sum::<usize>() as u32;
         let stripe_index = match part.stripe_indexes.last() {
             Some(&index) if stripes[index].get_payload_bytes() + length <= part.stripe_bytes_max => index,
             _ => {
@@ -191,7 +206,8 @@ impl Planner<'_> {
             }
         };
         self.commit_bytes += REFERENCE_RECORD_BYTES;
-        let start = stripes[stripe_index].append_bytes(bytes);
+        let start = stripes[stripe_index].get_payload_bytes();
+        buffers.iter().for_each(|buffer| stripes[stripe_index].append_bytes(buffer.clone()));
         PlannedSlice { stripe_position: part.stripe_indexes.len() - 1, range: Span { start, length } }
     }
 

@@ -73,12 +73,9 @@ impl PendingStripe {
         self.payload_bytes
     }
 
-    /// Returns the offset of `bytes` in the payload.
-    pub fn append_bytes(&mut self, bytes: Bytes) -> u32 {
-        let offset = self.payload_bytes;
+    pub fn append_bytes(&mut self, bytes: Bytes) {
         self.payload_bytes += bytes.len() as u32;
         self.payload.push(bytes);
-        offset
     }
 
     /// # Panics

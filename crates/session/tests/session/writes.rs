@@ -60,7 +60,7 @@ async fn values_are_inline_or_striped_by_length() {
         let key = ValueKey { object: OBJECT, dkey: "d".into(), akey: "a".into() };
         let bytes = make_data(4, length);
         session
-            .write(make_write(vec![WriteOperation::Value { key, bytes: bytes.clone(), checksum: 9 }]))
+            .write(make_write(vec![WriteOperation::Value { key, parts: vec![bytes.clone()], checksum: 9 }]))
             .await
             .unwrap();
         let part = pool.lock_state().commits.last().unwrap().1.parts[0].clone();

@@ -19,7 +19,7 @@ async fn attempt_with_a_lost_rank_is_incomplete_and_a_restart_fences_the_old_job
     let stale_row = define_row(&stale, "row", false).await;
     let new_job = start_job(&cluster).await;
     let checkpoint = new_job.begin_checkpoint(2, Latest).await.unwrap();
-    assert!(matches!(put_element(&stale_row, 2, 3).await, Err(Error::Fenced { .. })));
+    assert!(matches!(put_element(&stale_row.make_synchronous(), 2, 3).await, Err(Error::Fenced { .. })));
     assert!(matches!(stale.commit().await, Err(Error::Fenced { .. })));
     assert!(matches!(old_job.begin_checkpoint(4, Latest).await, Err(Error::Fenced { .. })));
     put_element(&define_row(&checkpoint, "row", false).await, 3, 4).await.unwrap();
@@ -35,8 +35,9 @@ async fn cancelled_put_fails_the_commit_and_a_cancelled_commit_completes() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
     let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
-    let row = define_row(&checkpoint, "row", false).await;
-    assert!(put_element(&row, 0, 1).now_or_never().is_none());
+    // The put of a text waits for a request, so it can be cancelled.
+    let label = checkpoint.define_variable("label", VariableDefinition::new(DataType::String, &[1])).await.unwrap();
+    assert!(label.put_strings(&Selection::from(0..1).into(), &["text"]).now_or_never().is_none());
     assert!(checkpoint.commit().await.unwrap_err().to_string().contains("interrupted"));
 
     let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
@@ -87,11 +88,12 @@ async fn failed_rank_or_rollback_fails_the_commit_and_frees_its_data() {
     assert_error(run.open_checkpoint(Step(1)).await, "it is in progress");
     assert_error(checkpoint.commit().await, "the solver diverged");
     assert_error(run.open_checkpoint(Step(1)).await, "it failed or was aborted");
-    assert_eq!(count_arrays(&run, &ReadPosition::Latest).await, 0);
+    assert_eq!(count_latest_data(&run).await, 0);
 
     // The rank stops polling its synchronous put once its first request has been answered, as if it had died.
     let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
-    let row = define_row(&attach_rank(&cluster, &checkpoint).await, "row", false).await.make_synchronous();
+    define_row(&checkpoint, "row", false).await;
+    let row = attach_rank(&cluster, &checkpoint).await.open_variable("row").await.unwrap().make_synchronous();
     let container = run.get_container();
     let base = container.create_snapshot("before_put").await.unwrap().epoch;
     let mut put = std::pin::pin!(put_element(&row, 0, 2));
@@ -106,7 +108,7 @@ async fn failed_rank_or_rollback_fails_the_commit_and_frees_its_data() {
     put_element(&row, 0, 3).await.unwrap();
     container.roll_back("hourly").await.unwrap();
     assert_error(checkpoint.commit().await, "a rollback");
-    assert_eq!(count_arrays(&run, &ReadPosition::Latest).await, 0);
+    assert_eq!(count_latest_data(&run).await, 0);
     commit_element(&run, 4, 0, false).await;
     assert_eq!(list_steps(&run).await, [(1, false), (2, false), (3, false), (4, true)]);
 }

@@ -65,6 +65,16 @@ async fn count_arrays(run: &Run, position: &ReadPosition) -> usize {
     run.get_container().list_arrays("", position).await.unwrap().value.len()
 }
 
+/// Counts the arrays, and the dkeys of all listed attempts' streams, in the latest state.
+async fn count_latest_data(run: &Run) -> usize {
+    let mut item_count = count_arrays(run, &ReadPosition::Latest).await;
+    for info in run.list_checkpoints().await.unwrap() {
+        let object = run.get_container().open_object(ObjectId((1 << 127) - (1 << 65) + u128::from(info.id))).unwrap();
+        item_count += object.list_dkeys(&Default::default(), &ReadPosition::Latest).await.unwrap().keys.len();
+    }
+    item_count
+}
+
 #[track_caller]
 fn assert_error<T>(result: Result<T, Error>, expected: &str) {
     let message = result.err().expect("the call must fail").to_string();

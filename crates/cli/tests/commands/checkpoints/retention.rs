@@ -65,7 +65,7 @@ async fn deleted_attempt_frees_its_data_and_cannot_commit() {
     put_element(&define_row(&checkpoint, "row", true).await.make_synchronous(), 1, 2).await.unwrap();
     let id = run.list_checkpoints().await.unwrap()[1].id;
     Shell(cluster.get_directory()).get_text(&format!("checkpoint delete storm --id {id}"));
-    assert_eq!(count_arrays(&run, &ReadPosition::Latest).await, 0);
+    assert_eq!(count_latest_data(&run).await, 0);
     assert!(matches!(run.delete_checkpoint(Id(id)).await, Err(Error::NotFound(_))));
     assert_error(checkpoint.commit().await, "a deletion");
 

@@ -73,7 +73,7 @@ async fn halos_scalars_strings_and_attributes_round_trip() {
     define("empty", DataType::Bool, &[0, 3]).await.unwrap();
     let labels = define("labels", DataType::String, &[3]).await.unwrap();
     labels.put_strings(&Selection::from(1..3).into(), &["", "größer"]).await.unwrap();
-    let conflict = checkpoint.define_variable("field", VariableDefinition::new(DataType::Int8, &[2, 2])).await;
+    let conflict = rank.define_variable("field", VariableDefinition::new(DataType::Int8, &[2, 2])).await;
     assert!(matches!(conflict, Err(Error::AlreadyExists(_))));
     let attribute = |text: &str| Attribute {
         variable: Some("time".into()),
@@ -173,6 +173,7 @@ async fn fill_value_attribute_declares_the_fill_value_in_the_type_of_the_variabl
     define_row(&checkpoint, "declared", false).await;
     assert_error(set_fill("declared", 7).await, "differs from its fill_value=9");
     set_fill("declared", FILL.into()).await.unwrap();
+    rank.flush().await.unwrap();
     checkpoint.commit().await.unwrap();
 
     let reader = run.open_checkpoint(Latest).await.unwrap();

@@ -1,6 +1,12 @@
 //! Where the selected elements are in an application's buffer.
 
+use std::borrow::Cow;
+
+use bytes::Bytes;
 use epochstore_client::{Error, Result};
+use epochstore_protocol::StridedSpan;
+
+use super::pattern::ElementRun;
 
 /// Where the elements of a hyperslab are in a buffer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,6 +80,10 @@ impl Strides {
         Self { offset: self.offset.wrapping_add_signed(distance), ..self.clone() }
     }
 
+    pub(super) fn add_offset(self, byte_count: usize) -> Self {
+        Self { offset: self.offset + byte_count, ..self }
+    }
+
     /// Returns the layout of every `step`th element.
     pub(crate) fn apply_step(mut self, step: &[u64]) -> Self {
         self.strides.iter_mut().zip(step).for_each(|(stride, &step)| *stride = stride.wrapping_mul(step as isize));
@@ -94,12 +104,32 @@ impl Strides {
         });
     }
 
-    /// Stores `count` row-major elements of `input` in `buffer`.
-    pub(crate) fn scatter(&self, count: &[u64], mut input: &[u8], buffer: &mut [u8]) {
+    /// Stores the next `count` row-major elements of `input` in `buffer`.
+    pub(crate) fn scatter(&self, count: &[u64], input: &mut ByteCursor<'_>, buffer: &mut [u8]) {
+        self.visit_runs(count, |offset, length| input.copy_into(&mut buffer[offset..][..length]));
+    }
+
+    /// Sets `count` elements of `buffer` to repetitions of `pattern`.
+    pub(crate) fn fill(&self, count: &[u64], pattern: &[u8], buffer: &mut [u8]) {
         self.visit_runs(count, |offset, length| {
-            let (run, rest) = input.split_at(length);
-            buffer[offset..][..length].copy_from_slice(run);
-            input = rest;
+            let (run, mut filled_bytes) = (&mut buffer[offset..][..length], pattern.len());
+            run[..filled_bytes].copy_from_slice(pattern);
+            while filled_bytes < length {
+                run.copy_within(..filled_bytes.min(length - filled_bytes), filled_bytes);
+                filled_bytes *= 2;
+            }
+        });
+    }
+
+    /// Appends the bytes of `count` elements as spans that start `address` later. The strides must be positive and descend.
+    pub(super) fn append_spans(&self, count: &[u64], address: u64, spans: &mut Vec<StridedSpan>) {
+        let (outer_count, run_bytes) = self.find_run(count);
+        let mut span = StridedSpan::new_contiguous(address, run_bytes as u64);
+        if let Some(dimension) = outer_count.checked_sub(1) {
+            (span.stride, span.count) = (self.strides[dimension] as u64, count[dimension]);
+        }
+        visit_offsets(self.offset, &count[..outer_count.saturating_sub(1)], &self.strides, &mut |offset| {
+            spans.push(StridedSpan { start: address + offset as u64, ..span });
         });
     }
 
@@ -121,7 +151,7 @@ impl Strides {
         (outer_count, run_bytes)
     }
 
-    fn visit_runs(&self, count: &[u64], mut visit: impl FnMut(usize, usize)) {
+    pub(super) fn visit_runs(&self, count: &[u64], mut visit: impl FnMut(usize, usize)) {
         let (outer_count, run_bytes) = self.find_run(count);
         let (count, strides) = (&count[..outer_count], &self.strides[..]);
         // A constant length lets the compiler turn the copy of a transposed element into one move.
@@ -129,6 +159,66 @@ impl Strides {
             4 => visit_offsets(self.offset, count, strides, &mut |offset| visit(offset, 4)),
             8 => visit_offsets(self.offset, count, strides, &mut |offset| visit(offset, 8)),
             _ => visit_offsets(self.offset, count, strides, &mut |offset| visit(offset, run_bytes)),
+        }
+    }
+}
+
+/// Reads the concatenation of some buffers. Reading past their end panics.
+pub(crate) struct ByteCursor<'a> {
+    current: &'a [u8],
+    later: &'a [Bytes],
+}
+
+impl<'a> ByteCursor<'a> {
+    pub(crate) fn from_slice(bytes: &'a [u8]) -> Self {
+        Self { current: bytes, later: &[] }
+    }
+
+    pub(crate) fn from_parts(parts: &'a [Bytes]) -> Self {
+        Self { current: &parts[0], later: &parts[1..] }
+    }
+
+    pub(super) fn take_contiguous(&mut self, byte_count: usize) -> Cow<'a, [u8]> {
+        self.current.split_off(..byte_count).map(Cow::Borrowed).unwrap_or_else(|| {
+            let mut bytes = vec![0; byte_count];
+            self.copy_across_parts(&mut bytes);
+            bytes.into()
+        })
+    }
+
+    #[inline(always)]
+    fn copy_into(&mut self, output: &mut [u8]) {
+        match self.current.split_off(..output.len()) {
+            Some(bytes) => output.copy_from_slice(bytes),
+            None => self.copy_across_parts(output),
+        }
+    }
+
+    fn copy_across_parts(&mut self, mut output: &mut [u8]) {
+        while output.len() > self.current.len() {
+            let (filled, rest) = output.split_at_mut(self.current.len());
+            filled.copy_from_slice(self.current);
+            (output, *self) = (rest, Self::from_parts(self.later));
+        }
+        self.copy_into(output);
+    }
+}
+
+/// Copies each run from its start in `input` to its position in `output`.
+pub(super) fn copy_elements(
+    runs: impl Iterator<Item = ElementRun>,
+    element_bytes: usize,
+    input: &[u8],
+    output: &mut [u8],
+) {
+    for ElementRun { start, position, length } in runs {
+        let (input, output) =
+            (&input[start as usize * element_bytes..], &mut output[position as usize * element_bytes..]);
+        // A constant length lets the compiler turn the copy of one element into one move.
+        match length as usize * element_bytes {
+            4 => output[..4].copy_from_slice(&input[..4]),
+            8 => output[..8].copy_from_slice(&input[..8]),
+            run_bytes => output[..run_bytes].copy_from_slice(&input[..run_bytes]),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Regular selections of a variable's elements, and how they are cut into slabs of bounded size.
 
 use epochstore_client::{Coordinates, Error, Result, Selection};
+use serde::{Deserialize, Serialize};
 
 /// Upper bound of the bytes that one put or get copies at once.
 pub(crate) const SLAB_BYTES_MAX: u64 = 32 << 20;
@@ -8,7 +9,7 @@ pub(crate) const SLAB_BYTES_MAX: u64 = 32 << 20;
 pub(crate) const PIECE_COUNT_MAX: u64 = 65_536;
 
 /// In each dimension, `count` indexes from `start`, `step` apart. A scalar's hyperslab has no dimensions.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hyperslab {
     /// The first index.
     pub start: Coordinates,
@@ -38,14 +39,23 @@ impl Hyperslab {
         self.count.iter().fold(1, |product, &count| product.saturating_mul(count))
     }
 
-    /// Checks that this lies within the variable `name` of `shape`. An empty hyperslab may start anywhere.
-    pub(crate) fn validate(&self, name: &str, shape: &[u64]) -> Result<()> {
+    pub(crate) fn select_all(shape: &[u64]) -> Self {
+        Selection { start: Coordinates::from_elem(0, shape.len()), count: shape.into() }.into()
+    }
+
+    /// Returns whether this lies within `shape`. An empty hyperslab may start anywhere.
+    pub(super) fn is_inside(&self, shape: &[u64]) -> bool {
         let is_dimension_valid = |dimension: usize| {
             let distance = u128::from(self.count[dimension] - 1) * u128::from(self.step[dimension]);
             self.step[dimension] > 0 && distance + u128::from(self.start[dimension]) < u128::from(shape[dimension])
         };
         let has_all_dimensions = [&self.start, &self.count, &self.step].iter().all(|part| part.len() == shape.len());
-        if has_all_dimensions && (self.get_element_count() == 0 || (0..shape.len()).all(is_dimension_valid)) {
+        has_all_dimensions && (self.get_element_count() == 0 || (0..shape.len()).all(is_dimension_valid))
+    }
+
+    /// Checks that this lies within the variable `name` of `shape`.
+    pub(crate) fn validate(&self, name: &str, shape: &[u64]) -> Result<()> {
+        if self.is_inside(shape) {
             return Ok(());
         }
         Err(Error::InvalidArgument(format!(
@@ -54,10 +64,25 @@ impl Hyperslab {
         )))
     }
 
-    /// Returns the smallest box of the array that contains this valid, non-empty hyperslab.
+    /// Returns [`Self::get_box`] in the variable's array, where a scalar has one dimension.
     pub(crate) fn get_bounds(&self) -> Selection {
+        convert_scalar_selection(self.get_box())
+    }
+
+    /// Returns the same elements with a step of 1 in each dimension of one index, so that equal sets compare equal.
+    pub(super) fn normalize(&self) -> Self {
+        let step = self.count.iter().zip(&self.step).map(|(&count, &step)| if count == 1 { 1 } else { step }).collect();
+        Self { step, ..self.clone() }
+    }
+
+    pub(super) fn get_last_index(&self, dimension: usize) -> u64 {
+        self.start[dimension] + (self.count[dimension] - 1) * self.step[dimension]
+    }
+
+    /// Returns the smallest box that contains this valid, non-empty hyperslab.
+    pub(super) fn get_box(&self) -> Selection {
         let count = self.count.iter().zip(&self.step).map(|(count, step)| (count - 1) * step + 1).collect();
-        convert_scalar_selection(Selection { start: self.start.clone(), count })
+        Selection { start: self.start.clone(), count }
     }
 
     /// Returns whether no unselected element lies within the bounds.
@@ -117,6 +142,13 @@ pub(crate) fn count_chunks(Selection { start, count }: &Selection, chunk_shape: 
     dimensions
         .map(|((start, count), length)| (start + count - 1) / length - start / length + 1)
         .fold(1, u64::saturating_mul)
+}
+
+pub(crate) fn do_boxes_overlap(left: &Selection, right: &Selection) -> bool {
+    (0..left.start.len()).all(|dimension| {
+        left.start[dimension] < right.start[dimension] + right.count[dimension]
+            && right.start[dimension] < left.start[dimension] + left.count[dimension]
+    })
 }
 
 /// Maps the selection of a scalar to the only element of its array, and leaves others as they are.

@@ -1,0 +1,265 @@
+//! Streams: byte sequences that one process writes once, in groups of its own choice.
+//!
+//! A stream is cut into units, and each unit is a single value: one stripe, one commit and one index entry, whatever
+//! it contains. Servers know nothing of streams. `journal/writer-streams.md` has the design and its measurements.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use epochstore_protocol::{
+    Error, GroupId, INLINE_VALUE_BYTES_MAX, Query, QueryResult, Redundancy, Result, Span, StridedSpan, StripeLocation,
+    ValueData, ValueKey, VersionedValue, clip_spans, compute_crc32c, draw_random_id, encode,
+};
+use epochstore_session::WriteOperation;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use crate::support::reject_reply;
+use crate::view::View;
+use crate::{Container, Object, Pool, ReadPosition};
+
+/// The length of each unit of a stream but the last.
+pub const STREAM_UNIT_BYTES: usize = 4 << 20;
+/// This many consecutive units, a batch, share a group and a lookup.
+const BATCH_UNIT_COUNT: u64 = 16;
+/// Batches cycle through this many groups, which bounds a writer's connections at 126.
+const CYCLE_GROUP_COUNT: u64 = 7;
+/// After this many batches, 4.4 GiB, the cycle moves on to the next groups.
+const CYCLE_BATCH_COUNT: u64 = 10 * CYCLE_GROUP_COUNT;
+/// A short unit has fewer fragments rather than smaller ones than this, because each costs a message and a connection.
+const FRAGMENT_BYTES_MIN: usize = 16 << 10;
+const UNIT_DKEY_PREFIX: &[u8] = b"u";
+
+/// Names a stream inside an object, and places its units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    /// Unique in the object.
+    pub name: u64,
+    first_group: u16,
+    /// The position of the first batch in the cycle of groups.
+    phase: u8,
+}
+
+/// A stream. Writing and reading it need no creation.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    object: Object,
+    id: StreamId,
+}
+
+/// Reads a completely written stream, and caches the locations of its units.
+pub struct StreamReader {
+    stream: Stream,
+    length: u64,
+    position: ReadPosition,
+    batches: Mutex<HashMap<u64, Arc<OnceCell<Arc<[Unit]>>>>>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Unit {
+    Inline(Bytes),
+    Striped(Vec<(StripeLocation, Span)>),
+}
+
+impl Pool {
+    /// Returns a new random id. The streams of one connection continue each other's cycle, so that many short ones use
+    /// as few servers as a long one, and load them as evenly.
+    pub fn allocate_stream_id(&self) -> Result<StreamId> {
+        let name = draw_random_id()?;
+        let first_group = *self.shared.first_stream_group.get_or_init(|| self.place_stream(name).first_group);
+        let unit_count = self.shared.stream_bytes.load(Ordering::Relaxed) / STREAM_UNIT_BYTES as u64;
+        Ok(StreamId { name, first_group, phase: (unit_count / BATCH_UNIT_COUNT % CYCLE_GROUP_COUNT) as u8 })
+    }
+
+    /// Returns the id of a stream that readers find by `name` alone. Consecutive names start in consecutive groups.
+    pub fn place_stream(&self, name: u64) -> StreamId {
+        StreamId { name, first_group: (name % u64::from(self.shared.group_count)) as u16, phase: 0 }
+    }
+}
+
+impl Object {
+    /// Returns a stream of this object. Punching the object removes it.
+    pub fn open_stream(&self, id: StreamId) -> Stream {
+        Stream { object: self.clone(), id }
+    }
+}
+
+impl Stream {
+    /// Returns the id.
+    pub fn get_id(&self) -> StreamId {
+        self.id
+    }
+
+    /// Returns a dkey that starts with `prefix` and belongs to the group of the first unit.
+    pub fn find_colocated_dkey(&self, prefix: &[u8]) -> Bytes {
+        self.find_dkey(prefix, self.locate_batch(0))
+    }
+
+    /// Stores the concatenation of `parts` as unit `index`. Units can be written in any order, each once.
+    pub async fn write_unit(&self, index: u64, parts: Vec<Bytes>) -> Result<()> {
+        let (container, byte_count) = (self.object.get_container(), parts.iter().map(Bytes::len).sum::<usize>());
+        container.get_pool().shared.stream_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        let dkey = self.find_dkey(UNIT_DKEY_PREFIX, self.locate_batch(index / BATCH_UNIT_COUNT));
+        let key = self.build_key(dkey, index);
+        let data_count_max = container.get_options().choose_redundancy(byte_count).data_count;
+        let data_count = (byte_count / FRAGMENT_BYTES_MIN).clamp(1, data_count_max.into()) as u8;
+        let operation =
+            WriteOperation::Value { checksum: compute_unit_checksum(&key, byte_count as u64, &parts), key, parts };
+        container.commit_with_redundancy(vec![operation], Redundancy { data_count }).await.map(drop)
+    }
+
+    /// Returns a reader of the stream's `length` bytes.
+    pub fn open_reader(self, length: u64, position: ReadPosition) -> StreamReader {
+        StreamReader { stream: self, length, position, batches: Mutex::default() }
+    }
+
+    fn locate_batch(&self, batch: u64) -> GroupId {
+        let batch = batch + u64::from(self.id.phase);
+        let offset = batch / CYCLE_BATCH_COUNT * CYCLE_GROUP_COUNT + batch % CYCLE_GROUP_COUNT;
+        let group_count = self.object.get_container().get_pool().shared.group_count;
+        GroupId(((u64::from(self.id.first_group) + offset) % u64::from(group_count)) as u16)
+    }
+
+    /// Returns `prefix` followed by the lowest counter with which it belongs to `group`.
+    fn find_dkey(&self, prefix: &[u8], group: GroupId) -> Bytes {
+        let mut dkey = [prefix, &[0; 4]].concat();
+        for counter in 0..=u32::MAX {
+            dkey[prefix.len()..].copy_from_slice(&counter.to_be_bytes());
+            if self.object.get_container().locate_dkey(self.object.id, &dkey) == group {
+                break;
+            }
+        }
+        dkey.into()
+    }
+
+    fn build_key(&self, dkey: Bytes, index: u64) -> ValueKey {
+        ValueKey { object: self.object.id, dkey, akey: encode(&(self.id.name, index)).into() }
+    }
+}
+
+/// Binds a unit's length to its key, and its `parts` too if they are stored in the index. A striped unit is read in
+/// parts, which the checksums of its stripe verify.
+fn compute_unit_checksum(key: &ValueKey, length: u64, parts: &[Bytes]) -> u32 {
+    let inline_bytes = (length <= INLINE_VALUE_BYTES_MAX as u64).then(|| parts.concat());
+    compute_crc32c(&encode(&(key, length, inline_bytes)))
+}
+
+impl StreamReader {
+    /// Returns the bytes from `start` to the end.
+    pub async fn read_tail(&self, start: u64) -> Result<Bytes> {
+        self.read_range(start, self.length.saturating_sub(start)).await
+    }
+
+    /// Returns `length` bytes from `start`.
+    pub async fn read_range(&self, start: u64, length: u64) -> Result<Bytes> {
+        if length == 0 || start.checked_add(length).is_none() {
+            return Err(self.reject_range(start, length));
+        }
+        let parts = self.gather_spans(&[StridedSpan::new_contiguous(start, length)]).await?;
+        Ok(parts.concat().into())
+    }
+
+    /// Returns the concatenation of ascending, disjoint `spans`, in parts.
+    pub async fn gather_spans(&self, spans: &[StridedSpan]) -> Result<Vec<Bytes>> {
+        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return Ok(Vec::new()) };
+        if last.get_end() > self.length {
+            return Err(self.reject_range(first.start, last.get_end() - first.start));
+        }
+        let unit_bytes = STREAM_UNIT_BYTES as u64;
+        let reads = (first.start / unit_bytes..last.get_end().div_ceil(unit_bytes))
+            .map(|index| (index, clip_spans(spans, index * unit_bytes..(index + 1) * unit_bytes)))
+            .filter(|(_, spans)| !spans.is_empty())
+            .map(|(index, spans)| self.gather_unit(index, spans));
+        Ok(try_join_all(Vec::from_iter(reads)).await?.concat())
+    }
+
+    async fn gather_unit(&self, index: u64, spans: Vec<StridedSpan>) -> Result<Vec<Bytes>> {
+        let (container, batch) = (self.stream.object.get_container(), index / BATCH_UNIT_COUNT);
+        let (group, unit_index) = (self.stream.locate_batch(batch), (index % BATCH_UNIT_COUNT) as usize);
+        let mut view = View::open(container, &self.position, Default::default()).await?;
+        let cell = self.batches.lock().entry(batch).or_default().clone();
+        let mut units = cell.get_or_try_init(|| self.look_up_batch(&mut view, batch)).await?.clone();
+        loop {
+            match units[unit_index].gather_spans(container, group, &spans).await {
+                // Rebuild or aggregation may have moved the unit since the lookup.
+                Err(error @ Error::DataUnreadable(_)) => {
+                    let old_units = std::mem::replace(&mut units, self.look_up_batch(&mut view, batch).await?);
+                    self.batches.lock().insert(batch, Arc::new(units.clone().into()));
+                    view.wait_to_fetch_again(units[unit_index] != old_units[unit_index], error).await?;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn look_up_batch(&self, view: &mut View<'_>, batch: u64) -> Result<Arc<[Unit]>> {
+        let (group, unit_bytes) = (self.stream.locate_batch(batch), STREAM_UNIT_BYTES as u64);
+        let indexes = batch * BATCH_UNIT_COUNT..((batch + 1) * BATCH_UNIT_COUNT).min(self.length.div_ceil(unit_bytes));
+        let dkey = self.stream.find_dkey(UNIT_DKEY_PREFIX, group);
+        let keys = Vec::from_iter(indexes.clone().map(|index| self.stream.build_key(dkey.clone(), index)));
+        let (values, stripes) = match view.run_queries(vec![(group, Query::Values(keys.clone()))]).await?.pop() {
+            Some(QueryResult::Values { values, stripes }) if values.len() == keys.len() => (values, stripes),
+            other => return Err(reject_reply(other)),
+        };
+        let convert_value = |((index, key), value): ((u64, ValueKey), Option<VersionedValue>)| {
+            let length = unit_bytes.min(self.length - index * unit_bytes);
+            let unit = value.and_then(|stored| Unit::verify(&key, length, stored, &stripes));
+            let (name, epoch) = (self.stream.id.name, view.get_epoch());
+            unit.ok_or_else(|| {
+                Error::Corrupt(format!(
+                    "stream {name:016x} has no intact unit {index} of {length} bytes at epoch {epoch}"
+                ))
+            })
+        };
+        indexes.zip(keys).zip(values).map(convert_value).collect()
+    }
+
+    fn reject_range(&self, start: u64, length: u64) -> Error {
+        let (name, stream_bytes) = (self.stream.id.name, self.length);
+        Error::Malformed(format!("start={start} length={length} is outside stream {name:016x} of {stream_bytes} bytes"))
+    }
+}
+
+impl Unit {
+    /// Returns `None` unless `stored` is a value of `length` bytes that was written under `key`.
+    fn verify(key: &ValueKey, length: u64, stored: VersionedValue, stripes: &[StripeLocation]) -> Option<Self> {
+        let find_stripe = |id| stripes.iter().find(|location| location.id == id).cloned();
+        let (stored_bytes, unit) = match stored.value.data {
+            ValueData::Inline(bytes) => (bytes.len() as u64, Self::Inline(bytes)),
+            ValueData::Striped(slices) => {
+                let located = slices.iter().map(|slice| Some((find_stripe(slice.stripe)?, slice.range)));
+                let stored_bytes = slices.iter().map(|slice| u64::from(slice.range.length)).sum();
+                (stored_bytes, Self::Striped(located.collect::<Option<_>>()?))
+            }
+        };
+        let inline_parts = if let Self::Inline(bytes) = &unit { std::slice::from_ref(bytes) } else { &[] };
+        (stored_bytes == length && stored.value.checksum == compute_unit_checksum(key, length, inline_parts))
+            .then_some(unit)
+    }
+
+    async fn gather_spans(&self, container: &Container, group: GroupId, spans: &[StridedSpan]) -> Result<Vec<Bytes>> {
+        match self {
+            Self::Inline(bytes) => {
+                let runs = spans.iter().flat_map(|span| span.iter_runs());
+                Ok(runs.map(|run| bytes.slice(run.start as usize..run.end as usize)).collect())
+            }
+            Self::Striped(slices) => {
+                let (mut reads, mut start) = (Vec::new(), 0);
+                for (location, range) in slices {
+                    let mut spans = clip_spans(spans, start..start + u64::from(range.length));
+                    spans.iter_mut().for_each(|span| span.start += u64::from(range.start));
+                    start += u64::from(range.length);
+                    if !spans.is_empty() {
+                        let (session, scope) = (container.get_session(), container.get_scope(group));
+                        reads.push(async move { session.gather_stripe(scope, location, &spans).await });
+                    }
+                }
+                Ok(try_join_all(reads).await?.concat())
+            }
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! The stored form of a checkpoint. `docs/checkpoint-format.md` describes it.
+//!
+//! Between two flushes a rank writes one stream: its pieces, then its [`Schema`], then its [`PieceTable`]. The flush ends
+//! with a [`FlushRecord`]. The commit merges those records into a [`Manifest`], which leads a reader to the streams that
+//! it needs.
+
+use std::sync::Arc;
+
+use epochstore_client::{Container, Error, Object, ObjectId, Result, Stream, StreamId};
+use epochstore_protocol::Ticket;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::geometry::{Fingerprint, Hull, Pattern};
+use crate::names::AttemptId;
+use crate::record::{decode_record, encode_record};
+use crate::{Attribute, VariableDefinition};
+
+/// The dkeys of [`WriterState`] values start with this. The akey is the stream's name.
+pub(crate) const WRITER_DKEY_PREFIX: &[u8] = b"w";
+/// The akey of the [`ManifestHead`], among the attempt's values in the run's object.
+pub(crate) const MANIFEST_AKEY: &[u8] = b"manifest";
+/// An attempt's object has this id plus its serial number.
+const FIRST_ATTEMPT_OBJECT: u128 = (1 << 127) - (1 << 65);
+/// LZ4 expands no input by more than this factor.
+const EXPANSION_MAX: usize = 255;
+
+/// The variables that a stream defines or has pieces of, and the attributes that it sets, each in the order of the calls.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Schema {
+    pub(crate) variables: Vec<(Arc<str>, Arc<VariableDefinition>)>,
+    pub(crate) attributes: Vec<Attribute>,
+}
+
+impl Schema {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.variables.is_empty() && self.attributes.is_empty()
+    }
+}
+
+/// The pieces of a stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PieceTable {
+    pub(crate) patterns: Vec<Pattern>,
+    /// They follow each other from the start of the stream.
+    pub(crate) pieces: Vec<Piece>,
+    /// Each ticket with the count of pieces that existed before it was drawn. A piece has the first one that counts it.
+    pub(crate) tickets: Vec<(u32, Ticket)>,
+}
+
+/// The elements of one put, or of one of its boxes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    /// The index in the stream's schema.
+    pub(crate) variable: u32,
+    pub(crate) pattern: u32,
+    /// The index in the variable's footprint.
+    pub(crate) region: u32,
+}
+
+/// A summary of some pieces that one stream has of one variable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Region {
+    pub(crate) hull: Hull,
+    /// The sums over the distinct patterns.
+    pub(crate) fingerprint: Fingerprint,
+    pub(crate) element_count: u64,
+    /// Whether the only pattern is the hull's box.
+    pub(crate) is_box: bool,
+}
+
+/// Where a stream and its piece table are.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StreamLocation {
+    pub(crate) id: StreamId,
+    pub(crate) table_offset: u64,
+    pub(crate) length: u64,
+    /// The ticket of the pieces that the table has none for. It is drawn while the table is being written.
+    pub(crate) last_ticket: Ticket,
+}
+
+/// What the pool knows about a stream. Only [`Self::Flushed`] lets the attempt commit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum WriterState {
+    Open,
+    Failed(String),
+    Flushed(FlushRecord),
+}
+
+/// Describes a durable stream. Its size follows the count of distinct footprints, not of variables.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FlushRecord {
+    pub(crate) stream: StreamLocation,
+    pub(crate) schema_offset: u64,
+    /// SHA-256 of the stored schema, so that the commit reads each distinct one once.
+    pub(crate) schema_digest: [u8; 32],
+    /// Whether the process that began the attempt wrote the stream.
+    pub(crate) is_from_owner: bool,
+    /// The table's tickets. The index after them stands for [`StreamLocation::last_ticket`].
+    pub(crate) tickets: Vec<Ticket>,
+    /// The regions of the variables that have the same patterns, each with the index of its pieces' last ticket.
+    pub(crate) footprints: Vec<Vec<(Region, u32)>>,
+    /// The footprint of each of the schema's variables, as runs of a count and a footprint index.
+    pub(crate) footprint_runs: Vec<(u32, u32)>,
+}
+
+/// Locates the copies of a manifest. A checkpoint without it stores each variable as an array.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ManifestHead {
+    pub(crate) length: u64,
+    pub(crate) copy_count: u32,
+}
+
+/// The variables of a checkpoint, and the first level of their directories.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub(crate) variables: Vec<ManifestVariable>,
+    /// For each distinct schema, the index in `variables` of each of its variables.
+    pub(crate) schemas: Vec<Vec<u32>>,
+    pub(crate) directories: Vec<Directory>,
+    /// The length of each [`ManifestStream::Pages`].
+    pub(crate) page_stream_lengths: Vec<u64>,
+    /// The length of [`ManifestStream::Attributes`], which is absent if this is 0.
+    pub(crate) attribute_bytes: u64,
+    /// The size of the pool, from which the default chunk shapes follow.
+    pub(crate) server_count: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ManifestVariable {
+    pub(crate) name: Arc<str>,
+    /// With the fill value that the attribute `_FillValue` declares.
+    pub(crate) definition: Arc<VariableDefinition>,
+    pub(crate) directory: u32,
+}
+
+/// The regions of all streams, for the variables that were decomposed in the same way.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    pub(crate) tiling: Tiling,
+    pub(crate) pages: Vec<(Hull, Page)>,
+}
+
+/// How the regions of a directory cover their variable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Tiling {
+    /// Each element is in exactly one stream.
+    Exact,
+    /// The regions have too few elements to cover the variable.
+    Incomplete,
+    /// Some regions overlap, and only their union tells whether there are gaps.
+    Overlapping,
+}
+
+/// Neighbouring entries of a directory.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Page {
+    Inline(Arc<[DirectoryEntry]>),
+    Stored { stream_index: u32, offset: u64, length: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DirectoryEntry {
+    pub(crate) stream: StreamLocation,
+    /// The index in [`Manifest::schemas`].
+    pub(crate) schema: u32,
+    /// See [`Piece::region`].
+    pub(crate) region_index: u32,
+    pub(crate) region: Region,
+}
+
+/// The streams that a commit writes.
+#[derive(Clone, Copy)]
+pub(crate) enum ManifestStream {
+    Copy(u32),
+    Pages(u32),
+    Attributes,
+}
+
+impl ManifestStream {
+    /// Opens the stream in an attempt's `object`. Copies and pages take groups in opposite directions from a start that
+    /// differs between attempts.
+    pub(crate) fn open(self, object: &Object) -> Stream {
+        let first_name = (object.get_id().0 as u64).rotate_right(14);
+        let name = match self {
+            Self::Attributes => first_name,
+            Self::Copy(index) => first_name.wrapping_add(1 + u64::from(index)),
+            Self::Pages(index) => first_name.wrapping_sub(1 + u64::from(index)),
+        };
+        object.open_stream(object.get_container().get_pool().place_stream(name))
+    }
+}
+
+/// Returns the object of an attempt's streams, writer states, published definitions and strings.
+pub(crate) fn open_attempt_object(container: &Container, attempt: AttemptId) -> Object {
+    let id = ObjectId(FIRST_ATTEMPT_OBJECT + u128::from(attempt.serial));
+    container.open_object(id).expect("the id is not reserved for arrays")
+}
+
+pub(crate) fn compress_record(record: &impl Serialize) -> Vec<u8> {
+    lz4_flex::compress_prepend_size(&encode_record(record))
+}
+
+pub(crate) fn decompress_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let decompressed = lz4_flex::block::uncompressed_size(bytes)
+        .and_then(|(length, block)| lz4_flex::decompress(block, length.min(block.len() * EXPANSION_MAX)));
+    decode_record(&decompressed.map_err(|error| Error::Malformed(format!("a checkpoint record: {error}")))?)
+}
+
+/// Returns `items[index]`, for an index that was read from the pool.
+pub(crate) fn get_stored_item<'a, T>(items: &'a [T], index: u32, kind: &str) -> Result<&'a T> {
+    let reject = || Error::Malformed(format!("a checkpoint record names {kind} {index} of {}", items.len()));
+    items.get(index as usize).ok_or_else(reject)
+}

@@ -1,0 +1,327 @@
+//! A rank's list of boxes, prepared once for all the variables that share it.
+
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use epochstore_client::{Coordinates, Error, Result, Selection};
+use parking_lot::Mutex;
+
+use super::memory::copy_elements;
+use super::pattern::{ElementRun, RunList, compute_flat_index, count_elements};
+use super::{Fingerprint, Hyperslab, Pattern, Strides, convert_scalar_selection};
+
+/// Boxes with fewer elements than this on average become one list of runs.
+const BOX_ELEMENT_COUNT_MIN: u64 = 512;
+/// Upper bounds of the lists that a [`DecompositionCache`] recognizes, and of their total length in coordinates.
+const CACHED_LIST_COUNT_MAX: usize = 32;
+const CACHED_COORDINATE_COUNT_MAX: usize = 8 << 20;
+
+/// Boxes of a variable. Their buffer is the concatenation of their row-major elements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BoxList<'a> {
+    /// The count of boxes.
+    pub box_count: usize,
+    /// The first index of each box, as an array `[box_count][dimension_count]`.
+    pub starts: &'a [u64],
+    /// The size of each box, in the same form, or `None` if every box is one element.
+    pub counts: Option<&'a [u64]>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct OwnedBoxList {
+    box_count: usize,
+    starts: Vec<u64>,
+    counts: Option<Vec<u64>>,
+}
+
+impl OwnedBoxList {
+    /// Checks that `selections` lie within the variable `name` of `shape`.
+    pub(crate) fn from_selections(name: &str, shape: &[u64], selections: &[Selection]) -> Result<Self> {
+        let (mut starts, mut counts) = (Vec::new(), Vec::new());
+        for selection in selections {
+            Hyperslab::from(selection.clone()).validate(name, shape)?;
+            starts.extend_from_slice(&selection.start);
+            counts.extend_from_slice(&selection.count);
+        }
+        Ok(Self { box_count: selections.len(), starts, counts: Some(counts) })
+    }
+
+    pub(crate) fn get_list(&self) -> BoxList<'_> {
+        BoxList { box_count: self.box_count, starts: &self.starts, counts: self.counts.as_deref() }
+    }
+}
+
+/// A checked and sorted [`BoxList`], for the puts and gets of all variables of one shape. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Decomposition(Arc<Prepared>);
+
+#[derive(Debug)]
+struct Prepared {
+    shape: Coordinates,
+    element_count: u64,
+    /// Empty if the only target is a hyperslab that was given as such.
+    boxes: OwnedBoxList,
+    /// Their elements follow each other in the buffer.
+    targets: Vec<Target>,
+}
+
+/// A non-empty part of a put or a get.
+#[derive(Debug)]
+pub(crate) enum Target {
+    Slab(Hyperslab),
+    Runs(ScatteredRuns),
+}
+
+#[derive(Debug)]
+pub(crate) struct ScatteredRuns {
+    /// In ascending order. They may overlap.
+    pub(super) runs: Vec<ElementRun>,
+    /// The runs whose elements a put stores, if they differ from `runs` because some overlap.
+    visible: Option<Vec<ElementRun>>,
+    pub(super) list: Arc<RunList>,
+    summary: OnceLock<(Hyperslab, Fingerprint)>,
+}
+
+impl Decomposition {
+    /// Prepares `boxes` for variables of `shape`. Where boxes overlap, a put stores the later one.
+    pub fn new(shape: &[u64], boxes: BoxList<'_>) -> Result<Self> {
+        let element_count = boxes.validate(shape)?;
+        let is_scattered = element_count / BOX_ELEMENT_COUNT_MIN < boxes.box_count as u64 && boxes.box_count > 1;
+        let targets = if is_scattered && element_count > 0 && !shape.is_empty() && count_elements(shape).is_some() {
+            vec![Target::Runs(ScatteredRuns::new(boxes.list_runs(shape)))]
+        } else {
+            let convert_box = |(start, count)| Target::Slab(Selection::new(start, count).into());
+            boxes.iter_selected(shape.len()).map(convert_box).collect()
+        };
+        let BoxList { box_count, starts, counts } = boxes;
+        let boxes = OwnedBoxList { box_count, starts: starts.to_vec(), counts: counts.map(Vec::from) };
+        Ok(Self(Arc::new(Prepared { shape: shape.into(), element_count, boxes, targets })))
+    }
+
+    /// Returns the decomposition of a valid, non-empty `hyperslab`.
+    pub(crate) fn from_hyperslab(shape: &[u64], hyperslab: &Hyperslab) -> Self {
+        let (element_count, targets) = (hyperslab.get_element_count(), vec![Target::from_hyperslab(hyperslab)]);
+        Self(Arc::new(Prepared { shape: shape.into(), element_count, boxes: OwnedBoxList::default(), targets }))
+    }
+
+    /// Returns the shape of the variables.
+    pub fn get_shape(&self) -> &[u64] {
+        &self.0.shape
+    }
+
+    /// Returns the count of elements in a buffer.
+    pub fn get_element_count(&self) -> u64 {
+        self.0.element_count
+    }
+
+    pub(crate) fn get_targets(&self) -> &[Target] {
+        &self.0.targets
+    }
+
+    /// Checks that a buffer of `buffer_bytes` has exactly these elements of the variable `name`.
+    pub(crate) fn check_buffer(
+        &self,
+        name: &str,
+        shape: &[u64],
+        element_bytes: usize,
+        buffer_bytes: usize,
+    ) -> Result<()> {
+        let selected_bytes = self.get_element_count().saturating_mul(element_bytes as u64);
+        let defect = if self.get_shape() != shape {
+            format!("it has shape {shape:?}, but the decomposition is for shape {:?}", self.get_shape())
+        } else if selected_bytes != buffer_bytes as u64 {
+            format!("{selected_bytes} bytes are selected, but the buffer has {buffer_bytes}")
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidArgument(format!("variable {name:?}: {defect}")))
+    }
+
+    /// Returns the shape and the layout of each target in a checked buffer.
+    pub(crate) fn list_layouts(&self, element_bytes: usize) -> Vec<(Coordinates, Strides)> {
+        let mut offset = 0;
+        let lay_out_target = |target: &Target| {
+            let shape = target.get_buffer_shape(self);
+            let strides = Strides::new_dense(&shape, element_bytes).add_offset(offset);
+            offset += shape.iter().product::<u64>() as usize * element_bytes;
+            (shape, strides)
+        };
+        self.get_targets().iter().map(lay_out_target).collect()
+    }
+
+    /// Returns the boxes that are not empty, in the variable's array.
+    pub(crate) fn list_array_boxes(&self) -> Vec<Selection> {
+        let boxes = self.0.boxes.get_list().iter_selected(self.0.shape.len());
+        boxes.map(|(start, count)| convert_scalar_selection(Selection::new(start, count))).collect()
+    }
+
+    /// Returns whether the two are clones, or the same hyperslab of one shape.
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        match (self.get_targets(), other.get_targets()) {
+            ([Target::Slab(left)], [Target::Slab(right)]) => left == right && self.0.shape == other.0.shape,
+            _ => Arc::ptr_eq(&self.0, &other.0),
+        }
+    }
+}
+
+impl<'a> BoxList<'a> {
+    /// Returns the count of selected elements.
+    fn validate(&self, shape: &[u64]) -> Result<u64> {
+        let coordinate_count = self.box_count.saturating_mul(shape.len());
+        if shape.len() > ONES.len()
+            || [self.starts].iter().chain(&self.counts).any(|list| list.len() != coordinate_count)
+        {
+            let box_count = self.box_count;
+            return Err(Error::InvalidArgument(format!(
+                "the {box_count} boxes need the dimensions of shape {shape:?}"
+            )));
+        }
+        self.iter_selected(shape.len()).try_fold(0u64, |total, (start, count)| {
+            let is_inside = |dimension: usize| shape[dimension].checked_sub(count[dimension]) >= Some(start[dimension]);
+            if !(0..shape.len()).all(is_inside) {
+                return Err(Error::InvalidArgument(format!(
+                    "start={start:?} count={count:?} is outside shape {shape:?}"
+                )));
+            }
+            let total = count_elements(count).and_then(|element_count| total.checked_add(element_count));
+            total.ok_or_else(|| Error::InvalidArgument("the boxes have 2^64 or more elements".into()))
+        })
+    }
+
+    /// Iterates over the start and the count of each box that is not empty.
+    fn iter_selected(self, dimension_count: usize) -> impl Iterator<Item = (&'a [u64], &'a [u64])> {
+        let boxes = (0..self.box_count).map(move |index| {
+            let range = index * dimension_count..(index + 1) * dimension_count;
+            (&self.starts[range.clone()], self.counts.map_or(&ONES[..dimension_count], |counts| &counts[range]))
+        });
+        boxes.filter(|(_, count)| !count.contains(&0))
+    }
+
+    /// Returns the rows of the boxes in buffer order, with adjacent ones merged.
+    fn list_runs(&self, shape: &[u64]) -> Vec<ElementRun> {
+        let (mut runs, mut position, last) = (Vec::<ElementRun>::with_capacity(self.box_count), 0, shape.len() - 1);
+        for (start, count) in self.iter_selected(shape.len()) {
+            let (mut index, length) = (Coordinates::from_slice(start), count[last]);
+            loop {
+                let flat_index = compute_flat_index(index.iter().copied(), shape);
+                match runs.last_mut() {
+                    Some(previous) if previous.get_end() == flat_index => previous.length += length,
+                    _ => runs.push(ElementRun { start: flat_index, position, length }),
+                }
+                position += length;
+                let has_next_row = |&dimension: &usize| index[dimension] + 1 < start[dimension] + count[dimension];
+                let Some(dimension) = (0..last).rfind(has_next_row) else { break };
+                index[dimension] += 1;
+                index[dimension + 1..].copy_from_slice(&start[dimension + 1..]);
+            }
+        }
+        runs
+    }
+}
+
+const ONES: [u64; epochstore_client::DIMENSION_COUNT_MAX] = [1; _];
+
+impl Target {
+    pub(crate) fn from_hyperslab(hyperslab: &Hyperslab) -> Self {
+        Self::Slab(hyperslab.normalize())
+    }
+
+    /// Returns the shape of the target's elements in a dense buffer.
+    pub(crate) fn get_buffer_shape(&self, decomposition: &Decomposition) -> Coordinates {
+        match self {
+            Self::Slab(slab) => slab.count.clone(),
+            Self::Runs(_) => Coordinates::from_elem(decomposition.get_element_count(), 1),
+        }
+    }
+
+    /// Returns the distinct elements.
+    pub(crate) fn get_pattern(&self) -> Pattern {
+        match self {
+            Self::Slab(slab) => Pattern::Slab(slab.clone()),
+            Self::Runs(scattered) => Pattern::Runs(scattered.list.clone()),
+        }
+    }
+
+    /// Returns a hyperslab that contains the elements, and their fingerprint.
+    pub(crate) fn summarize(&self, shape: &[u64]) -> (Hyperslab, Fingerprint) {
+        let pattern = self.get_pattern();
+        match self {
+            Self::Slab(slab) => (slab.clone(), Fingerprint::compute(&pattern, shape)),
+            Self::Runs(scattered) => {
+                let summarize = || (pattern.compute_bounds(shape).into(), Fingerprint::compute(&pattern, shape));
+                scattered.summary.get_or_init(summarize).clone()
+            }
+        }
+    }
+}
+
+impl ScatteredRuns {
+    fn new(mut runs: Vec<ElementRun>) -> Self {
+        runs.sort_unstable();
+        let has_overlap = runs.array_windows().any(|[left, right]| left.get_end() > right.start);
+        let visible = has_overlap.then(|| resolve_overlaps(&runs));
+        let list = RunList::from_ranges(visible.as_ref().unwrap_or(&runs).iter().map(|run| run.start..run.get_end()));
+        Self { runs, visible, list: Arc::new(list), summary: OnceLock::new() }
+    }
+
+    /// Stores the elements of `buffer` in `output`, in the order of the pattern.
+    pub(crate) fn gather(&self, buffer: &[u8], element_bytes: usize, output: &mut [u8]) {
+        let mut end = 0;
+        let copies = self.visible.as_ref().unwrap_or(&self.runs).iter().map(|run| {
+            end += run.length;
+            ElementRun { start: run.position, position: end - run.length, length: run.length }
+        });
+        copy_elements(copies, element_bytes, buffer, output);
+    }
+}
+
+/// Cuts the ascending `runs` into disjoint ones. Each element goes to the run that is last in the buffer.
+fn resolve_overlaps(runs: &[ElementRun]) -> Vec<ElementRun> {
+    let (mut visible, mut active, mut pending) = (Vec::new(), BinaryHeap::new(), runs.iter().peekable());
+    let mut start = 0;
+    loop {
+        active.extend(std::iter::from_fn(|| pending.next_if(|run| run.start <= start)).map(|run| (run.position, run)));
+        while active.peek().is_some_and(|(_, run)| run.get_end() <= start) {
+            active.pop();
+        }
+        let next_start = pending.peek().map(|run| run.start);
+        start = match (active.peek(), next_start) {
+            (Some((_, run)), _) => {
+                let end = run.get_end().min(next_start.unwrap_or(u64::MAX));
+                visible.push(ElementRun { start, position: run.position + (start - run.start), length: end - start });
+                end
+            }
+            (None, Some(next_start)) => next_start,
+            (None, None) => return visible,
+        };
+    }
+}
+
+/// Recognizes the lists that a program repeats for each variable, so that it need not register them.
+#[derive(Default)]
+pub(crate) struct DecompositionCache(Mutex<VecDeque<Decomposition>>);
+
+impl DecompositionCache {
+    /// An error names the variable `name`.
+    pub(crate) fn find_or_prepare(&self, name: &str, shape: &[u64], boxes: BoxList<'_>) -> Result<Decomposition> {
+        let is_equal = |cached: &&Decomposition| cached.get_shape() == shape && cached.0.boxes.get_list() == boxes;
+        if let Some(cached) = self.0.lock().iter().find(is_equal) {
+            return Ok(cached.clone());
+        }
+        let decomposition = Decomposition::new(shape, boxes).map_err(|error| match error {
+            Error::InvalidArgument(cause) => Error::InvalidArgument(format!("variable {name:?}: {cause}")),
+            error => error,
+        })?;
+        let mut lists = self.0.lock();
+        lists.truncate(CACHED_LIST_COUNT_MAX - 1);
+        while lists.iter().map(|cached| cached.0.boxes.starts.len()).sum::<usize>() > CACHED_COORDINATE_COUNT_MAX {
+            lists.pop_back();
+        }
+        lists.push_front(decomposition.clone());
+        Ok(decomposition)
+    }
+
+    pub(crate) fn clear(&self) {
+        self.0.lock().clear();
+    }
+}

@@ -1,0 +1,96 @@
+//! A small superset of the elements of some patterns, by which readers choose the writers to ask.
+
+use epochstore_client::Selection;
+use num_integer::gcd;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::{Hyperslab, Pattern};
+
+/// A bounding box that also records a period in each dimension, so that it tells interleaved writers apart.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hull(SmallVec<[Interval; 3]>);
+
+/// The indexes from `start` up to `start + length` that lie in the first `block` of each `period`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Interval {
+    start: u64,
+    length: u64,
+    period: u64,
+    block: u64,
+}
+
+impl Interval {
+    fn get_end(self) -> u64 {
+        self.start.saturating_add(self.length)
+    }
+
+    /// Returns false only if none of the indexes from `first` to `last`, `step` apart, is in the interval.
+    fn may_contain_any(self, first: u64, last: u64, step: u64) -> bool {
+        let (low, high) = (first.max(self.start), (last + 1).min(self.get_end()));
+        if low >= high || self.block >= self.period {
+            return low < high;
+        }
+        let (phase, common_period) = ((low - self.start) % self.period, gcd(step, self.period));
+        let residue = (i128::from(first) - i128::from(self.start)).rem_euclid(common_period.into());
+        (phase < self.block || self.period - phase < high - low) && residue < self.block.into()
+    }
+}
+
+impl Hull {
+    /// Returns the hull of at least one pattern.
+    pub(crate) fn enclose_patterns<'a>(patterns: impl Iterator<Item = &'a Pattern>, shape: &[u64]) -> Self {
+        let convert_pattern = |pattern: &Pattern| match pattern {
+            Pattern::Slab(slab) => slab.clone(),
+            Pattern::Runs(_) => pattern.compute_bounds(shape).into(),
+        };
+        Self::enclose_slabs(&Vec::from_iter(patterns.map(convert_pattern)))
+    }
+
+    /// Returns the hull of at least one valid hull.
+    pub(crate) fn enclose_hulls<'a>(hulls: impl Iterator<Item = &'a Self>) -> Self {
+        Self::enclose_slabs(&Vec::from_iter(hulls.map(|hull| hull.get_box().into())))
+    }
+
+    fn enclose_slabs(slabs: &[Hyperslab]) -> Self {
+        let enclose_dimension = |dimension: usize| {
+            let start = slabs.iter().fold(u64::MAX, |start, slab| start.min(slab.start[dimension]));
+            let mut interval = Interval { start, length: 0, period: 0, block: 1 };
+            for slab in slabs {
+                interval.length = interval.length.max(slab.get_last_index(dimension) + 1 - start);
+                interval.period = gcd(interval.period, slab.start[dimension] - start);
+                match slab.step[dimension] {
+                    1 => interval.block = interval.block.max(slab.count[dimension]),
+                    step => interval.period = gcd(interval.period, step),
+                }
+            }
+            if interval.block >= interval.period { Interval { period: 1, block: 1, ..interval } } else { interval }
+        };
+        Self((0..slabs[0].start.len()).map(enclose_dimension).collect())
+    }
+
+    /// Returns whether a decoded hull is not empty and lies within `shape`.
+    pub(crate) fn is_valid(&self, shape: &[u64]) -> bool {
+        Pattern::Slab(self.get_box().into()).is_valid(shape)
+    }
+
+    /// Returns false only if the hull has no element of the valid, non-empty `slab`.
+    pub(crate) fn may_intersect(&self, slab: &Hyperslab) -> bool {
+        self.0.iter().zip(0..slab.start.len()).all(|(interval, dimension)| {
+            interval.may_contain_any(slab.start[dimension], slab.get_last_index(dimension), slab.step[dimension])
+        })
+    }
+
+    pub(crate) fn get_box(&self) -> Selection {
+        let (start, count) = self.0.iter().map(|interval| (interval.start, interval.length)).unzip();
+        Selection { start, count }
+    }
+
+    pub(crate) fn get_start(&self, dimension: usize) -> u64 {
+        self.0[dimension].start
+    }
+
+    pub(crate) fn get_length(&self, dimension: usize) -> u64 {
+        self.0[dimension].length
+    }
+}

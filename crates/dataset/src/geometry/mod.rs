@@ -1,0 +1,33 @@
+//! Sets of a variable's elements, and the copies between them. No I/O.
+//!
+//! | term | meaning |
+//! |---|---|
+//! | flat index | an element's position in the row-major order of its variable |
+//! | pattern | the elements of a stored piece, which holds them in ascending flat index |
+//! | target | the elements that a get asks for |
+//! | transfer | what a target needs from a piece of some pattern |
+
+mod decomposition;
+mod fingerprint;
+mod hull;
+mod hyperslab;
+mod memory;
+mod pattern;
+#[cfg(test)]
+mod tests;
+mod transfer;
+mod union;
+
+pub use decomposition::{BoxList, Decomposition};
+pub(crate) use decomposition::{DecompositionCache, OwnedBoxList, Target};
+pub(crate) use fingerprint::Fingerprint;
+pub(crate) use hull::Hull;
+pub use hyperslab::Hyperslab;
+pub(crate) use hyperslab::{
+    PIECE_COUNT_MAX, SLAB_BYTES_MAX, Slab, convert_scalar_selection, count_chunks, do_boxes_overlap,
+};
+pub use memory::MemoryLayout;
+pub(crate) use memory::{ByteCursor, Strides};
+pub(crate) use pattern::Pattern;
+pub(crate) use transfer::{Transfer, plan_transfers};
+pub(crate) use union::{Union, measure_union};

@@ -1,0 +1,243 @@
+//! Which bytes of a stored piece a get needs, and where they belong in its buffer.
+
+use epochstore_client::Coordinates;
+use epochstore_protocol::StridedSpan;
+use num_integer::Integer;
+
+use super::memory::copy_elements;
+use super::pattern::{ElementRun, split_flat_index};
+use super::{ByteCursor, Hyperslab, Pattern, Strides, Target};
+
+/// Upper bound of the bytes of one transfer, which bounds the memory of a get of any size.
+const TRANSFER_BYTES_MAX: u64 = 8 << 20;
+/// Scattered runs that are at most this far apart are fetched as one span, which costs less than describing both.
+const GAP_BYTES_MAX: u64 = 256;
+
+/// The elements that a target has in common with a piece, or a part of them.
+#[derive(Debug)]
+pub(crate) struct Transfer {
+    element_bytes: u64,
+    delivered_count: u64,
+    kind: TransferKind,
+}
+
+#[derive(Debug)]
+enum TransferKind {
+    /// `source` indexes the piece, which has `piece_shape`, and `destination` indexes the target.
+    Slab { piece_shape: Coordinates, source: Hyperslab, destination: Hyperslab },
+    /// `fetched` are runs of the piece. Each of `copies` starts in their concatenation and has a position in the target.
+    Runs { fetched: Vec<ElementRun>, copies: Vec<ElementRun> },
+}
+
+/// Returns the transfers from a piece of `pattern` to `target`.
+pub(crate) fn plan_transfers(pattern: &Pattern, target: &Target, shape: &[u64], element_bytes: u64) -> Vec<Transfer> {
+    let element_count_max = (TRANSFER_BYTES_MAX / element_bytes).max(1);
+    let kinds = match (pattern, target) {
+        (Pattern::Slab(piece), Target::Slab(target)) => plan_slabs(piece, target, element_count_max),
+        _ => group_copies(list_copies(pattern, target, shape), GAP_BYTES_MAX / element_bytes, element_count_max),
+    };
+    let count_delivered = |kind: &TransferKind| match kind {
+        TransferKind::Slab { source, .. } => source.get_element_count(),
+        TransferKind::Runs { copies, .. } => copies.iter().map(|copy| copy.length).sum(),
+    };
+    kinds.into_iter().map(|kind| Transfer { element_bytes, delivered_count: count_delivered(&kind), kind }).collect()
+}
+
+fn plan_slabs(piece: &Hyperslab, target: &Hyperslab, element_count_max: u64) -> Vec<TransferKind> {
+    let Some((source, destination)) = intersect_slabs(piece, target) else { return Vec::new() };
+    let slabs = source.iter_slabs(|part| part.get_element_count() <= element_count_max).map(|slab| {
+        let mut destination = Hyperslab { count: slab.part.count.clone(), ..destination.clone() };
+        for (dimension, ordinal) in slab.origin.iter().enumerate() {
+            destination.start[dimension] += ordinal * destination.step[dimension];
+        }
+        TransferKind::Slab { piece_shape: piece.count.clone(), source: slab.part, destination }
+    });
+    slabs.collect()
+}
+
+/// Returns the common elements of two non-empty hyperslabs, as ordinals in the first and as ordinals in the second.
+pub(super) fn intersect_slabs(left: &Hyperslab, right: &Hyperslab) -> Option<(Hyperslab, Hyperslab)> {
+    let (mut in_left, mut in_right) = (left.clone(), right.clone());
+    for dimension in 0..left.start.len() {
+        let low = left.start[dimension].max(right.start[dimension]);
+        let high = left.get_last_index(dimension).min(right.get_last_index(dimension));
+        let get_progression = |slab: &Hyperslab| (slab.start[dimension], slab.step[dimension]);
+        let (mut first, period) = intersect_progressions(get_progression(left), get_progression(right))?;
+        first += u128::from(low).saturating_sub(first).next_multiple_of(period);
+        let count = (u128::from(high).checked_sub(first)? / period) as u64 + 1;
+        for slab in [&mut in_left, &mut in_right] {
+            let step = slab.step[dimension];
+            slab.start[dimension] = (first as u64 - slab.start[dimension]) / step;
+            slab.count[dimension] = count;
+            slab.step[dimension] = if count == 1 { 1 } else { period as u64 / step };
+        }
+    }
+    Some((in_left, in_right))
+}
+
+/// Returns the lowest index of `left` that has the residue of `right`, and the period of such indexes. Each argument is
+/// a start and a step.
+fn intersect_progressions(left: (u64, u64), right: (u64, u64)) -> Option<(u128, u128)> {
+    if right.1 == 1 {
+        return Some((left.0.into(), left.1.into()));
+    }
+    let bezout = i128::from(left.1).extended_gcd(&right.1.into());
+    let (quotient, remainder) = (i128::from(right.0) - i128::from(left.0)).div_rem(&bezout.gcd);
+    let modulus = i128::from(right.1) / bezout.gcd;
+    let ordinal = quotient.rem_euclid(modulus) as u128 * bezout.x.rem_euclid(modulus) as u128 % modulus as u128;
+    let step = u128::from(left.1);
+    (remainder == 0).then(|| (u128::from(left.0) + ordinal * step, modulus as u128 * step))
+}
+
+/// Returns the common elements as runs that have a position in the target. If either is a list of runs, they start in the
+/// piece, and each lies in one row of a hyperslab.
+pub(super) fn list_copies(pattern: &Pattern, target: &Target, shape: &[u64]) -> Vec<ElementRun> {
+    let mut copies = Vec::new();
+    match (pattern, target) {
+        (Pattern::Slab(piece), Target::Slab(target)) => {
+            let Some((source, destination)) = intersect_slabs(piece, target) else { return copies };
+            let mut start = 0;
+            select_strides(&Strides::new_dense(&target.count, 1), &destination).visit_runs(
+                &source.count,
+                |offset, length| {
+                    copies.push(ElementRun { start, position: offset as u64, length: length as u64 });
+                    start += length as u64;
+                },
+            );
+        }
+        (Pattern::Slab(piece), Target::Runs(target)) => {
+            let range = piece.get_flat_range(shape);
+            for run in target.runs.iter().take_while(|run| run.start < range.end) {
+                piece.visit_overlap(shape, run.start.max(range.start)..run.get_end(), |part| {
+                    let position = run.position + (part.start - run.start);
+                    copies.push(ElementRun { start: part.position, position, length: part.length });
+                });
+            }
+        }
+        (Pattern::Runs(piece), Target::Slab(target)) => {
+            for run in piece.find_overlapping(target.get_flat_range(shape)) {
+                target.visit_overlap(shape, run.start..run.get_end(), |part| {
+                    copies.push(ElementRun { start: run.position + (part.start - run.start), ..part });
+                });
+            }
+        }
+        (Pattern::Runs(piece), Target::Runs(target)) => {
+            let mut stored_runs = &piece.0[..];
+            for run in &target.runs {
+                stored_runs =
+                    &stored_runs[stored_runs.iter().take_while(|stored| stored.get_end() <= run.start).count()..];
+                for stored in stored_runs.iter().take_while(|stored| stored.start < run.get_end()) {
+                    let (first, end) = (run.start.max(stored.start), run.get_end().min(stored.get_end()));
+                    let (start, position) =
+                        (stored.position + (first - stored.start), run.position + (first - run.start));
+                    copies.push(ElementRun { start, position, length: end - first });
+                }
+            }
+        }
+    }
+    copies
+}
+
+fn group_copies(copies: Vec<ElementRun>, gap_max: u64, element_count_max: u64) -> Vec<TransferKind> {
+    let split_copy = |copy: ElementRun| {
+        (0..copy.length).step_by(element_count_max as usize).map(move |offset| ElementRun {
+            start: copy.start + offset,
+            position: copy.position + offset,
+            length: element_count_max.min(copy.length - offset),
+        })
+    };
+    let mut sorted = Vec::from_iter(copies.into_iter().flat_map(split_copy));
+    sorted.sort_unstable();
+    let (mut kinds, mut fetched, mut copies) = (Vec::new(), Vec::<ElementRun>::new(), Vec::new());
+    for copy in sorted {
+        if count_fetched(&fetched) >= element_count_max {
+            kinds.push(TransferKind::Runs {
+                fetched: std::mem::take(&mut fetched),
+                copies: std::mem::take(&mut copies),
+            });
+        }
+        if fetched.last().is_none_or(|last| copy.start > last.get_end() + gap_max) {
+            fetched.push(ElementRun { start: copy.start, position: count_fetched(&fetched), length: 0 });
+        }
+        let last = fetched.last_mut().expect("a run was just added if there was none");
+        last.length = last.length.max(copy.get_end() - last.start);
+        copies.push(ElementRun { start: last.position + (copy.start - last.start), ..copy });
+    }
+    kinds.extend((!copies.is_empty()).then_some(TransferKind::Runs { fetched, copies }));
+    kinds
+}
+
+fn count_fetched(fetched: &[ElementRun]) -> u64 {
+    fetched.last().map_or(0, |last| last.position + last.length)
+}
+
+/// Returns the layout of the elements that `ordinals` selects in the layout `strides`.
+fn select_strides(strides: &Strides, ordinals: &Hyperslab) -> Strides {
+    strides.move_to(&ordinals.start).apply_step(&ordinals.step)
+}
+
+impl Transfer {
+    /// Returns the count of bytes to fetch.
+    pub(crate) fn get_fetched_bytes(&self) -> u64 {
+        match &self.kind {
+            TransferKind::Slab { source, .. } => source.get_element_count() * self.element_bytes,
+            TransferKind::Runs { fetched, .. } => count_fetched(fetched) * self.element_bytes,
+        }
+    }
+
+    /// Returns the count of the target's elements that the transfer sets.
+    pub(crate) fn get_delivered_count(&self) -> u64 {
+        self.delivered_count
+    }
+
+    /// Appends the ascending spans to fetch from a piece that starts at `address`.
+    pub(crate) fn append_spans(&self, address: u64, spans: &mut Vec<StridedSpan>) {
+        let element_bytes = self.element_bytes;
+        match &self.kind {
+            TransferKind::Slab { piece_shape, source, .. } => {
+                let strides = select_strides(&Strides::new_dense(piece_shape, element_bytes as usize), source);
+                strides.append_spans(&source.count, address, spans);
+            }
+            TransferKind::Runs { fetched, .. } => spans.extend((fetched.iter()).map(|run| {
+                StridedSpan::new_contiguous(address + run.start * element_bytes, run.length * element_bytes)
+            })),
+        }
+    }
+
+    /// Moves the fetched bytes from `input` to `buffer`, where a target of `buffer_shape` has the layout `strides`.
+    pub(crate) fn deliver(
+        &self,
+        input: &mut ByteCursor<'_>,
+        buffer_shape: &[u64],
+        strides: &Strides,
+        buffer: &mut [u8],
+    ) {
+        let element_bytes = self.element_bytes as usize;
+        let copies = match &self.kind {
+            TransferKind::Slab { destination, .. } => {
+                return select_strides(strides, destination).scatter(&destination.count, input, buffer);
+            }
+            TransferKind::Runs { copies, .. } => copies,
+        };
+        let fetched = input.take_contiguous(self.get_fetched_bytes() as usize);
+        if let Some(range) = strides.find_contiguous_range(buffer_shape) {
+            return copy_elements(copies.iter().copied(), element_bytes, &fetched, &mut buffer[range]);
+        }
+        for copy in copies {
+            let row = ElementRun { start: copy.position, ..*copy }.convert_to_box(buffer_shape);
+            let mut elements = ByteCursor::from_slice(&fetched[copy.start as usize * element_bytes..]);
+            strides.move_to(&row.start).scatter(&row.count, &mut elements, buffer);
+        }
+    }
+}
+
+impl ElementRun {
+    /// Returns the box of the run's elements in the row in which it starts.
+    pub(super) fn convert_to_box(self, shape: &[u64]) -> epochstore_client::Selection {
+        let (start, mut count) = (split_flat_index(self.start, shape), Coordinates::from_elem(1, shape.len()));
+        if let Some(last) = shape.len().checked_sub(1) {
+            count[last] = self.length.min(shape[last] - start[last]);
+        }
+        epochstore_client::Selection { start, count }
+    }
+}

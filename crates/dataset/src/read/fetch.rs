@@ -1,0 +1,115 @@
+//! Reads the bytes of planned steps from their streams, and moves them into the caller's buffer.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use epochstore_client::{Coordinates, Result};
+use epochstore_protocol::StridedSpan;
+use futures::future::{RemoteHandle, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
+use smallvec::SmallVec;
+
+use super::plan::{ReadPlan, Step};
+use crate::geometry::{ByteCursor, Strides};
+
+/// Steps are fetched in batches of up to this size, of which this many are in flight.
+pub(super) const BATCH_BYTES_MAX: u64 = 8 << 20;
+const BATCH_STEP_COUNT_MAX: usize = 4096;
+const CONCURRENT_BATCH_COUNT: usize = 16;
+
+/// The fetched bytes of one step.
+pub(super) type StepData = SmallVec<[Bytes; 2]>;
+
+/// The caller's buffer.
+pub(crate) struct Destination<'a> {
+    pub(crate) buffer: &'a mut [u8],
+    /// The shape and the layout of each target.
+    pub(crate) targets: Vec<(Coordinates, Strides)>,
+    pub(crate) fill_pattern: &'a [u8],
+}
+
+impl Destination<'_> {
+    pub(super) fn fill_if_needed(&mut self, plan: &ReadPlan) {
+        if plan.needs_fill {
+            self.targets.iter().for_each(|(shape, strides)| strides.fill(shape, self.fill_pattern, self.buffer));
+        }
+    }
+
+    pub(super) fn deliver_steps(&mut self, steps: &[Step], data: &[StepData]) {
+        for (step, parts) in steps.iter().zip(data) {
+            let (shape, strides) = &self.targets[step.target];
+            step.transfer.deliver(&mut ByteCursor::from_parts(parts), shape, strides, self.buffer);
+        }
+    }
+
+    /// Fetches and delivers `plan`, in bounded memory. The runtime receives while the caller's thread copies.
+    pub(super) async fn run_plan(&mut self, plan: ReadPlan) -> Result<()> {
+        self.fill_if_needed(&plan);
+        let mut steps = plan.steps.into_iter().peekable();
+        let batches = std::iter::from_fn(move || {
+            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            while let Some(step) = steps.next_if(|_| byte_count < BATCH_BYTES_MAX && batch.len() < BATCH_STEP_COUNT_MAX)
+            {
+                byte_count += step.transfer.get_fetched_bytes();
+                batch.push(step);
+            }
+            (!batch.is_empty()).then(|| spawn_task(fetch_batch(batch)))
+        });
+        let mut results = stream::iter(batches).buffered(CONCURRENT_BATCH_COUNT);
+        while let Some(result) = results.next().await {
+            let (steps, data) = result?;
+            self.deliver_steps(&steps, &data);
+        }
+        Ok(())
+    }
+}
+
+/// Runs `future` on the runtime until the returned handle is dropped.
+pub(super) fn spawn_task<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
+    let (task, handle) = future.remote_handle();
+    tokio::spawn(task);
+    handle
+}
+
+async fn fetch_batch(steps: Vec<Step>) -> Result<(Vec<Step>, Vec<StepData>)> {
+    let data = fetch_steps(&Vec::from_iter(&steps)).await?;
+    Ok((steps, data))
+}
+
+/// Returns the bytes of each step. Steps that follow each other in a stream share their requests.
+pub(super) async fn fetch_steps(steps: &[&Step]) -> Result<Vec<StepData>> {
+    let mut indexes = Vec::from_iter(0..steps.len());
+    indexes.sort_by_key(|&index| (steps[index].table.id, steps[index].address));
+    // Each gather has the indexes of its steps, and their ascending spans.
+    let (mut gathers, mut spans) = (Vec::<(Vec<usize>, Vec<StridedSpan>)>::new(), Vec::new());
+    for index in indexes {
+        let step = steps[index];
+        step.transfer.append_spans(step.address, &mut spans);
+        match gathers.last_mut() {
+            Some((members, earlier))
+                if steps[members[0]].table.id == step.table.id
+                    && earlier[earlier.len() - 1].get_end() <= spans[0].start =>
+            {
+                members.push(index);
+                spans.drain(..).for_each(|span| span.append_to(earlier));
+            }
+            _ => gathers.push((vec![index], std::mem::take(&mut spans))),
+        }
+    }
+    let reads = gathers.iter().map(|(members, spans)| steps[members[0]].table.reader.gather_spans(spans));
+    let results = try_join_all(Vec::from_iter(reads)).await?;
+    let mut data = vec![StepData::new(); steps.len()];
+    for ((members, _), parts) in gathers.iter().zip(results) {
+        let mut parts = VecDeque::from(parts);
+        for &index in members {
+            let mut missing_bytes = steps[index].transfer.get_fetched_bytes() as usize;
+            while missing_bytes > 0 {
+                let part = parts.front_mut().expect("a gather returns the bytes of all its spans");
+                data[index].push(part.split_to(missing_bytes.min(part.len())));
+                missing_bytes -= data[index][data[index].len() - 1].len();
+                parts.pop_front_if(|part| part.is_empty());
+            }
+        }
+    }
+    Ok(data)
+}

@@ -1,0 +1,213 @@
+//! A checkpoint's manifest, with the directory pages and piece tables that this process has loaded.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use epochstore_client::{Error, Object, ReadPosition, Result, StreamId, StreamReader};
+use epochstore_protocol::{Ticket, draw_random_id};
+use foldhash::HashMap;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::format::{
+    Directory, DirectoryEntry, Manifest, ManifestHead, ManifestStream, ManifestVariable, Page, PieceTable, Tiling,
+    decompress_record, get_stored_item,
+};
+use crate::geometry::{Pattern, Union, measure_union};
+use crate::{Attribute, Hyperslab};
+
+/// Upper bound of the memory of the cached pages, and of the cached tables.
+const CACHE_BYTES_MAX: usize = 256 << 20;
+const CONCURRENT_LOAD_COUNT: usize = 512;
+
+pub(crate) struct CheckpointIndex {
+    /// The attempt's object.
+    pub(crate) object: Object,
+    position: ReadPosition,
+    pub(crate) manifest: Manifest,
+    variable_indexes: HashMap<Arc<str>, u32>,
+    /// By stream index and offset.
+    pages: LoadCache<(u32, u64), Arc<[DirectoryEntry]>>,
+    tables: LoadCache<StreamId, Arc<LoadedTable>>,
+    /// By directory.
+    unions: LoadCache<u32, Union>,
+}
+
+/// A stream whose pieces have been checked against the manifest.
+pub(super) struct LoadedTable {
+    pub(super) id: StreamId,
+    pub(super) reader: StreamReader,
+    pub(super) patterns: Vec<Pattern>,
+    /// By variable and region, and then in the order of their puts.
+    pieces: Vec<LoadedPiece>,
+}
+
+pub(super) struct LoadedPiece {
+    /// The variable's index in the manifest, and the region's index.
+    key: (u32, u32),
+    pub(super) pattern: u32,
+    pub(super) address: u64,
+    pub(super) ticket: Ticket,
+}
+
+/// Loads each value once, also for concurrent callers. It is emptied when it is full.
+struct LoadCache<K, V>(Mutex<(HashMap<K, Arc<OnceCell<V>>>, usize)>);
+
+impl<K: Eq + Hash, V: Clone> LoadCache<K, V> {
+    /// `load` also returns the value's size in memory.
+    async fn get_or_load(&self, key: K, load: impl Future<Output = Result<(V, usize)>>) -> Result<V> {
+        let cell = self.0.lock().0.entry(key).or_default().clone();
+        let load_and_count = async {
+            let (value, byte_count) = load.await?;
+            let (cells, cached_bytes) = &mut *self.0.lock();
+            if *cached_bytes > CACHE_BYTES_MAX {
+                (*cells, *cached_bytes) = Default::default();
+            }
+            *cached_bytes += byte_count;
+            Ok(value)
+        };
+        cell.get_or_try_init(|| Box::pin(load_and_count)).await.cloned()
+    }
+}
+
+/// Runs `loads` with bounded concurrency, and returns their results in order.
+pub(super) async fn run_loads<T>(loads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    stream::iter(loads).buffered(CONCURRENT_LOAD_COUNT).try_collect().await
+}
+
+impl CheckpointIndex {
+    /// Reads a random copy of the manifest.
+    pub(crate) async fn load(object: Object, position: ReadPosition, head: ManifestHead) -> Result<Self> {
+        let copy = ManifestStream::Copy((draw_random_id()? % u64::from(head.copy_count.max(1))) as u32);
+        let bytes = copy.open(&object).open_reader(head.length, position.clone()).read_tail(0).await?;
+        Self::new(object, position, decompress_record(&bytes)?)
+    }
+
+    pub(crate) fn new(object: Object, position: ReadPosition, manifest: Manifest) -> Result<Self> {
+        for ManifestVariable { name, definition, directory } in &manifest.variables {
+            definition.validate(name)?;
+            get_stored_item(&manifest.directories, *directory, "directory")?;
+        }
+        let variable_indexes = manifest.variables.iter().map(|variable| variable.name.clone()).zip(0..).collect();
+        let (pages, tables) = (LoadCache(Mutex::default()), LoadCache(Mutex::default()));
+        Ok(Self { object, position, manifest, variable_indexes, pages, tables, unions: LoadCache(Mutex::default()) })
+    }
+
+    pub(crate) fn find_variable(&self, name: &str) -> Option<u32> {
+        self.variable_indexes.get(name).copied()
+    }
+
+    pub(crate) fn get_variable(&self, variable: u32) -> &ManifestVariable {
+        &self.manifest.variables[variable as usize]
+    }
+
+    pub(crate) fn get_tiling(&self, variable: u32) -> Tiling {
+        self.get_directory(variable).tiling
+    }
+
+    pub(crate) async fn load_attributes(&self) -> Result<Vec<Attribute>> {
+        match self.manifest.attribute_bytes {
+            0 => Ok(Vec::new()),
+            length => decompress_record(&self.open_reader(ManifestStream::Attributes, length).read_tail(0).await?),
+        }
+    }
+
+    /// Measures which elements of `variable` were written.
+    pub(crate) async fn measure_coverage(&self, variable: u32) -> Result<Union> {
+        let measure = async { Ok((self.compute_union(variable).await?, size_of::<Union>())) };
+        self.unions.get_or_load(self.get_variable(variable).directory, measure).await
+    }
+
+    async fn compute_union(&self, variable: u32) -> Result<Union> {
+        let whole = Hyperslab::select_all(&self.get_variable(variable).definition.shape);
+        if self.get_tiling(variable) == Tiling::Exact || whole.get_element_count() == 0 {
+            return Ok(Union { element_count: whole.get_element_count(), gap: None });
+        }
+        let entries = self.find_entries(variable, &whole).await?;
+        let (boxes, others): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| entry.region.is_box);
+        let mut patterns = Vec::from_iter(boxes.iter().map(|entry| Pattern::Slab(entry.region.hull.get_box().into())));
+        patterns.retain(|pattern| pattern.is_valid(&whole.count));
+        let tables = run_loads(others.iter().map(|entry| self.load_table(entry)).collect()).await?;
+        for (entry, table) in others.iter().zip(tables) {
+            let pieces = table.find_pieces(variable, entry.region_index);
+            patterns.extend(pieces.iter().map(|piece| table.patterns[piece.pattern as usize].clone()));
+        }
+        Ok(measure_union(&patterns, &whole.count, self.get_variable(variable).definition.select_all()))
+    }
+
+    /// Returns the entries of `variable` that may have elements of the non-empty `bounds`.
+    pub(super) async fn find_entries(&self, variable: u32, bounds: &Hyperslab) -> Result<Vec<DirectoryEntry>> {
+        let pages = self.get_directory(variable).pages.iter().filter(|(hull, _)| hull.may_intersect(bounds));
+        let loads = pages.map(|(_, page)| self.load_page(page)).collect();
+        let pages = run_loads(loads).await?;
+        let entries = pages.iter().flat_map(|page| page.iter());
+        Ok(entries.filter(|entry| entry.region.hull.may_intersect(bounds)).cloned().collect())
+    }
+
+    pub(super) async fn load_table(&self, entry: &DirectoryEntry) -> Result<Arc<LoadedTable>> {
+        let load = async {
+            let reader =
+                self.object.open_stream(entry.stream.id).open_reader(entry.stream.length, self.position.clone());
+            let table: PieceTable = decompress_record(&Box::pin(reader.read_tail(entry.stream.table_offset)).await?)?;
+            let pieces = self.check_pieces(&table, entry)?;
+            let byte_count =
+                size_of_val(&pieces[..]) + table.patterns.iter().map(Pattern::get_memory_bytes).sum::<usize>();
+            Ok((Arc::new(LoadedTable { id: entry.stream.id, reader, patterns: table.patterns, pieces }), byte_count))
+        };
+        self.tables.get_or_load(entry.stream.id, load).await
+    }
+
+    fn check_pieces(&self, table: &PieceTable, entry: &DirectoryEntry) -> Result<Vec<LoadedPiece>> {
+        let variables = get_stored_item(&self.manifest.schemas, entry.schema, "schema")?;
+        let (mut pieces, mut address) = (Vec::with_capacity(table.pieces.len()), 0u64);
+        for (piece_index, piece) in (0..).zip(&table.pieces) {
+            let variable = *get_stored_item(variables, piece.variable, "variable")?;
+            let definition = &get_stored_item(&self.manifest.variables, variable, "variable")?.definition;
+            let pattern = get_stored_item(&table.patterns, piece.pattern, "pattern")?;
+            let ticket_index = table.tickets.partition_point(|&(piece_count, _)| piece_count <= piece_index);
+            let ticket = table.tickets.get(ticket_index).map_or(entry.stream.last_ticket, |&(_, ticket)| ticket);
+            pieces.push(LoadedPiece { key: (variable, piece.region), pattern: piece.pattern, address, ticket });
+            address = address
+                .saturating_add(pattern.get_element_count().saturating_mul(definition.get_element_bytes() as u64));
+            if !pattern.is_valid(&definition.shape) || address > entry.stream.table_offset.min(isize::MAX as u64) {
+                return Err(Error::Malformed(format!(
+                    "{piece:?} of {:?} is outside its variable or its stream",
+                    entry.stream
+                )));
+            }
+        }
+        pieces.sort_by_key(|piece| piece.key);
+        Ok(pieces)
+    }
+
+    async fn load_page(&self, page: &Page) -> Result<Arc<[DirectoryEntry]>> {
+        let (stream_index, offset, length) = match *page {
+            Page::Inline(ref entries) => return Ok(entries.clone()),
+            Page::Stored { stream_index, offset, length } => (stream_index, offset, length),
+        };
+        let load = async {
+            let stream_bytes = *get_stored_item(&self.manifest.page_stream_lengths, stream_index, "page stream")?;
+            let reader = self.open_reader(ManifestStream::Pages(stream_index), stream_bytes);
+            let entries: Arc<[DirectoryEntry]> =
+                decompress_record(&Box::pin(reader.read_range(offset, length)).await?)?;
+            Ok((entries.clone(), size_of_val(&*entries)))
+        };
+        self.pages.get_or_load((stream_index, offset), load).await
+    }
+
+    fn get_directory(&self, variable: u32) -> &Directory {
+        &self.manifest.directories[self.get_variable(variable).directory as usize]
+    }
+
+    fn open_reader(&self, stream: ManifestStream, length: u64) -> StreamReader {
+        stream.open(&self.object).open_reader(length, self.position.clone())
+    }
+}
+
+impl LoadedTable {
+    pub(super) fn find_pieces(&self, variable: u32, region: u32) -> &[LoadedPiece] {
+        let later = &self.pieces[self.pieces.partition_point(|piece| piece.key < (variable, region))..];
+        &later[..later.partition_point(|piece| piece.key == (variable, region))]
+    }
+}

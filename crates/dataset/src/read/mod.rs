@@ -1,0 +1,20 @@
+//! The path from a get to the pieces that it needs.
+//!
+//! | module | job |
+//! |---|---|
+//! | `index` | the manifest, and the directory pages and piece tables that have been loaded |
+//! | `plan` | the transfers of one variable for one decomposition |
+//! | `fetch` | reads the bytes of transfers from their streams, and delivers them |
+//! | `ahead` | predicts the next gets, and starts their fetches |
+//! | `array` | gets of incremental variables, and of checkpoints that store each variable as an array |
+
+mod ahead;
+mod array;
+mod fetch;
+mod index;
+mod plan;
+
+pub(crate) use ahead::StreamedCheckpoint;
+pub(crate) use array::ArrayReader;
+pub(crate) use fetch::Destination;
+pub(crate) use index::CheckpointIndex;

@@ -1,0 +1,143 @@
+//! Puts of an incremental variable, whose array continues across attempts and is placed by key.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochstore_client::{Array, Result, Selection};
+use epochstore_stripe::Buffer;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::queue::WriteQueue;
+use super::{Output, PutData};
+use crate::Hyperslab;
+use crate::geometry::{PIECE_COUNT_MAX, SLAB_BYTES_MAX, Slab, Strides, count_chunks};
+
+/// Consecutive boxes of a put that are written together.
+#[derive(Default)]
+struct WritePlan {
+    selections: Vec<Selection>,
+    byte_count: u64,
+    piece_count: u64,
+}
+
+pub(crate) struct ArrayWriter<'a> {
+    array: &'a Array,
+    queue: &'a Arc<WriteQueue>,
+    element_bytes: usize,
+}
+
+impl<'a> ArrayWriter<'a> {
+    pub(crate) fn new(array: &'a Array, output: &'a Output) -> Self {
+        Self { array, queue: &output.queue, element_bytes: array.get_definition().get_element_bytes() as usize }
+    }
+
+    /// Copies the elements chunk by chunk, so that the client has nothing to copy again.
+    pub(crate) async fn queue_elements(&self, hyperslab: &Hyperslab, buffer: &[u8], strides: &Strides) -> Result<()> {
+        for slab in hyperslab.iter_slabs(|part| self.fits_one_write(part)) {
+            let byte_count = slab.part.get_element_count() as usize * self.element_bytes;
+            let permit = self.queue.reserve_bytes(byte_count).await;
+            let dense_parts = slab.part.iter_slabs(Hyperslab::is_dense);
+            let pieces: Vec<Slab> =
+                dense_parts.flat_map(|dense| dense.split_at_chunks(self.get_chunk_shape())).collect();
+            let strides = strides.move_to(&slab.origin);
+            let data = create_copy(byte_count, |mut output| {
+                for Slab { origin, part } in &pieces {
+                    strides.move_to(origin).gather(&part.count, buffer, &mut output);
+                }
+            });
+            self.start_write(pieces.iter().map(|piece| piece.part.get_bounds()).collect(), data, permit)?;
+        }
+        Ok(())
+    }
+
+    /// Queues the non-empty `selections`. Their bytes are copied unless `shared` is the buffer.
+    pub(crate) async fn queue_boxes(&self, selections: Vec<Selection>, (buffer, shared): PutData<'_>) -> Result<()> {
+        let mut range = 0..0;
+        for WritePlan { selections, byte_count, .. } in self.plan_writes(selections) {
+            range = range.end..range.end + byte_count as usize;
+            let permit = self.queue.reserve_bytes(if shared.is_some() { 0 } else { range.len() }).await;
+            let data = match shared {
+                Some(shared) => shared.slice(range.clone()),
+                None => create_copy(range.len(), |output| output.copy_from_slice(&buffer[range.clone()])),
+            };
+            self.start_write(selections, data, permit)?;
+        }
+        Ok(())
+    }
+
+    fn start_write(&self, selections: Vec<Selection>, data: Bytes, permit: OwnedSemaphorePermit) -> Result<()> {
+        let array = self.array.clone();
+        self.queue.start_write(Some((array.get_object(), compute_bounds(&selections))), async move |tracker| {
+            let _permit = permit;
+            array.write_many(&selections, tracker.track_data(data)).await.map(drop)
+        })
+    }
+
+    /// Groups small boxes and cuts large ones into writes of bounded size, which keeps the order of their bytes.
+    fn plan_writes(&self, selections: Vec<Selection>) -> Vec<WritePlan> {
+        let measure_box = |selection: &Selection| {
+            let byte_count = selection.get_element_count() * self.element_bytes as u64;
+            (byte_count, count_chunks(selection, self.get_chunk_shape()))
+        };
+        let mut writes: Vec<WritePlan> = Vec::new();
+        let mut add_box = |selection: Selection| {
+            let (byte_count, piece_count) = measure_box(&selection);
+            if !writes
+                .last()
+                .is_some_and(|last| is_bounded((last.byte_count + byte_count, last.piece_count + piece_count)))
+            {
+                writes.push(WritePlan::default());
+            }
+            let write = writes.last_mut().expect("a write was just added if there was none");
+            write.selections.push(selection);
+            write.byte_count += byte_count;
+            write.piece_count += piece_count;
+        };
+        for selection in selections {
+            if is_bounded(measure_box(&selection)) {
+                add_box(selection);
+            } else {
+                let slabs = Hyperslab::from(selection).iter_slabs(|part| self.fits_one_write(part)).collect::<Vec<_>>();
+                slabs.iter().for_each(|slab| add_box(slab.part.get_bounds()));
+            }
+        }
+        writes
+    }
+
+    fn fits_one_write(&self, hyperslab: &Hyperslab) -> bool {
+        let byte_count = hyperslab.get_element_count().saturating_mul(self.element_bytes as u64);
+        let mut piece_count = 0u64;
+        hyperslab.iter_slabs(Hyperslab::is_dense).all(|dense| {
+            piece_count = piece_count.saturating_add(count_chunks(&dense.part.get_bounds(), self.get_chunk_shape()));
+            is_bounded((byte_count, piece_count))
+        })
+    }
+
+    fn get_chunk_shape(&self) -> &[u64] {
+        self.array.get_definition().get_chunk_shape()
+    }
+}
+
+/// Returns the smallest box that contains all of the valid, non-empty `selections`.
+fn compute_bounds(selections: &[Selection]) -> Selection {
+    let mut bounds = selections[0].clone();
+    for selection in &selections[1..] {
+        for (dimension, (start, count)) in bounds.start.iter_mut().zip(&mut bounds.count).enumerate() {
+            let end = (*start + *count).max(selection.start[dimension] + selection.count[dimension]);
+            *start = selection.start[dimension].min(*start);
+            *count = end - *start;
+        }
+    }
+    bounds
+}
+
+fn is_bounded((byte_count, piece_count): (u64, u64)) -> bool {
+    byte_count <= SLAB_BYTES_MAX && piece_count <= PIECE_COUNT_MAX
+}
+
+/// Returns `byte_count` bytes that `fill` has written. The buffer is pooled, since page faults cost more than the copy.
+fn create_copy(byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Bytes {
+    let mut buffer = Buffer::allocate(byte_count);
+    fill(&mut buffer.as_mut()[..byte_count]);
+    buffer.freeze().slice(..byte_count)
+}

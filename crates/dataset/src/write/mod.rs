@@ -1,0 +1,25 @@
+//! The path from a rank's puts to a checkpoint's manifest.
+//!
+//! | module | job |
+//! |---|---|
+//! | `queue` | the writes in flight, their memory bound and their first failure |
+//! | `output` | a handle's current stream, from its registration to its flush record |
+//! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
+//! | `declarations` | definitions and attributes, and how other ranks learn of them |
+//! | `array` | puts of incremental variables |
+//! | `merge`, `directory` | the commit's merge of all flush records |
+
+mod array;
+mod declarations;
+mod directory;
+mod merge;
+mod output;
+mod queue;
+mod table;
+mod tickets;
+mod units;
+
+pub(crate) use array::ArrayWriter;
+pub(crate) use declarations::Declarations;
+pub(crate) use merge::{load_flush_records, merge_records};
+pub(crate) use output::{Output, OutputCall, PutData};

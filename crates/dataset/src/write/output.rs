@@ -1,0 +1,239 @@
+//! A checkpoint handle's current stream, from its first call to the next flush.
+//!
+//! To keep a rank that dies from leaving holes in a complete checkpoint, a stream is registered in the pool before any
+//! call adds to it. The flush replaces the registration with its record, and a commit is refused while any remains.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_client::{Error, Object, Result, Stream};
+use sha2::{Digest, Sha256};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+use super::queue::{FailureGuard, WriteQueue};
+use super::table::{TableBuilder, TableSummary};
+use super::tickets::TicketLog;
+use super::units::UnitWriter;
+use crate::format::{FlushRecord, Schema, StreamLocation, WRITER_DKEY_PREFIX, WriterState, compress_record};
+use crate::geometry::{Strides, Target};
+use crate::record::encode_record;
+use crate::{Hyperslab, VariableDefinition};
+
+/// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
+const PIECE_COUNT_MAX: usize = 1 << 18;
+/// Upper bound of the bytes that are gathered from a strided buffer at once.
+const GATHER_BYTES_MAX: u64 = 256 << 10;
+const REASON_BYTES_MAX: usize = 512;
+/// Pooled buffers are freed this long after a flush, unless the handle is writing again.
+const RELEASE_DELAY: Duration = Duration::from_millis(200);
+
+/// A put's buffer, and the same bytes again if they need no copy.
+pub(crate) type PutData<'a> = (&'a [u8], Option<&'a Bytes>);
+
+pub(crate) struct Output {
+    /// The attempt's object, with its fence token.
+    pub(crate) object: Object,
+    pub(super) step: i64,
+    /// Whether this process began the attempt. It needs no registration, because only it can commit.
+    pub(super) is_owner: bool,
+    pub(super) queue: Arc<WriteQueue>,
+    is_closed: AtomicBool,
+    /// A call holds the lock until all its parts are queued, so that a flush sees all of them or none.
+    stream: Arc<Mutex<Option<OpenStream>>>,
+}
+
+pub(crate) struct OpenStream {
+    units: UnitWriter,
+    table: TableBuilder,
+    tickets: TicketLog,
+}
+
+/// A call that adds to the stream. Dropping it without [`Self::finish`] fails the attempt.
+pub(crate) struct OutputCall {
+    guard: FailureGuard,
+    stream: OwnedMutexGuard<Option<OpenStream>>,
+}
+
+impl Output {
+    pub(crate) fn new(object: Object, step: i64, is_owner: bool) -> Arc<Self> {
+        let (is_closed, stream) = Default::default();
+        Arc::new(Self { object, step, is_owner, queue: WriteQueue::new(step), is_closed, stream })
+    }
+
+    /// Refuses calls from now on. Those in progress continue.
+    pub(crate) fn close(&self) {
+        self.is_closed.store(true, Ordering::SeqCst);
+    }
+
+    pub(crate) fn check_open(&self) -> Result<()> {
+        if self.is_closed.load(Ordering::SeqCst) {
+            let step = self.step;
+            return Err(Error::InvalidArgument(format!("the attempt at step {step} was already committed or aborted")));
+        }
+        Ok(())
+    }
+
+    /// Starts a put or a declaration whose arguments have been accepted.
+    pub(crate) async fn begin_call(&self) -> Result<OutputCall> {
+        let guard = self.queue.create_guard();
+        let mut stream = self.stream.clone().lock_owned().await;
+        // Checked under the lock, so that the flush of a commit misses no put.
+        if let Err(error) = self.check_open().and_then(|()| self.queue.check_failure()) {
+            return guard.record_result(Ok(())).and(Err(error));
+        }
+        if stream.as_ref().is_none_or(|stream| stream.table.get_piece_count() >= PIECE_COUNT_MAX)
+            && let Err(error) = Box::pin(self.replace_stream(&mut stream)).await
+        {
+            return guard.record_result(Err(error.clone())).and(Err(error));
+        }
+        Ok(OutputCall { guard, stream })
+    }
+
+    /// Waits until every earlier call is durable. The work continues if this future is dropped.
+    pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
+        let mut slot = self.stream.clone().lock_owned().await;
+        if let Some(stream) = slot.take() {
+            let (output, guard) = (self.clone(), self.queue.create_guard());
+            // The lock is held until the last ticket is drawn, so that the next stream's tickets are higher.
+            let call = OutputCall { guard, stream: slot };
+            // The queue reports a failure, also if the task is cancelled.
+            let _ = tokio::spawn(async move { call.finish(output.finish_stream(stream).await) }).await;
+        } else {
+            drop(slot);
+        }
+        let result = self.queue.wait_for_writes().await;
+        let stream = Arc::downgrade(&self.stream);
+        tokio::spawn(async move {
+            tokio::time::sleep(RELEASE_DELAY).await;
+            if stream.upgrade().is_none_or(|stream| stream.try_lock().is_ok_and(|stream| stream.is_none())) {
+                epochstore_stripe::release_buffers();
+            }
+        });
+        result
+    }
+
+    /// Drops the unwritten data of a closed output, and waits until no buffer is referenced.
+    pub(crate) async fn discard(&self) {
+        self.stream.lock().await.take();
+        let _ = self.queue.wait_for_writes().await;
+    }
+
+    /// Fails every later call, and stores `reason` so that the commit fails too.
+    pub(crate) async fn report_failure(&self, reason: &str) -> Result<()> {
+        let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
+        self.queue.record_failure(build_failure_error(self.step, reason));
+        store_state(&self.object, &self.allocate_stream()?, &WriterState::Failed(reason.into())).await
+    }
+
+    fn allocate_stream(&self) -> Result<Stream> {
+        Ok(self.object.open_stream(self.object.get_container().get_pool().allocate_stream_id()?))
+    }
+
+    /// Registers a new stream before it ends the old one, so that the handle is never unregistered with a call in progress.
+    async fn replace_stream(&self, slot: &mut Option<OpenStream>) -> Result<()> {
+        let stream = self.allocate_stream()?;
+        if !self.is_owner {
+            store_state(&self.object, &stream, &WriterState::Open).await?;
+        }
+        let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
+        let units = UnitWriter::new(stream, self.queue.clone());
+        match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets }) {
+            Some(old_stream) => self.finish_stream(old_stream).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Queues the end of the stream, and its record, which is written once all earlier writes are durable.
+    async fn finish_stream(&self, OpenStream { mut units, table, tickets }: OpenStream) -> Result<()> {
+        self.queue.check_failure()?;
+        let (schema, schema_offset) = (compress_record(table.get_schema()), units.get_length());
+        let (table, TableSummary { footprints, footprint_runs }) = table.finish(tickets.finish());
+        units.append_copy(&schema).await?;
+        let table_offset = units.get_length();
+        units.append_copy(&compress_record(&table)).await?;
+        units.queue_unit().await?;
+        let last_ticket = match table.tickets.last() {
+            Some(&(piece_count, ticket)) if piece_count as usize == table.pieces.len() => ticket,
+            _ => self.object.get_container().get_pool().draw_ticket().await?,
+        };
+        let record = WriterState::Flushed(FlushRecord {
+            stream: StreamLocation { id: units.stream.get_id(), table_offset, length: units.get_length(), last_ticket },
+            schema_offset,
+            schema_digest: Sha256::digest(&schema).into(),
+            is_from_owner: self.is_owner,
+            tickets: table.tickets.iter().map(|&(_, ticket)| ticket).collect(),
+            footprints,
+            footprint_runs,
+        });
+        let (object, stream, earlier_writes) = (self.object.clone(), units.stream, self.queue.wait_for_writes());
+        self.queue.start_write(None, async move |_| {
+            earlier_writes.await?;
+            store_state(&object, &stream, &record).await
+        })
+    }
+}
+
+async fn store_state(object: &Object, stream: &Stream, state: &WriterState) -> Result<()> {
+    let (dkey, akey) = (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), stream.get_id().name.to_be_bytes());
+    object.put(&dkey, &akey, encode_record(state)).await.map(drop)
+}
+
+pub(super) fn build_failure_error(step: i64, reason: &str) -> Error {
+    Error::ConditionFailed(format!("step {step} cannot commit: a rank has failed: {reason}"))
+}
+
+impl OutputCall {
+    pub(crate) fn get_stream(&mut self) -> &mut OpenStream {
+        self.stream.as_mut().expect("begin_call opens a stream")
+    }
+
+    /// Ends the call. A failure is permanent.
+    pub(crate) fn finish(self, result: Result<()>) -> Result<()> {
+        self.guard.record_result(result)
+    }
+}
+
+impl OpenStream {
+    pub(super) fn add_declarations(&mut self, schema: &Schema) {
+        for (name, definition) in &schema.variables {
+            self.table.add_variable(name, definition);
+        }
+        self.table.add_attributes(&schema.attributes);
+    }
+
+    /// Appends the elements of `target`, which have the layout `strides` in `buffer`. They are not copied if they are
+    /// contiguous and `shared` is the buffer.
+    pub(crate) async fn append_piece(
+        &mut self,
+        (name, definition): (&Arc<str>, &Arc<VariableDefinition>),
+        target: &Target,
+        strides: &Strides,
+        (buffer, shared): PutData<'_>,
+    ) -> Result<()> {
+        let (pattern, element_bytes) = (target.get_pattern(), definition.get_element_bytes());
+        let byte_count = pattern.get_element_count() as usize * element_bytes;
+        self.table.add_piece(name, definition, pattern);
+        self.tickets.add_piece();
+        let slab = match target {
+            Target::Slab(slab) => slab,
+            Target::Runs(runs) => {
+                return self.units.append_with(byte_count, |output| runs.gather(buffer, element_bytes, output)).await;
+            }
+        };
+        match (strides.find_contiguous_range(&slab.count), shared) {
+            (Some(range), Some(shared)) => self.units.append_shared(shared.slice(range)).await,
+            (Some(range), None) => self.units.append_copy(&buffer[range]).await,
+            (None, _) => {
+                let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(element_bytes as u64);
+                for slab in slab.iter_slabs(|part| count_bytes(part) <= GATHER_BYTES_MAX) {
+                    let strides = strides.move_to(&slab.origin);
+                    let gather = |mut output: &mut [u8]| strides.gather(&slab.part.count, buffer, &mut output);
+                    self.units.append_with(count_bytes(&slab.part) as usize, gather).await?;
+                }
+                Ok(())
+            }
+        }
+    }
+}
