@@ -3,8 +3,10 @@
 use std::time::{Duration, Instant};
 
 use epochstore_client::{Pool, PoolFile, ReadPosition};
+use epochstore_dataset::{CheckpointSelector, Run};
 use epochstore_protocol::*;
 use epochstore_transport::{Connector, Payload};
+use futures::StreamExt;
 
 use crate::start_cluster;
 
@@ -116,5 +118,24 @@ async fn revoked_credential_is_refused_at_once_and_throughout_a_restart() {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !is_denied_everywhere().await {
         assert!(Instant::now() < deadline, "the servers did not rejoin");
+    }
+}
+
+#[tokio::test]
+async fn run_commits_and_opens_after_a_reader_has_taken_every_lease() {
+    let cluster = start_cluster(5);
+    let administrator = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let run = Run::new(administrator.create_container("storm", Default::default()).await.unwrap());
+    let role = Role::ReadOnly(run.get_container().get_id());
+    let reader = connect_with_role(&PoolFile::load(&cluster.get_pool_path()).unwrap(), role).await;
+    let container = reader.open_container("storm").await.unwrap();
+    let epoch = container.create_expiring_snapshot("analysis", LIFETIME).await.unwrap().epoch;
+    let leases = (0..1250).map(|id| container.hold_lease(LeaseKey { id, secret: 0 }, epoch, LIFETIME));
+    let results: Vec<_> = futures::stream::iter(leases).buffered(16).collect().await;
+    assert!(matches!(results.last(), Some(Err(Error::NoSpace(_)))), "{:?}", results.last());
+
+    run.begin_checkpoint(1, CheckpointSelector::Latest).await.unwrap().commit().await.unwrap();
+    for run in [run, Run::new(container)] {
+        run.open_checkpoint(CheckpointSelector::Step(1)).await.unwrap();
     }
 }
