@@ -57,6 +57,13 @@ def open_hdf5_file(file: Any) -> Tree:
     return builder.tree
 
 
+def find_dataset(file: Any, path: str) -> Any:
+    """Return the dataset of the NetCDF variable at `path`."""
+    group_path, _, name = path.rpartition("/")
+    prefixed_path = join_path(group_path, _NON_COORDINATE_PREFIX + name)
+    return file[prefixed_path if prefixed_path in file else path]
+
+
 class _TreeBuilder:
     def __init__(self, data_model: str) -> None:
         self.tree = Tree(data_model, {})
@@ -216,15 +223,16 @@ def _describe_dataset(dataset: Any) -> Array:
     if dataset.shape is None:
         raise InvalidArgumentError("it has a null dataspace, and so no shape")
     if dataset.is_virtual or dataset.external:
-        raise InvalidArgumentError(
-            "it has virtual or external storage, whose missing parts HDF5 does not report; run h5repack -l CONTI first"
-        )
+        raise InvalidArgumentError("it has virtual or external storage, whose missing parts HDF5 does not report")
     dtype, attributes, properties = (
         _convert_type(dataset.dtype),
         _read_attributes(dataset),
         dataset.id.get_create_plist(),
     )
     filters = {entry[0]: entry[2] for entry in map(properties.get_filter, range(properties.get_nfilters()))}
+    for filter_id in filters.keys() - _NETCDF_FILTER_IDS:
+        if not h5py.h5z.filter_avail(filter_id):
+            raise InvalidArgumentError(f"it needs the HDF5 filter {filter_id}, which is not in HDF5_PLUGIN_PATH")
     storage = Storage(
         chunks=dataset.chunks and [*dataset.chunks, *dataset.dtype.shape],
         deflate_level=filters.get(h5py.h5z.FILTER_DEFLATE, [0])[0],

@@ -113,9 +113,8 @@ def plan_checkpoint(tree: Tree) -> tuple[CheckpointPlan, BlockReaders]:
                 path = join_path(group_path, member.format_name(name))
                 _check_new_name(path, plan.variables)
                 part = _select_member(path, array, member)
-                chunks = part.storage["chunks"] if part.storage else None
                 plan.variables[path] = VariablePlan(
-                    part.dtype, part.shape, part.get_dimension_names(), attributes, chunks
+                    part.dtype, part.shape, part.get_dimension_names(), attributes, part.get_chunks()
                 )
                 readers[path] = part.read_block
     plan.attrs[MANIFEST_ATTRIBUTE] = json.dumps(manifest)

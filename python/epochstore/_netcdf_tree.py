@@ -22,6 +22,8 @@ NETCDF_TYPE_CODES = ["", "i1", "S1", "i2", "i4", "f4", "f8", "u1", "u2", "u4", "
 
 # The assumed size of a variable-length string in a block.
 _STRING_BYTES_ESTIMATE = 256
+# A chunk of up to this many blocks is not split, because HDF5 would decompress all of it for each block.
+_CHUNK_BLOCK_RATIO_MAX = 8
 
 
 class Storage(TypedDict):
@@ -52,6 +54,9 @@ class Array:
     storage: Storage | None = None
     variable_names: Sequence[str] = ()
     """In the tree of a checkpoint, the variable that holds each member of `dtype`."""
+
+    def get_chunks(self) -> list[int] | None:
+        return self.storage["chunks"] if self.storage else None
 
     def get_dimension_names(self) -> tuple[str, ...]:
         return tuple(path.rpartition("/")[2] for path in self.dimension_paths)
@@ -187,13 +192,20 @@ def estimate_bytes(shape: Sequence[int], dtype: np.dtype[Any]) -> int:
 def iter_blocks(
     shape: Sequence[int], dtype: np.dtype[Any], chunks: Sequence[int] | None, block_bytes_max: int
 ) -> Iterator[Block]:
-    """Tile `shape` with blocks of at most `block_bytes_max`, which consist of whole `chunks` if one fits."""
+    """Tile `shape` with blocks of whole `chunks`. A block has at most `block_bytes_max`, or is one chunk."""
     if 0 in shape:
         return
     element_count_max = block_bytes_max // estimate_bytes((), dtype)
-    lengths = list(chunks) if chunks and math.prod(chunks) <= element_count_max else [1] * len(shape)
+    lengths = [1] * len(shape)
+    if chunks and math.prod(chunks) <= element_count_max * _CHUNK_BLOCK_RATIO_MAX:
+        lengths = list(chunks)
     for axis in reversed(range(len(shape))):
         lengths[axis] = min(shape[axis], lengths[axis] * max(1, element_count_max // math.prod(lengths)))
+    yield from iter_tiles(shape, lengths)
+
+
+def iter_tiles(shape: Sequence[int], lengths: Sequence[int]) -> Iterator[Block]:
+    """Tile `shape` with blocks of `lengths`, which are shorter at the edges."""
     ranges = [range(0, limit, length) for limit, length in zip(shape, lengths, strict=True)]
     for starts in itertools.product(*ranges):
         yield tuple(slice(start, min(start + axis.step, axis.stop)) for start, axis in zip(starts, ranges, strict=True))

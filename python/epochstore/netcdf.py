@@ -12,19 +12,19 @@ import functools
 import os
 import tempfile
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor, as_completed
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import h5py
-from numpy.typing import NDArray
 
 from epochstore._arguments import check_integer
 from epochstore._netcdf_classic import DATA_MODELS, open_classic_file
 from epochstore._netcdf_encoding import encode_arrays, legalize_names
 from epochstore._netcdf_hdf5 import open_hdf5_file
-from epochstore._netcdf_library import FileWriter, append_attribute
+from epochstore._netcdf_library import append_attribute
 from epochstore._netcdf_manifest import BlockReaders, CheckpointPlan, build_tree, plan_checkpoint
+from epochstore._netcdf_output import write_file
 from epochstore._netcdf_record import RECORD_ATTRIBUTE, STEP_ATTRIBUTE, apply_record, build_record
 from epochstore._netcdf_tree import Block, Tree, estimate_bytes, get_block_shape, iter_blocks, list_members
 from epochstore._netcdf_worker import Worker, translate_errors
@@ -79,7 +79,7 @@ def export_netcdf(
 ) -> None:
     """Write the checkpoint as a file, which appears at `path` only when it is complete and durable.
 
-    `worker_count` threads read from the pool while the file is written, by default one per core and at most 8.
+    `worker_count` threads read from the pool and compress, by default one per core and at most 8.
     """
     output_path, worker_count = Path(path).absolute(), _resolve_worker_count(worker_count)
     _check_output_path(output_path, overwrite)
@@ -203,7 +203,7 @@ def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, blo
     if checkpoint.step != 0:
         # It is text, because the classic data model has no 64-bit integers.
         tree.groups[""].attributes[STEP_ATTRIBUTE] = str(checkpoint.step).encode()
-    _write_file(path, tree, thread_count, block_bytes_max)
+    write_file(path, tree, thread_count, block_bytes_max)
     if tree.is_classic():
         return
     with h5py.File(path, "r") as file:
@@ -215,23 +215,3 @@ def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, blo
     }
     if record := build_record(plan, variables, file_names, checkpoint.attrs):
         append_attribute(path, RECORD_ATTRIBUTE, record.encode())
-
-
-def _write_file(path: str, tree: Tree, thread_count: int, block_bytes_max: int) -> None:
-    writer = FileWriter(path, tree)
-    reads: collections.deque[tuple[str, Block, Future[NDArray[Any]]]] = collections.deque()
-
-    def write_oldest_block() -> None:
-        array_path, block, future = reads.popleft()
-        writer.write_block(array_path, block, future.result())
-
-    with ThreadPoolExecutor(thread_count) as threads:
-        for array_path, array in tree.iter_arrays():
-            chunks = array.storage["chunks"] if array.storage else None
-            for block in iter_blocks(array.shape, array.dtype, chunks, block_bytes_max):
-                reads.append((array_path, block, threads.submit(array.read_block, block)))
-                if len(reads) > thread_count:
-                    write_oldest_block()
-        while reads:
-            write_oldest_block()
-    writer.close_file()

@@ -107,6 +107,9 @@ def test_groups_dimensions_and_unusual_attributes_survive(
         packed = root.createVariable("packed", ">i2", ("time", "x"), zlib=True, fletcher32=True, endian="big")
         packed[:7] = np.arange(350).reshape(7, 50)
         packed.scale_factor = np.float32(0.5)
+        for name, options in {"x": {"shuffle": False}, "shuffled": {"endian": "big"}}.items():
+            deflated = root.createVariable(name, "f4", ("time", "x"), zlib=True, chunksizes=(2, 9), **options)
+            deflated[:7] = np.arange(350).reshape(7, 50)
         root.createVariable("nothing", "f8", ("empty", "x"))
         root.createVariable("letters", "S1", ("x",), fill_value=b"?")[:3] = [b"a", b"", b"c"]
         root.createVariable("texts", str, ("time",), fill_value="none")[:2] = np.array(["é", ""], object)
