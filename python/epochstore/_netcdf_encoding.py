@@ -105,7 +105,7 @@ def _legalize_name(name: str) -> str:
     return name
 
 
-def _map_names(names: Iterable[str], reserved_names: Iterable[str] = ()) -> dict[str, str]:
+def map_legal_names(names: Iterable[str], reserved_names: Iterable[str] = ()) -> dict[str, str]:
     """Return a distinct legal name for each name. Names that are legal already have priority."""
     used_names, legal_names = set(reserved_names), {}
     for name in sorted(names, key=lambda name: name in used_names or _legalize_name(name) != name):
@@ -122,8 +122,8 @@ def legalize_names(tree: Tree) -> None:
         child_names[parent_path].append(name)
     for path, group in tree.groups.items():
         # A coordinate variable must get the same name as its dimension. Groups and types need names of their own.
-        names = _map_names({**group.arrays, **group.dimensions})
-        other_names = _map_names([*child_names[path], *group.types], names.values())
+        names = map_legal_names({**group.arrays, **group.dimensions})
+        other_names = map_legal_names([*child_names[path], *group.types], names.values())
         for name in child_names[path]:
             group_paths[join_path(path, name)] = join_path(group_paths[path], other_names[name])
         for name in group.dimensions:
@@ -140,5 +140,5 @@ def legalize_names(tree: Tree) -> None:
 
 def _legalize_attribute_names(tree: Tree, owner: Group | Array) -> None:
     reserved_names = () if tree.is_classic() else filter(_RESERVED_ATTRIBUTE_PATTERN.fullmatch, owner.attributes)
-    names = _map_names(owner.attributes, reserved_names)
+    names = map_legal_names(owner.attributes, reserved_names)
     owner.attributes = {names[name]: value for name, value in owner.attributes.items()}

@@ -82,6 +82,8 @@ class _TreeBuilder:
         children = {}
         for name in names:
             with translate_errors(f"link {join_path(path, name)!r}"):
+                if isinstance(name, bytes):
+                    raise InvalidArgumentError("its name is not UTF-8")
                 children[name] = source[name]
         datasets = {name: child for name, child in children.items() if isinstance(child, h5py.Dataset)}
         self._add_dimensions(path, {name: dataset for name, dataset in datasets.items() if _is_scale(dataset)})

@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from epochstore._netcdf_attributes import FILL_VALUE_ATTRIBUTE
-from epochstore._netcdf_encoding import encode_elements, make_unique_name
+from epochstore._netcdf_encoding import encode_elements, make_unique_name, map_legal_names
 from epochstore._netcdf_tree import (
     NETCDF_TYPE_CODES,
     Array,
@@ -147,16 +147,26 @@ class FileWriter:
         return self._define_type(self._file_id, name, dtype)
 
     def _define_type(self, group_id: int, name: str, dtype: np.dtype[Any]) -> int:
-        if members := get_enum_members(dtype):
+        members = get_enum_members(dtype)
+        names = map_legal_names(members or dtype.names or ())
+        if members:
             type_id = _create_id("nc_def_enum", group_id, NETCDF_TYPE_CODES.index(get_type_code(dtype)), name.encode())
             for member_name, value in members.items():
-                _call_library("nc_insert_enum", group_id, type_id, member_name.encode(), np.array(value, dtype).ctypes)
+                _call_library(
+                    "nc_insert_enum", group_id, type_id, names[member_name].encode(), np.array(value, dtype).ctypes
+                )
         else:
             assert dtype.fields is not None
             field_type_ids = {name: self._resolve_type(dtype[name].base) for name in dtype.fields}
             type_id = _create_id("nc_def_compound", group_id, c_size_t(dtype.itemsize), name.encode())
             for field_name, (field_type, offset, *_) in dtype.fields.items():
-                arguments = (group_id, type_id, field_name.encode(), c_size_t(offset), field_type_ids[field_name])
+                arguments = (
+                    group_id,
+                    type_id,
+                    names[field_name].encode(),
+                    c_size_t(offset),
+                    field_type_ids[field_name],
+                )
                 shape = _build_c_array(c_int, field_type.shape)
                 _call_library("nc_insert_array_compound", *arguments, len(shape), shape)
         self._type_ids.setdefault(json.dumps(serialize_type(dtype), sort_keys=True), type_id)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,7 +14,7 @@ from xarray.core import indexing
 from epochstore._netcdf_attributes import FILL_VALUE_ATTRIBUTE
 from epochstore._netcdf_encoding import encode_arrays, legalize_names
 from epochstore._netcdf_manifest import build_tree
-from epochstore._netcdf_tree import Array, RawAttribute, Tree, encode_text, get_enum_members, list_ancestors
+from epochstore._netcdf_tree import Array, Block, RawAttribute, Tree, encode_text, get_enum_members, list_ancestors
 from epochstore.reader import Checkpoint
 
 
@@ -27,28 +27,34 @@ class DecodedGroup(NamedTuple):
     encoding: dict[str, Any]
 
 
-class _LazyArray(BackendArray):
-    def __init__(self, array: Array) -> None:
-        self.shape = array.shape
-        # The metadata tells xarray that the objects are strings.
-        self.dtype = np.dtype(object, metadata={"element_type": str}) if array.dtype.kind == "O" else array.dtype
-        self._read_block = array.read_block
+class LazyArray(BackendArray):
+    """An array whose `read_block` takes slices, and as many index arrays as `support` states."""
+
+    def __init__(
+        self,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+        read_block: Callable[[Block], NDArray[Any]],
+        support: indexing.IndexingSupport,
+    ) -> None:
+        self.shape = shape
+        self.dtype = dtype
+        self._read_block = read_block
+        self._support = support
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        return indexing.explicit_indexing_adapter(
-            key, self.shape, indexing.IndexingSupport.OUTER_1VECTOR, self._read_selection
+        # xarray fails to decompose an empty slice with a negative step.
+        parts = tuple(
+            slice(0, 0) if isinstance(part, slice) and not range(length)[part] else part
+            for part, length in zip(key.tuple, self.shape, strict=True)
         )
+        return indexing.explicit_indexing_adapter(type(key)(parts), self.shape, self._support, self._read_selection)
 
     def _read_selection(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        block, integer_axes = replace_integers(key)
+        # With integers in the key, NumPy's rules could move the index array's dimension to the front.
+        integer_axes = tuple(axis for axis, part in enumerate(key) if isinstance(part, int | np.integer))
+        block = tuple(slice(part, part + 1 or None) if axis in integer_axes else part for axis, part in enumerate(key))
         return self._read_block(block).squeeze(integer_axes)
-
-
-def replace_integers(key: tuple[Any, ...]) -> tuple[tuple[Any, ...], tuple[int, ...]]:
-    """Return `key` with slices for its integers, and their axes. NumPy then keeps an index array's axis in place."""
-    integer_axes = tuple(axis for axis, part in enumerate(key) if isinstance(part, int | np.integer))
-    parts = (slice(part, part + 1 or None) if axis in integer_axes else part for axis, part in enumerate(key))
-    return tuple(parts), integer_axes
 
 
 def decode_groups(
@@ -97,11 +103,13 @@ def _convert_attributes(raw_attributes: Mapping[str, RawAttribute]) -> dict[str,
 
 def _wrap_array(tree: Tree, array: Array, chunks: tuple[int, ...]) -> xarray.Variable:
     dims, attributes = array.get_dimension_names(), _convert_attributes(array.attributes)
-    encoding: dict[str, Any] = {"preferred_chunks": dict(zip(dims, chunks, strict=False))}
+    encoding: dict[str, Any] = {"preferred_chunks": dict(zip(dims, array.get_chunks() or chunks, strict=False))}
     if tree.data_model is not None:
         encoding |= {"dtype": str if array.dtype.kind == "O" else array.dtype, "original_shape": array.shape}
         if "least_significant_digit" in attributes:
             encoding["least_significant_digit"] = attributes.pop("least_significant_digit")
+    if array.dtype.names:
+        attributes.pop(FILL_VALUE_ATTRIBUTE, None)  # xarray cannot mask compound values.
     if members := get_enum_members(array.dtype):
         types = (item for group in tree.groups.values() for item in group.types.items())
         type_name = next((name for name, dtype in types if get_enum_members(dtype) == members), None)
@@ -116,4 +124,7 @@ def _wrap_array(tree: Tree, array: Array, chunks: tuple[int, ...]) -> xarray.Var
             "contiguous": not storage["chunks"],
             "chunksizes": tuple(storage["chunks"]) if storage["chunks"] else None,
         }
-    return xarray.Variable(dims, indexing.LazilyIndexedArray(_LazyArray(array)), attributes, encoding)
+    # The metadata tells xarray that the objects are strings.
+    dtype = np.dtype(object, metadata={"element_type": str}) if array.dtype.kind == "O" else array.dtype
+    data = LazyArray(array.shape, dtype, array.read_block, indexing.IndexingSupport.OUTER_1VECTOR)
+    return xarray.Variable(dims, indexing.LazilyIndexedArray(data), attributes, encoding)

@@ -12,12 +12,11 @@ from typing import Any, TypeVar
 import numpy as np
 import xarray
 from numpy.typing import NDArray
-from xarray.backends import BackendArray
 from xarray.core import dtypes, indexing, utils
 
 from epochstore._netcdf_encoding import make_unique_name
-from epochstore._netcdf_tree import build_origin_block
-from epochstore._xarray_checkpoint import DecodedGroup, replace_integers
+from epochstore._netcdf_tree import Block, build_origin_block
+from epochstore._xarray_checkpoint import DecodedGroup, LazyArray
 from epochstore.errors import InvalidArgumentError
 
 ItemT = TypeVar("ItemT")
@@ -35,22 +34,18 @@ def map_concurrently(function: Callable[[ItemT], ResultT], items: Sequence[ItemT
         return list(threads.map(function, items))
 
 
-class _StackedArray(BackendArray):
+class _StackedArray:
     """One variable at every step. Where it is absent, or smaller than `shape`, the elements are missing values."""
 
     def __init__(self, parts: list[xarray.Variable | None], shape: tuple[int, ...]) -> None:
         self.shape = (len(parts), *shape)
-        self.dtype = dtypes.result_type(*{part.dtype for part in parts if part is not None})
+        self.dtype = _find_common_type({part.dtype for part in parts if part is not None})
         self.is_padded = any(part is None or part.shape != shape for part in parts)
         if self.is_padded:
             self.dtype, self._missing_value = dtypes.maybe_promote(self.dtype)
         self._parts = parts
 
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read_selection)
-
-    def _read_selection(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        key, integer_axes = replace_integers(key)
+    def read_block(self, key: Block) -> NDArray[Any]:
         indices = [_list_indices(part, length) for part, length in zip(key, self.shape, strict=True)]
         result = np.empty([len(axis_indices) for axis_indices in indices], self.dtype)
         if self.is_padded:
@@ -60,14 +55,20 @@ class _StackedArray(BackendArray):
             if (variable := self._parts[indices[0][result_index]]) is not None:
                 # xarray passes ascending indices, so those inside a smaller variable are a prefix.
                 inner_key = tuple(
-                    part if isinstance(part, slice) else part[part < length]
-                    for part, length in zip(key[1:], variable.shape, strict=True)
+                    slice(part.start, part.stop, part.step) if isinstance(part, range) else part[part < length]
+                    for part, length in zip(indices[1:], variable.shape, strict=True)
                 )
                 values = variable[inner_key].values
                 result[(result_index, *build_origin_block(values.shape), ...)] = values
 
         map_concurrently(read_step, range(len(result)))
-        return result.squeeze(integer_axes)
+        return result
+
+
+def _find_common_type(types: set[np.dtype[Any]]) -> np.dtype[Any]:
+    # xarray's `result_type` drops the length of text types, and NumPy's converts numbers to text.
+    kinds = {dtype.kind for dtype in types}
+    return np.result_type(*types) if len(kinds) == 1 or kinds <= set("biufc") else np.dtype(object)
 
 
 def _list_indices(part: Any, length: int) -> Any:
@@ -119,7 +120,8 @@ def _stack_variables(
     if encoding.get("chunksizes"):
         encoding |= {"chunksizes": (1, *encoding["chunksizes"]), "original_shape": array.shape}
     encoding["preferred_chunks"] = last.encoding.get("preferred_chunks", {}) | {STEP_DIMENSION: 1}
-    return xarray.Variable([STEP_DIMENSION, *dims], indexing.LazilyIndexedArray(array), attributes, encoding)
+    data = LazyArray(array.shape, array.dtype, array.read_block, indexing.IndexingSupport.OUTER)
+    return xarray.Variable([STEP_DIMENSION, *dims], indexing.LazilyIndexedArray(data), attributes, encoding)
 
 
 def _drop_conflicts(mappings: list[dict[Any, Any]]) -> dict[Any, Any]:

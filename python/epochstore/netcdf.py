@@ -207,11 +207,12 @@ def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, blo
     if tree.is_classic():
         return
     with h5py.File(path, "r") as file:
-        plan, _ = _plan_tree(open_hdf5_file(file))
+        file_tree = open_hdf5_file(file)
+    file_arrays, (plan, _) = dict(file_tree.iter_arrays()), _plan_tree(file_tree)
     file_names = {
         name: member.format_name(array_path)
         for array_path, array in tree.iter_arrays()
-        for name, member in zip(array.variable_names, list_members(array.dtype), strict=True)
+        for name, member in zip(array.variable_names, list_members(file_arrays[array_path].dtype), strict=True)
     }
     if record := build_record(plan, variables, file_names, checkpoint.attrs):
         append_attribute(path, RECORD_ATTRIBUTE, record.encode())

@@ -6,7 +6,6 @@ import contextlib
 import functools
 import os
 import urllib.parse
-import uuid
 from collections.abc import Callable, Iterable
 from typing import Any, TypeAlias
 
@@ -14,6 +13,7 @@ import xarray
 from xarray.backends import BackendEntrypoint
 
 from epochstore._xarray_checkpoint import DecodedGroup, decode_groups
+from epochstore._xarray_dask import RunVariable
 from epochstore._xarray_run import map_concurrently, stack_groups
 from epochstore.errors import InvalidArgumentError, NotFoundError
 from epochstore.pool import connect
@@ -23,21 +23,6 @@ from epochstore.run import Run
 _URL_PREFIX = "epochstore:"
 
 StepSelector: TypeAlias = int | slice | Iterable[int] | None
-
-
-class _RunVariable(xarray.Variable):
-    """A variable whose Dask tasks have unique names.
-
-    xarray derives the names from the arguments of `open_dataset`. A run or a URL denotes other checkpoints after each
-    commit, so two datasets would otherwise share their tasks, and so their values.
-    """
-
-    __slots__ = ()
-
-    def chunk(self, *arguments: Any, **options: Any) -> Any:
-        if name := (options.get("from_array_kwargs") or {}).get("name"):
-            options["from_array_kwargs"] = options["from_array_kwargs"] | {"name": f"{name}-{uuid.uuid4().hex}"}
-        return self.to_base_variable().chunk(*arguments, **options)
 
 
 class EpochstoreBackend(BackendEntrypoint):
@@ -162,7 +147,7 @@ def _open_groups(
         else:
             parts = decoded[0][path]
             parts.encoding.update(step=checkpoints[0].step, id=checkpoints[0].id, epoch=checkpoints[0].epoch)
-        dataset = _build_dataset(parts, _RunVariable if isinstance(source, Run) else xarray.Variable)
+        dataset = _build_dataset(parts, RunVariable if isinstance(source, Run) else xarray.Variable)
         dataset.set_close(functools.partial(_release_group, checkpoints, open_paths, path))
         datasets[(path.removeprefix(root_path).lstrip("/") or ".") if group else f"/{path}"] = dataset
     return datasets
@@ -171,8 +156,7 @@ def _open_groups(
 def _release_group(checkpoints: list[Checkpoint], open_paths: set[str], path: str) -> None:
     open_paths.discard(path)
     if not open_paths:
-        for checkpoint in checkpoints:
-            checkpoint.close()
+        map_concurrently(Checkpoint.close, checkpoints)
 
 
 def _build_dataset(group: DecodedGroup, variable_type: Callable[..., xarray.Variable]) -> xarray.Dataset:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import json
 import signal
 import subprocess
 import sys
@@ -320,6 +321,19 @@ def test_edited_archive_is_imported_as_it_is(run: epochstore.Run, tmp_path: Path
         root["weight"].units = "g"
     assert import_netcdf(tmp_path / "archive.nc", run).step == 5
     assert (run.open_checkpoint()["weight"][0], run.open_checkpoint()["weight"].attrs) == (1e6, {"units": "g"})
+
+
+def test_manifest_of_version_1_is_exported(run: epochstore.Run, tmp_path: Path) -> None:
+    forms = {"string_names": [], "trailing_nul_counts": {}}
+    variables = {"v": {"dimension_paths": ["x"], "storage": None, "text_forms": forms}}
+    group = {"dimensions": {"x": {"length": 2, "is_unlimited": True}}, "variables": variables, "text_forms": forms}
+    with run.begin_checkpoint(0) as checkpoint:
+        checkpoint.attrs["/netcdf"] = json.dumps({"version": 1, "data_model": "NETCDF3_CLASSIC", "groups": {"": group}})
+        checkpoint.define("v", 2, "i2", dims="x")[:] = [3, 4]
+    export_netcdf(run.open_checkpoint(), tmp_path / "output.nc")
+    with netCDF4.Dataset(tmp_path / "output.nc") as root:
+        actual = root.data_model, root.dimensions["x"].isunlimited(), root["v"][:].tolist()
+    assert actual == ("NETCDF3_CLASSIC", True, [3, 4])
 
 
 def test_copied_manifest_hides_no_variable(run: epochstore.Run, tmp_path: Path) -> None:

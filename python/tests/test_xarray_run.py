@@ -10,7 +10,7 @@ import pytest
 import xarray
 
 import epochstore
-from test_xarray import FIELD, write_field
+from test_xarray import write_field
 
 
 def format_url(run: epochstore.Run) -> str:
@@ -46,17 +46,49 @@ def test_run_equals_the_concatenation_of_its_checkpoints(run: epochstore.Run, tm
 def test_point_series_reads_one_element_per_step(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
     for step in range(5):
         write_field(run, step)
-    dataset = xarray.open_dataset(run, chunks={})
+    dataset, expected = xarray.open_dataset(run, chunks={}), xarray.load_dataset(run)["temperature"]
     read_counts, read = [], epochstore.Variable.__getitem__
 
     def record_read(variable: epochstore.Variable, key: Any) -> Any:
         result = read(variable, key)
-        read_counts.append(result.size)
+        read_counts.extend([result.size] if variable.name == "temperature" else [])
         return result
 
     monkeypatch.setattr(epochstore.Variable, "__getitem__", record_read)
-    series = dataset["temperature"].sel(z=1, y=2, x=30).values
-    assert (series.tolist(), sum(read_counts)) == ((FIELD[1, 2, 3] + np.arange(5)).tolist(), 5)
+    points = xarray.DataArray([3], dims="point")
+    for select, element_count in [
+        (lambda field: field.sel(z=1, y=2, x=30), 5),
+        (lambda field: field.sel(x=30).isel(y=2).isel(z=1).mean(), 5),
+        (lambda field: field[:, 1, 2, 3] - field[:, 1, 2, 4], 10),
+        (lambda field: field.isel(z=0, y=points, x=points), 5),
+        (lambda field: field[2, 1, 2, 3], 1),
+    ]:
+        read_counts.clear()
+        xarray.testing.assert_identical(select(dataset["temperature"]).compute(), select(expected))
+        assert sum(read_counts) == element_count
+
+
+@pytest.mark.filterwarnings("ignore:The specified chunks separate")
+def test_dask_selections_match_numpy(run: epochstore.Run) -> None:
+    for step in range(3):
+        write_field(run, step)
+    field, loaded = xarray.open_dataset(run, chunks={"x": 3})["temperature"], xarray.load_dataset(run)["temperature"]
+    generator = np.random.default_rng(5)
+    for _ in range(60):
+        actual, expected = field, loaded
+        for _ in range(3):
+            dimension = generator.choice(expected.dims)
+            if (length := expected.sizes[dimension]) == 0:
+                break
+            indices = generator.integers(-length, length, 3)
+            keys = [indices[0], indices, slice(indices[0], None, 2), slice(None, indices[0], -1), indices[:0]]
+            key = [*keys, xarray.Variable("point", indices), generator.random(length) < 0.5][generator.integers(7)]
+            if isinstance(key, xarray.Variable) and "point" in expected.dims:
+                continue
+            actual, expected = actual.isel({dimension: key}), expected.isel({dimension: key})
+        xarray.testing.assert_identical(actual.compute(), expected)
+    field[0, 0] = -1
+    assert field[0, 0, 0, 0] == -1
 
 
 def test_steps_may_differ_in_variables_shapes_and_attributes(run: epochstore.Run, tmp_path: Path) -> None:
@@ -83,6 +115,19 @@ def test_steps_may_differ_in_variables_shapes_and_attributes(run: epochstore.Run
         xarray.testing.assert_identical(xarray.open_dataset(run).isel(indexers), expected.isel(indexers))
     xarray.open_dataset(run).to_netcdf(tmp_path / "run.nc")
     xarray.testing.assert_identical(xarray.load_dataset(tmp_path / "run.nc"), expected)
+
+
+def test_stacking_keeps_every_type(run: epochstore.Run) -> None:
+    codes = ["bool", "i1", "u8", "f2", "c8", "S5", "U5"]
+    for step in [0, 1]:
+        with run.begin_checkpoint(step) as checkpoint:
+            checkpoint.define("growing", (), f"U{step + 2}")[()] = "abc"[: step + 2]
+            for code in codes:
+                checkpoint.define(code, 1, code)[:] = np.array([123 * step]).astype(code)
+    dataset = xarray.load_dataset(run)
+    assert dataset["growing"].values.tolist() == ["ab", "abc"]
+    for code in codes:
+        np.testing.assert_array_equal(dataset[code].values, np.array([[0], [123]]).astype(code), strict=True)
 
 
 def test_dask_keeps_two_openings_of_one_url_apart(run: epochstore.Run) -> None:

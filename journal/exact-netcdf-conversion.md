@@ -1,0 +1,47 @@
+# Exact NetCDF import and export
+
+## Problem
+
+Imports and exports went through the netCDF4 package, and reproductions showed what that costs. The library reads the
+missing half of a truncated classic file as zeros. It omits HDF5 datasets whose types it lacks, and reports `float16` as
+strings, which ended in SIGSEGV. On writing, the package quantizes any variable that has `least_significant_digit`. An
+export followed by an import lost the step and four element types.
+
+## Reading
+
+| option | outcome |
+|---|---|
+| the library, cross-checked with h5py | not built: it needs both readers, and can only refuse what the library misreads |
+| h5py alone, with NetCDF-4's conventions for dimensions | chosen: links, types and shapes come from HDF5 itself |
+| classic files: the library, and a size check | not built: the check needs each variable's offset, which the library does not expose |
+| classic files: a header parser and views of the mapped file | chosen: the parser that the check needs is nearly the whole reader |
+
+h5py lacks Zstandard, Blosc and bzip2, so those datasets are still read through the library, after a check of their type
+and shape. Virtual and external datasets are refused, because HDF5 fills their missing parts without an error.
+
+A `_FillValue` that the variable's type cannot hold occurs in ordinary files, so refusing it was rejected. The manifest
+keeps it, and an export writes it under another name and renames it, which the library allows.
+
+## Restoring a checkpoint
+
+One annotation per conversion (types, names, attribute shapes, fill values) would need a decoder for each, and any
+omission would be a silent change. Instead, an export plans the import of its own file and records the differences from
+the checkpoint in one attribute. A digest of that plan keeps a stale record from overriding later edits. The cost is that
+a tool that only appends to `history` also disables the record; the file is then imported as it is.
+
+## Processes
+
+The libraries are not thread-safe, so parallel imports need processes, which also turn a library's crash into an error.
+`multiprocessing` would fork a threaded caller or run its main script again, so workers are plain subprocesses.
+
+HDF5 compresses in the calling thread. Compressing chunks in 8 threads and writing them directly took a 512 MiB export
+from 8.9-9.4 s (one thread) to 1.8-3.0 s. Uncompressed files of that size gain nothing measurable from more workers:
+[the manual](../docs/netcdf-and-xarray.md#speed) has the table.
+
+## Check on public files
+
+186 files from pydata/xarray-data and the packages compliance-checker (CDL through `ncgen`), PyTables, SciPy, eofs,
+windspharm and arviz-base were imported, exported, imported again and compared with the original. 172 were equal. 13 were
+refused by name: LZO and Blosc2 filters, ragged arrays, long double, 128-bit integers and HDF5's time type. In one, the
+reference was wrong: for a variable that is shorter than its two unlimited dimensions, netCDF 4.10.1 pads a whole-array
+read partly with zeros, while its reads of single elements agree with the import.

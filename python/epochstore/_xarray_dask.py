@@ -1,0 +1,50 @@
+"""The variables of a run, which adapt the Dask graphs that xarray builds for them."""
+
+from __future__ import annotations
+
+import uuid
+from typing import Any, Self
+
+import numpy as np
+import xarray
+from xarray.core import indexing
+
+# xarray expands index arrays to the size of the result, and reads the bounding slice of all but one of them.
+_INDEXED_ELEMENT_COUNT_MAX = 1 << 20
+_INDEX_ARRAY_COUNT_MAX = 2
+
+
+class RunVariable(xarray.Variable):
+    """A variable whose Dask tasks have unique names, and read only the selected elements."""
+
+    __slots__ = ()
+
+    def chunk(self, *arguments: Any, **options: Any) -> Self:
+        # xarray derives task names from the arguments of `open_dataset`. A run or a URL denotes other checkpoints after
+        # each commit, so two datasets would share their tasks, and so their values.
+        if name := (options.get("from_array_kwargs") or {}).get("name"):
+            options["from_array_kwargs"] = options["from_array_kwargs"] | {"name": f"{name}-{uuid.uuid4().hex}"}
+        return super().chunk(*arguments, **options)
+
+    def __getitem__(self, key: Any) -> Self:
+        # Dask fuses only one slice with the read of a chunk. After a second selection, or with two selections from the
+        # same chunk, it reads the whole chunk. So the selection is applied to the lazy source, which is chunked again.
+        result = super().__getitem__(key)
+        if result.chunks is None or result.size == 0 or (source := self._find_lazy_source()) is None:
+            return result
+        parts = key.values() if isinstance(key, dict) else key if isinstance(key, tuple) else [key]
+        array_count = sum(np.ndim(part) > 0 for part in parts)
+        if array_count > _INDEX_ARRAY_COUNT_MAX or (array_count and result.size > _INDEXED_ELEMENT_COUNT_MAX):
+            return result
+        if result.data.name == self.data.name:
+            return result
+        selected = source[key].chunk(dict(result.chunksizes), name=f"read-{result.data.name}")
+        return result.copy(deep=False, data=selected.data)
+
+    def _find_lazy_source(self) -> xarray.Variable | None:
+        """Return the variable that the Dask array was made from, if no operation has been applied to it since."""
+        name = f"original-{self.data.name}"
+        adapter = self.data.dask.layers.get(name, {}).get(name) if hasattr(self.data, "dask") else None
+        if isinstance(adapter, indexing.ImplicitToExplicitIndexingAdapter) and len(set(self.dims)) == self.ndim:
+            return xarray.Variable(self.dims, adapter.array)
+        return None
