@@ -104,7 +104,13 @@ impl GroupHost {
             Event::RewriteReplica(key) => {
                 self.update_group(key.group, |group, context| group.rewrite_replica(key, context));
             }
-            Event::Pressure(shortage) => self.context.shortage = shortage,
+            Event::Pressure(shortage) => {
+                self.context.shortage = shortage;
+                // The flush of an idle group may now find a checkpoint due.
+                for group in self.groups.keys().copied().collect::<Vec<_>>() {
+                    self.update_group(group, |_, _| ());
+                }
+            }
             Event::Usage(resource, level) => self.set_usage_level(resource, level),
         }
     }

@@ -4,6 +4,7 @@
 //! its state is used only by a failover, which adopts a replica's whole log. The leader applies committed records only.
 
 mod link;
+mod stored_size;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -12,10 +13,11 @@ use bytes::Bytes;
 use epochstore_index::GroupIndex;
 use epochstore_protocol::{
     ConfigurationId, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, ServerInstance,
-    decode, encode,
+    Shortage, decode, encode,
 };
 
 use self::link::RecentRecords;
+use self::stored_size::StoredSize;
 use self::witness::Witness;
 use crate::HostOptions;
 use crate::adoption::LogEnd;
@@ -34,8 +36,7 @@ pub(crate) struct Replica {
     pub state: GroupState,
     /// `None` until the first image is durable.
     pub durable_position: Option<LogPosition>,
-    image_bytes: usize,
-    log_bytes: usize,
+    stored_size: StoredSize,
     reordered_records: BTreeMap<LogPosition, Bytes>,
     probe_round: u64,
     /// The configuration under which the disk knows this replica: the first of those that were linked.
@@ -59,8 +60,7 @@ impl Replica {
             configuration,
             state,
             durable_position: None,
-            image_bytes: 0,
-            log_bytes: 0,
+            stored_size: StoredSize::default(),
             reordered_records: BTreeMap::new(),
             probe_round: 0,
             predecessor: None,
@@ -140,18 +140,20 @@ impl Replica {
 
     /// Stores `image`, which must encode this replica's log up to `position`.
     pub fn write_image(&mut self, image: Bytes, position: LogPosition, context: &mut Context) {
-        (self.image_bytes, self.log_bytes) = (image.len(), 0);
+        self.stored_size = StoredSize::new(image.len(), self.state.index.get_memory_bytes());
         context.write_replica(self.get_key(), self.get_stored_key(), ReplicaWrite::Checkpoint(image), position);
     }
 
     pub fn write_record(&mut self, record: Bytes, position: LogPosition, context: &mut Context) {
-        self.log_bytes += record.len();
+        self.stored_size.add_record(record.len(), self.state.index.get_memory_bytes());
         context.write_replica(self.get_key(), self.get_stored_key(), ReplicaWrite::Append(record), position);
     }
 
-    /// The log grows in proportion to the image between checkpoints, so they cost a constant per logged byte.
-    pub fn is_checkpoint_due(&self, options: &HostOptions) -> bool {
-        !self.is_witness() && self.log_bytes > options.checkpoint_log_bytes_min.max(2 * self.image_bytes)
+    pub fn is_checkpoint_due(&self, context: &Context) -> bool {
+        let shortage = context.usage_levels.find_exhausted().map_or(context.shortage, |_| Shortage::Severe);
+        let (index_bytes, change_bytes_min) =
+            (self.state.index.get_memory_bytes(), context.options.checkpoint_log_bytes_min);
+        !self.is_witness() && self.stored_size.is_image_due(index_bytes, change_bytes_min, shortage)
     }
 
     /// Applies the next record or a marker.
@@ -211,9 +213,6 @@ impl Replica {
         while let Some(record) = next_record {
             self.append_record(record, context)?;
             next_record = self.reordered_records.remove(&self.state.position.get_next());
-        }
-        if self.is_checkpoint_due(&context.options) {
-            self.write_checkpoint(&[], context);
         }
         Ok(())
     }

@@ -114,6 +114,7 @@ impl Maintenance {
         tokio::spawn(sweep::follow_placements(context.clone()));
         tokio::spawn(sweep::follow_catalogs(context.clone()));
         tokio::spawn(sweep::run_sweeps(context.clone()));
+        tokio::spawn(sweep::sweep_after_refusals(context.clone()));
         tokio::spawn(pressure::monitor_pressure(context.clone()));
         tokio::spawn(scrub::run_background_scrubs(context.clone()));
         let maintenance = Self { context };
@@ -153,6 +154,16 @@ impl Maintenance {
             self.context.throttle.record_client_request();
         }
         self.context.sweeps.insert_new_copy(scope, copy.generation);
+        self.context.pressure.request_check();
+    }
+
+    /// Notes that a store got `NoSpace`.
+    pub fn handle_refused_store(&self) {
+        self.context.sweeps.record_refusal();
+    }
+
+    /// Handles `Action::Persist`.
+    pub fn handle_replica_write(&self) {
         self.context.pressure.request_check();
     }
 

@@ -18,17 +18,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct PressureMonitor {
-    is_check_requested: AtomicBool,
     check_request: Notify,
     is_under_pressure: AtomicBool,
 }
 
 impl PressureMonitor {
-    /// Notes that usage may have grown. Costs one load, except once per check.
+    /// Notes that usage may have grown. `Notify` keeps the request, so a check starts at least one interval later.
     pub fn request_check(&self) {
-        if !self.is_check_requested.load(Ordering::Relaxed) && !self.is_check_requested.swap(true, Ordering::Relaxed) {
-            self.check_request.notify_one();
-        }
+        self.check_request.notify_one();
     }
 
     pub fn is_under_pressure(&self) -> bool {
@@ -41,7 +38,6 @@ pub(crate) async fn monitor_pressure(context: Arc<Context>) {
     let (monitor, mut last_shortage) = (&context.pressure, Shortage::None);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        monitor.is_check_requested.store(false, Ordering::Relaxed);
         let memory = context.hosts.get_memory_budget();
         memory.set_fragment_count(context.targets.iter().map(|target| target.get_status().fragment_count).sum());
         let is_memory_short = count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.targets.len() as u64;

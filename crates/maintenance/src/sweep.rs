@@ -42,6 +42,9 @@ const SCOPE_COUNT_MAX: usize = 1 << 20;
 /// A requested sweep repeats at this interval while copies are undecided, for longer than an early fence takes.
 const REQUESTED_REPEAT_DELAY: Duration = Duration::from_millis(250);
 const REQUESTED_ROUND_COUNT_MAX: usize = 24;
+/// The delay between a refused store and the sweep. It exceeds the time for which a client retries after `NoSpace`.
+/// Otherwise a write that is larger than the free space would never fail, but reuse the space of its own fragments.
+const REFUSAL_DELAY: Duration = Duration::from_secs(12);
 const ALL_GENERATIONS: Generation = Generation(0);
 
 /// A planned sweep of one scope.
@@ -55,6 +58,7 @@ struct Sweep {
 pub(crate) struct SweepSchedule {
     sweeps: Mutex<BTreeMap<StripeScope, Sweep>>,
     new_deadline: Notify,
+    store_refused: Notify,
 }
 
 impl SweepSchedule {
@@ -65,6 +69,10 @@ impl SweepSchedule {
             return;
         }
         self.schedule_sweep(scope, generation, REPEAT_DELAY);
+    }
+
+    pub fn record_refusal(&self) {
+        self.store_refused.notify_one();
     }
 
     fn schedule_sweep(&self, scope: StripeScope, first_generation: Generation, delay: Duration) {
@@ -171,11 +179,30 @@ pub(crate) async fn run_sweeps(context: Arc<Context>) {
 pub(crate) async fn run_requested_sweep(context: &Context) -> Result<()> {
     let scopes: Vec<_> = context.targets.iter().flat_map(Target::list_scopes).collect();
     let sweeps = stream::iter(scopes).map(Ok);
-    sweeps.try_for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, |scope| sweep_with_early_fence(context, scope)).await
+    sweeps
+        .try_for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, |scope| {
+            sweep_with_early_fence(context, scope, ALL_GENERATIONS)
+        })
+        .await
 }
 
-async fn sweep_with_early_fence(context: &Context, scope: StripeScope) -> Result<()> {
-    let mut remainder = sweep_scope(context, scope, ALL_GENERATIONS).await?;
+/// Deletes the fragments of writes that failed on a full target, without waiting for the expiry window.
+pub(crate) async fn sweep_after_refusals(context: Arc<Context>) {
+    loop {
+        context.sweeps.store_refused.notified().await;
+        sleep(REFUSAL_DELAY).await;
+        let scheduled = context.sweeps.sweeps.lock().clone();
+        let sweep_early = async |(scope, sweep): (StripeScope, Sweep)| {
+            if let Err(error) = sweep_with_early_fence(&context, scope, sweep.first_generation).await {
+                tracing::debug!(group = %scope.group, %error, "an early sweep failed; the scheduled one follows");
+            }
+        };
+        stream::iter(scheduled).for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, sweep_early).await;
+    }
+}
+
+async fn sweep_with_early_fence(context: &Context, scope: StripeScope, first_generation: Generation) -> Result<()> {
+    let mut remainder = sweep_scope(context, scope, first_generation).await?;
     let Some(last_undecided) = remainder.last_undecided else { return Ok(()) };
     for _ in 0..REQUESTED_ROUND_COUNT_MAX {
         let Some(first_undecided) = remainder.first_undecided.filter(|&first| first <= last_undecided) else { break };

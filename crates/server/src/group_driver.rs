@@ -1,14 +1,15 @@
 //! Runs one target's [`GroupHost`]: feeds it events in batches and carries out its actions.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, Now};
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    GroupId, GroupRequest, MapVersion, PoolMap, Request, Response, Result, ServerEntry, ServerId, ServerInstance,
+    GroupId, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry, ServerId,
+    ServerInstance, UsageLevel,
 };
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Responder};
@@ -23,6 +24,8 @@ use crate::view::PoolView;
 const BATCH_INPUT_COUNT_MAX: usize = 1024;
 /// A notification is sent once it has this many bytes, so that one more message cannot exceed the frame limit.
 const NOTIFICATION_BYTES_MAX: usize = 4 << 20;
+/// How often an idle driver checks whether exhausted log space has been freed.
+const LOG_LEVEL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Work for a driver.
 pub(crate) enum Input {
@@ -147,7 +150,9 @@ impl GroupDriver {
     fn process_batch(&mut self, inputs: impl Iterator<Item = Input>) -> Option<Instant> {
         let now = Now { monotonic: self.start_time.elapsed(), unix: self.context.view.node.get_clock().get_time() };
         let handle = self.handle.clone();
+        let log_level = self.target.get_log_level();
         let mut host = handle.host.lock();
+        host.handle_event(now, Event::Usage(Resource::LogSpace, log_level));
         for input in inputs {
             host.handle_event(now, self.register_input(input));
         }
@@ -155,7 +160,8 @@ impl GroupDriver {
         while let Some(action) = host.poll_action() {
             self.execute_action(action);
         }
-        host.get_deadline().map(|deadline| self.start_time + deadline)
+        let poll_deadline = (log_level > UsageLevel::Available).then(|| now.monotonic + LOG_LEVEL_POLL_INTERVAL);
+        host.get_deadline().into_iter().chain(poll_deadline).min().map(|deadline| self.start_time + deadline)
     }
 
     /// Keeps the reply channel of `input` under a new token, and returns its event.
@@ -190,6 +196,7 @@ impl GroupDriver {
             }
             Action::Send { server, group, message } => self.outboxes.entry(server).or_default().push((group, message)),
             Action::Persist { sequence, writes } => {
+                self.context.maintenance.handle_replica_write();
                 let handle = self.handle.clone();
                 self.target.write_replicas(writes, move || handle.submit(Input::Event(Event::Persisted { sequence })));
             }

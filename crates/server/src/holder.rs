@@ -4,7 +4,7 @@ use bytes::Bytes;
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::locate_target;
 use epochstore_protocol::{
-    CopyId, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope, check_generation_limit,
+    CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope, check_generation_limit,
 };
 use epochstore_storage::{Priority, ReadReceiver, Target};
 use epochstore_stripe::verify_fragment;
@@ -69,7 +69,13 @@ impl DataPlane {
         self.maintenance.handle_store(scope, copy, is_client);
         let priority = if is_client { Priority::Client } else { Priority::Maintenance };
         let receipt = Response::Receipt(self.instance);
-        let on_durable = move |result: Result<()>| responder.send(result.map(|()| receipt));
+        let maintenance = self.maintenance.clone();
+        let on_durable = move |result: Result<()>| {
+            if let Err(Error::NoSpace(_)) = result {
+                maintenance.handle_refused_store();
+            }
+            responder.send(result.map(|()| receipt));
+        };
         self.get_target(copy.fragment).store_fragment(scope, copy, bytes, priority, on_durable).await;
     }
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use epochstore_client::{ContainerOptions, Error, PoolStatus, Redundancy, ServerId};
+use epochstore_client::{ContainerOptions, Error, Object, ObjectId, PoolStatus, ReadPosition, Redundancy, ServerId};
 use epochstore_local_cluster::ClusterOptions;
 
-use crate::harness::{ARRAY_BYTES, CHUNK_BYTES, TestPool};
+use crate::harness::{ARRAY_BYTES, CHUNK_BYTES, TestPool, list_files};
 
 /// Returns the bytes on holders that no stripe in the index accounts for, apart from checksums.
 fn get_garbage_bytes(status: &PoolStatus) -> u64 {
@@ -59,6 +59,69 @@ async fn a_full_pool_serves_reads_and_accepts_writes_after_a_deletion() {
     test.verify_contents().await;
     container.delete_array("filler").await.unwrap();
     test.settle_and_audit().await;
+    test.overwrite_array().await;
+    test.verify_contents().await;
+}
+
+/// Puts inline values into `object` until the log is full, and returns their count.
+async fn fill_log(object: &Object) -> usize {
+    let put_values = async |writer_index: u8| {
+        for value_count in 0..2000usize {
+            match object.put(&value_count.to_le_bytes(), &[writer_index], vec![writer_index; 2048]).await {
+                Err(Error::NoSpace(message)) if message.contains("log space") => return value_count,
+                result => _ = result.unwrap(),
+            }
+        }
+        panic!("the pool has accepted more than its capacity");
+    };
+    futures::future::join_all((0..32).map(put_values)).await.into_iter().sum()
+}
+
+#[tokio::test]
+async fn a_pool_with_a_full_log_survives_failures_within_its_capacity_and_recovers_after_a_deletion() {
+    const CAPACITY_BYTES: u64 = 32 << 20;
+    let options = ClusterOptions { server_count: 6, capacity_bytes: Some(CAPACITY_BYTES), ..ClusterOptions::default() };
+    let mut test = TestPool::start(options).await;
+    test.overwrite_array().await;
+    let container = test.array.get_container().clone();
+    let object = container.open_object(ObjectId(1)).unwrap();
+    let value_count = fill_log(&object).await;
+    assert!(value_count > 2000, "value_count={value_count}");
+
+    test.cluster.kill_servers(0..6).unwrap();
+    test.start_servers();
+    test.cluster.kill_server(5).unwrap();
+    container.create_snapshot("full").await.unwrap();
+    test.settle_and_audit().await;
+    assert!(object.get(&0usize.to_le_bytes(), &[7], &ReadPosition::Latest).await.unwrap().value.is_some());
+
+    container.delete_snapshot("full").await.unwrap();
+    object.punch_all().await.unwrap();
+    test.wait_for_status(|status| {
+        status.servers.iter().filter_map(|server| server.storage).all(|storage| storage.log_bytes < 1 << 20)
+    })
+    .await;
+    test.overwrite_array().await;
+    test.verify_contents().await;
+    for index in 0..6 {
+        let paths = list_files(&test.cluster.get_data_directory(index));
+        let file_bytes: u64 = paths.iter().filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum();
+        assert!(file_bytes <= CAPACITY_BYTES, "server {index} has file_bytes={file_bytes}");
+    }
+}
+
+#[tokio::test]
+async fn uncommitted_fragments_that_fill_a_pool_are_deleted_before_they_expire() {
+    let options = ClusterOptions { server_count: 6, capacity_bytes: Some(16 << 20), ..ClusterOptions::default() };
+    let mut test = TestPool::start(options).await;
+    let (scope, payload) = (test.locate_chunk_scope(0), test.create_payload(1 << 20));
+    let session = test.pool.get_session();
+    let mut stripe_count = 0;
+    while session.store_stripe(scope, Redundancy::default(), vec![payload.clone()]).await.is_ok() {
+        stripe_count += 1;
+        assert!(stripe_count < 64, "the write has outlasted a sweep of its own fragments");
+    }
+    test.wait_for_status_within(Duration::from_secs(55), |status| status.stored_bytes == 0).await;
     test.overwrite_array().await;
     test.verify_contents().await;
 }

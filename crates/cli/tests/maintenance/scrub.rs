@@ -1,9 +1,11 @@
 //! Corruption on disk, and wrong parity under a valid checksum.
 
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use epochstore_protocol::{CopyId, FragmentId, FragmentRequest, StripeLocation, StripeScope};
 use epochstore_stripe::encode_stripe;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::harness::{TestPool, list_files};
 
@@ -65,4 +67,25 @@ async fn a_scrub_repairs_wrong_parity_under_a_valid_checksum() {
     test.pool.scrub().await.unwrap();
     assert_eq!(test.settle_and_audit().await.corrupt_fragment_count, 1);
     assert!(test.fetch_fragment(scope, &stripe, index).await.unwrap() == expected);
+}
+
+#[tokio::test]
+async fn stripes_that_three_servers_could_not_read_are_healthy_again_after_the_errors() {
+    let test = TestPool::start_filled(6).await;
+    test.settle_and_audit().await;
+    let files = (0..3).flat_map(|index| list_files(&test.cluster.get_data_directory(index)));
+    let segments: Vec<_> = files.filter(|path| path.to_string_lossy().contains("/segment-")).collect();
+    // Opening a symbolic link to itself fails with ELOOP.
+    segments.iter().for_each(|path| std::os::unix::fs::symlink(path, path.with_extension("link")).unwrap());
+    let exchange_files = || {
+        for path in &segments {
+            renameat_with(CWD, path, CWD, path.with_extension("link"), RenameFlags::EXCHANGE).unwrap();
+        }
+    };
+    exchange_files();
+    assert!(test.read_with_timeout(Duration::from_secs(2)).await.is_err());
+    test.wait_for_status(|status| status.degraded_stripe_count > 0).await;
+    exchange_files();
+    test.wait_for_status(|status| status.degraded_stripe_count == 0).await;
+    test.settle_and_audit().await;
 }

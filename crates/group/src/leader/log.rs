@@ -169,7 +169,7 @@ impl ReplicatedLog {
                 self.send_probe(backup.instance.server, context);
             }
         }
-        if replica.is_checkpoint_due(&context.options) {
+        if replica.is_checkpoint_due(context) {
             self.write_checkpoint(replica, context);
         }
     }

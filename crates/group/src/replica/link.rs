@@ -30,7 +30,7 @@ pub(super) struct RecentRecords {
 impl Replica {
     /// Returns whether a link costs less than an image.
     pub fn is_large(&self, options: &HostOptions) -> bool {
-        self.image_bytes + self.log_bytes >= options.link_bytes_min
+        self.stored_size.get_total_bytes() >= options.link_bytes_min
     }
 
     /// Returns whether this replica has the whole log, equally in memory and on disk, and `own_instance` received it.

@@ -1,0 +1,62 @@
+//! Decides when a replica replaces its stored image and log with a new image.
+//!
+//! That is due once the log has grown, or the index has shrunk, by a fixed share. Images therefore cost a constant per
+//! logged or deleted byte. The shares are smaller while the host is short of a resource.
+
+use epochstore_protocol::Shortage;
+
+/// During a shortage, `checkpoint_log_bytes_min` is divided by this.
+const SHORTAGE_MINIMUM_DIVISOR: usize = 16;
+
+#[derive(Default)]
+pub(super) struct StoredSize {
+    image_bytes: usize,
+    log_bytes: usize,
+    /// The highest memory size of the index since the image.
+    index_bytes_max: usize,
+}
+
+impl StoredSize {
+    pub fn new(image_bytes: usize, index_bytes: usize) -> Self {
+        Self { image_bytes, log_bytes: 0, index_bytes_max: index_bytes }
+    }
+
+    pub fn add_record(&mut self, record_bytes: usize, index_bytes: usize) {
+        self.log_bytes += record_bytes;
+        self.index_bytes_max = self.index_bytes_max.max(index_bytes);
+    }
+
+    pub fn get_total_bytes(&self) -> usize {
+        self.image_bytes + self.log_bytes
+    }
+
+    pub fn is_image_due(&self, index_bytes: usize, change_bytes_min: usize, shortage: Shortage) -> bool {
+        let divisor = if shortage == Shortage::None { 1 } else { SHORTAGE_MINIMUM_DIVISOR };
+        let change_bytes_min = change_bytes_min / divisor;
+        let (log_bytes_max, deleted_bytes_max) = match shortage {
+            Shortage::Severe => (self.image_bytes / 2, self.index_bytes_max / 8),
+            _ => (2 * self.image_bytes, self.index_bytes_max / 2),
+        };
+        self.log_bytes > log_bytes_max.max(change_bytes_min)
+            || self.index_bytes_max.saturating_sub(index_bytes) > deleted_bytes_max.max(change_bytes_min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_image_is_due_after_growth_or_deletion_and_earlier_in_a_shortage() {
+        let list_decisions = |log_bytes, index_bytes| {
+            let mut size = StoredSize::new(1000, 4000);
+            size.add_record(log_bytes, index_bytes);
+            [Shortage::None, Shortage::Severe].map(|shortage| size.is_image_due(index_bytes, 160, shortage))
+        };
+        assert_eq!(list_decisions(500, 3500), [false, false]);
+        assert_eq!(list_decisions(501, 4000), [false, true]);
+        assert_eq!(list_decisions(2001, 4000), [true, true]);
+        assert_eq!(list_decisions(1, 3499), [false, true]);
+        assert_eq!(list_decisions(1, 1999), [true, true]);
+    }
+}
