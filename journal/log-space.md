@@ -38,3 +38,6 @@ condition stopped writes at the last two segments. A trace of the counters showe
 | corrected | 10,646 | 16 MiB | 32 MiB | 75 MiB |
 
 The cost of the reserve is the difference in the first column: a pool of only small values holds a third of what fits.
+
+The sweep after a refused store first started after 5 s, which is how long a client retries. A test that stored fragments
+until it got `NoSpace` never ended, because each sweep freed its own fragments in time. The delay is now 12 s.
