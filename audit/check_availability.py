@@ -5,11 +5,17 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator
 
-from audit.check_checkpoints import ATTEMPT_KINDS, CheckpointModel, get_job_name
+from audit.checkpoint_model import ATTEMPT_KINDS, CheckpointModel, get_process_name
 from audit.history import Call, Violation, select_calls
+from audit.variables import INCREMENTAL_VARIABLE
 from audit.workload import HISTORY_WINDOW_SECONDS
 
 _OUTAGE_ERRORS = ("UnavailableError", "DataUnreadableError", "OutcomeUnknownError")
+_UNCONDITIONAL_REFUSALS = {
+    "write_removed_array": ("NotFoundError",),
+    "create_guest_snapshot": ("PermissionDeniedError", "InvalidArgumentError", "AlreadyExistsError"),
+    "change_as_guest": ("PermissionDeniedError", "InvalidArgumentError", "NotFoundError"),
+}
 # Servers measure the history window with their own clocks.
 _CLOCK_ERROR_SECONDS = 0.25
 # A call that is pending for this long at the end of another client's pause counts as waiting for it.
@@ -27,7 +33,7 @@ def check_availability(
     for call in calls:
         if call.kind == "server_exit" or (call.kind == "client_exit" and call.result.get("status")):
             yield Violation("availability", "a process ended by itself", call)
-        elif call.end_time == math.inf and killed_clients.isdisjoint((call.client, get_job_name(call))):
+        elif call.end_time == math.inf and killed_clients.isdisjoint((call.client, get_process_name(call))):
             yield Violation("availability", "the call never returned", call)
         elif call.error in _OUTAGE_ERRORS:
             if call.client.startswith("final") or not any(call.overlaps_period(*outage) for outage in outages):
@@ -53,18 +59,43 @@ def _is_expected_refusal(
         return error in ("NotFoundError", "EpochReclaimedError") and deletion.start_time < call.end_time
     if call.kind == "open_checkpoint" and arguments["id"] is not None:
         return error == "NotFoundError" and model.may_be_expired(arguments["id"], call.end_time)
-    if call.kind == "commit" and error == "ConditionFailedError" and model.has_unflushed_puts(arguments["id"]):
-        return True
+    if call.kind == "begin":
+        if error == "NotFoundError":
+            # The client does not find its attempt in the listing.
+            return model.may_be_rolled_back(call.start_time, call.end_time)
+        return error == "FencedError" and model.may_be_superseded(call)
+    if call.kind == "pin":
+        return error == "NotFoundError" and model.may_be_superseded(call)
     if call.kind in ATTEMPT_KINDS:
-        errors = {"commit": ("FencedError", "ConditionFailedError"), "pin": ("NotFoundError",)}
-        return error in errors.get(call.kind, ("FencedError",)) and model.may_be_superseded(call)
-    return False
+        return _is_expected_attempt_refusal(call, model)
+    return error in _UNCONDITIONAL_REFUSALS.get(call.kind, ())
+
+
+def _is_expected_attempt_refusal(call: Call, model: CheckpointModel) -> bool:
+    attempt_id, error = call.arguments["id"], call.error
+    if error == "AlreadyExistsError":
+        return model.has_conflict(attempt_id)
+    if error == "InvalidArgumentError":
+        return call.arguments.get("name") == INCREMENTAL_VARIABLE and model.may_have_other_default_base(attempt_id)
+    if call.kind == "commit" and error == "ConditionFailedError":
+        return (
+            model.has_unflushed_puts(attempt_id)
+            or any(put.is_undecided for put in model.list_calls(attempt_id, "put"))
+            or bool(model.list_calls(attempt_id, "raise_exception"))
+            or model.may_be_ended(call)
+            or model.may_be_superseded(call)
+            or any(model.evaluate_coverage_rule(call))
+        )
+    if error == "NotFoundError":
+        is_lookup = call.kind in ("open_variable", "delete_attempt")
+        return model.may_be_ended(call) or (is_lookup and model.may_be_superseded(call))
+    return error == "FencedError" and (model.may_be_ended(call) or model.may_be_superseded(call))
 
 
 def _check_independence(calls: list[Call]) -> Iterator[Violation]:
     for pause in select_calls(calls, "pause_client"):
         for call in calls:
-            is_other_client = get_job_name(call) not in ("recorder", pause.arguments["client"])
+            is_other_client = get_process_name(call) not in ("recorder", pause.arguments["client"])
             is_pending = call.start_time < pause.end_time - _BLOCKED_SECONDS and pause.end_time < call.end_time
             if is_other_client and is_pending and call.end_time < math.inf:
                 yield Violation("P6", f"the call was pending until {pause.arguments['client']} resumed", call)

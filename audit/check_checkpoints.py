@@ -2,86 +2,24 @@
 
 from __future__ import annotations
 
-import functools
 from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
-from numpy.typing import NDArray
 
+from audit.checkpoint_model import CheckpointModel, compute_elements, count_unwritten, get_job_name
 from audit.history import Call, Violation, select_calls
-from audit.payload import build_key, compute_digest, generate_block
-from audit.workload import FILL_VALUE, INCREMENTAL_VARIABLE, KEEP_COUNT, VARIABLE_SHAPE
-
-ATTEMPT_KINDS = ("begin", "define", "put", "flush", "commit", "abort", "pin")
-
-
-def get_job_name(call: Call) -> str:
-    return call.client.partition(".")[0]
-
-
-class CheckpointModel:
-    """What the jobs did, by attempt id."""
-
-    def __init__(self, calls: list[Call]) -> None:
-        self.calls = calls
-        self.begins = {call.result["id"]: call for call in select_calls(calls, "begin") if call.is_acknowledged}
-        self.commits = {call.arguments["id"]: call for call in select_calls(calls, "commit")}
-        self.pins = {call.arguments["id"]: call for call in select_calls(calls, "pin")}
-        self.first_begins = {call.client: call for call in reversed(select_calls(calls, "begin"))}
-        self.rank_calls = defaultdict(list)
-        for call in select_calls(calls, "put", "flush"):
-            self.rank_calls[call.arguments["id"]].append(call)
-        self.compute_elements = functools.lru_cache(64)(self._compute_elements)
-
-    def has_unflushed_puts(self, attempt_id: int) -> bool:
-        calls = [call for call in self.rank_calls[attempt_id] if call.is_acknowledged]
-        return bool({call.client for call in calls} - {call.client for call in select_calls(calls, "flush")})
-
-    def may_be_superseded(self, call: Call) -> bool:
-        """Return whether another job may have taken the run over from the job of `call`."""
-        own = self.first_begins.get(get_job_name(call))
-        return own is not None and any(
-            other is not own and other.start_time < call.end_time and not self._is_older(other, own)
-            for other in self.first_begins.values()
-        )
-
-    def list_committed_ids(self, time: float) -> list[int]:
-        return sorted(key for key, commit in self.commits.items() if commit.is_acknowledged and commit.end_time < time)
-
-    def may_be_complete(self, attempt_id: int, time: float) -> bool:
-        commit = self.commits.get(attempt_id)
-        return commit is not None and commit.start_time < time and (commit.is_acknowledged or commit.is_undecided)
-
-    def may_be_expired(self, attempt_id: int, time: float) -> bool:
-        """Return whether retention may have deleted the checkpoint by `time`."""
-        pin = self.pins.get(attempt_id)
-        if pin is not None and pin.is_acknowledged:
-            return False
-        return sum(key > attempt_id and self.may_be_complete(key, time) for key in self.commits) >= KEEP_COUNT
-
-    @staticmethod
-    def _is_older(begin: Call, other: Call) -> bool:
-        if begin.is_acknowledged and other.is_acknowledged:
-            return bool(begin.result["id"] < other.result["id"])
-        return begin.end_time < other.start_time
-
-    def _compute_elements(self, attempt_id: int, name: str) -> NDArray[np.uint64]:
-        attempt_ids = [attempt_id]
-        while name == INCREMENTAL_VARIABLE and (base_id := self.begins[attempt_ids[-1]].arguments["base_id"]):
-            attempt_ids.append(base_id)
-        elements = np.full(VARIABLE_SHAPE, FILL_VALUE, np.uint64)
-        # The ranks' slabs are disjoint, so only the order within each rank matters.
-        for put in (call.arguments for key in reversed(attempt_ids) for call in self.rank_calls[key]):
-            if put.get("variable") == name:
-                elements[build_key(put["box"])] = generate_block(put["tag"], put["box"])
-        return elements
+from audit.variables import INCREMENTAL_VARIABLE, build_key, compute_digest
+from audit.workload import KEEP_COUNT
 
 
 def check_checkpoints(model: CheckpointModel) -> Iterator[Violation]:
-    for call in model.calls:
-        if call.is_acknowledged and (check := _CHECKS.get(call.kind)):
+    calls = [call for call in model.calls if call.is_acknowledged]
+    for call in calls:
+        if check := _CHECKS.get(call.kind):
             yield from check(model, call)
+    yield from _check_contents(model, calls)
+    yield from _check_open_readers(model, calls)
 
 
 def _check_fence(model: CheckpointModel, call: Call) -> Iterator[Violation]:
@@ -93,33 +31,75 @@ def _check_fence(model: CheckpointModel, call: Call) -> Iterator[Violation]:
 
 def _check_flush(model: CheckpointModel, flush: Call) -> Iterator[Violation]:
     # Puts are queued, so the flush acknowledges them. The last one is the latest to start.
-    puts = [
-        call for call in select_calls(model.rank_calls[flush.arguments["id"]], "put") if call.client == flush.client
-    ]
-    yield from _check_fence(model, puts[-1])
+    puts = model.list_calls(flush.arguments["id"], "put")
+    for put in [put for put in puts if put.client == flush.client and put.start_time < flush.start_time][-1:]:
+        yield from _check_fence(model, put)
 
 
 def _check_commit(model: CheckpointModel, commit: Call) -> Iterator[Violation]:
+    attempt_id = commit.arguments["id"]
     yield from _check_fence(model, commit)
-    if model.has_unflushed_puts(commit.arguments["id"]):
+    if model.has_unflushed_puts(attempt_id):
         yield Violation("commit", "the commit succeeded although a rank has unflushed puts", commit)
+    if model.list_calls(attempt_id, "raise_exception"):
+        yield Violation("commit", "the commit succeeded although a rank left its block by an exception", commit)
+    if any(call.is_acknowledged for call in model.list_calls(attempt_id, "delete_attempt")):
+        yield Violation("commit", "the commit succeeded although the attempt was deleted", commit)
+    if model.has_conflict(attempt_id):
+        yield Violation("commit", "the commit succeeded although definitions or attributes conflict", commit)
+    if all(model.evaluate_coverage_rule(commit)):
+        yield Violation("coverage", "a variable lacks elements that the latest checkpoint has", commit)
+    for rollback in model.rollbacks:
+        is_after_begin = rollback.is_acknowledged and model.begins[attempt_id].end_time < rollback.start_time
+        if is_after_begin and rollback.result["epoch"] <= commit.result["epoch"]:
+            yield Violation("rollback", "the commit succeeded although the run was rolled back", commit)
 
 
 def _check_open(model: CheckpointModel, call: Call) -> Iterator[Violation]:
     opened_id, requested_id = call.result["id"], call.arguments["id"]
     if not model.may_be_complete(opened_id, call.end_time):
         yield Violation("commit", "an attempt that was not committed was opened", call)
-    elif call.result["step"] != model.begins[opened_id].arguments["step"] or requested_id not in (None, opened_id):
+    elif call.result["step"] != model.get_step(opened_id) or requested_id not in (None, opened_id):
         yield Violation("restart", "the checkpoint has another step or id", call)
     elif requested_id is None and opened_id < max(model.list_committed_ids(call.start_time), default=0):
         yield Violation("restart", "a later checkpoint was already committed", call)
 
 
-def _check_read(model: CheckpointModel, call: Call) -> Iterator[Violation]:
-    attempt_id, name = call.arguments["id"], call.arguments["variable"]
-    expected = model.compute_elements(attempt_id, name)[build_key(call.arguments["box"])]
-    if call.result != {"digest": compute_digest(expected), "attributes": {"attempt": str(attempt_id)}}:
-        yield Violation("contents", "the elements or attributes differ from those that were put", call)
+def _check_variable_names(model: CheckpointModel, call: Call) -> Iterator[Violation]:
+    attempt_id = call.arguments["id"]
+    settings = [setting.arguments for setting in model.list_calls(attempt_id, "set_attribute")]
+    attributes = {setting["name"]: setting["value"] for setting in settings}
+    if call.result != {"names": model.list_variable_names(attempt_id), "attributes": attributes}:
+        yield Violation("contents", "the variables or attributes differ from those of the ranks", call)
+
+
+def _check_contents(model: CheckpointModel, calls: list[Call]) -> Iterator[Violation]:
+    reads = defaultdict(list)
+    for call in select_calls(calls, "read_variable", "count_unwritten"):
+        # The check of the open reports any other id.
+        if call.arguments["id"] in model.begins:
+            reads[call.arguments["id"], call.arguments["variable"]].append(call)
+    for (attempt_id, name), variable_reads in reads.items():
+        # A rank that dies before its put's first request or after its last one looks like one that dies outside the
+        # put. If such an attempt commits, all reads must show the whole put, or all must show nothing of it.
+        puts = model.list_puts(attempt_id, name)
+        outcomes = {tuple(puts), tuple(put for put in puts if put.is_acknowledged)}
+        yield from min((list(_check_reads(name, list(outcome), variable_reads)) for outcome in outcomes), key=len)
+
+
+def _check_reads(name: str, puts: list[Call], reads: list[Call]) -> Iterator[Violation]:
+    elements, unwritten_count = compute_elements(name, puts), count_unwritten(name, puts)
+    for read in reads:
+        if read.kind == "count_unwritten":
+            if read.result["count"] != unwritten_count:
+                yield Violation("coverage", f"the variable has {unwritten_count} unwritten elements", read)
+            continue
+        expected = np.concatenate([elements[build_key(box)].ravel() for box in read.arguments["boxes"]])
+        if read.result["digest"] != compute_digest(expected):
+            promise = "incremental" if name == INCREMENTAL_VARIABLE else "contents"
+            yield Violation(promise, "the elements differ from those that were put", read)
+        if read.result["attributes"] != {"attempt": str(read.arguments["id"])}:
+            yield Violation("contents", "the attributes differ from those that were set", read)
 
 
 def _check_listing(model: CheckpointModel, call: Call) -> Iterator[Violation]:
@@ -127,15 +107,18 @@ def _check_listing(model: CheckpointModel, call: Call) -> Iterator[Violation]:
     for attempt_id in listed_ids:
         if not model.may_be_complete(attempt_id, call.end_time):
             yield Violation("commit", f"attempt {attempt_id} is listed as complete", call)
-    for attempt_id in committed_ids[-KEEP_COUNT:] + [key for key in committed_ids if key in model.pins]:
+    for attempt_id in committed_ids:
         if attempt_id not in listed_ids and not model.may_be_expired(attempt_id, call.end_time):
             yield Violation("retention", f"checkpoint {attempt_id} is missing", call)
+    pinned_ids = {key for key, pin in model.pins.items() if pin.is_acknowledged and pin.end_time < call.start_time}
+    if not pinned_ids <= set(call.result["pinned_ids"]) <= set(model.pins):
+        yield Violation("pin", "the pins differ from those of the jobs", call)
     if call.client.startswith("final"):
         yield from _check_expiry(model, call, committed_ids)
 
 
 def _check_expiry(model: CheckpointModel, listing: Call, committed_ids: list[int]) -> Iterator[Violation]:
-    """Require that the last commit deleted every older checkpoint without a pin or a reader."""
+    """Require that the last commit deleted every superseded checkpoint without a pin or a reader."""
     last_commit = model.commits[committed_ids[-1]]
     reader_counts: dict[int, int] = defaultdict(int)
     for call in select_calls(model.calls, "open_checkpoint", "close_checkpoint"):
@@ -145,9 +128,33 @@ def _check_expiry(model: CheckpointModel, listing: Call, committed_ids: list[int
             reader_counts[call.result["id"]] += call.start_time < last_commit.end_time
     # An open without a result may have left a reader on any checkpoint.
     unknown_count = sum(not call.is_acknowledged for call in select_calls(model.calls, "open_checkpoint"))
-    expired_ids = set(listing.result["ids"]) & set(committed_ids[:-KEEP_COUNT]) - set(model.pins)
+    unpinned_ids = set(listing.result["ids"]) & set(committed_ids) - set(model.pins)
+    expired_ids = [key for key in unpinned_ids if model.count_successors(key, committed_ids) >= KEEP_COUNT]
     if len([key for key in expired_ids if reader_counts[key] == 0]) > unknown_count:
-        yield Violation("retention", "checkpoints without a pin or a reader were kept", listing)
+        yield Violation("expiry", "checkpoints without a pin or a reader were kept", listing)
+
+
+def _check_open_readers(model: CheckpointModel, calls: list[Call]) -> Iterator[Violation]:
+    """Require that a checkpoint stays listed while it is open, unless its deletion raced with the open."""
+    listings, opens = select_calls(calls, "list_checkpoints"), {}
+    for call in select_calls(calls, "open_checkpoint", "close_checkpoint"):
+        if call.kind == "open_checkpoint":
+            opens[call.client, call.result["handle"]] = call
+            continue
+        attempt_id, open_time = call.arguments["id"], opens[call.client, call.arguments["handle"]].end_time
+        for listing in () if model.may_be_expired(attempt_id, open_time) else listings:
+            is_open = open_time < listing.start_time and listing.end_time < call.start_time
+            if is_open and attempt_id not in listing.result["ids"]:
+                yield Violation("reader", f"checkpoint {attempt_id} is missing while {call.client} reads it", listing)
+
+
+def _check_retention_setting(_model: CheckpointModel, call: Call) -> Iterator[Violation]:
+    if call.result["keep_count"] != KEEP_COUNT:
+        yield Violation("retention", f"the setting changed from keep_count={KEEP_COUNT}", call)
+
+
+def _reject_guest_change(_model: CheckpointModel, call: Call) -> Iterator[Violation]:
+    yield Violation("credential", "a read-only credential changed the run", call)
 
 
 _CHECKS = {
@@ -155,6 +162,8 @@ _CHECKS = {
     "flush": _check_flush,
     "commit": _check_commit,
     "open_checkpoint": _check_open,
-    "read_variable": _check_read,
+    "list_variables": _check_variable_names,
     "list_checkpoints": _check_listing,
+    "get_retention": _check_retention_setting,
+    "change_as_guest": _reject_guest_change,
 }

@@ -7,8 +7,9 @@ from collections.abc import Sequence
 from typing import Any
 
 from audit.check_availability import Period, check_availability
-from audit.check_checkpoints import CheckpointModel, check_checkpoints
+from audit.check_checkpoints import check_checkpoints
 from audit.check_objects import check_objects
+from audit.checkpoint_model import CheckpointModel
 from audit.history import Call, Violation, select_calls
 
 

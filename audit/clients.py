@@ -12,17 +12,24 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import epochstore
-from audit.checkpoint_client import read_all_checkpoints, run_analyst, run_job
+from audit.checkpoint_client import run_jobs
 from audit.history import CallLog
 from audit.object_client import read_all_objects, read_hot_windows, run_object_client
-from audit.workload import Client
+from audit.operator_client import run_checkpoint_operator, run_guest, run_object_operator
+from audit.reader_client import read_all_checkpoints, run_analyst
+from audit.workload import GUEST_POOL_FILE_NAME, Client
 
 _ROLES = {
     "objects": run_object_client,
-    "job": run_job,
+    "rollback_objects": run_object_client,
+    "rollback_operator": run_object_operator,
+    "job": run_jobs,
+    "operator": run_checkpoint_operator,
+    "guest": run_guest,
     "analyst": run_analyst,
     "probe": read_hot_windows,
     "final_objects": read_all_objects,
+    "final_rollback_objects": read_all_objects,
     "final_checkpoints": read_all_checkpoints,
 }
 # A probe runs during an outage, which would otherwise have to outlast the default timeout.
@@ -82,9 +89,10 @@ def run_client(name: str, directory: str, pool_path: str, container_prefix: str,
     role = name.partition("-")[0]
     timeout = _PROBE_TIMEOUT_SECONDS if role == "probe" else None
     log = CallLog(Path(directory), name)
+    own_pool_path = Path(directory, GUEST_POOL_FILE_NAME) if role == "guest" else Path(pool_path)
     # The log has the error, and the checks decide whether it is allowed.
     with contextlib.suppress(epochstore.Error):
-        _ROLES[role](Client(Path(directory), Path(pool_path), container_prefix, int(seed), log, timeout))
+        _ROLES[role](Client(Path(directory), own_pool_path, container_prefix, int(seed), log, timeout))
 
 
 if __name__ == "__main__":

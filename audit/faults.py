@@ -16,6 +16,8 @@ DISK_FAULTS = ("empty-disk", "old-disk", "corrupt-disk")
 SERVER_FAULTS = (
     "kill",
     "pause",
+    "kill-leader",
+    "pause-leader",
     "kill-twice",
     "staggered",
     "drain",
@@ -77,7 +79,11 @@ class FaultInjector:
             servers.run_pool_command("reintegrate", servers.get_address(index))
 
     def _inject_client_fault(self, name: str) -> None:
-        role = "job" if name.endswith("job") else self._generator.choice(["objects", "objects", "analyst"])
+        role = (
+            "job"
+            if name.endswith("job")
+            else self._generator.choice(["objects", "objects", "rollback_objects", "analyst"])
+        )
         for client in self._clients.list_running(role)[:1]:
             if name.startswith("kill"):
                 self._clients.kill_client(client)
@@ -88,6 +94,9 @@ class FaultInjector:
                 time.sleep(CLIENT_PAUSE_SECONDS)
 
     def _inject_server_fault(self, servers: LocalServers, name: str, indexes: list[int]) -> None:
+        if name.endswith("-leader"):
+            name, leader_index = name.removesuffix("-leader"), servers.find_service_leader()
+            indexes = sorted(indexes, key=lambda index: index != leader_index)
         pair = indexes[:2]
         # From below the failure detector's delay to beyond the start of rebuild.
         seconds = self._generator.choice([0.2, 1.0, 3.0, 8.0])

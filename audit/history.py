@@ -81,6 +81,9 @@ class CallLog:
         with self.record_call(kind, **arguments):
             pass
 
+    def close(self) -> None:
+        os.close(self._descriptor)
+
     def _append_line(self, index: int, **fields: Any) -> None:
         with self._lock:
             os.write(self._descriptor, json.dumps([index, fields]).encode() + b"\n")

@@ -14,7 +14,7 @@ from typing import Any
 import epochstore
 from audit.history import load_calls, select_calls
 from audit.payload import ZERO_TAG, encode_runs, generate_bytes
-from audit.workload import CHUNK_BYTES, Client, draw_tag
+from audit.workload import CHUNK_BYTES, Client, draw_tag, get_object_container
 
 HOT_ARRAY_NAMES = ("hot-0", "hot-1")
 COLD_ARRAY_NAME = "cold"
@@ -32,7 +32,7 @@ class ObjectCalls:
 
     def __init__(self, client: Client) -> None:
         self.log = client.log
-        self.container = client.open_container("objects")
+        self.container = client.open_container(get_object_container(self.log.client))
         with self.log.record_call("open_arrays"):
             self.arrays = {name: self.container.open_array(name) for name in (*HOT_ARRAY_NAMES, COLD_ARRAY_NAME)}
         self.values = self.container.open_object(1)
@@ -72,6 +72,16 @@ class ObjectCalls:
             write_epoch, data = stored or (None, b"")
             result.update(epoch=epoch, write_epoch=write_epoch, length=len(data), runs=encode_runs(0, data))
         return write_epoch
+
+    def create_snapshot(self, generator: random.Random) -> str:
+        name = f"snapshot-{draw_tag(generator):x}"
+        with self.log.record_call("create_snapshot", snapshot=name) as result:
+            result["epoch"] = self.container.create_snapshot(name).epoch
+        return name
+
+    def delete_snapshot(self, name: str) -> None:
+        with self.log.record_call("delete_snapshot", snapshot=name):
+            self.container.delete_snapshot(name)
 
     def list_snapshots(self) -> list[str]:
         with self.log.record_call("list_snapshots") as result:
@@ -147,15 +157,10 @@ class _ClientThread:
         self.listed_snapshots = self.calls.list_snapshots()
 
     def replace_snapshot(self) -> None:
-        name = f"snapshot-{draw_tag(self.generator):x}"
-        with self.calls.log.record_call("create_snapshot", snapshot=name) as result:
-            result["epoch"] = self.calls.container.create_snapshot(name).epoch
-        self.own_snapshots.append(name)
+        self.own_snapshots.append(self.calls.create_snapshot(self.generator))
         if len(self.own_snapshots) > 1:
             # Either one, so that some snapshots outlive many faults.
-            name = self.own_snapshots.pop(self.generator.randrange(2))
-            with self.calls.log.record_call("delete_snapshot", snapshot=name):
-                self.calls.container.delete_snapshot(name)
+            self.calls.delete_snapshot(self.own_snapshots.pop(self.generator.randrange(2)))
 
 
 def run_object_client(client: Client) -> None:
@@ -178,6 +183,7 @@ def read_all_objects(client: Client) -> None:
         functools.partial(calls.read_extent, COLD_ARRAY_NAME, write.arguments["extents"][0], {})
         for write in select_calls(load_calls(client.directory), "write")
         if write.arguments["target"] == COLD_ARRAY_NAME
+        and get_object_container(write.client) == get_object_container(client.log.client)
     ]
     for position in [{}, *({"snapshot": name} for name in calls.list_snapshots())]:
         reads += _list_window_reads(calls, position)

@@ -7,8 +7,7 @@ Removing the hash turns received bytes into a few runs of equal tags, and mispla
 from __future__ import annotations
 
 import bisect
-import hashlib
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -56,17 +55,3 @@ def matches_tag(runs: Runs, start: int, end: int, tag: int) -> bool:
             return False
         start, index = run_end, index + 1
     return True
-
-
-def generate_block(tag: int, box: list[list[int]]) -> NDArray[np.uint64]:
-    """Return the elements of a put to `box`, which has `[start, stop, step]` for each dimension."""
-    shape = [len(range(*bounds)) for bounds in box]
-    return generate_cells(tag, 0, int(np.prod(shape))).reshape(shape)
-
-
-def build_key(box: list[list[int]]) -> tuple[slice, ...]:
-    return tuple(slice(*bounds) for bounds in box)
-
-
-def compute_digest(elements: NDArray[Any]) -> str:
-    return hashlib.sha256(f"{elements.dtype}{elements.shape}".encode() + elements.tobytes()).hexdigest()[:24]

@@ -17,9 +17,24 @@ from audit.filler import verify_filler, write_filler
 from audit.history import CallLog, load_calls, select_calls
 from audit.object_client import COLD_ARRAY_NAME, HOT_ARRAY_NAMES
 from audit.servers import PARTITION_KINDS, LocalServers, get_status, run_command, wait_for_recovery
-from audit.workload import HISTORY_WINDOW_SECONDS, KEEP_COUNT, STOP_FILE_NAME, Client
+from audit.workload import (
+    GUEST_POOL_FILE_NAME,
+    HISTORY_WINDOW_SECONDS,
+    INITIAL_SNAPSHOT,
+    KEEP_COUNT,
+    STOP_FILE_NAME,
+    Client,
+)
 
-_CLIENT_COUNTS = {"objects": 3, "job": 1, "analyst": 2}
+_CLIENT_COUNTS = {
+    "objects": 3,
+    "rollback_objects": 1,
+    "rollback_operator": 1,
+    "job": 1,
+    "analyst": 2,
+    "operator": 1,
+    "guest": 1,
+}
 _FIRST_CHECKPOINT_TIMEOUT_SECONDS = 60.0
 _FAULT_GAP_SECONDS = 1.5
 
@@ -71,7 +86,7 @@ def record_history(settings: Settings) -> None:
         for name in clients.list_running():
             clients.wait_for_exit(name)
         wait_for_recovery(log, settings.binary, pool_path)
-        for role in ("final_objects", "final_checkpoints"):
+        for role in ("final_objects", "final_rollback_objects", "final_checkpoints"):
             clients.wait_for_exit(clients.start_client(role))
         verify_filler(own_client, filled_group_count)
 
@@ -80,11 +95,16 @@ def _create_containers(settings: Settings, pool_path: Path) -> str:
     """Return the prefix of their names."""
     pool, prefix = epochstore.connect(pool_path), f"audit-{uuid.uuid4().hex[:8]}"
     flags = ["--history-window", HISTORY_WINDOW_SECONDS, *settings.container_flags]
-    for suffix in ("objects", "checkpoints"):
+    for suffix in ("objects", "rollback", "checkpoints"):
         run_command(settings.binary, "--pool", pool_path, "container", "create", f"{prefix}-{suffix}", *flags)
-    for name in (*HOT_ARRAY_NAMES, COLD_ARRAY_NAME):
-        pool.container(f"{prefix}-objects").open_array(name, create=True)
-    pool.container(f"{prefix}-checkpoints").set_retention(KEEP_COUNT)
+    for suffix, name in itertools.product(("objects", "rollback"), (*HOT_ARRAY_NAMES, COLD_ARRAY_NAME)):
+        pool.container(f"{prefix}-{suffix}").open_array(name, create=True)
+    run = pool.container(f"{prefix}-checkpoints")
+    run.set_retention(1)
+    run.create_snapshot(INITIAL_SNAPSHOT)
+    run.set_retention(KEEP_COUNT)
+    flags = ["--container", run.name, "--read-only", "--output", settings.directory / GUEST_POOL_FILE_NAME]
+    run_command(settings.binary, "--pool", pool_path, "credential", "create", *flags)
     return prefix
 
 

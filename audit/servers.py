@@ -161,6 +161,10 @@ class LocalServers:
             time.sleep(0.1)
         raise TimeoutError(f"servers_down did not reach {expected_count} within {_RECOVERY_TIMEOUT_SECONDS} s")
 
+    def find_service_leader(self) -> int:
+        """Return the index of the pool service's leader. A local server's id is its index."""
+        return int(get_status(self._binary, self.pool_path)["service_leader"])
+
     def get_address(self, index: int) -> str:
         return str(tomllib.loads(self._get_path(index, "server.toml").read_text())["listen"])
 

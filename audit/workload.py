@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import random
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -14,10 +15,9 @@ HISTORY_WINDOW_SECONDS = 2.0
 """Short, so that aggregation runs throughout."""
 CHUNK_BYTES = 16 << 20
 KEEP_COUNT = 3
-VARIABLE_SHAPE = (24, 40, 52)
-FILL_VALUE = 0xF111
-INCREMENTAL_VARIABLE = "incremental"
-VARIABLE_NAMES = ("dense", "sparse", INCREMENTAL_VARIABLE)
+INITIAL_SNAPSHOT = "initial"
+"""The empty run, whose retention setting is 1."""
+GUEST_POOL_FILE_NAME = "guest.toml"
 STOP_FILE_NAME = "stop"
 
 
@@ -43,6 +43,18 @@ class Client:
 
     def is_running(self) -> bool:
         return os.getppid() == self.parent_process_id and not (self.directory / STOP_FILE_NAME).exists()
+
+    def wait_while_running(self, seconds: float) -> bool:
+        """Sleep for `seconds` or until the run stops, and return whether it is still running."""
+        deadline = time.monotonic() + seconds
+        while self.is_running() and (remaining_seconds := deadline - time.monotonic()) > 0:
+            time.sleep(min(remaining_seconds, 0.1))
+        return self.is_running()
+
+
+def get_object_container(client_name: str) -> str:
+    """Return the suffix of a client's container. Rollbacks have their own, because they would hide lost writes."""
+    return "rollback" if "rollback" in client_name else "objects"
 
 
 def draw_tag(generator: random.Random) -> int:

@@ -7,6 +7,7 @@ import pickle
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -14,6 +15,8 @@ from audit.checker import find_violations, summarize_history
 from audit.history import Call, load_calls, select_calls
 from audit.payload import encode_runs, generate_bytes, matches_tag
 from audit.recorder import Settings, record_history
+from audit.variables import Box, build_whole_box, compute_digest, generate_elements
+from audit.workload import KEEP_COUNT
 from local_pool import BINARY_PATH
 
 FAULTS = ["kill-job", "empty-disk", "kill-client"]
@@ -21,8 +24,9 @@ Alteration = Callable[[list[Call]], None]
 ALTERATIONS: list[tuple[str, Alteration]] = []
 
 
-def expect_violation(promise: str) -> Callable[[Alteration], None]:
-    return lambda alteration: ALTERATIONS.append((promise, alteration))
+def expect_violation(prefix: str) -> Callable[[Alteration], None]:
+    """Require a violation whose text, `PROMISE: DESCRIPTION`, starts with `prefix`."""
+    return lambda alteration: ALTERATIONS.append((prefix, alteration))
 
 
 def find_last_call(calls: list[Call], kind: str, **arguments: object) -> Call:
@@ -98,7 +102,8 @@ def ignore_condition(calls: list[Call]) -> None:
 @expect_violation("P1")
 def lose_snapshot(calls: list[Call]) -> None:
     append_call(calls, "create_snapshot", {"snapshot": "lost"}, epoch=2**63)
-    append_call(calls, "list_snapshots", {}, **find_last_call(calls, "list_snapshots").result)
+    listing = find_last_call([call for call in calls if call.client.startswith("final_objects")], "list_snapshots")
+    append_call(calls, "list_snapshots", {}, **listing.result)
 
 
 @expect_violation("I6")
@@ -109,28 +114,19 @@ def create_stale_snapshot(calls: list[Call]) -> None:
 @expect_violation("contents")
 def change_put(calls: list[Call]) -> None:
     attempt_id = find_last_call(calls, "commit").arguments["id"]
-    find_last_call(calls, "put", id=attempt_id, variable="incremental").arguments["tag"] ^= 1
+    find_last_call(calls, "put", id=attempt_id, variable="dense").arguments["tag"] ^= 1
 
 
-@expect_violation("commit")
+@expect_violation("commit: the commit succeeded although a rank has unflushed")
 def commit_without_flush(calls: list[Call]) -> None:
-    calls.remove(find_last_call(calls, "flush", id=find_last_call(calls, "commit").arguments["id"]))
-
-
-@expect_violation("restart")
-def open_older_checkpoint(calls: list[Call]) -> None:
-    append_call(calls, "open_checkpoint", {"id": None}, **select_calls(calls, "open_checkpoint")[0].result)
+    attempt_id = find_last_call(calls, "commit").arguments["id"]
+    put = find_last_call(calls, "put", id=attempt_id, variable="text")
+    append_call(calls, "put", put.arguments).client = put.client
 
 
 @expect_violation("retention")
 def lose_checkpoint(calls: list[Call]) -> None:
     find_last_call(calls, "list_checkpoints").result["ids"].pop()
-
-
-@expect_violation("fence")
-def commit_after_takeover(calls: list[Call]) -> None:
-    first_commit = next(call for call in select_calls(calls, "commit") if call.is_acknowledged)
-    append_call(calls, "commit", first_commit.arguments).client = first_commit.client
 
 
 @expect_violation("availability")
@@ -156,6 +152,10 @@ def wait_for_paused_client(calls: list[Call]) -> None:
     write.start_time, pause.end_time, write.end_time = pause.start_time, pause.start_time + 6, pause.start_time + 6.1
 
 
+def has_violation(calls: list[Call], prefix: str) -> bool:
+    return any(str(violation).startswith(prefix) for violation in find_violations(calls))
+
+
 def test_history_is_correct_and_every_alteration_is_detected() -> None:
     # One test, because each pytest process would repeat the recording of a shared fixture.
     with tempfile.TemporaryDirectory(prefix="epochstore-audit-") as parent_directory:
@@ -165,13 +165,262 @@ def test_history_is_correct_and_every_alteration_is_detected() -> None:
     assert list(map(str, find_violations(calls))) == []
     assert set(summarize_history(calls)["faults"]) == set(FAULTS)
     # Reads take most of a check's time, and the alterations need only the final ones.
-    read_kinds = ("read", "get_value", "read_variable")
+    read_kinds = ("read", "get_value", "read_variable", "count_unwritten")
     calls = [call for call in calls if call.kind not in read_kinds or call.client.startswith("final")]
     assert find_violations(calls) == []
-    for promise, alteration in ALTERATIONS:
+    for prefix, alteration in ALTERATIONS:
         altered_calls = pickle.loads(pickle.dumps(calls))
         alteration(altered_calls)
-        assert promise in {violation.promise for violation in find_violations(altered_calls)}, alteration.__name__
+        assert has_violation(altered_calls, prefix), alteration.__name__
+
+
+class History:
+    """A sequential history, for rules whose preconditions a short recording does not always meet."""
+
+    def __init__(self) -> None:
+        self.calls = [Call("recorder", "run", 0, {"unix_time": 0, "has_own_pool": True}, 1)]
+
+    def add_call(self, client: str, kind: str, arguments: dict[str, Any], **result: object) -> Call:
+        call = append_call(self.calls, kind, arguments, **result)
+        call.client = client
+        return call
+
+    def begin_attempt(self, attempt_id: int, step: int = 0, base_id: int = 0) -> None:
+        self.add_call("job-0+0", "begin", {"step": step, "base_id": base_id, "is_explicit": False}, id=attempt_id)
+
+    def add_rank_call(self, attempt_id: int, kind: str, rank: int = 0, **arguments: object) -> Call:
+        return self.add_call(f"job-0+0.{attempt_id}.{rank}", kind, {"id": attempt_id, **arguments})
+
+    def put_box(self, attempt_id: int, name: str, box: Box, tag: int, rank: int = 0) -> Call:
+        self.add_rank_call(attempt_id, "define", rank, name=name, value=None)
+        return self.add_rank_call(attempt_id, "put", rank, variable=name, boxes=[box], tag=tag, mode="synchronous")
+
+    def commit_attempt(self, attempt_id: int, is_acknowledged: bool = True) -> None:
+        commit = self.add_call("job-0+0", "commit", {"id": attempt_id}, epoch=100 * attempt_id)
+        commit.error = None if is_acknowledged else "ConditionFailedError"
+
+    def commit_steps(self, steps: list[int], first_id: int = 1) -> list[int]:
+        for attempt_id, step in enumerate(steps, first_id):
+            self.begin_attempt(attempt_id, step)
+            self.commit_attempt(attempt_id)
+        return list(range(first_id, first_id + len(steps)))
+
+    def read_box(self, attempt_id: int, name: str, box: Box, tag: int) -> None:
+        arguments, attributes = {"id": attempt_id, "variable": name, "boxes": [box]}, {"attempt": str(attempt_id)}
+        digest = compute_digest(generate_elements(name, tag, [box]))
+        self.add_call("analyst-1", "read_variable", arguments, digest=digest, attributes=attributes)
+
+    def list_checkpoints(self, ids: list[int], pinned_ids: tuple[int, ...] = (), client: str = "analyst-1") -> None:
+        self.add_call(client, "list_checkpoints", {}, ids=ids, pinned_ids=pinned_ids)
+
+    def add_object_call(self, kind: str, arguments: dict[str, Any], **result: object) -> Call:
+        return self.add_call("rollback_objects-2", kind, arguments, **result)
+
+    def roll_back_update(self, kind: str, **arguments: object) -> None:
+        """Write tag 7 at epoch 10 and tag 8 at epoch 20, and restore the former at epoch 30."""
+        self.add_object_call(kind, {"target": "a", "tag": 7, **arguments}, epoch=10)
+        self.add_object_call("create_snapshot", {"snapshot": "before"}, epoch=15)
+        self.add_object_call(kind, {"target": "a", "tag": 8, **arguments}, epoch=20)
+        self.add_object_call("roll_back", {"name": "before"}, epoch=30)
+
+    def read_object(self, kind: str, tag: int, **result: object) -> None:
+        arguments = {"target": "a", "extents": [[0, 8]]} if kind == "read" else {"target": "a"}
+        self.add_object_call(kind, arguments, length=8, runs=encode_runs(0, generate_bytes(tag, 0, 8)), **result)
+
+
+Scenario = Callable[[History, bool], None]
+SCENARIOS: list[Any] = []
+CORNER_BOX = [[0, 2, 1]] * 3
+
+
+def define_scenario(prefix: str) -> Callable[[Scenario], None]:
+    """Register a history that is correct, and with `is_altered` has a violation that starts with `prefix`."""
+    return lambda scenario: SCENARIOS.append(pytest.param(prefix, scenario, id=scenario.__name__))
+
+
+@define_scenario("P2")
+def keep_array_write_after_rollback(history: History, is_altered: bool) -> None:
+    history.roll_back_update("write", extents=[[0, 8]])
+    history.read_object("read", 8 if is_altered else 7, epoch=31)
+
+
+@define_scenario("P2")
+def keep_value_after_rollback(history: History, is_altered: bool) -> None:
+    history.roll_back_update("put_value", length=8)
+    history.read_object("get_value", 8 if is_altered else 7, epoch=31, write_epoch=30)
+
+
+@define_scenario("P3")
+def read_below_acknowledged_rollback(history: History, is_altered: bool) -> None:
+    history.roll_back_update("write", extents=[[0, 8]])
+    history.read_object("read", 8 if is_altered else 7, epoch=29 if is_altered else 30)
+
+
+@define_scenario("condition")
+def replace_rolled_back_version(history: History, is_altered: bool) -> None:
+    history.roll_back_update("put_value", length=8)
+    arguments = {"target": "a", "tag": 9, "length": 8, "expected_epoch": 20 if is_altered else 30}
+    history.add_object_call("put_value", arguments, epoch=40)
+
+
+@define_scenario("rollback: an array")
+def list_removed_array(history: History, is_altered: bool) -> None:
+    history.add_object_call("find_removed_array", {}, is_listed=is_altered)
+
+
+@define_scenario("rollback: an array")
+def write_removed_array(history: History, is_altered: bool) -> None:
+    history.add_object_call("write_removed_array", {}).error = None if is_altered else "NotFoundError"
+
+
+@define_scenario("rollback: the commit")
+def commit_after_rollback(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    history.add_call("operator-3", "roll_back_run", {}, epoch=50)
+    history.commit_attempt(1, is_altered)
+
+
+@define_scenario("retention: the setting")
+def restore_retention_setting(history: History, is_altered: bool) -> None:
+    history.add_call("operator-3", "get_retention", {}, keep_count=1 if is_altered else KEEP_COUNT)
+
+
+@define_scenario("commit: the commit succeeded although a rank left")
+def commit_after_exception(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    history.add_rank_call(1, "raise_exception")
+    history.commit_attempt(1, is_altered)
+
+
+@define_scenario("commit: the commit succeeded although the attempt was deleted")
+def commit_after_deletion(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    history.add_rank_call(1, "delete_attempt")
+    history.commit_attempt(1, is_altered)
+
+
+@define_scenario("commit: the commit succeeded although definitions")
+def commit_conflicting_definitions(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    for rank in range(2):
+        history.add_rank_call(1, "define", rank, name="sparse", value=rank if is_altered else 0)
+    history.commit_attempt(1)
+
+
+@define_scenario("availability: the error has no documented cause")
+def refuse_complete_attempt(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    history.put_box(1, "dense", CORNER_BOX, 7)
+    history.commit_attempt(1, not is_altered)
+
+
+@define_scenario("coverage: the variable has")
+def commit_part_of_interrupted_put(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    put = history.put_box(1, "sparse", build_whole_box("sparse"), 7)
+    history.add_call(put.client, "kill_client", {"client": put.client})
+    put.end_time = math.inf
+    history.commit_attempt(1)
+    history.add_call("analyst-1", "count_unwritten", {"id": 1, "variable": "sparse"}, count=100 if is_altered else 0)
+
+
+@define_scenario("coverage: a variable lacks")
+def commit_with_gap(history: History, is_altered: bool) -> None:
+    for attempt_id, box in [(1, build_whole_box("dense")), (2, CORNER_BOX)]:
+        history.begin_attempt(attempt_id)
+        history.put_box(attempt_id, "dense", box, 7)
+        history.commit_attempt(attempt_id, is_altered or attempt_id == 1)
+
+
+@define_scenario("contents: the elements")
+def reorder_puts_of_two_ranks(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    history.put_box(1, "dense", CORNER_BOX, 7, rank=1)
+    history.put_box(1, "dense", CORNER_BOX, 8, rank=0)
+    history.commit_attempt(1)
+    history.read_box(1, "dense", CORNER_BOX, 7 if is_altered else 8)
+
+
+@define_scenario("contents: the variables")
+def lose_attribute_of_one_rank(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    history.add_rank_call(1, "set_attribute", name="a", value="b")
+    history.commit_attempt(1)
+    history.add_call("analyst-1", "list_variables", {"id": 1}, names=[], attributes={} if is_altered else {"a": "b"})
+
+
+@define_scenario("incremental")
+def inherit_from_abandoned_step(history: History, is_altered: bool) -> None:
+    for attempt_id, step, base_id in [(1, 10, 0), (2, 30, 1), (3, 20, 1)]:
+        history.begin_attempt(attempt_id, step, base_id)
+        history.put_box(attempt_id, "incremental", CORNER_BOX if attempt_id < 3 else [[5, 6, 1]] * 3, step)
+        history.commit_attempt(attempt_id)
+    history.read_box(3, "incremental", CORNER_BOX, 30 if is_altered else 10)
+
+
+@define_scenario("retention: checkpoint 1 is missing")
+def delete_higher_step(history: History, is_altered: bool) -> None:
+    history.list_checkpoints(history.commit_steps([9000, *range(KEEP_COUNT)])[is_altered:])
+
+
+@define_scenario("restart")
+def open_older_checkpoint(history: History, is_altered: bool) -> None:
+    history.commit_steps([0, 0])
+    history.add_call("analyst-1", "open_checkpoint", {"id": None}, id=1 if is_altered else 2, step=0, handle=1)
+
+
+@define_scenario("fence")
+def commit_after_takeover(history: History, is_altered: bool) -> None:
+    history.begin_attempt(1)
+    history.add_call("job-6+0", "begin", {"step": 0, "base_id": 0}, id=2)
+    history.commit_attempt(1, is_altered)
+
+
+@define_scenario("expiry")
+def keep_superseded_checkpoint(history: History, is_altered: bool) -> None:
+    history.list_checkpoints(history.commit_steps([5] * (KEEP_COUNT + 1))[not is_altered :], client="final-4")
+
+
+@define_scenario("retention: checkpoint 1 is missing")
+def delete_pinned_checkpoint(history: History, is_altered: bool) -> None:
+    ids = history.commit_steps([0])
+    history.add_call("job-0+0", "pin", {"id": 1})
+    history.list_checkpoints((ids + history.commit_steps([1] * KEEP_COUNT, 2))[is_altered:], (1,))
+
+
+@define_scenario("reader")
+def delete_open_checkpoint(history: History, is_altered: bool) -> None:
+    ids = history.commit_steps([0])
+    history.add_call("analyst-1", "open_checkpoint", {"id": None}, id=1, step=0, handle=1)
+    history.list_checkpoints((ids + history.commit_steps([1] * KEEP_COUNT, 2))[is_altered:])
+    history.add_call("analyst-1", "close_checkpoint", {"id": 1, "handle": 1})
+
+
+@define_scenario("commit: attempt 99 is listed")
+def list_guest_snapshot_as_checkpoint(history: History, is_altered: bool) -> None:
+    history.add_call("guest-5", "create_guest_snapshot", {"name": "checkpoint-step1-99"})
+    history.list_checkpoints([99] * is_altered)
+
+
+@define_scenario("pin")
+def list_guest_snapshot_as_pin(history: History, is_altered: bool) -> None:
+    ids = history.commit_steps([0])
+    history.add_call("guest-5", "create_guest_snapshot", {"name": "pinned-step0-1"})
+    history.list_checkpoints(ids, (1,) * is_altered)
+
+
+@define_scenario("credential")
+def accept_guest_change(history: History, is_altered: bool) -> None:
+    history.add_call("guest-5", "change_as_guest", {}).error = None if is_altered else "PermissionDeniedError"
+
+
+@pytest.mark.parametrize(("prefix", "scenario"), SCENARIOS)
+def test_scenario_is_rejected_only_if_altered(prefix: str, scenario: Scenario) -> None:
+    original, altered = History(), History()
+    scenario(original, False)
+    scenario(altered, True)
+    assert find_violations(original.calls) == []
+    assert has_violation(altered.calls, prefix)
 
 
 @pytest.mark.parametrize("offset", [0, 3, 2**54 + 7])
