@@ -19,3 +19,8 @@ shards and format 2. The deletion of a chunk that has become all fill is conditi
 
 With 4 processes writing 32 single elements, 32 writes succeeded on separate chunks, 14 on one chunk and 21 on one shard
 (one run each). Exactly the acknowledged ones were stored. The store cannot retry for the caller: it sees only encoded bytes.
+
+**Conditions alone were not enough.** Five of xarray's backend tests then failed: they write unaligned Dask chunks with
+`safe_chunks=False`, and expect no error. A process therefore orders its own updates of one key: a read that comes from
+Zarr's write path waits for the previous update's write. The wait ends after 3 s, because batches of several chunks could
+wait for each other. The condition still decides, so a timeout or a renamed function in Zarr causes an error and no loss.

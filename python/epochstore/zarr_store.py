@@ -12,7 +12,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import copy
-import inspect
 import sys
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from typing import NamedTuple, Self
@@ -23,6 +22,7 @@ from zarr.storage import StorePath
 
 from epochstore import _native
 from epochstore._arguments import check_integer
+from epochstore._zarr_updates import Condition, find_calling_path, finish_update, record_read, wait_for_earlier_updates
 from epochstore.container import Container
 from epochstore.errors import ConditionFailedError, Error, InvalidArgumentError, NotFoundError
 
@@ -31,15 +31,6 @@ _OBJECT_ID = 2**127 - 2
 _PAGE_KEY_COUNT = 1024
 # Upper bound of the concurrent reads of one `get_partial_values`, and so of the tasks that it creates.
 _READ_COUNT_MAX = 64
-# Upper bound of the stack frames between a `StorePath` and this module. Each wrapping store adds one or two.
-_CALL_DEPTH_MAX = 16
-_STORE_PATH_CODE_IDS = {id(method.__code__) for method in vars(StorePath).values() if inspect.isfunction(method)}
-_CONDITION_ATTRIBUTE = "_epochstore_condition"
-
-
-class _Condition(NamedTuple):
-    expected_epoch: int | None
-    """The epoch of the key's last write, or `None` if the key must not exist."""
 
 
 class _Blob(NamedTuple):
@@ -88,18 +79,22 @@ class ZarrStore(Store):
         self, key: str, *, prototype: BufferPrototype | None = None, byte_range: ByteRequest | None = None
     ) -> Buffer | None:
         """Like `get`, for synchronous callers."""
-        return self._read_buffer(key, prototype, byte_range, _find_calling_path(key))
+        return self._read_buffer(key, prototype, byte_range, find_calling_path(key))
 
     def set_sync(self, key: str, value: Buffer) -> None:
         """Like `set`, for synchronous callers."""
-        self._update_blob(key, value, _take_condition(key))
+        with finish_update(key) as condition:
+            self._update_blob(key, value, condition)
 
     def delete_sync(self, key: str) -> None:
         """Like `delete`, for synchronous callers."""
-        self._update_blob(key, None, _take_condition(key))
+        with finish_update(key) as condition:
+            self._update_blob(key, None, condition)
 
     async def get(self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None) -> Buffer | None:
-        return await asyncio.to_thread(self._read_buffer, key, prototype, byte_range, _find_calling_path(key))
+        if (path := find_calling_path(key)) is not None:
+            await wait_for_earlier_updates(self.container, path)
+        return await asyncio.to_thread(self._read_buffer, key, prototype, byte_range, path)
 
     async def get_partial_values(
         self, prototype: BufferPrototype, key_ranges: Iterable[tuple[str, ByteRequest | None]]
@@ -120,14 +115,16 @@ class ZarrStore(Store):
         return blob.byte_count
 
     async def set(self, key: str, value: Buffer) -> None:
-        await asyncio.to_thread(self._update_blob, key, value, _take_condition(key))
+        with finish_update(key) as condition:
+            await asyncio.to_thread(self._update_blob, key, value, condition)
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         with contextlib.suppress(ConditionFailedError):
-            await asyncio.to_thread(self._update_blob, key, value, _Condition(expected_epoch=None))
+            await asyncio.to_thread(self._update_blob, key, value, Condition(expected_epoch=None))
 
     async def delete(self, key: str) -> None:
-        await asyncio.to_thread(self._update_blob, key, None, _take_condition(key))
+        with finish_update(key) as condition:
+            await asyncio.to_thread(self._update_blob, key, None, condition)
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
@@ -171,7 +168,7 @@ class ZarrStore(Store):
     ) -> Buffer | None:
         blob = self._read_blob(key, *_convert_byte_range(byte_range))
         if path is not None:
-            vars(path)[_CONDITION_ATTRIBUTE] = _Condition(None if blob is None else blob.epoch)
+            record_read(path, None if blob is None else blob.epoch)
         return None if blob is None else (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
 
     def _read_blob(self, key: str, start: int, stop: int | None) -> _Blob | None:
@@ -179,7 +176,7 @@ class ZarrStore(Store):
             fields = self._open_blobs().get(key.encode(), start, stop, self.epoch)
         return None if fields is None else _Blob(*fields)
 
-    def _update_blob(self, key: str, value: Buffer | None, condition: _Condition | None) -> None:
+    def _update_blob(self, key: str, value: Buffer | None, condition: Condition | None) -> None:
         """Set `key` to `value`, or delete it for `None`."""
         self._check_writable()
         try:
@@ -208,28 +205,6 @@ class ZarrStore(Store):
             yield
         except NotFoundError as error:
             raise Error(f"{self!r} is no longer accessible: {error}") from error
-
-
-def _find_calling_path(key: str) -> StorePath | None:
-    """Return the `StorePath` through which Zarr accesses `key` in the current call.
-
-    Zarr creates one for each chunk of each operation, and both reads and writes through it. The `Store` interface has
-    no argument that connects the two calls, and they run in different tasks, so only the stack identifies it.
-    """
-    frame = inspect.currentframe()
-    for _ in range(_CALL_DEPTH_MAX):
-        if frame is None or (frame := frame.f_back) is None:
-            break
-        if id(frame.f_code) in _STORE_PATH_CODE_IDS:
-            path = frame.f_locals.get("self")
-            return path if isinstance(path, StorePath) and path.path == key else None
-    return None
-
-
-def _take_condition(key: str) -> _Condition | None:
-    """Return the condition for a write, if the calling operation has read `key`."""
-    path = _find_calling_path(key)
-    return None if path is None else vars(path).pop(_CONDITION_ATTRIBUTE, None)
 
 
 def _format_directory(prefix: str) -> bytes:

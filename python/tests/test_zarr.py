@@ -15,7 +15,7 @@ from zarr.storage import WrapperStore
 from zarr.testing.store import StoreTests
 
 import epochstore
-from epochstore import zarr_store
+from epochstore import _zarr_updates, zarr_store
 from epochstore.zarr_store import ZarrStore
 
 OBJECT_ID = 2**127 - 2
@@ -123,8 +123,10 @@ def test_deleted_container_is_not_a_missing_key(pool: epochstore.Pool) -> None:
     [({"chunks": (1,)}, 8), ({"chunks": (8,)}, 1), ({"chunks": (1,), "shards": (8,)}, 1), ({"zarr_format": 2}, 1)],
 )
 def test_concurrent_partial_writes_are_stored_or_refused(
-    run: epochstore.Run, layout: dict[str, Any], success_count_min: int, value: int
+    run: epochstore.Run, layout: dict[str, Any], success_count_min: int, value: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # The threads then conflict as processes do.
+    monkeypatch.setattr(_zarr_updates, "_QUEUE_TIMEOUT_SECONDS", 0)
     array = zarr.create_array(WrapperStore(ZarrStore(run)), shape=(8,), dtype="i4", fill_value=0, **layout)
     array[0] = 1 - value
     values, barrier = [value, *range(1, 8)], threading.Barrier(8)
@@ -142,6 +144,17 @@ def test_concurrent_partial_writes_are_stored_or_refused(
         is_acknowledged = list(threads.map(write_element, range(8)))
     assert sum(is_acknowledged) >= success_count_min
     np.testing.assert_array_equal(array[:], np.where(is_acknowledged, values, previous))
+
+
+@pytest.mark.parametrize("layout", [{"chunks": (8,)}, {"chunks": (1,), "shards": (8,)}])
+def test_partial_writes_of_one_process_all_succeed(
+    run: epochstore.Run, layout: dict[str, Any], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_zarr_updates, "_QUEUE_TIMEOUT_SECONDS", 3600)
+    array = zarr.create_array(ZarrStore(run), shape=(8,), dtype="i4", **layout)
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        list(threads.map(array.set_basic_selection, range(8), range(1, 9)))
+    assert array[:].tolist() == [*range(1, 9)]
 
 
 def test_earlier_read_does_not_make_a_write_conditional(run: epochstore.Run) -> None:
