@@ -11,6 +11,7 @@ use epochstore_protocol::{Error, GroupId, RecoveredReplica, Resource, Result, Se
 use crate::context::Context;
 use crate::fault::InjectedFault;
 use crate::group::Group;
+use crate::memory::MemoryCharge;
 use crate::message::PeerMessage;
 use crate::pool_client::PoolUpdate;
 use crate::{Action, Event, HostOptions, LeaderView, MemoryBudget, Now};
@@ -33,16 +34,19 @@ struct HostedGroup {
     group: Group,
     is_dirty: bool,
     deadline: Option<Duration>,
-    /// Its share of the memory budget.
-    charged_bytes: u64,
+    charge: MemoryCharge,
 }
 
 impl HostedGroup {
     fn update_charge(&mut self, id: GroupId, context: &mut Context) {
-        let (memory, current_bytes) = (&context.options.memory, self.group.estimate_memory_bytes());
-        if current_bytes != self.charged_bytes {
+        let memory = &context.options.memory;
+        let current = MemoryCharge {
+            replica_bytes: self.group.estimate_memory_bytes(),
+            pending_bytes: self.group.get_leader().map_or(0, |leader| leader.estimate_pending_bytes()),
+        };
+        if current != self.charge {
             let previous_shortage = memory.get_shortage();
-            memory.update_charge(&mut self.charged_bytes, current_bytes);
+            memory.update_charge(&mut self.charge, current);
             if memory.get_shortage() > previous_shortage {
                 context.actions.push_back(Action::GroupChanged(id));
             }
@@ -186,7 +190,8 @@ impl GroupHost {
     }
 
     fn update_group(&mut self, id: GroupId, update: impl FnOnce(&mut Group, &mut Context)) {
-        let create_group = || HostedGroup { group: Group::new(id), is_dirty: false, deadline: None, charged_bytes: 0 };
+        let create_group =
+            || HostedGroup { group: Group::new(id), is_dirty: false, deadline: None, charge: MemoryCharge::default() };
         let hosted = self.groups.entry(id).or_insert_with(create_group);
         if !std::mem::replace(&mut hosted.is_dirty, true) {
             self.dirty_groups.push(id);

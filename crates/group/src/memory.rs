@@ -26,13 +26,19 @@ impl GroupState {
 pub struct MemoryBudget {
     limit_bytes: u64,
     replica_bytes: AtomicU64,
+    pending_bytes: AtomicU64,
     fragment_count: AtomicU64,
 }
 
 impl MemoryBudget {
     /// Returns an unused budget.
     pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, replica_bytes: AtomicU64::new(0), fragment_count: AtomicU64::new(0) }
+        Self {
+            limit_bytes,
+            replica_bytes: AtomicU64::new(0),
+            pending_bytes: AtomicU64::new(0),
+            fragment_count: AtomicU64::new(0),
+        }
     }
 
     /// Returns the usage from which commits of new data are refused.
@@ -74,10 +80,23 @@ impl MemoryBudget {
         }
     }
 
-    /// Replaces a group's share, `charged_bytes`, with `current_bytes`.
-    pub(crate) fn update_charge(&self, charged_bytes: &mut u64, current_bytes: u64) {
-        // The wrapping addition subtracts if the share has shrunk.
-        let difference = current_bytes.wrapping_sub(std::mem::replace(charged_bytes, current_bytes));
-        self.replica_bytes.fetch_add(difference, Ordering::Relaxed);
+    /// Returns the memory that the entries in flight in the server's led groups will take.
+    pub(crate) fn get_pending_bytes(&self) -> u64 {
+        self.pending_bytes.load(Ordering::Relaxed)
     }
+
+    /// Replaces a group's share, `charge`, with `current`.
+    pub(crate) fn update_charge(&self, charge: &mut MemoryCharge, current: MemoryCharge) {
+        let previous = std::mem::replace(charge, current);
+        // A wrapping addition subtracts if the share has shrunk.
+        self.replica_bytes.fetch_add(current.replica_bytes.wrapping_sub(previous.replica_bytes), Ordering::Relaxed);
+        self.pending_bytes.fetch_add(current.pending_bytes.wrapping_sub(previous.pending_bytes), Ordering::Relaxed);
+    }
+}
+
+/// One group's share of a [`MemoryBudget`].
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct MemoryCharge {
+    pub replica_bytes: u64,
+    pub pending_bytes: u64,
 }

@@ -84,6 +84,13 @@ impl Version {
 
 impl Intent {
     pub fn estimate_memory_bytes(&self) -> usize {
+        INTENT_BYTES + self.update.estimate_memory_bytes()
+    }
+}
+
+impl IndexUpdate {
+    /// Returns an estimate of the update's heap usage, which is also about what applying it adds to the index.
+    pub fn estimate_memory_bytes(&self) -> usize {
         let count_key_bytes = |key: &ValueKey| key.dkey.len() + key.akey.len();
         let count_heap_bytes = |mutation: &Mutation| match mutation {
             Mutation::WriteExtents { extents, .. } => extents.len() * size_of::<Extent>(),
@@ -96,9 +103,10 @@ impl Intent {
             Mutation::PunchDkey { dkey, .. } => dkey.len(),
             _ => 0,
         };
-        let mutation_bytes = (self.update.iter_mutations())
+        let mutation_bytes = self
+            .iter_mutations()
             .map(|mutation| size_of::<Mutation>() + ALLOCATION_OVERHEAD_BYTES + count_heap_bytes(mutation));
-        INTENT_BYTES + self.update.stripes.len() * size_of::<StripeLocation>() + mutation_bytes.sum::<usize>()
+        self.stripes.len() * size_of::<StripeLocation>() + mutation_bytes.sum::<usize>()
     }
 }
 

@@ -19,13 +19,19 @@ async fn exhausted_index_memory_is_reported_survives_a_restart_and_is_freed_by_a
     let container = pool.create_container("storm", Default::default()).await.unwrap();
     shell.put_bytes("storm/kept", b"kept");
     let array = container.open_or_create_byte_array("scattered").await.unwrap();
-    let selections: Vec<Selection> = (0..30_000).map(|index| (2 * index..2 * index + 1).into()).collect();
-    array.write_many(&selections, generate_bytes(1, selections.len())).await.unwrap();
+    let write_extents = async {
+        for write_index in 0..100 {
+            let indexes = write_index * 1000..(write_index + 1) * 1000;
+            let selections: Vec<Selection> = indexes.map(|index| (2 * index..2 * index + 1).into()).collect();
+            array.write_many(&selections, generate_bytes(write_index, selections.len())).await?;
+        }
+        Ok(())
+    };
+    let result = write_extents.await;
+    assert!(matches!(&result, Err(Error::NoSpace(message)) if message.contains("index memory")), "{result:?}");
 
     cluster.kill_servers(0..5).unwrap();
     start_servers();
-    let result = array.write_bytes(1, "a").await;
-    assert!(matches!(&result, Err(Error::NoSpace(message)) if message.contains("index memory")), "{result:?}");
     let status = shell.get_text("status");
     assert!(!status.contains("healthy") && status.contains("index memory is short"), "{status}");
     assert_eq!(shell.get_bytes("get storm/kept"), b"kept");

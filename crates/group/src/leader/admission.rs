@@ -19,6 +19,9 @@ const VALUE_OVERHEAD_BYTES: usize = 64;
 const ALLOWANCE_COMMIT_COUNT: u32 = 32;
 /// The memory that an entry takes once it is applied, per byte of its encoding.
 const LOG_EXPANSION_FACTOR: usize = 4;
+/// A server's commits in flight may take one part in this many of its unused memory. Its backups, whose usage is
+/// similar, receive the commits of other leaders at the same time.
+const PENDING_MEMORY_DIVISOR: u64 = 4;
 
 /// How a commit can grow the state, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +52,7 @@ impl Allowances {
 impl Leader {
     /// Fails with `NoSpace` if a replica lacks a resource for `update`.
     pub(super) fn admit_update(&mut self, id: CommitId, update: &IndexUpdate, context: &mut Context) -> Result<()> {
-        let result = self.check_resources(update, context);
+        let result = self.check_usage_levels(update, context).and_then(|()| self.check_memory_growth(update, context));
         let state = &self.replica.state;
         // The retry of a logged commit adds nothing, and must get its first result.
         result.or_else(|error| {
@@ -58,12 +61,16 @@ impl Leader {
         })
     }
 
-    /// Includes the entries that are admitted but not applied, so that concurrent commits cannot pass the limit.
     pub fn estimate_memory_bytes(&self) -> u64 {
-        self.replica.state.estimate_memory_bytes() + (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR) as u64
+        self.replica.state.estimate_memory_bytes()
     }
 
-    fn check_resources(&mut self, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+    /// Returns the memory that the entries in flight will take once they are applied.
+    pub fn estimate_pending_bytes(&self) -> u64 {
+        (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR) as u64
+    }
+
+    fn check_memory_growth(&self, update: &IndexUpdate, context: &Context) -> Result<()> {
         let (state, memory, own_server) =
             (&self.replica.state, &context.options.memory, context.options.instance.server);
         if state.index.exceeds_split_memory(update, memory.get_unused_bytes().try_into().unwrap_or(usize::MAX)) {
@@ -72,6 +79,26 @@ impl Leader {
                 self.group
             )));
         }
+        let (update_bytes, bytes_max) =
+            (update.estimate_memory_bytes() as u64, memory.get_unused_bytes() / PENDING_MEMORY_DIVISOR);
+        if update_bytes + memory.get_pending_bytes() <= bytes_max
+            || !matches!(classify_update(update, &state.index), Growth::Restructuring | Growth::Data)
+        {
+            return Ok(());
+        }
+        let reason = format!(
+            "the write needs {update_bytes} bytes of index memory, and server {own_server} admits {bytes_max} at once"
+        );
+        Err(if update_bytes > bytes_max {
+            Error::NoSpace(reason)
+        } else {
+            Error::GroupNotReady { group: self.group, reason }
+        })
+    }
+
+    fn check_usage_levels(&mut self, update: &IndexUpdate, context: &mut Context) -> Result<()> {
+        let (state, memory, own_server) =
+            (&self.replica.state, &context.options.memory, context.options.instance.server);
         let mut own_levels = context.usage_levels;
         own_levels.set_level(Resource::IndexMemory, memory.get_level());
         let exhausted = (self.log.iter_usage_levels().chain([(own_server, own_levels)]))

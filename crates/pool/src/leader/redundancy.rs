@@ -69,7 +69,7 @@ async fn fetch_group_statuses(connector: &Connector, map: &PoolMap) -> Vec<Group
         }
     };
     let requests: Vec<_> =
-        map.servers.iter().filter(|entry| entry.state == ServerState::Up).map(|entry| fetch_groups(entry)).collect();
+        map.servers.iter().filter(|entry| entry.state == ServerState::Up).map(&fetch_groups).collect();
     stream::iter(requests).buffer_unordered(REQUEST_COUNT_MAX).concat().await
 }
 
