@@ -251,6 +251,6 @@ def test_dead_attempt_is_deleted_by_id(run: epochstore.Run) -> None:
     run_script(run, "run.begin_checkpoint(0).define('v', 1, 'f8'); os._exit(0)")
     attempt_id = run.list_checkpoints()[0].id
     attempt_object = run.open_object(2**127 - 2**65 + attempt_id)
-    assert attempt_object.list_keys()
+    assert attempt_object.list_keys().value
     run.delete_checkpoint(id=attempt_id)
-    assert attempt_object.list_keys() == []
+    assert attempt_object.list_keys().value == []
