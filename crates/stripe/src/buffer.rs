@@ -4,8 +4,10 @@
 //! buffer costs neither.
 
 use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
+use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
 /// Smaller buffers come from the allocator.
@@ -15,16 +17,55 @@ const FREE_BYTES_MAX: usize = 256 << 20;
 /// Lengths are rounded up to one of this many size classes per doubling. Parity is often just above a power of two.
 const CLASSES_PER_DOUBLING: usize = 4;
 
+/// Buffers from this size on are mapped, so that freeing one returns it to the kernel whatever the host's allocator does.
+const MAPPED_BYTES_MIN: usize = 256 << 10;
+
+enum Memory {
+    Heap(Vec<u8>),
+    Mapped(MmapMut),
+}
+
+impl Memory {
+    fn allocate(length: usize) -> Self {
+        let mapping = (length >= MAPPED_BYTES_MIN).then(|| MmapMut::map_anon(length).ok()).flatten();
+        let Some(mapping) = mapping else { return Self::Heap(vec![0; length]) };
+        // Huge pages, or else one call for all pages, cost far less than a fault per page. A refusal only costs speed.
+        let _ = mapping.advise(Advice::HugePage);
+        let _ = mapping.advise(Advice::PopulateWrite);
+        Self::Mapped(mapping)
+    }
+}
+
+impl Deref for Memory {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Heap(bytes) => bytes,
+            Self::Mapped(mapping) => mapping,
+        }
+    }
+}
+
+impl DerefMut for Memory {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        match self {
+            Self::Heap(bytes) => bytes,
+            Self::Mapped(mapping) => mapping,
+        }
+    }
+}
+
 struct Pool {
     /// The free buffers by length. No list is empty.
-    classes: BTreeMap<usize, Vec<Vec<u8>>>,
+    classes: BTreeMap<usize, Vec<Memory>>,
     free_bytes: usize,
 }
 
 impl Pool {
     const EMPTY: Self = Self { classes: BTreeMap::new(), free_bytes: 0 };
 
-    fn take_buffer(&mut self, length: usize) -> Option<Vec<u8>> {
+    fn take_buffer(&mut self, length: usize) -> Option<Memory> {
         let buffers = self.classes.get_mut(&length)?;
         let buffer = buffers.pop();
         if buffers.is_empty() {
@@ -35,7 +76,7 @@ impl Pool {
     }
 
     /// Adds `buffer`. A full pool evicts from its fullest class, so that an earlier workload's sizes cannot fill it.
-    fn insert_buffer(&mut self, buffer: Vec<u8>) {
+    fn insert_buffer(&mut self, buffer: Memory) {
         self.free_bytes += buffer.len();
         self.classes.entry(buffer.len()).or_default().push(buffer);
         while self.free_bytes > FREE_BYTES_MAX
@@ -56,17 +97,17 @@ pub fn release_buffers() {
 }
 
 /// A buffer with arbitrary initial contents. The caller overwrites every byte that it publishes.
-pub struct Buffer(Vec<u8>);
+pub struct Buffer(Memory);
 
 impl Buffer {
     /// Returns a buffer of at least `length` bytes.
     pub fn allocate(length: usize) -> Self {
         if length < POOLED_BYTES_MIN {
-            return Self(vec![0; length]);
+            return Self(Memory::allocate(length));
         }
         let length = length.next_multiple_of((1 << length.ilog2()) / CLASSES_PER_DOUBLING);
         let reused = POOL.try_lock().and_then(|mut pool| pool.take_buffer(length));
-        Self(reused.unwrap_or_else(|| vec![0; length]))
+        Self(reused.unwrap_or_else(|| Memory::allocate(length)))
     }
 
     /// Returns the buffer as `Bytes`. It goes back to the pool when the last slice is dropped.
@@ -92,7 +133,7 @@ impl Drop for Buffer {
         if self.0.len() >= POOLED_BYTES_MIN
             && let Some(mut pool) = POOL.try_lock()
         {
-            pool.insert_buffer(std::mem::take(&mut self.0));
+            pool.insert_buffer(std::mem::replace(&mut self.0, Memory::Heap(Vec::new())));
         }
     }
 }

@@ -13,6 +13,9 @@ use super::queue::WriteQueue;
 /// Shorter shared data is copied, because the encoder would copy most of it anyway.
 const SHARED_BYTES_MIN: usize = 32 << 10;
 
+/// The start of a stream is copied to the heap, so that a short stream does not take a whole unit's buffer.
+const SHORT_STREAM_BYTES_MAX: u64 = 256 << 10;
+
 pub(super) struct UnitWriter {
     pub(super) stream: Stream,
     queue: Arc<WriteQueue>,
@@ -23,6 +26,7 @@ pub(super) struct UnitWriter {
 }
 
 enum Part {
+    Short(Vec<u8>),
     Copied(Range<usize>),
     Shared(Bytes),
 }
@@ -88,6 +92,7 @@ impl UnitWriter {
         self.queue.start_write(None, async move |tracker| {
             let _permit = permit;
             let parts = parts.into_iter().map(|part| match part {
+                Part::Short(bytes) => bytes.into(),
                 Part::Copied(range) => copies.slice(range),
                 Part::Shared(data) => tracker.track_data(data),
             });
@@ -101,6 +106,16 @@ impl UnitWriter {
     }
 
     async fn append_within_unit(&mut self, byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Result<()> {
+        if self.length + byte_count as u64 <= SHORT_STREAM_BYTES_MAX {
+            if !matches!(self.parts.last(), Some(Part::Short(_))) {
+                self.parts.push(Part::Short(Vec::new()));
+            }
+            let Some(Part::Short(bytes)) = self.parts.last_mut() else { unreachable!("the part was just added") };
+            let start = bytes.len();
+            bytes.resize(start + byte_count, 0);
+            fill(&mut bytes[start..]);
+            return self.advance(byte_count).await;
+        }
         let copies = match &mut self.copies {
             Some(copies) => copies,
             empty => {
