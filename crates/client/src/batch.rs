@@ -1,10 +1,11 @@
 //! Atomic batches of value and array updates. Every update of an object or an array is such a batch.
 
 use bytes::Bytes;
-use epochstore_protocol::{Epoch, Error, Mutation, Result, ValueKey};
+use epochstore_protocol::{Epoch, Error, GroupId, Mutation, Result, ValueKey};
 use epochstore_session::WriteOperation;
 
 use crate::array::ArrayWrite;
+use crate::directory::{DIRECTORY_DKEY_COUNT, DIRECTORY_OBJECT};
 use crate::values::build_put_operation;
 use crate::{Array, Container, Object, Selection};
 
@@ -84,6 +85,29 @@ impl Batch<'_> {
     pub fn punch_object(&mut self, object: &Object) -> Result<&mut Self> {
         self.check_container(&object.container)?;
         Ok(self.add_operations(self.container.broadcast_mutation(Mutation::PunchObject(object.id))))
+    }
+
+    /// Removes those values of an object that are in the group of `dkey`.
+    pub fn punch_object_in_group(&mut self, object: &Object, dkey: &[u8]) -> &mut Self {
+        let group = self.container.locate_dkey(object.id, dkey);
+        self.add_operations([WriteOperation::Metadata { group, mutation: Mutation::PunchObject(object.id) }])
+    }
+
+    /// Like [`Container::raise_write_fence`], but only for writes that involve the group of `dkey`.
+    pub fn raise_dkey_fence(&mut self, object: &Object, dkey: &[u8], token: u64) -> &mut Self {
+        self.raise_group_fence(self.container.locate_dkey(object.id, dkey), token)
+    }
+
+    /// Like [`Container::raise_write_fence`], but only for the groups in which arrays are created and deleted.
+    pub fn raise_directory_fence(&mut self, token: u64) -> &mut Self {
+        for dkey in 0..DIRECTORY_DKEY_COUNT {
+            self.raise_group_fence(self.container.locate_dkey(DIRECTORY_OBJECT, &[dkey]), token);
+        }
+        self
+    }
+
+    fn raise_group_fence(&mut self, group: GroupId, token: u64) -> &mut Self {
+        self.add_operations([WriteOperation::Metadata { group, mutation: Mutation::RaiseWriteFence(token) }])
     }
 
     /// Writes boxes of an array. `data` is the concatenation of their dense row-major bytes.

@@ -26,7 +26,7 @@ use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};
 
 pub(crate) const DIRECTORY_OBJECT: ObjectId = RESERVED_OBJECT_MIN;
 /// Part of the stored format.
-const DIRECTORY_DKEY_COUNT: u8 = 16;
+pub(crate) const DIRECTORY_DKEY_COUNT: u8 = 16;
 /// Starts the names of the arrays in which replacements are staged. Part of the stored format.
 pub(crate) const STAGING_PREFIX: &str = "\0staging-";
 /// Holds those names, so that listings skip them.

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::task::unconstrained;
 
-use crate::values::{list_akeys, list_dkeys, read_values, scan_values, validate_key};
+use crate::values::{list_akeys, list_dkeys, read_values, validate_key};
 use crate::view::{View, retry_read};
 use crate::{Container, ReadPosition, Versioned};
 
@@ -150,13 +150,6 @@ impl Object {
         let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
         retry_read!(view, list_dkeys(&mut view, self.id, &range.prefix, range.after.clone(), range.limit).await)
             .map(|keys| range.cut_page(keys))
-    }
-
-    /// Reads the values of all dkeys that start with `dkey_prefix`, in any order. This asks every group.
-    pub async fn scan_values(&self, dkey_prefix: &[u8], position: &ReadPosition) -> Result<Vec<Bytes>> {
-        let prefix = self.build_key(dkey_prefix, &[])?.dkey;
-        let mut view = View::open(&self.container, position, Epoch::ZERO).await?;
-        retry_read!(view, scan_values(&mut view, self.id, &prefix).await).map(|values| values.value)
     }
 
     /// Lists the akeys of a dkey.

@@ -31,9 +31,18 @@ impl Container {
         self.record_snapshot(draw_random_id()?, name, source.epoch, lifetime).await
     }
 
-    /// Creates the expiring snapshot that a commit of checkpoint `id` verifies.
-    pub async fn create_candidate(&self, id: CheckpointId, lifetime: Duration) -> Result<Snapshot> {
-        let (token, epoch) = self.close_epoch().await?;
+    /// Creates the expiring snapshot that a commit of checkpoint `id` verifies, at the highest epoch that this client has
+    /// seen. `close_groups` must commit in every group. That closes the epoch, and is not part of the snapshot.
+    pub async fn create_candidate(
+        &self,
+        id: CheckpointId,
+        lifetime: Duration,
+        close_groups: impl Future<Output = Result<()>>,
+    ) -> Result<Snapshot> {
+        let (session, token) = (self.get_session(), draw_random_id()?);
+        session.observe_epoch(self.freeze_horizon(token).await?);
+        let epoch = session.get_seen_epoch();
+        close_groups.await?;
         let (container, marker, lifetime) = (self.get_id(), RunMarker::Candidate, Some(lifetime));
         self.request_snapshot(PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime }).await
     }
@@ -93,22 +102,23 @@ impl Container {
         self.record_snapshot(token, name, epoch, lifetime).await
     }
 
+    async fn freeze_horizon(&self, token: RequestToken) -> Result<Epoch> {
+        match self.get_session().call_pool(PoolRequest::BeginSnapshot { token, container: self.get_id() }).await? {
+            PoolReply::Horizon(horizon) => Ok(horizon),
+            other => Err(reject_reply(other)),
+        }
+    }
+
     /// Returns a provisional pin, and an epoch that it protects, is closed, and covers every acknowledged write.
     async fn close_epoch(&self) -> Result<(RequestToken, Epoch)> {
         let (pool, session, token) = (self.get_pool(), self.get_session(), draw_random_id()?);
-        let freeze_horizon = async {
-            match session.call_pool(PoolRequest::BeginSnapshot { token, container: self.get_id() }).await? {
-                PoolReply::Horizon(horizon) => Ok(horizon),
-                other => Err(reject_reply(other)),
-            }
-        };
         // The clock is normally above the horizon and every group's last epoch, so that one round both learns and closes
         // the maximum. The order of the two steps is irrelevant: the epoch is chosen after both, while the pin holds.
         session.refresh_stale_clock().await?;
         let proposal = session.get_clock().max(session.get_seen_epoch());
         let groups = pool.list_groups();
         let close_groups = pool.find_highest_epoch(&groups, GroupRequest::Close(proposal));
-        let (horizon, last_epoch) = try_join(freeze_horizon, close_groups).await?;
+        let (horizon, last_epoch) = try_join(self.freeze_horizon(token), close_groups).await?;
         let epoch = proposal.max(horizon).max(last_epoch);
         if epoch > proposal {
             pool.find_highest_epoch(&groups, GroupRequest::Close(epoch)).await?;

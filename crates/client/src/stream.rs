@@ -16,6 +16,7 @@ use epochstore_session::WriteOperation;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tokio::sync::OnceCell;
 
 use crate::support::reject_reply;
@@ -86,6 +87,24 @@ impl Object {
     pub fn open_stream(&self, id: StreamId) -> Stream {
         Stream { object: self.clone(), id }
     }
+
+    /// Returns the result of [`Stream::find_colocated_dkey`] for every group.
+    pub fn list_group_dkeys(&self, prefix: &[u8]) -> Vec<Bytes> {
+        let mut is_found = vec![false; self.container.get_pool().shared.group_count.into()];
+        let group_count = is_found.len();
+        let dkeys = self
+            .iter_counted_dkeys(prefix)
+            .filter(|(group, _)| !std::mem::replace(&mut is_found[usize::from(group.0)], true));
+        dkeys.take(group_count).map(|(_, dkey)| Bytes::copy_from_slice(&dkey)).collect()
+    }
+
+    /// Iterates over `prefix` followed by an ascending counter, with the group of each such dkey.
+    fn iter_counted_dkeys(&self, prefix: &[u8]) -> impl Iterator<Item = (GroupId, SmallVec<[u8; 16]>)> {
+        (0..=u32::MAX).map(|counter| {
+            let dkey = SmallVec::from_iter(prefix.iter().copied().chain(counter.to_be_bytes()));
+            (self.container.locate_dkey(self.id, &dkey), dkey)
+        })
+    }
 }
 
 impl Stream {
@@ -124,16 +143,9 @@ impl Stream {
         GroupId(((u64::from(self.id.first_group) + offset) % u64::from(group_count)) as u16)
     }
 
-    /// Returns `prefix` followed by the lowest counter with which it belongs to `group`.
     fn find_dkey(&self, prefix: &[u8], group: GroupId) -> Bytes {
-        let mut dkey = [prefix, &[0; 4]].concat();
-        for counter in 0..=u32::MAX {
-            dkey[prefix.len()..].copy_from_slice(&counter.to_be_bytes());
-            if self.object.get_container().locate_dkey(self.object.id, &dkey) == group {
-                break;
-            }
-        }
-        dkey.into()
+        let found = self.object.iter_counted_dkeys(prefix).find(|candidate| candidate.0 == group);
+        Bytes::copy_from_slice(&found.expect("2^32 dkeys reach every group").1)
     }
 
     fn build_key(&self, dkey: Bytes, index: u64) -> ValueKey {

@@ -185,24 +185,6 @@ pub(crate) async fn list_dkeys(
     Ok(dkeys)
 }
 
-/// Reads the values of all dkeys that start with `prefix`.
-pub(crate) async fn scan_values(view: &mut View<'_>, object: ObjectId, prefix: &Bytes) -> Result<Vec<Bytes>> {
-    let build_query = |group, after| (group, Query::ListKeys { object, dkey_prefix: prefix.clone(), after });
-    let mut queries =
-        Vec::from_iter(view.container.get_pool().list_groups().into_iter().map(|group| build_query(group, None)));
-    let mut all_keys = Vec::new();
-    while !queries.is_empty() {
-        let results = view.run_queries(queries.clone()).await?;
-        for ((group, _), result) in std::mem::take(&mut queries).into_iter().zip(results) {
-            let QueryResult::Keys { keys, is_truncated } = result else { return Err(reject_reply(result)) };
-            queries.extend(keys.last().filter(|_| is_truncated).map(|last| build_query(group, Some(last.clone()))));
-            all_keys.extend(keys.into_iter().map(|(dkey, akey)| ValueKey { object, dkey, akey }));
-        }
-    }
-    let values = read_values(view, &all_keys).await?.into_iter().zip(&all_keys);
-    values.map(|(value, key)| value.map(|value| value.value).ok_or_else(|| reject_reply(key))).collect()
-}
-
 /// Returns the highest valid key below `key`, because a listing's lower bound is exclusive.
 fn compute_predecessor(key: &[u8]) -> Option<Bytes> {
     let (&last_byte, head) = key.split_last()?;

@@ -10,8 +10,8 @@ use epochstore_protocol::{RunMarker, draw_random_id};
 
 use crate::attempt_record::{AttemptRecord, AttemptStatus, create_record, load_attempt_records, remove_attempt};
 use crate::commit::Ownership;
-use crate::incremental::{ArraySources, IncrementalAccess, Lineage, restore_arrays};
-use crate::names::{AttemptId, INCREMENTAL_PREFIX};
+use crate::incremental::{ArraySources, DELETED_SERIAL, IncrementalAccess, Lineage, restore_arrays};
+use crate::names::{ATTEMPTS_DKEY, AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
 use crate::{CheckpointSelector, CheckpointWriter, Run};
 use epochstore_client::run_settings::{LAST_BEGIN_AKEY, SETTINGS_DKEY};
@@ -86,10 +86,18 @@ impl Run {
         };
 
         let object = open_run_object(&self.get_container().with_fence_token(attempt.serial));
-        let records = load_attempt_records(&object).await?;
-        // The abort or deletion of an earlier attempt must not remove the incremental arrays of this one.
-        let must_protect_arrays = is_exclusive && (has_incremental || !follows_commit);
-        if fence.is_none() || must_protect_arrays || records.iter().any(|record| self.is_leftover(record)) {
+        let mut needs_fence = has_incremental;
+        // After a job that ended cleanly, it is enough to keep earlier jobs from recording another attempt, and the abort
+        // or deletion of an earlier attempt from removing the incremental arrays of this one.
+        if !needs_fence && (fence.is_none() || (is_exclusive && !follows_commit)) {
+            let mut batch = object.get_container().begin_batch();
+            batch
+                .raise_dkey_fence(&object, ATTEMPTS_DKEY.as_bytes(), attempt.serial)
+                .raise_directory_fence(attempt.serial);
+            self.raise_fence(attempt.serial, attempt.serial, |_| batch.commit()).await?;
+        }
+        needs_fence = needs_fence || load_attempt_records(&object).await?.iter().any(|record| self.is_leftover(record));
+        if needs_fence {
             self.advance_fence(attempt.serial, attempt.serial).await?;
             // Read again, since the earlier job could add records until the fence was raised.
             self.reclaim_leftovers(&object).await.map_err(Error::mark_possibly_applied)?;
@@ -146,7 +154,7 @@ impl Run {
         let is_rolled_back = last_begin.value.is_none_or(|stored| stored.epoch.0 != attempt.serial);
         let is_base_current = self.shared.job.lock().incremental_base.take() == base && !is_rolled_back;
         let sources = restore_arrays(object.get_container(), &checkpoints, base, is_base_current).await?;
-        self.shared.job.lock().has_inherited_arrays = !sources.is_empty();
+        self.shared.job.lock().has_inherited_arrays = sources.values().any(|source| source.serial != DELETED_SERIAL);
         Ok((sources, access))
     }
 
@@ -191,9 +199,19 @@ impl Run {
             && !self.shared.job.lock().open_serials.contains(&record.attempt.serial)
     }
 
-    /// Raises the fence to `limit`, or to the oldest open attempt other than `serial` if that is lower. Returns the
-    /// epoch from which the fence is at `limit`, if it is.
-    pub(crate) async fn advance_fence(&self, serial: u64, limit: u64) -> Result<Option<Epoch>> {
+    /// Raises the fence in all groups at once to `limit`, or to the oldest open attempt other than `serial` if that is lower.
+    pub(crate) async fn advance_fence(&self, serial: u64, limit: u64) -> Result<()> {
+        let container = self.get_container().with_fence_token(limit);
+        self.raise_fence(serial, limit, |fence| container.raise_write_fence(fence)).await.map(drop)
+    }
+
+    /// Chooses the fence like [`Self::advance_fence`], and has `raise` store it.
+    pub(crate) async fn raise_fence<T, F: Future<Output = Result<T>>>(
+        &self,
+        serial: u64,
+        limit: u64,
+        raise: impl FnOnce(u64) -> F,
+    ) -> Result<T> {
         let fence = {
             let mut job = self.shared.job.lock();
             let fence = job.open_serials.iter().filter(|open| **open != serial).fold(limit, |low, open| low.min(*open));
@@ -201,9 +219,9 @@ impl Run {
             job.fence = job.fence.map(|earlier| earlier.max(fence));
             fence
         };
-        let epoch = self.get_container().with_fence_token(limit).raise_write_fence(fence).await?;
+        let result = raise(fence).await?;
         self.shared.job.lock().fence.get_or_insert(fence);
-        Ok((fence == limit).then_some(epoch))
+        Ok(result)
     }
 
     async fn reclaim_leftovers(&self, object: &Object) -> Result<()> {
@@ -213,7 +231,11 @@ impl Run {
         let complete = self.load_checkpoints().await?;
         for &AttemptRecord { attempt, status } in leftovers {
             let is_listed = status != AttemptStatus::Unlisted && !complete.contains_key(&attempt);
-            remove_attempt(object, attempt, false, self.choose_final_status(attempt, is_listed)).await?;
+            // Until the fence passes a committed attempt, what remains of it refuses late writers.
+            match self.choose_final_status(attempt, is_listed) {
+                Some(AttemptStatus::Unlisted) if status == AttemptStatus::Unlisted => {}
+                final_status => remove_attempt(object, attempt, false, final_status).await?,
+            }
         }
         for record in records.iter().rev().skip(ABANDONED_COUNT_MAX) {
             if record.status == AttemptStatus::Reclaimed {

@@ -75,6 +75,7 @@ pub(crate) async fn remove_attempt(
 ) -> Result<()> {
     let container = object.get_container();
     let mut batch = container.begin_batch();
+    // Only attempts of disk formats 1 and 2 have these dkeys, and arrays of their own.
     let writer_dkeys = (0..WRITER_DKEY_COUNT).map(|index| attempt.format_writer_dkey(index));
     for dkey in writer_dkeys.chain([attempt.format_values_dkey()]) {
         batch.punch_dkey(object, dkey.as_bytes())?;
@@ -87,12 +88,21 @@ pub(crate) async fn remove_attempt(
     if discards_incremental {
         discard_arrays(container, attempt).await?;
     }
+    finish_record(object, attempt, status).await
+}
+
+/// Removes the attempt's values from the run's object, and sets its record to `status` or removes it.
+pub(crate) async fn finish_record(object: &Object, attempt: AttemptId, status: Option<AttemptStatus>) -> Result<()> {
     let (dkey, akey) = (ATTEMPTS_DKEY.as_bytes(), attempt.format_key());
-    let result = match status {
-        Some(status) => object.put(dkey, akey.as_bytes(), encode_record(&AttemptRecord { attempt, status })).await,
-        None => object.punch_akey(dkey, akey.as_bytes()).await,
+    let mut batch = object.get_container().begin_batch();
+    batch.punch_dkey(object, attempt.format_values_dkey().as_bytes())?;
+    match status {
+        Some(status) => {
+            batch.put_value(object, dkey, akey.as_bytes(), encode_record(&AttemptRecord { attempt, status }))?
+        }
+        None => batch.punch_akey(object, dkey, akey.as_bytes())?,
     };
-    match result {
+    match batch.commit().await {
         // With its earlier status the attempt is a leftover, whose record the next beginning updates.
         Ok(_) | Err(Error::NoSpace(_)) => Ok(()),
         Err(error) => Err(error),

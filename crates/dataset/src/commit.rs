@@ -9,15 +9,15 @@ use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::RunMarker;
 use tokio::sync::OwnedRwLockReadGuard;
 
-use crate::attempt_record::{AttemptStatus, is_attempt_intact, load_status, remove_attempt};
+use crate::attempt_record::{AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt};
 use crate::background::RunningCommit;
-use crate::coverage::verify_coverage;
-use crate::format::{FlushRecord, Manifest, ManifestHead, open_attempt_object};
-use crate::incremental::{ArraySources, IncrementalAccess, remove_omitted_arrays};
+use crate::coverage::{verify_coverage, verify_rewrite};
+use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
+use crate::incremental::{ArraySources, DELETED_SERIAL, IncrementalAccess, remove_omitted_arrays};
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
-use crate::write::{load_flush_records, merge_records};
+use crate::write::{WriterTable, merge_records, sort_flush_records};
 use crate::{CheckpointInfo, CheckpointReader, Run};
 
 /// The lifetime of the snapshot that a commit verifies before it gives it a permanent name.
@@ -39,14 +39,6 @@ pub(crate) struct Ownership {
 pub(crate) struct CommitGuard {
     running: RunningCommit,
     _lock: OwnedRwLockReadGuard<()>,
-}
-
-/// What a commit has stored before it takes its snapshot.
-struct StoredManifest {
-    head: ManifestHead,
-    manifest: Manifest,
-    /// The merged records, if an older open attempt keeps the fence from refusing further ones.
-    unfenced_records: Option<Vec<FlushRecord>>,
 }
 
 impl Ownership {
@@ -72,7 +64,7 @@ impl Ownership {
         guard.running.record_result(result.as_ref().err().cloned());
         // An abort is safe even if the checkpoint was recorded after all, since it leaves snapshots as they are.
         let cleanup_result = match &result {
-            Ok(_) => self.finish_commit().await,
+            Ok((_, candidate)) => self.finish_commit(candidate).await,
             Err(_) => run_cleanup(&result, self.abort_attempt()).await,
         };
         // This does not change the commit's result. The next attempt repeats it.
@@ -81,7 +73,7 @@ impl Ownership {
         }
         self.release();
         drop(guard);
-        result.map(|snapshot| CheckpointInfo::new(self.attempt, Some(snapshot)))
+        result.map(|(snapshot, _)| CheckpointInfo::new(self.attempt, Some(snapshot)))
     }
 
     pub(crate) async fn abort_attempt(&self) -> Result<()> {
@@ -94,7 +86,7 @@ impl Ownership {
         };
         match self.run.advance_fence(serial, serial + 1).await {
             // A later attempt or job has raised the fence further.
-            Ok(_) | Err(Error::Fenced { .. }) => {}
+            Ok(()) | Err(Error::Fenced { .. }) => {}
             Err(error) => return Err(error),
         }
         let status = self.run.choose_final_status(self.attempt, status != AttemptStatus::Unlisted);
@@ -103,40 +95,40 @@ impl Ownership {
             .map_err(Error::mark_possibly_applied)
     }
 
-    async fn record_checkpoint(&self) -> Result<Snapshot> {
+    /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
+    async fn record_checkpoint(&self) -> Result<(Snapshot, Snapshot)> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
+        let writers = WriterTable::new(open_attempt_object(&container.with_fence_token(serial + 1), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
-        let fence_epoch = self.run.advance_fence(serial, serial + 1).await?;
-        let stored = match Box::pin(self.store_manifest(fence_epoch)).await {
+        let closed = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
+        let stored = match Box::pin(self.store_manifest(closed.states)).await {
             // Records that are missing or incomplete may only be a consequence.
             Err(error @ (Error::ConditionFailed(_) | Error::Corrupt(_))) => {
                 return self.verify_intact(&ReadPosition::Latest).await.and(Err(error));
             }
             result => result?,
         };
-        let candidate = container.create_candidate(self.attempt.into(), CANDIDATE_LIFETIME).await?;
+        let remove_streams = writers.remove_object(closed.is_fenced);
+        let candidate = container.create_candidate(self.attempt.into(), CANDIDATE_LIFETIME, remove_streams).await?;
         let result = async {
             self.verify_candidate(&candidate, stored).await?;
             container.record_checkpoint(&candidate, RunMarker::Checkpoint, self.attempt.into()).await
         };
         let result = result.await;
-        // If this fails, the candidate expires.
-        let _ = run_cleanup(&result, container.delete_snapshot(&candidate.name)).await;
-        result
+        if result.is_err() {
+            // If this fails, the candidate expires.
+            let _ = container.delete_snapshot(&candidate.name).await;
+        }
+        Ok((result?, candidate))
     }
 
-    async fn store_manifest(&self, fence_epoch: Option<Epoch>) -> Result<StoredManifest> {
+    async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Manifest)> {
         let container = self.run.get_container().with_fence_token(self.attempt.serial + 1);
-        let (object, step) = (open_attempt_object(&container, self.attempt), self.attempt.step);
-        // Every group has logged the fence's epoch, so a read at it needs no further round between servers.
-        let position = fence_epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch);
-        let records = match load_flush_records(&object, step, &position).await {
-            Err(Error::EpochReclaimed { .. }) => load_flush_records(&object, step, &ReadPosition::Latest).await?,
-            result => result?,
-        };
+        let (object, records) =
+            (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
         let (head, manifest) = merge_records(&object, &records).await?.store(&object, self.attempt).await?;
         remove_omitted_arrays(&container, self.attempt, &manifest, &self.inherited_arrays).await?;
-        Ok(StoredManifest { head, manifest, unfenced_records: fence_epoch.is_none().then_some(records) })
+        Ok((head, manifest))
     }
 
     async fn verify_intact(&self, position: &ReadPosition) -> Result<()> {
@@ -150,21 +142,21 @@ impl Ownership {
         )))
     }
 
-    async fn verify_candidate(&self, candidate: &Snapshot, stored: StoredManifest) -> Result<()> {
+    async fn verify_candidate(&self, candidate: &Snapshot, (head, manifest): (ManifestHead, Manifest)) -> Result<()> {
         let (container, position) = (self.run.get_container(), ReadPosition::Epoch(candidate.epoch));
-        let (object, step) = (open_attempt_object(container, self.attempt), self.attempt.step);
-        self.verify_intact(&position).await?;
-        if let Some(merged_records) = stored.unfenced_records
-            && merged_records != load_flush_records(&object, step, &position).await?
-        {
-            return Err(Error::ConditionFailed(format!("step {step} cannot commit: a rank flushed during the commit")));
+        let ((), mut checkpoints) = tokio::try_join!(self.verify_intact(&position), self.run.load_checkpoints())?;
+        let candidate =
+            CheckpointReader::new(container, self.attempt, candidate.clone()).with_manifest(head, manifest)?;
+        let mut variables = Vec::new();
+        for variable in candidate.list_variables().await? {
+            let array_name = if let Storage::Array(array) = &variable.storage { Some(array.get_name()) } else { None };
+            match array_name.and_then(|name| self.inherited_arrays.get(name)) {
+                Some(source) if source.serial == DELETED_SERIAL => verify_rewrite(&variable, source.step).await?,
+                // It has every element of its base, which need not be the latest checkpoint.
+                Some(_) => {}
+                None => variables.push(variable),
+            }
         }
-        let candidate = CheckpointReader::new(container, self.attempt, candidate.clone())
-            .with_manifest(stored.head, stored.manifest)?;
-        let (mut variables, mut checkpoints) =
-            tokio::try_join!(candidate.list_variables(), self.run.load_checkpoints())?;
-        // These have every element of their base, which need not be the latest checkpoint.
-        variables.retain(|variable| !matches!(&variable.storage, Storage::Array(array) if self.inherited_arrays.contains_key(array.get_name())));
         let mut latest = checkpoints.pop_last();
         while let Some((attempt, snapshot)) = latest {
             let result = verify_coverage(&variables, &CheckpointReader::new(container, attempt, snapshot)).await;
@@ -178,11 +170,16 @@ impl Ownership {
         Ok(())
     }
 
-    async fn finish_commit(&self) -> Result<()> {
+    async fn finish_commit(&self, candidate: &Snapshot) -> Result<()> {
         self.run.shared.job.lock().record_commit(self.attempt, self.access);
-        let status = self.run.choose_final_status(self.attempt, false);
-        remove_attempt(&open_run_object(self.run.get_container()), self.attempt, false, status).await?;
-        self.run.apply_retention().await
+        let (container, status) = (self.run.get_container(), self.run.choose_final_status(self.attempt, false));
+        let object = open_run_object(container);
+        let results = tokio::join!(
+            finish_record(&object, self.attempt, status),
+            container.delete_snapshot(&candidate.name),
+            self.run.apply_retention()
+        );
+        results.0.and(results.1).and(results.2)
     }
 
     fn release(&self) {

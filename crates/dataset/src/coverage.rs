@@ -62,15 +62,27 @@ async fn verify_variable(variable: &VariableReader, latest: &CheckpointReader) -
     if earlier.definition.shape.contains(&0) || !earlier.is_complete().await? {
         return Ok(());
     }
+    reject_gap(variable, format!("although step {} wrote it completely", latest.get_step())).await
+}
+
+/// Fails if `variable` has unwritten elements and no fill value. It is incremental, but its last contents were deleted with
+/// the checkpoint at `source_step`.
+pub(crate) async fn verify_rewrite(variable: &VariableReader, source_step: i64) -> Result<()> {
+    if variable.definition.fill_value.is_some() {
+        return Ok(());
+    }
+    reject_gap(variable, format!("and step {source_step}, from which it would continue, has been deleted")).await
+}
+
+async fn reject_gap(variable: &VariableReader, reason: String) -> Result<()> {
     let Some(gap) = variable.measure_coverage(true).await?.gap else { return Ok(()) };
     let dimension_count = variable.definition.shape.len();
     Err(Error::ConditionFailed(format!(
-        "step {} cannot commit: variable {:?} has unwritten elements at start={:?} count={:?}, although step {} wrote \
-         it completely; write every element, or declare a fill value",
+        "step {} cannot commit: variable {:?} has unwritten elements at start={:?} count={:?}, {reason}; write every \
+         element, or declare a fill value",
         variable.checkpoint.get_step(),
         variable.name,
         &gap.start[..dimension_count],
         &gap.count[..dimension_count],
-        latest.get_step()
     )))
 }

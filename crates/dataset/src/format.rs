@@ -85,6 +85,8 @@ pub(crate) enum WriterState {
     Open,
     Failed(String),
     Flushed(FlushRecord),
+    /// Not a stream's state, but a marker with which the commit refuses further states in its group.
+    Closed,
 }
 
 /// Describes a durable stream. Its size follows the count of distinct footprints, not of variables.

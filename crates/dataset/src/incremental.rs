@@ -16,6 +16,9 @@ use crate::record::{decode_record, encode_record, list_array_names, open_run_obj
 /// Holds the [`ArraySources`] of the incremental variables that a checkpoint inherited and did not define.
 const OMITTED_AKEY: &[u8] = b"omitted_incremental";
 
+/// Replaces the serial number of a source that has been deleted.
+pub(crate) const DELETED_SERIAL: u64 = 0;
+
 /// For each incremental array's name, the checkpoint that has its contents.
 pub(crate) type ArraySources = BTreeMap<String, AttemptId>;
 
@@ -51,7 +54,8 @@ impl IncrementalAccess {
             Self::Allowed => return Ok(()),
             Self::Overlapping => "began while another checkpoint was open",
             Self::AmbiguousBase => {
-                "could continue from several checkpoints; begin it with the one that the job restarted from as its base"
+                "may not continue from the checkpoint that the job last opened or committed; begin it with the intended \
+                 one as its base"
             }
         };
         Err(Error::InvalidArgument(format!("variable {name:?} is incremental, but step {step} {reason}")))
@@ -83,6 +87,13 @@ impl Lineage {
         if self.is_ambiguous && base == self.committed {
             return Ok((base, IncrementalAccess::AmbiguousBase));
         }
+        let mut current =
+            if self.opened.is_empty() { BTreeSet::from_iter(self.committed) } else { self.opened.clone() };
+        current.retain(|checkpoint| checkpoint.step < step || checkpoints.contains_key(checkpoint));
+        if !current.is_empty() && !current.iter().any(|checkpoint| checkpoints.contains_key(checkpoint)) {
+            // The checkpoint that the job continues from has been deleted.
+            return Ok((base, IncrementalAccess::AmbiguousBase));
+        }
         if access == IncrementalAccess::AmbiguousBase {
             for (id, snapshot) in checkpoints {
                 let is_possible = base == Some(*id) || ids.last() == Some(id) || self.opened.contains(id);
@@ -105,10 +116,12 @@ impl Lineage {
         let base = checkpoints.iter().copied().rfind(|&old| old.step < step || (old.step == step && is_current(old)));
         let is_certain = match (base, checkpoints.last()) {
             (Some(base), _) if is_current(base) => true,
-            // The run advances, unless a new job has opened only other checkpoints.
-            (Some(base), Some(&latest)) if base == latest => has_committed || !has_opened,
+            // The job may have restarted from one of the other checkpoints that it has opened.
+            _ if has_opened => false,
+            // The run advances.
+            (Some(base), Some(&latest)) if base == latest => true,
             // The run goes back, and only a job that repeats its own steps is known to have passed the base.
-            (Some(_), _) => has_committed && !has_opened,
+            (Some(_), _) => has_committed,
             // The run starts again, unless it repeats its latest step.
             (None, latest) => latest.is_none_or(|latest| latest.step != step),
         };
@@ -128,16 +141,22 @@ pub(crate) async fn restore_arrays(
         Some(base) => load_sources(container, base, &ReadPosition::Epoch(checkpoints[&base].epoch)).await?,
         None => ArraySources::new(),
     };
-    sources.retain(|_, source| checkpoints.contains_key(source));
+    sources
+        .values_mut()
+        .filter(|source| !checkpoints.contains_key(source))
+        .for_each(|source| source.serial = DELETED_SERIAL);
+    let is_restored = |name: &String| sources.get(name).is_some_and(|source| source.serial != DELETED_SERIAL);
     let existing_names = list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
     let mut names_by_source = BTreeMap::<_, Vec<_>>::new();
-    for (name, source) in sources.iter().filter(|(name, _)| !(is_base_current && existing_names.contains(*name))) {
+    for (name, source) in
+        sources.iter().filter(|(name, _)| is_restored(name) && !(is_base_current && existing_names.contains(*name)))
+    {
         names_by_source.entry(source).or_default().push(name.clone());
     }
     for (source, names) in names_by_source {
         container.roll_back_arrays(&checkpoints[source].name, &names).await?;
     }
-    let other_names: Vec<_> = existing_names.into_iter().filter(|name| !sources.contains_key(name)).collect();
+    let other_names: Vec<_> = existing_names.into_iter().filter(|name| !is_restored(name)).collect();
     container.delete_arrays(&other_names).await?;
     Ok(sources)
 }
@@ -149,16 +168,18 @@ pub(crate) async fn remove_omitted_arrays(
     manifest: &Manifest,
     sources: &ArraySources,
 ) -> Result<()> {
-    let mut omitted = sources.clone();
-    for variable in manifest.variables.iter().filter(|variable| variable.definition.is_incremental) {
-        omitted.remove(&format!("{INCREMENTAL_PREFIX}{}", variable.name));
+    let (mut omitted, mut removed_names) = (sources.clone(), Vec::new());
+    for variable in &manifest.variables {
+        // A variable that is no longer incremental ends the history of its name.
+        let source = omitted.remove_entry(&format!("{INCREMENTAL_PREFIX}{}", variable.name));
+        removed_names.extend(source.filter(|_| !variable.definition.is_incremental).map(|(name, _)| name));
     }
-    if omitted.is_empty() {
-        return Ok(());
+    if !omitted.is_empty() {
+        let dkey = attempt.format_values_dkey();
+        open_run_object(container).put(dkey.as_bytes(), OMITTED_AKEY, encode_record(&omitted)).await?;
     }
-    let dkey = attempt.format_values_dkey();
-    open_run_object(container).put(dkey.as_bytes(), OMITTED_AKEY, encode_record(&omitted)).await?;
-    container.delete_arrays(&Vec::from_iter(omitted.into_keys())).await.map(drop)
+    removed_names.extend(omitted.into_keys());
+    container.delete_arrays(&removed_names).await.map(drop)
 }
 
 /// Frees what the failed `attempt` wrote to the incremental arrays, by removing them from the latest state.
@@ -201,7 +222,8 @@ mod tests {
             (None, None, 0, None, Allowed),
             (Some(30), None, 30, Some(30), Allowed),
             (Some(30), None, 20, Some(10), Allowed),
-            (Some(30), Some(10), 40, Some(30), Allowed),
+            (Some(30), Some(10), 40, Some(30), AmbiguousBase),
+            (None, Some(30), 1, None, AmbiguousBase),
             (None, Some(10), 25, Some(20), AmbiguousBase),
             (None, Some(10), 40, Some(30), AmbiguousBase),
             (None, None, 30, Some(20), AmbiguousBase),

@@ -41,14 +41,14 @@ pub(crate) async fn list_array_names(
 /// Reads the values of `dkey` whose akeys start with `prefix`, at one epoch and in akey order.
 pub(crate) async fn read_records<T: DeserializeOwned>(
     object: &Object,
-    dkey: &str,
+    dkey: impl AsRef<[u8]>,
     prefix: &str,
     position: &ReadPosition,
 ) -> Result<Vec<(Bytes, Versioned<T>)>> {
     let range = KeyRange { prefix: Bytes::copy_from_slice(prefix.as_bytes()), after: None, limit: usize::MAX };
-    let mut restart_count = 0;
+    let (dkey, mut restart_count) = (dkey.as_ref(), 0);
     let (page, values) = loop {
-        let page = object.list_akeys(dkey.as_bytes(), &range, position).await?;
+        let page = object.list_akeys(dkey, &range, position).await?;
         let keys: Vec<_> = page.keys.iter().map(|akey| (dkey, akey)).collect();
         match object.get_many(&keys, &ReadPosition::Epoch(page.epoch)).await {
             Err(error) if position.allows_restart(&error, restart_count) => restart_count += 1,

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::Output;
-use super::merge::{load_schemas, load_writer_states};
+use super::merge::load_schemas;
+use super::{Output, WriterTable};
 use crate::attributes::AttributeSet;
 use crate::fill_value::FILL_VALUE_ATTRIBUTE;
 use crate::format::{Schema, WriterState};
@@ -126,7 +126,7 @@ impl Declarations {
                 delay = LOOKUP_DELAY_MAX.min(delay * 2);
             }
         }
-        let states = load_writer_states(object, position).await?.into_iter();
+        let states = WriterTable::new(object.clone()).load_states().await?.into_iter();
         let records =
             states.filter_map(|state| if let WriterState::Flushed(record) = state { Some(record) } else { None });
         let schemas = load_schemas(object, &Vec::from_iter(records)).await?;

@@ -18,10 +18,10 @@ use crate::attributes::AttributeSet;
 use crate::fill_value::FILL_VALUE_ATTRIBUTE;
 use crate::format::{
     DirectoryEntry, FlushRecord, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable, Schema,
-    WRITER_DKEY_PREFIX, WriterState, compress_record, decompress_record, get_stored_item,
+    WriterState, compress_record, decompress_record, get_stored_item,
 };
 use crate::names::AttemptId;
-use crate::record::{decode_record, encode_record, open_run_object};
+use crate::record::{encode_record, open_run_object};
 
 /// A manifest has one copy per this many streams, since about as many ranks will read it at once.
 const STREAMS_PER_COPY: usize = 32;
@@ -40,20 +40,13 @@ type Profiles<'a> = IndexMap<(usize, &'a [(u32, u32)]), Vec<&'a FlushRecord>>;
 /// A variable's definition, and the profile index and footprint index of each profile that has it.
 type MergedVariable = (Arc<VariableDefinition>, Vec<(usize, u32)>);
 
-pub(super) async fn load_writer_states(object: &Object, position: &ReadPosition) -> Result<Vec<WriterState>> {
-    object.scan_values(WRITER_DKEY_PREFIX, position).await?.iter().map(|bytes| decode_record(bytes)).collect()
-}
-
 /// Returns the records of the attempt at `step`, the owner's first and the others in the order of their flushes. Fails if
 /// a rank has reported a failure or has not flushed.
-pub(crate) async fn load_flush_records(
-    object: &Object,
-    step: i64,
-    position: &ReadPosition,
-) -> Result<Vec<FlushRecord>> {
+pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<Vec<FlushRecord>> {
     let (mut records, mut open_count) = (Vec::new(), 0);
-    for state in load_writer_states(object, position).await? {
+    for state in states {
         match state {
+            WriterState::Closed => {}
             WriterState::Open => open_count += 1,
             WriterState::Failed(reason) => return Err(build_failure_error(step, &reason)),
             WriterState::Flushed(record) => records.push(record),

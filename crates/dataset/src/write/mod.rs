@@ -5,6 +5,7 @@
 //! | `queue` | the writes in flight, their memory bound and their first failure |
 //! | `output` | a handle's current stream, from its registration to its flush record |
 //! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
+//! | `writers` | the stored state of each stream |
 //! | `declarations` | definitions and attributes, and how other ranks learn of them |
 //! | `array` | puts of incremental variables |
 //! | `merge`, `directory` | the commit's merge of all flush records |
@@ -18,8 +19,10 @@ mod queue;
 mod table;
 mod tickets;
 mod units;
+mod writers;
 
 pub(crate) use array::ArrayWriter;
 pub(crate) use declarations::Declarations;
-pub(crate) use merge::{load_flush_records, merge_records};
+pub(crate) use merge::{merge_records, sort_flush_records};
 pub(crate) use output::{Output, OutputCall, PutData};
+pub(crate) use writers::WriterTable;

@@ -16,9 +16,9 @@ use super::queue::{FailureGuard, WriteQueue};
 use super::table::{TableBuilder, TableSummary};
 use super::tickets::TicketLog;
 use super::units::UnitWriter;
-use crate::format::{FlushRecord, Schema, StreamLocation, WRITER_DKEY_PREFIX, WriterState, compress_record};
+use super::writers::store_state;
+use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record};
 use crate::geometry::{Strides, Target};
-use crate::record::encode_record;
 use crate::{Hyperslab, VariableDefinition};
 
 /// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
@@ -173,11 +173,6 @@ impl Output {
             store_state(&object, &stream, &record).await
         })
     }
-}
-
-async fn store_state(object: &Object, stream: &Stream, state: &WriterState) -> Result<()> {
-    let (dkey, akey) = (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), stream.get_id().name.to_be_bytes());
-    object.put(&dkey, &akey, encode_record(state)).await.map(drop)
 }
 
 pub(super) fn build_failure_error(step: i64, reason: &str) -> Error {

@@ -19,7 +19,7 @@ async fn attempt_with_a_lost_rank_is_incomplete_and_a_restart_fences_the_old_job
     let stale_row = define_row(&stale, "row", false).await;
     let new_job = start_job(&cluster).await;
     let checkpoint = new_job.begin_checkpoint(2, Latest).await.unwrap();
-    assert!(matches!(put_element(&stale_row.make_synchronous(), 2, 3).await, Err(Error::Fenced { .. })));
+    assert!(matches!(put_element(&stale_row, 2, 3).await.and(stale.flush().await), Err(Error::Fenced { .. })));
     assert!(matches!(stale.commit().await, Err(Error::Fenced { .. })));
     assert!(matches!(old_job.begin_checkpoint(4, Latest).await, Err(Error::Fenced { .. })));
     put_element(&define_row(&checkpoint, "row", false).await, 3, 4).await.unwrap();
@@ -92,12 +92,13 @@ async fn failed_rank_or_rollback_fails_the_commit_and_frees_its_data() {
 
     // The rank stops polling its synchronous put once its first request has been answered, as if it had died.
     let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
-    define_row(&checkpoint, "row", false).await;
-    let row = attach_rank(&cluster, &checkpoint).await.open_variable("row").await.unwrap().make_synchronous();
-    let container = run.get_container();
-    let base = container.create_snapshot("before_put").await.unwrap().epoch;
-    let mut put = std::pin::pin!(put_element(&row, 0, 2));
-    while container.diff(base, &ReadPosition::Latest).await.unwrap().value.is_empty() {
+    checkpoint.define_variable("label", VariableDefinition::new(DataType::String, &[1])).await.unwrap();
+    let label = attach_rank(&cluster, &checkpoint).await.open_variable("label").await.unwrap().make_synchronous();
+    let (container, first) = (run.get_container(), Selection::from(0..1).into());
+    let object = open_attempt_object(&run, run.list_checkpoints().await.unwrap()[1].id);
+    let writer_states = epochstore_client::KeyRange { prefix: "w".into(), ..Default::default() };
+    let mut put = std::pin::pin!(label.put_strings(&first, &["text"]));
+    while object.list_dkeys(&writer_states, &ReadPosition::Latest).await.unwrap().keys.is_empty() {
         assert!(put.as_mut().now_or_never().is_none());
     }
     assert_error(checkpoint.commit().await, "1 ranks have failed");
@@ -178,4 +179,21 @@ fn exit_waits_for_background_commits_and_prints_their_failures() {
     }
     let steps = runtime.block_on(async { list_steps(&start_job(&cluster).await).await });
     assert_eq!(steps, [(1, false), (2, true), (1, false), (2, true)]);
+}
+
+#[tokio::test]
+async fn put_after_the_commit_is_refused_also_while_an_older_attempt_is_open() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let older = run.begin_checkpoint(1, Latest).await.unwrap();
+    let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
+    let rank = attach_rank(&cluster, &checkpoint).await;
+    let row = define_row(&rank, "row", false).await.make_synchronous();
+    put_element(&row, 0, 1).await.unwrap();
+    checkpoint.commit().await.unwrap();
+    run.begin_checkpoint(3, Latest).await.unwrap().commit().await.unwrap();
+    assert!(matches!(put_element(&row, 1, 2).await, Err(Error::Fenced { .. })));
+    older.commit().await.unwrap();
+    commit_element(&run, 4, 0, false).await;
+    assert_eq!(count_latest_data(&run).await, 0);
 }

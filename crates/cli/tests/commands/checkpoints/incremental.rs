@@ -34,15 +34,18 @@ async fn overlapping_checkpoint_passes_on_no_aborted_data_and_keeps_no_late_arra
     put_element(&define_row(&older, "row", true).await, 0, 1).await.unwrap();
     older.flush().await.unwrap();
     newer.commit().await.unwrap();
-    // The older attempt keeps the fence from refusing this.
-    define_row(&attach_rank(&cluster, &newer).await, "late", false).await;
+    let late = attach_rank(&cluster, &newer)
+        .await
+        .define_variable("late", VariableDefinition::new(DataType::UInt8, &[4]))
+        .await;
+    assert!(matches!(late, Err(Error::Fenced { .. })));
     older.abort().await.unwrap();
 
     let checkpoint = run.begin_checkpoint(3, Latest).await.unwrap();
     define_row(&checkpoint, "row", true).await;
     checkpoint.commit().await.unwrap();
     assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [FILL; 4]);
-    assert!(run.get_container().list_arrays("attempt/", &ReadPosition::Latest).await.unwrap().value.is_empty());
+    assert_eq!(count_latest_data(&run).await, 1, "only the incremental array remains");
     run.set_retention(NonZeroU32::new(1)).await.unwrap();
     assert_eq!(list_steps(&run).await, [(1, false), (3, true)]);
 }
@@ -104,4 +107,30 @@ async fn omitted_incremental_variable_lasts_as_long_as_a_checkpoint_contains_it(
     assert_eq!((list_steps(&run).await, count_arrays(&run, &ReadPosition::Latest).await), (vec![(5, true)], 0));
     commit_element(&run, 6, 2, true).await;
     assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [FILL, FILL, 6, FILL]);
+}
+
+#[tokio::test]
+async fn incremental_variable_never_continues_silently_from_other_contents() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let commit_prefix = async |step, length: u64, is_incremental| {
+        let checkpoint = run.begin_checkpoint(step, Latest).await?;
+        let definition = VariableDefinition { is_incremental, ..VariableDefinition::new(DataType::UInt8, &[4]) };
+        let variable = checkpoint.define_variable("row", definition).await?;
+        variable.put(&Selection::from(0..length).into(), &vec![step as u8; length as usize], &Dense).await?;
+        checkpoint.commit().await
+    };
+    commit_prefix(1, 4, true).await.unwrap();
+    commit_prefix(2, 4, false).await.unwrap();
+    assert_error(commit_prefix(3, 1, true).await, "although step 2 wrote it completely");
+
+    commit_prefix(4, 4, true).await.unwrap();
+    run.begin_checkpoint(5, Latest).await.unwrap().commit().await.unwrap();
+    run.delete_checkpoint(Step(4)).await.unwrap();
+    assert_error(commit_prefix(6, 1, true).await, "step 4, from which it would continue, has been deleted");
+
+    commit_prefix(7, 4, true).await.unwrap();
+    commit_prefix(8, 1, true).await.unwrap();
+    run.delete_checkpoint(Step(8)).await.unwrap();
+    assert_error(commit_prefix(9, 1, true).await, "as its base");
 }

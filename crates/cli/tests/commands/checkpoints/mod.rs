@@ -65,11 +65,15 @@ async fn count_arrays(run: &Run, position: &ReadPosition) -> usize {
     run.get_container().list_arrays("", position).await.unwrap().value.len()
 }
 
+fn open_attempt_object(run: &Run, id: u64) -> epochstore_client::Object {
+    run.get_container().open_object(ObjectId((1 << 127) - (1 << 65) + u128::from(id))).unwrap()
+}
+
 /// Counts the arrays, and the dkeys of all listed attempts' streams, in the latest state.
 async fn count_latest_data(run: &Run) -> usize {
     let mut item_count = count_arrays(run, &ReadPosition::Latest).await;
     for info in run.list_checkpoints().await.unwrap() {
-        let object = run.get_container().open_object(ObjectId((1 << 127) - (1 << 65) + u128::from(info.id))).unwrap();
+        let object = open_attempt_object(run, info.id);
         item_count += object.list_dkeys(&Default::default(), &ReadPosition::Latest).await.unwrap().keys.len();
     }
     item_count

@@ -169,6 +169,7 @@ async fn fill_value_attribute_declares_the_fill_value_in_the_type_of_the_variabl
     put_element(&row, 0, 1).await.unwrap();
     assert_error(set_fill("row", 256).await, "_FillValue=256");
     set_fill("row", 7).await.unwrap();
+    rank.flush().await.unwrap();
     assert_eq!(row.load_fill_value().await, Ok(Some(vec![7])));
     define_row(&checkpoint, "declared", false).await;
     assert_error(set_fill("declared", 7).await, "differs from its fill_value=9");
