@@ -14,6 +14,8 @@ use epochstore_protocol::{Error, Result, describe_io_error};
 use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
+#[cfg(feature = "discarding-device")]
+use crate::discarding_device::DiscardingDevice;
 use crate::format::BLOCK_BYTES;
 
 /// Entries that belong to the pool service and to the file system.
@@ -85,6 +87,8 @@ pub struct Disk {
     pub counters: DiskCounters,
     #[cfg(any(test, feature = "fault-injection"))]
     pub faults: crate::faults::Faults,
+    #[cfg(feature = "discarding-device")]
+    discarding_device: Option<DiscardingDevice>,
     directory: File,
 }
 
@@ -105,8 +109,15 @@ impl Disk {
             counters: DiskCounters::default(),
             #[cfg(any(test, feature = "fault-injection"))]
             faults: crate::faults::Faults::default(),
+            #[cfg(feature = "discarding-device")]
+            discarding_device: DiscardingDevice::read_selection()?,
             directory,
         })
+    }
+
+    #[cfg(feature = "discarding-device")]
+    fn get_discarding_device(&self, id: FileId) -> Option<&DiscardingDevice> {
+        self.discarding_device.as_ref().filter(|_| matches!(id, FileId::Segment(_)))
     }
 
     /// Releases the lock at once, although other threads may still hold the `Disk`.
@@ -153,6 +164,10 @@ impl Disk {
     pub fn open_for_writing(&self, id: FileId, bytes: u64) -> Result<DiskFile> {
         let convert = |error| self.convert_error("allocate", id.get_name(), error);
         let file = self.open_file(id, OFlags::RDWR | OFlags::CREATE)?;
+        #[cfg(feature = "discarding-device")]
+        if self.get_discarding_device(id).is_some() {
+            return file.file.set_len(bytes).map(|()| file).map_err(convert);
+        }
         let length = file.file.metadata().map_err(convert)?.len();
         if length != bytes {
             #[cfg(test)]
@@ -212,6 +227,13 @@ impl Disk {
         self.faults.wait_while_stalled();
         #[cfg(test)]
         self.faults.record_write(self.path.join(file.id.get_name()), offset, slices).map_err(convert)?;
+        #[cfg(feature = "discarding-device")]
+        if let Some(device) = self.get_discarding_device(file.id) {
+            let byte_count = slices.iter().map(|slice| slice.len()).sum();
+            device.wait_for_write(byte_count);
+            self.counters.write_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+            return Ok(());
+        }
         while !slices.is_empty() {
             let written_bytes = match retry_on_intr(|| rustix::io::pwritev(&file.file, slices, offset)) {
                 Ok(0) => return Err(convert(io::ErrorKind::WriteZero.into())),
@@ -234,6 +256,10 @@ impl Disk {
         #[cfg(test)]
         self.faults.record_sync(&self.path.join(file.id.get_name())).map_err(convert)?;
         self.counters.sync_count.fetch_add(1, Ordering::Relaxed);
+        #[cfg(feature = "discarding-device")]
+        if self.get_discarding_device(file.id).is_some() {
+            return Ok(());
+        }
         file.file.sync_data().map_err(convert)
     }
 

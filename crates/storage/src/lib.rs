@@ -9,6 +9,8 @@
 mod batch;
 mod buffer;
 mod compaction;
+#[cfg(feature = "discarding-device")]
+mod discarding_device;
 mod disk;
 #[cfg(any(test, feature = "fault-injection"))]
 mod faults;
