@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ContainerId, Error, Generation, GroupId, Result, ServerId, ServerInstance, Span, StripeId};
+use crate::{ContainerId, Error, Generation, GroupId, Result, ServerId, ServerInstance, Span, StridedSpan, StripeId};
 
 /// Upper bound of a stripe's data fragment count.
 pub const DATA_FRAGMENT_COUNT_MAX: usize = 16;
@@ -140,6 +140,32 @@ pub struct CopyId {
     pub generation: Generation,
 }
 
+/// Selects bytes of one fragment. `epochstore_stripe` validates it and defines the reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatherRequest {
+    /// The fragment.
+    pub fragment: FragmentId,
+    /// The shape of its stripe.
+    pub shape: StripeShape,
+    /// Ascending, disjoint offsets in the fragment's coded bytes, which exclude its checksums.
+    pub spans: Vec<StridedSpan>,
+    /// The holder multiplies each byte by this, in GF(256).
+    pub factor: u8,
+    /// How many of the fragment's bytes are in the reader's result, which is none for a source of a decoding. The holder
+    /// expects further readers until these add up to the bytes that it has cached.
+    pub consumed_bytes: u32,
+}
+
+impl GatherRequest {
+    /// Returns an upper bound of the reply's payload size, even if the request is invalid.
+    pub fn get_reply_bytes_max(&self) -> usize {
+        /// Those of a parity fragment's 32 blocks.
+        const CHECKSUM_BYTES_MAX: usize = 32 * MEMBER_COUNT_MAX * size_of::<u32>();
+        let byte_counts = self.spans.iter().map(|span| span.length.saturating_mul(span.count));
+        byte_counts.fold(0, u64::saturating_add).min(FRAGMENT_BYTES_MAX.into()) as usize + CHECKSUM_BYTES_MAX
+    }
+}
+
 /// A request to a holder of fragments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FragmentRequest {
@@ -157,4 +183,7 @@ pub enum FragmentRequest {
     Delete(Vec<CopyId>),
     /// Answered by `Response::Fragments`, with those of the listed fragments that the holder lacks.
     FindMissing(Vec<FragmentId>),
+    /// Answered by `Response::Done`, with the selected bytes and their checksums as the frame's payload. Unlike `Fetch`,
+    /// it may be answered from the holder's cache.
+    Gather(GatherRequest),
 }

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Error, Result};
+
 /// `count` runs of `length` bytes, whose starts are `stride` apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StridedSpan {
@@ -73,6 +75,31 @@ impl StridedSpan {
         }
         output.extend(tail);
     }
+}
+
+/// Checks that `spans` are well-formed, ascending, disjoint, and end at or before `limit`.
+pub fn validate_spans(spans: &[StridedSpan], limit: u64) -> Result<()> {
+    let mut previous_end = 0;
+    for span in spans {
+        let compute_end =
+            || span.count.checked_sub(1)?.checked_mul(span.stride)?.checked_add(span.start)?.checked_add(span.length);
+        match compute_end() {
+            Some(end) if end <= limit && span.start >= previous_end && (1..=span.stride).contains(&span.length) => {
+                previous_end = end;
+            }
+            _ => {
+                return Err(Error::InvalidArgument(format!(
+                    "{span:?} must have non-empty, disjoint runs between the offsets {previous_end} and {limit}"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the total length of the runs of `spans`.
+pub fn count_span_bytes(spans: &[StridedSpan]) -> u64 {
+    spans.iter().map(|span| span.get_byte_count()).sum()
 }
 
 /// Returns the parts of the ascending, disjoint `spans` that lie in `range`, with offsets relative to `range.start`.

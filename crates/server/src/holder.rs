@@ -7,7 +7,7 @@ use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope, check_generation_limit,
 };
 use epochstore_storage::{Priority, ReadReceiver, Target};
-use epochstore_stripe::verify_fragment;
+use epochstore_stripe::{HolderGather, verify_fragment};
 use epochstore_transport::Responder;
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
@@ -42,6 +42,22 @@ impl DataPlane {
                 };
                 target.submit_read(scope, fragment, &ranges, fetch);
             }
+            FragmentRequest::Gather(request) => match HolderGather::new(request) {
+                Ok(gather) => {
+                    self.maintenance.handle_client_read();
+                    let (target, mut responder) = (self.get_target(gather.get_request().fragment).clone(), responder);
+                    tokio::spawn(async move {
+                        let request = gather.get_request();
+                        responder.reserve_payload(gather.get_stored_range().length as usize).await;
+                        match target.read_fragment(scope, request.fragment, &[gather.get_stored_range()]).await {
+                            Ok(bytes) if gather.is_verbatim() => responder.send_payload(Response::Done, bytes),
+                            Ok(bytes) => responder.send_payload(Response::Done, gather.build_reply(&bytes)),
+                            Err(error) => responder.send(Err(error)),
+                        }
+                    });
+                }
+                Err(error) => responder.send(Err(error)),
+            },
             FragmentRequest::Delete(copies) => {
                 // A target ignores the copies that it does not hold.
                 self.targets.iter().for_each(|target| target.delete_copies(scope, &copies));

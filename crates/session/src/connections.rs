@@ -22,7 +22,7 @@ impl DataConnections {
     pub fn choose_connector(&self, request: &Request, is_writing: impl FnOnce() -> bool) -> &Connector {
         let is_read = matches!(
             request,
-            Request::Fragment { request: FragmentRequest::Fetch { .. }, .. }
+            Request::Fragment { request: FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_), .. }
                 | Request::Group { request: GroupRequest::Read { .. } | GroupRequest::GetLastEpoch, .. }
         );
         if is_read && is_writing() { &self.concurrent_reads } else { &self.main }

@@ -9,7 +9,9 @@ use std::future::ready;
 use std::task::{Context, Poll};
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{Error, FragmentId, FragmentRequest, Request, Result, ServerId, StripeLocation, StripeScope};
+use epochstore_protocol::{
+    Error, FragmentId, FragmentRequest, Request, Result, ServerId, StripeId, StripeLocation, StripeScope,
+};
 use epochstore_stripe::FetchPlan;
 use epochstore_transport::{Payload, Reply};
 use futures::FutureExt;
@@ -18,6 +20,22 @@ use futures::future::BoxFuture;
 use crate::Session;
 use crate::call::Call;
 
+/// A request to the holder of one fragment of a stripe.
+pub(crate) trait HolderRequest {
+    fn get_fragment_index(&self) -> u8;
+    fn create_request(&self, stripe: StripeId) -> FragmentRequest;
+}
+
+impl HolderRequest for FetchPlan {
+    fn get_fragment_index(&self) -> u8 {
+        self.index
+    }
+
+    fn create_request(&self, stripe: StripeId) -> FragmentRequest {
+        FragmentRequest::Fetch { fragment: FragmentId { stripe, index: self.index }, ranges: self.ranges.clone() }
+    }
+}
+
 enum PendingReply<'a> {
     Sent(Call),
     /// An error, or the repetitions of a request whose map was stale.
@@ -25,22 +43,17 @@ enum PendingReply<'a> {
 }
 
 /// Its owner keeps the watchdog ticking, and calls [`Self::check_timeouts`] on each tick.
-pub(crate) struct Fetches<'a> {
+pub(crate) struct Fetches<'a, P> {
     session: &'a Session,
     scope: StripeScope,
     location: &'a StripeLocation,
-    pending: VecDeque<(FetchPlan, PendingReply<'a>)>,
+    pending: VecDeque<(P, PendingReply<'a>)>,
     /// How many of the first pending fetches are waited for.
     awaited_count: usize,
 }
 
-impl<'a> Fetches<'a> {
-    pub fn start(
-        session: &'a Session,
-        scope: StripeScope,
-        location: &'a StripeLocation,
-        plans: Vec<FetchPlan>,
-    ) -> Self {
+impl<'a, P: HolderRequest> Fetches<'a, P> {
+    pub fn start(session: &'a Session, scope: StripeScope, location: &'a StripeLocation, plans: Vec<P>) -> Self {
         let pending = VecDeque::with_capacity(plans.len());
         let mut fetches = Self { session, scope, location, pending, awaited_count: 1 };
         let placement = session.get_placement();
@@ -48,7 +61,7 @@ impl<'a> Fetches<'a> {
         fetches
     }
 
-    pub fn send_fetch(&mut self, placement: &Placement, plan: FetchPlan) {
+    pub fn send_fetch(&mut self, placement: &Placement, plan: P) {
         let (holder, request) = create_request(self.location, &plan);
         let request = Request::Fragment { map_version: placement.get_map().version, scope: self.scope, request };
         let call = Call::start(self.session, placement, holder, &request, Payload::new());
@@ -61,13 +74,17 @@ impl<'a> Fetches<'a> {
         self.awaited_count = usize::MAX;
     }
 
+    pub fn iter_pending_indexes(&self) -> impl Iterator<Item = u8> {
+        self.pending.iter().map(|(plan, _)| plan.get_fragment_index())
+    }
+
     pub fn iter_awaited_holders(&self) -> impl Iterator<Item = ServerId> {
         let awaited = self.pending.iter().take(self.awaited_count);
-        awaited.map(|(plan, _)| self.location.holders[usize::from(plan.index)])
+        awaited.map(|(plan, _)| self.location.holders[usize::from(plan.get_fragment_index())])
     }
 
     /// Removes and returns the next awaited fetch that has ended.
-    pub fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<(FetchPlan, Result<Reply>)> {
+    pub fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<(P, Result<Reply>)> {
         assert!(!self.pending.is_empty(), "a read without a result has an outstanding fetch");
         let Self { session, scope, location, .. } = *self;
         for (index, (plan, pending)) in self.pending.iter_mut().enumerate().take(self.awaited_count) {
@@ -103,7 +120,6 @@ impl<'a> Fetches<'a> {
     }
 }
 
-fn create_request(location: &StripeLocation, plan: &FetchPlan) -> (ServerId, FragmentRequest) {
-    let fragment = FragmentId { stripe: location.id, index: plan.index };
-    (location.holders[usize::from(plan.index)], FragmentRequest::Fetch { fragment, ranges: plan.ranges.clone() })
+fn create_request(location: &StripeLocation, plan: &impl HolderRequest) -> (ServerId, FragmentRequest) {
+    (location.holders[usize::from(plan.get_fragment_index())], plan.create_request(location.id))
 }

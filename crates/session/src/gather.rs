@@ -1,10 +1,23 @@
 //! Reads of many short runs of a stripe.
+//!
+//! Holders select the runs, so only those cross the network, also when a fragment has to be decoded. Whatever such requests
+//! do not deliver is read in whole blocks, which bypasses the holders' caches, hedges, and finds the corrupt fragments.
+
+use std::future::poll_fn;
+use std::pin::pin;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, Result, Span, StridedSpan, StripeLocation, StripeScope, clip_spans};
-use epochstore_stripe::BLOCK_BYTES;
+use epochstore_protocol::{
+    FragmentRequest, GatherRequest, PARITY_FRAGMENT_COUNT, Result, StridedSpan, StripeId, StripeLocation, StripeScope,
+};
+use epochstore_stripe::{BLOCK_BYTES, FragmentGather};
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep};
 
 use crate::Session;
+use crate::budget::QueueHead;
+use crate::fetches::{Fetches, HolderRequest};
+use crate::read::StripeRead;
 
 impl Session {
     /// Returns the verified concatenation of ascending, disjoint `spans` of a stripe's payload, in parts. It fails like
@@ -15,34 +28,142 @@ impl Session {
         location: &StripeLocation,
         spans: &[StridedSpan],
     ) -> Result<Vec<Bytes>> {
-        if let Some(last) = spans.last().filter(|last| last.get_end() > location.shape.payload_bytes.into()) {
-            return Err(Error::Malformed(format!("{last:?} is outside {location:?}")));
+        let mut read = StripeRead::new(self, scope, location)?;
+        let gathers = FragmentGather::split_spans(location.id, location.shape, spans)?;
+        let mut parts = Vec::from_iter(gathers.into_iter().map(Part::new));
+        let _activity = self.begin_activity();
+        if !parts.is_empty() {
+            read.run_gathers(&mut parts).await?;
         }
-        let mut ranges = Vec::<Span>::new();
-        for run in spans.iter().flat_map(|span| span.iter_runs()) {
-            match ranges.last_mut() {
-                Some(last) if run.start < u64::from(last.get_end()) + BLOCK_BYTES as u64 => {
-                    *last = Span::from_bounds(last.start, run.end as u32);
+        if parts.iter().any(|part| part.result.is_none()) {
+            Box::pin(read.read_missing_parts(&mut parts)).await?;
+        }
+        Ok(parts.into_iter().flat_map(|part| part.result.expect("every missing part was read")).collect())
+    }
+}
+
+/// The selected bytes of one data fragment.
+struct Part {
+    gather: FragmentGather,
+    /// The replies so far, with their fragment indexes.
+    replies: SmallVec<[(u8, Bytes); 1]>,
+    result: Option<Vec<Bytes>>,
+}
+
+impl Part {
+    fn new(gather: FragmentGather) -> Self {
+        Self { gather, replies: SmallVec::new(), result: None }
+    }
+}
+
+struct PartRequest {
+    part_index: usize,
+    request: GatherRequest,
+}
+
+impl HolderRequest for PartRequest {
+    fn get_fragment_index(&self) -> u8 {
+        self.request.fragment.index
+    }
+
+    fn create_request(&self, _: StripeId) -> FragmentRequest {
+        FragmentRequest::Gather(self.request.clone())
+    }
+}
+
+impl StripeRead<'_> {
+    /// Sets the results of `parts`, except those that need a holder that fails, is wrong, or stays silent.
+    async fn run_gathers(&mut self, parts: &mut [Part]) -> Result<()> {
+        let (session, shared) = (self.session, &*self.session.shared);
+        let queue_head = QueueHead::wait_in_queue(session, &shared.budgets.read_queue).await;
+        let map_version = shared.maps.get_version();
+        let requests = self.plan_requests(parts);
+        let reply_bytes: u64 =
+            requests.iter().map(|request| parts[request.part_index].gather.count_reply_bytes()).sum();
+        let _permit =
+            queue_head.acquire_bytes(&shared.budgets.fetch, reply_bytes.max(BLOCK_BYTES as u64) as u32).await?;
+        drop(queue_head);
+
+        let mut fetches = Fetches::start(session, self.scope, self.location, requests);
+        let mut event = pin!(shared.events.notified());
+        let start_time = Instant::now();
+        let (hedge_delay, mut last_reply_time) = (shared.options.hedge_delay, start_time);
+        let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
+        let mut abandoned_indexes = 0;
+        while fetches.iter_pending_indexes().any(|index| abandoned_indexes & 1 << index == 0) {
+            tokio::select! {
+                biased;
+                (sent, reply) = poll_fn(|context| fetches.poll_reply(context)) => {
+                    last_reply_time = Instant::now();
+                    let payload = reply.map(|reply| reply.payload);
+                    self.handle_reply(&mut parts[sent.part_index], sent.get_fragment_index(), payload)?;
                 }
-                _ => ranges.push(Span::from_bounds(run.start as u32, run.end as u32)),
+                () = &mut event => {
+                    event.set(shared.events.notified());
+                    fetches.await_all_replies();
+                    fetches.check_timeouts();
+                }
+                () = &mut hedge_timer, if hedge_delay.is_some() => {
+                    fetches.await_all_replies();
+                    // Some holder is always the last. It is slow only if it takes much longer than the others did.
+                    let threshold = self.compute_hedge_threshold().max((last_reply_time - start_time) * 2);
+                    abandoned_indexes = self.find_silent_indexes(threshold);
+                    hedge_timer.set(sleep(threshold / 4));
+                }
+            }
+            if shared.maps.get_version() > map_version {
+                fetches.await_all_replies();
+                abandoned_indexes |= self.find_down_indexes();
             }
         }
-        let fetched = self.read_stripe(scope, location, &ranges).await?;
-        let byte_count: u64 = spans.iter().map(|span| span.get_byte_count()).sum();
-        if ranges.iter().map(|range| u64::from(range.length)).sum::<u64>() == byte_count {
-            return Ok(fetched.concat());
+        if parts.iter().all(|part| part.result.is_some()) {
+            shared.read_latency.record_sample(start_time.elapsed());
         }
-        let mut output = Vec::with_capacity(byte_count as usize);
-        for (range, parts) in ranges.iter().zip(fetched) {
-            let mut start = u64::from(range.start);
-            for part in parts {
-                let end = start + part.len() as u64;
-                for run in clip_spans(spans, start..end).into_iter().flat_map(StridedSpan::iter_runs) {
-                    output.extend_from_slice(&part[run.start as usize..run.end as usize]);
-                }
-                start = end;
+        Ok(())
+    }
+
+    /// Returns no requests if a read of whole blocks is needed or cheaper.
+    fn plan_requests(&self, parts: &[Part]) -> Vec<PartRequest> {
+        let down_indexes = self.find_down_indexes();
+        if parts.iter().any(|part| down_indexes & 1 << part.gather.get_index() != 0) {
+            // A read of most of a stripe has most sources for decoding already.
+            let reply_bytes: u64 = parts.iter().map(|part| part.gather.count_reply_bytes()).sum();
+            let is_dense = reply_bytes > u64::from(self.location.shape.payload_bytes) / 8 * 7;
+            if is_dense || down_indexes.count_ones() as usize > PARITY_FRAGMENT_COUNT {
+                return Vec::new();
             }
         }
-        Ok(vec![output.into()])
+        let list_requests = |(part_index, part): (usize, &Part)| {
+            part.gather.list_requests(down_indexes).into_iter().map(move |request| PartRequest { part_index, request })
+        };
+        parts.iter().enumerate().flat_map(list_requests).collect()
+    }
+
+    fn handle_reply(&mut self, part: &mut Part, index: u8, reply: Result<Bytes>) -> Result<()> {
+        match reply {
+            Ok(payload) => part.replies.push((index, payload)),
+            Err(error) => return self.record_failure(index, error),
+        }
+        if index == part.gather.get_index() || part.replies.len() == usize::from(self.location.shape.data_count) {
+            // A mismatch is not recorded: the read of whole blocks finds out which fragment is corrupt on its disk, if any.
+            part.result = part.gather.verify_replies(&mut std::mem::take(&mut part.replies)).ok();
+        }
+        Ok(())
+    }
+
+    async fn read_missing_parts(&mut self, parts: &mut [Part]) -> Result<()> {
+        let missing = parts.iter().filter(|part| part.result.is_none());
+        let ranges = Vec::from_iter(missing.flat_map(|part| part.gather.iter_block_ranges()));
+        // Each range lies in one block, so it arrives in one piece.
+        let mut blocks = self.read_ranges(&ranges).await?.into_iter().flatten();
+        for part in parts.iter_mut().filter(|part| part.result.is_none()) {
+            part.result = Some(part.gather.select_from_blocks(&mut blocks));
+        }
+        Ok(())
+    }
+
+    /// Returns a bit for each fragment whose holder is down.
+    fn find_down_indexes(&self) -> u32 {
+        self.iter_down_indexes().fold(0, |mask, index| mask | 1 << index)
     }
 }

@@ -10,7 +10,6 @@ use epochstore_protocol::{
     Error, FragmentId, PARITY_FRAGMENT_COUNT, Result, ServerEntry, Span, StripeLocation, StripeScope,
 };
 use epochstore_stripe::{BLOCK_BYTES, FetchPlan, StripeReader};
-use smallvec::SmallVec;
 use tokio::time::{Instant, sleep};
 
 use crate::Session;
@@ -39,7 +38,7 @@ impl ReadLatency {
     }
 
     /// Concurrent calls may lose a sample, which an average tolerates.
-    fn record_sample(&self, latency: Duration) {
+    pub fn record_sample(&self, latency: Duration) {
         let sample = latency.as_micros() as u64 + 1;
         let average = match self.microseconds.load(Ordering::Relaxed) {
             0 => sample,
@@ -60,16 +59,8 @@ impl Session {
         location: &StripeLocation,
         ranges: &[Span],
     ) -> Result<Vec<Vec<Bytes>>> {
-        if location.holders.len() != location.shape.get_width() {
-            return Err(Error::Malformed(format!("the holders of {location:?} do not match its shape")));
-        }
         let _activity = self.begin_activity();
-        let mut read = StripeRead { session: self, scope, location, ranges, failures: Vec::new() };
-        let mut result = read.run_pass(DownHolders::Skip).await;
-        if matches!(result, Err(Error::DataUnreadable(_))) && read.iter_down_indexes().next().is_some() {
-            result = read.run_pass(DownHolders::Try).await;
-        }
-        result.map_err(|error| read.add_failures(error))
+        StripeRead::new(self, scope, location)?.read_ranges(ranges).await
     }
 }
 
@@ -80,22 +71,37 @@ enum DownHolders {
     Try,
 }
 
-struct StripeRead<'a> {
-    session: &'a Session,
-    scope: StripeScope,
-    location: &'a StripeLocation,
-    ranges: &'a [Span],
+pub(crate) struct StripeRead<'a> {
+    pub session: &'a Session,
+    pub scope: StripeScope,
+    pub location: &'a StripeLocation,
     /// The fragment indexes that were fetched without success.
     failures: Vec<(u8, Error)>,
 }
 
-impl StripeRead<'_> {
-    async fn run_pass(&mut self, down_holders: DownHolders) -> Result<Vec<Vec<Bytes>>> {
+impl<'a> StripeRead<'a> {
+    pub fn new(session: &'a Session, scope: StripeScope, location: &'a StripeLocation) -> Result<Self> {
+        if location.holders.len() != location.shape.get_width() {
+            return Err(Error::Malformed(format!("the holders of {location:?} do not match its shape")));
+        }
+        Ok(Self { session, scope, location, failures: Vec::new() })
+    }
+
+    /// Does not ask the holders that have failed already. The caller keeps the watchdog ticking.
+    pub async fn read_ranges(&mut self, ranges: &[Span]) -> Result<Vec<Vec<Bytes>>> {
+        let mut result = self.run_pass(ranges, DownHolders::Skip).await;
+        if matches!(result, Err(Error::DataUnreadable(_))) && self.iter_down_indexes().next().is_some() {
+            result = self.run_pass(ranges, DownHolders::Try).await;
+        }
+        result.map_err(|error| self.add_failures(error))
+    }
+
+    async fn run_pass(&mut self, ranges: &[Span], down_holders: DownHolders) -> Result<Vec<Vec<Bytes>>> {
         let (session, scope, location) = (self.session, self.scope, self.location);
         let shared = &*session.shared;
         let queue_head = QueueHead::wait_in_queue(session, &shared.budgets.read_queue).await;
         let map_version = shared.maps.get_version();
-        let mut reader = self.create_reader(down_holders)?;
+        let mut reader = self.create_reader(ranges, down_holders)?;
         let mut slow_indexes = 0;
         if !shared.watchdog.get_lagging_servers().is_empty() {
             self.hedge_silent_holders(&mut reader, &mut slow_indexes);
@@ -170,8 +176,8 @@ impl StripeRead<'_> {
         }
     }
 
-    fn create_reader(&self, down_holders: DownHolders) -> Result<StripeReader> {
-        let mut reader = StripeReader::new(self.location.id, self.location.shape, self.ranges)?;
+    fn create_reader(&self, ranges: &[Span], down_holders: DownHolders) -> Result<StripeReader> {
+        let mut reader = StripeReader::new(self.location.id, self.location.shape, ranges)?;
         for (index, _) in &self.failures {
             reader.mark_unavailable(*index);
         }
@@ -185,7 +191,7 @@ impl StripeRead<'_> {
     }
 
     /// Returns for how long a holder must have been silent to be hedged.
-    fn compute_hedge_threshold(&self) -> Duration {
+    pub fn compute_hedge_threshold(&self) -> Duration {
         let shared = &*self.session.shared;
         let hedge_delay = shared.options.hedge_delay.unwrap_or(Duration::MAX);
         hedge_delay.max(shared.read_latency.get_average() * HEDGE_LATENCY_FACTOR)
@@ -194,24 +200,23 @@ impl StripeRead<'_> {
     /// Decodes around the holders that have been silent for too long. `slow_indexes` has a bit for each fragment that is
     /// hedged already.
     fn hedge_silent_holders(&self, reader: &mut StripeReader, slow_indexes: &mut u32) {
-        let threshold = self.compute_hedge_threshold();
+        let new_indexes = self.find_silent_indexes(self.compute_hedge_threshold()) & !*slow_indexes;
+        *slow_indexes |= new_indexes;
+        let indexes = 0..self.location.holders.len() as u8;
+        indexes.filter(|index| new_indexes & 1 << index != 0).for_each(|index| reader.mark_slow(index));
+    }
+
+    /// Returns a bit for each fragment to hedge, because its holder has been silent for `threshold`.
+    pub fn find_silent_indexes(&self, threshold: Duration) -> u32 {
         let placement = self.session.get_placement();
-        let is_silent =
-            |index: &u8| self.session.get_silence(&placement, self.location.holders[usize::from(*index)]) >= threshold;
-        let silent_indexes: SmallVec<[u8; 4]> = (0..self.location.holders.len() as u8).filter(is_silent).collect();
+        let silences = self.location.holders.iter().map(|&holder| self.session.get_silence(&placement, holder));
+        let silent_indexes = silences.rev().fold(0, |mask: u32, silence| mask << 1 | u32::from(silence >= threshold));
         // More silent holders than parities cannot be decoded around, and indicate saturation.
-        if silent_indexes.len() <= PARITY_FRAGMENT_COUNT {
-            for index in silent_indexes {
-                if *slow_indexes & 1 << index == 0 {
-                    *slow_indexes |= 1 << index;
-                    reader.mark_slow(index);
-                }
-            }
-        }
+        if silent_indexes.count_ones() as usize <= PARITY_FRAGMENT_COUNT { silent_indexes } else { 0 }
     }
 
     /// Fails if no other holder can do better.
-    fn record_failure(&mut self, index: u8, error: Error) -> Result<()> {
+    pub fn record_failure(&mut self, index: u8, error: Error) -> Result<()> {
         match error {
             Error::PermissionDenied(_) => return Err(error),
             Error::Corrupt(_) | Error::FragmentNotFound | Error::Io(_) => {
@@ -235,7 +240,7 @@ impl StripeRead<'_> {
         Error::DataUnreadable(message)
     }
 
-    fn iter_down_indexes(&self) -> impl Iterator<Item = u8> {
+    pub fn iter_down_indexes(&self) -> impl Iterator<Item = u8> {
         let placement = self.session.get_placement();
         let is_reachable = move |holder| placement.get_map().get_server(holder).is_some_and(ServerEntry::is_reachable);
         (0..).zip(&self.location.holders).filter(move |(_, holder)| !is_reachable(**holder)).map(|(index, _)| index)

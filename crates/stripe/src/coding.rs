@@ -12,6 +12,34 @@ pub(crate) fn compute_parity(data: &[&[u8]], p: &mut [u8], q: &mut [u8]) {
     rusty_erasure::raid::pq_gen(data, p, q).expect("the blocks of one row have equal lengths");
 }
 
+/// Overwrites `output` with the product of `factor` and `block`, which has the same length.
+pub(crate) fn multiply_block(block: &[u8], factor: u8, output: &mut [u8]) {
+    static CODERS: [OnceLock<Coder>; 256] = [const { OnceLock::new() }; _];
+    if factor == 1 {
+        return output.copy_from_slice(block);
+    }
+    let coder = CODERS[usize::from(factor)].get_or_init(|| {
+        Matrix::from_bytes(2, 1, vec![1, factor]).and_then(rusty_erasure::coder).expect("a 1+1 code has any factor")
+    });
+    coder.encode(&[block], &mut [output]).expect("the blocks have equal lengths");
+}
+
+/// Returns `data_count` fragment indexes with factors, whose products add up to the fragment `target`. `avoided_indexes`
+/// has the bit of `target`, and at most one other.
+pub(crate) fn compute_decoding_factors(data_count: usize, avoided_indexes: u32, target: usize) -> Vec<(u8, u8)> {
+    let width = data_count + PARITY_FRAGMENT_COUNT;
+    let sources = (0..width as u8).filter(|index| avoided_indexes & 1 << index == 0).take(data_count);
+    // Decoding is linear, so decoding the rows of the identity matrix gives its factors.
+    let (mut unit_vectors, mut row) = (vec![0; 2 * data_count], vec![None; width]);
+    unit_vectors[data_count] = 1;
+    for (ordinal, index) in sources.clone().enumerate() {
+        row[usize::from(index)] = Some(&unit_vectors[data_count - ordinal..][..data_count]);
+    }
+    let mut factors = vec![0; data_count];
+    Decoder::new(&row, &[target]).decode_row(&row, &mut [&mut factors]);
+    sources.zip(factors).collect()
+}
+
 /// Decodes blocks for one loss pattern.
 pub(crate) struct Decoder {
     coder: &'static Coder,

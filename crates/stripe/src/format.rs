@@ -127,3 +127,11 @@ pub fn verify_fragment(id: FragmentId, stored: &[u8]) -> Result<StripeShape> {
     }
     Ok(shape)
 }
+
+pub(crate) fn iter_blocks(mut mask: BlockMask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let block = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(block)
+    })
+}

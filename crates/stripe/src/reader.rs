@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::buffer::Buffer;
 use crate::coding::Decoder;
 use crate::encode::{EncodedFragment, encode_stripe};
-use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, create_corrupt_error};
+use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, create_corrupt_error, iter_blocks};
 
 /// One request to the holder of a fragment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -301,13 +301,5 @@ fn split_range(geometry: Geometry, range: Span) -> impl Iterator<Item = (usize, 
             position += length;
             (index, block, offset..offset + length)
         })
-    })
-}
-
-fn iter_blocks(mut mask: BlockMask) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let block = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
-        mask &= mask - 1;
-        Some(block)
     })
 }

@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use epochstore_fuzzing::{damage_bytes, get_iteration_count};
-use epochstore_protocol::{Error, FragmentId, Generation, Result, Span, StripeId, StripeShape, compute_crc32c};
+use epochstore_protocol::{
+    Error, FragmentId, GatherRequest, Generation, Result, Span, StridedSpan, StripeId, StripeShape, compute_crc32c,
+};
 use epochstore_stripe::{
-    BLOCK_BYTES, FetchPlan, StripeReader, choose_shape, encode_stripe, get_payload_bytes_max, get_stored_bytes,
-    rebuild_fragments, verify_fragment,
+    BLOCK_BYTES, FetchPlan, FragmentGather, HolderGather, StripeReader, choose_shape, encode_stripe,
+    get_payload_bytes_max, get_stored_bytes, rebuild_fragments, verify_fragment,
 };
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -63,6 +65,53 @@ impl Stripe {
                 reader.handle_fetch(&plan, self.fetch_ranges(&plan))?;
             }
         }
+    }
+
+    fn answer_gather(&self, request: GatherRequest) -> (u8, Bytes) {
+        let (index, reply_bytes_max) = (request.fragment.index, request.get_reply_bytes_max());
+        let gather = HolderGather::new(request).unwrap();
+        let stored = slice_span(&self.stored[usize::from(index)], gather.get_stored_range());
+        let reply = gather.build_reply(&stored[..]);
+        assert!(reply.len() <= reply_bytes_max && (!gather.is_verbatim() || reply == stored));
+        (index, reply)
+    }
+
+    /// Gathers `spans` without the fragments of `avoided_indexes`. `alter_reply` acts as the network.
+    fn gather_spans(
+        &self,
+        spans: &[StridedSpan],
+        avoided_indexes: u32,
+        mut alter_reply: impl FnMut(&mut Bytes),
+    ) -> Result<Vec<u8>> {
+        let mut parts = Vec::new();
+        for gather in FragmentGather::split_spans(ID, self.shape, spans)? {
+            let requests = gather.list_requests(avoided_indexes).into_iter().rev();
+            let mut replies = Vec::from_iter(requests.map(|request| self.answer_gather(request)));
+            alter_reply(&mut replies[0].1);
+            parts.extend(gather.verify_replies(&mut replies)?);
+        }
+        Ok(parts.concat())
+    }
+
+    /// Returns random spans, and the bytes that they select.
+    fn draw_spans(&self, rng: &mut SmallRng) -> (Vec<StridedSpan>, Vec<u8>) {
+        let mut draw_below = |limit: u64| rng.random::<u64>() % (1 << rng.random_range(0..18)) % limit;
+        let (mut spans, mut start, end) = (Vec::new(), 0, self.payload.len() as u64);
+        while start < end && spans.len() < 30 {
+            start += draw_below(end - start);
+            let length = 1 + draw_below(end - start);
+            let stride = length + draw_below(end);
+            spans.push(StridedSpan {
+                start,
+                length,
+                stride,
+                count: 1 + draw_below((end - start - length) / stride + 1),
+            });
+            start = spans[spans.len() - 1].get_end();
+        }
+        let offsets = spans.iter().flat_map(|span| span.iter_runs().flatten());
+        let selected = offsets.map(|offset| self.payload[offset as usize]).collect();
+        (spans, selected)
     }
 
     fn get_whole_range(&self) -> [Span; 1] {
@@ -266,4 +315,76 @@ fn damaged_replies_and_sources_give_the_right_bytes_or_an_error() {
         }
     }
     assert!(error_count > 0);
+}
+
+#[test]
+fn gathers_return_the_selected_bytes_with_up_to_two_fragments_lost() {
+    let mut rng = SmallRng::seed_from_u64(20);
+    for _ in 0..get_iteration_count(300) {
+        let stripe = Stripe::create_random(&mut rng);
+        let (spans, expected) = stripe.draw_spans(&mut rng);
+        let mut avoided_indexes = 0;
+        for _ in 0..3 {
+            assert!(stripe.gather_spans(&spans, avoided_indexes, |_| ()).unwrap() == expected, "{spans:?}");
+            avoided_indexes |= 1 << rng.random_range(0..stripe.shape.get_width());
+        }
+        let select_from_blocks = |gather: FragmentGather| {
+            let mut blocks = gather.iter_block_ranges().map(|range| slice_span(&stripe.payload, range).to_vec().into());
+            gather.select_from_blocks(&mut blocks).concat()
+        };
+        let gathers = FragmentGather::split_spans(ID, stripe.shape, &spans).unwrap();
+        assert!(gathers.into_iter().flat_map(select_from_blocks).eq(expected), "{spans:?}");
+    }
+}
+
+#[test]
+fn gathers_detect_damage_on_the_wire_and_on_the_disk() {
+    let mut rng = SmallRng::seed_from_u64(21);
+    for _ in 0..get_iteration_count(300) {
+        let mut stripe = Stripe::create_random(&mut rng);
+        let (spans, expected) = stripe.draw_spans(&mut rng);
+        let (offset, fragment_bytes) = (spans[0].start as usize, stripe.shape.get_fragment_bytes() as usize);
+        let (index, offset) = (offset / fragment_bytes, offset % fragment_bytes);
+        for avoided_indexes in [0, 1 << index] {
+            let result = stripe.gather_spans(&spans, avoided_indexes, |reply| {
+                *reply = damage_bytes(reply.to_vec(), &mut rng).into();
+            });
+            assert!(matches!(result, Err(Error::Corrupt(_))) || result.unwrap() == expected, "{spans:?}");
+        }
+        let mut stored = stripe.stored[index].to_vec();
+        stored[6 + 4 * (offset / BLOCK_BYTES + 1) + offset] ^= 1;
+        stripe.stored[index] = stored.into();
+        assert!(matches!(stripe.gather_spans(&spans, 0, |_| ()), Err(Error::Corrupt(_))), "{spans:?}");
+    }
+}
+
+#[test]
+fn a_holder_refuses_invalid_and_excessive_gathers() {
+    let shape = StripeShape { payload_bytes: 1 << 20, data_count: 2 };
+    let check_request = |index, shape, spans: &[[u64; 4]]| {
+        let spans = spans.iter().map(|&[start, length, stride, count]| StridedSpan { start, length, stride, count });
+        let fragment = FragmentId { stripe: ID, index };
+        let request = GatherRequest { fragment, shape, spans: spans.collect(), factor: 1, consumed_bytes: 0 };
+        assert!(request.get_reply_bytes_max() < 1 << 20);
+        HolderGather::new(request).map(drop)
+    };
+    assert_eq!(check_request(3, shape, &[[0, 1, u64::MAX, 1], [1, 1, 8, 65_535]]), Ok(()));
+    let many_spans = Vec::from_iter((0..10_000).map(|index| [2 * index, 1, 1, 1]));
+    let invalid_spans: [&[[u64; 4]]; 10] = [
+        &[],
+        &[[0, 0, 1, 1]],
+        &[[0, 1, 1, 0]],
+        &[[0, 2, 1, 2]],
+        &[[512 << 10, 1, 1, 1]],
+        &[[u64::MAX, 2, 2, 1]],
+        &[[0, 1, 1 << 63, 3]],
+        &[[0, 1, 9, 2], [5, 1, 1, 1]],
+        &[[0, 1, 2, 100_000]],
+        &many_spans,
+    ];
+    for spans in invalid_spans {
+        assert!(matches!(check_request(0, shape, spans), Err(Error::InvalidArgument(_))), "{:?}", spans.first());
+    }
+    assert!(check_request(4, shape, &[[0, 1, 1, 1]]).is_err());
+    assert!(check_request(0, StripeShape { data_count: 0, ..shape }, &[[0, 1, 1, 1]]).is_err());
 }

@@ -88,7 +88,9 @@ fn classify_fragment_request(scope: StripeScope, request: &FragmentRequest) -> (
             ("storing a fragment", Right::Write(scope.container))
         }
         FragmentRequest::Store(_) => ("storing a rebuilt fragment", Right::Serve),
-        FragmentRequest::Fetch { .. } => ("fetching a fragment", Right::Read(scope.container)),
+        FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_) => {
+            ("fetching a fragment", Right::Read(scope.container))
+        }
         FragmentRequest::Delete(_) => ("deleting fragments", Right::Serve),
         FragmentRequest::FindMissing(_) => ("checking an inventory", Right::Serve),
     }

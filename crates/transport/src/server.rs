@@ -277,7 +277,13 @@ impl<S> Drop for Connection<'_, S> {
 
 /// Returns the payload size of the reply to a fetch, so that its memory is reserved before the disk is read.
 fn estimate_reply_payload_bytes(request: &Request) -> Option<usize> {
-    let Request::Fragment { request: FragmentRequest::Fetch { ranges, .. }, .. } = request else { return None };
+    let ranges = match request {
+        Request::Fragment { request: FragmentRequest::Fetch { ranges, .. }, .. } => ranges,
+        Request::Fragment { request: FragmentRequest::Gather(gather), .. } => {
+            return Some(gather.get_reply_bytes_max());
+        }
+        _ => return None,
+    };
     if ranges.is_empty() {
         return Some(FRAGMENT_BYTES_MAX as usize);
     }

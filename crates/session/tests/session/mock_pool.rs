@@ -44,6 +44,8 @@ pub struct PoolState {
     /// This server takes that long per fragment instead.
     pub slow_server: Option<(ServerId, Duration)>,
     pub fetch_count: usize,
+    /// The total size of the replies to gathers.
+    pub gathered_bytes: usize,
     pub commit_faults: VecDeque<CommitFault>,
     pub commit_attempts: Vec<Commit>,
     /// The applied commits with their first epochs.
@@ -106,6 +108,15 @@ impl PoolState {
                 let pieces: Vec<_> =
                     ranges.iter().map(|span| &stored[span.start as usize..span.get_end() as usize]).collect();
                 return responder.send_payload(Response::Done, pieces.concat().into());
+            }
+            Request::Fragment { request: FragmentRequest::Gather(request), .. } => {
+                let Some(stored) = self.fragments.get(&(server, request.fragment)) else {
+                    return responder.send(Err(Error::FragmentNotFound));
+                };
+                let gather = epochstore_stripe::HolderGather::new(request).unwrap();
+                let reply = gather.build_reply(&stored[gather.get_stored_range().start as usize..]);
+                self.gathered_bytes += reply.len();
+                return responder.send_payload(Response::Done, reply);
             }
             Request::Group { group, request: GroupRequest::Commit(commit), .. } => {
                 assert_eq!(self.placement.get_layout(group).get_leader(), Some(server));
@@ -263,6 +274,7 @@ impl MockPool {
             store_delay: Duration::ZERO,
             slow_server: None,
             fetch_count: 0,
+            gathered_bytes: 0,
             commit_faults: VecDeque::new(),
             commit_attempts: Vec::new(),
             commits: Vec::new(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, FragmentId, GroupId, Redundancy, Result, ServerId, Span, StripeLocation, StripeScope,
+    Error, FragmentId, GroupId, Redundancy, Result, ServerId, Span, StridedSpan, StripeLocation, StripeScope,
 };
 use epochstore_session::{Session, SessionOptions};
 
@@ -32,6 +32,16 @@ impl StoredStripe {
         let ranges = self.session.read_stripe(SCOPE, &self.location, &[Span { start, length }]).await?;
         assert!(ranges[0].concat() == self.data[start as usize..][..length as usize], "wrong bytes");
         Ok(())
+    }
+
+    /// Gathers a quarter of the payload, and returns the bytes of the gather replies and the count of block fetches.
+    async fn verify_gather(&self) -> Result<(usize, usize)> {
+        let span = StridedSpan { start: 8, length: 64, stride: 256, count: u64::from(PAYLOAD_BYTES) / 256 };
+        let parts = self.session.gather_stripe(SCOPE, &self.location, &[span]).await?;
+        let expected = span.iter_runs().flatten().map(|offset| self.data[offset as usize]);
+        assert!(parts.concat().into_iter().eq(expected), "wrong bytes");
+        let state = &mut *self.pool.lock_state();
+        Ok((std::mem::take(&mut state.gathered_bytes), std::mem::take(&mut state.fetch_count)))
     }
 
     fn get_fragment_key(&self, index: u8) -> (ServerId, FragmentId) {
@@ -149,4 +159,42 @@ async fn three_lost_fragments_give_an_error_that_names_their_servers() {
     let Err(Error::DataUnreadable(message)) = stripe.verify_range(0, 10).await else { panic!("expected an error") };
     assert!(victims.iter().all(|victim| message.contains(&format!("server {victim} ("))), "{message}");
     stripe.verify_range(100_000, 10).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_gather_transfers_only_its_runs_also_with_two_holders_down() {
+    let stripe = StoredStripe::store(SessionOptions { hedge_delay: None, ..Default::default() }).await;
+    // Each lost fragment takes 16 replies instead of one.
+    for (down_index, reply_count) in [(None, 16), (Some(3), 31), (Some(9), 46)] {
+        if let Some(index) = down_index {
+            stripe.pool.lock_state().mark_down(stripe.location.holders[index]);
+            stripe.session.refresh_map().await.unwrap();
+        }
+        let (gathered_bytes, fetch_count) = stripe.verify_gather().await.unwrap();
+        assert_eq!((gathered_bytes / (PAYLOAD_BYTES as usize / 64), fetch_count), (reply_count, 0));
+    }
+}
+
+#[tokio::test]
+async fn a_gather_decodes_around_corrupt_silent_and_missing_fragments() {
+    let options = SessionOptions { timeout: std::time::Duration::MAX, memory_bytes_max: 1, ..Default::default() };
+    let stripe = StoredStripe::store(options).await;
+    let corrupt_key = stripe.get_fragment_key(3);
+    let mut corrupt_bytes = stripe.pool.lock_state().fragments[&corrupt_key].to_vec();
+    corrupt_bytes[30] ^= 1;
+    stripe.pool.lock_state().fragments.insert(corrupt_key, corrupt_bytes.into());
+    stripe.verify_gather().await.unwrap();
+    stripe.pool.wait_until(|state| state.bad_fragment_reports.contains(&corrupt_key.1)).await;
+
+    let missing_keys = [stripe.get_fragment_key(5), stripe.get_fragment_key(17)];
+    let removed = missing_keys.map(|key| (key, stripe.pool.lock_state().fragments.remove(&key).unwrap()));
+    assert!(matches!(stripe.verify_gather().await, Err(Error::DataUnreadable(_))));
+    stripe.pool.lock_state().fragments.extend(removed);
+
+    stripe.pool.pause_server(stripe.location.holders[0]);
+    stripe.verify_gather().await.unwrap();
+    // The corrupt fragment is now a source for decoding.
+    stripe.pool.lock_state().mark_down(stripe.location.holders[0]);
+    stripe.session.refresh_map().await.unwrap();
+    stripe.verify_gather().await.unwrap();
 }
