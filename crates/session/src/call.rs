@@ -136,6 +136,8 @@ impl Session {
             let error = match reply {
                 Ok(Ok(Reply { response: Response::Pool(reply), .. })) => return Ok(reply),
                 Ok(Ok(reply)) => return Err(make_unexpected_reply_error("a pool service request", &reply.response)),
+                // Aggregation frees no space in the catalog, so a retry would only delay the error.
+                Ok(Err(error @ Error::NoSpace(_))) if is_update => return Err(error),
                 Ok(Err(error)) => error,
                 Err(timed_out) => {
                     may_be_applied = true;
