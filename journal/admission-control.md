@@ -45,3 +45,6 @@ The first version only counted a leader's entries in flight against its own limi
 admit at once for the same backup, and the last row is 2.3 times the limit. Now a leader's commits in flight get a
 quarter of its unused memory. The cost is that one very large write is refused although it alone would fit. Credits
 granted by each backup would avoid that, with another protocol to make safe across failovers.
+
+With that rule, the 12 writers ended at an estimate of 120 MiB and a peak of 236 MiB resident. That run wrote incremental
+variables, so it is similar to the first but not the same.
