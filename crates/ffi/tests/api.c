@@ -196,8 +196,8 @@ static void test_attempts_and_retention(void) {
     epochstore_handle run = open_run("attempts"), other_run = open_run("attempts");
     epochstore_handle checkpoint = begin_checkpoint(run, 1, &ROW), rank = attach_checkpoint(other_run, checkpoint);
     CHECK_OK(put_element(rank, 0, 10));
-    CHECK_ERROR(epochstore_commit(rank), INVALID_ARGUMENT, "only the process");
     CHECK_ERROR(epochstore_commit(checkpoint), INCOMPLETE, "not flushed");
+    CHECK_ERROR(epochstore_commit(rank), INVALID_ARGUMENT, "only the process");
     CHECK_ERROR(epochstore_close(checkpoint), INCOMPLETE, "not flushed");
     // The put is refused at once or in the background.
     put_element(rank, 1, 10);
