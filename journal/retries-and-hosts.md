@@ -6,11 +6,12 @@ With all six servers of a pool paused, and zero-copy puts outstanding, C calls f
 
 | call | before | after |
 |---|---|---|
-| flush | 60 s | 31 s |
-| commit, abort, close | 90 s | 31 to 32 s |
-| open a checkpoint | 41 s | 31 s |
+| flush | 60 s | 30 s |
+| commit, abort, close | 90 s | 30 to 31 s |
+| open a checkpoint | 41 s | 30 s |
 
-There were four causes. A failed write waited a second timeout for its buffer. An abort followed that wait instead of running beside
+There were five causes. A queued stripe that was admitted when those before it timed out got a new timeout.
+A failed write waited a second timeout for its buffer. An abort followed that wait instead of running beside
 it. The retry timeout started at the first failure, and each attempt had its own. And, from reading, answers to map checks ended a
 server's silence, so a held request lasted up to four timeouts.
 

@@ -10,9 +10,10 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::{Error, Result};
+use epochstore_protocol::Result;
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
+use crate::call::TimedOut;
 use crate::write::StoreRate;
 use crate::{Session, SessionOptions};
 
@@ -79,10 +80,24 @@ impl ByteBudget {
     }
 }
 
+impl Session {
+    /// Fails if the pool has made no progress for the timeout since a stripe was queued. It also applies after the stripe
+    /// has been admitted, which may be only because those before it timed out.
+    pub(crate) fn check_queued_timeout(&self, enqueue_time: Duration) -> Result<(), TimedOut> {
+        let timeout = self.shared.options.timeout;
+        if self.shared.watchdog.get_stall_duration(enqueue_time) > timeout {
+            return Err(TimedOut(format!(
+                "the pool made no progress for timeout={timeout:?} after the request was queued"
+            )));
+        }
+        Ok(())
+    }
+}
+
 /// The head position of a queue. Dropping it lets the next stripe proceed.
 pub(crate) struct QueueHead<'a> {
     session: &'a Session,
-    enqueue_time: Duration,
+    pub enqueue_time: Duration,
     _guard: MutexGuard<'a, ()>,
 }
 
@@ -98,12 +113,7 @@ impl<'a> QueueHead<'a> {
         let shared = &*self.session.shared;
         let mut permit = pin!(budget.acquire_bytes(byte_count));
         loop {
-            if shared.watchdog.get_stall_duration(self.enqueue_time) > shared.options.timeout {
-                return Err(Error::Unavailable(format!(
-                    "the request was still queued after the pool had made no progress for timeout={:?}",
-                    shared.options.timeout
-                )));
-            }
+            self.session.check_queued_timeout(self.enqueue_time)?;
             tokio::select! {
                 biased;
                 permit = &mut permit => return Ok(permit),

@@ -50,6 +50,7 @@ pub(super) enum Admission<'a> {
 struct Permits<'a> {
     _parity: SemaphorePermit<'a>,
     in_flight: Option<SemaphorePermit<'a>>,
+    enqueue_time: Duration,
 }
 
 /// A payload for one group, and the state of its latest encoding. It keeps no fragments: encoding is deterministic, so
@@ -165,8 +166,13 @@ impl Session {
             Some(queue_head) => Permits {
                 _parity: queue_head.acquire_bytes(&budgets.parity, memory_bytes).await?,
                 in_flight: Some(queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?),
+                enqueue_time: queue_head.enqueue_time,
             },
-            None => Permits { _parity: budgets.parity.acquire_bytes(memory_bytes).await, in_flight: None },
+            None => Permits {
+                enqueue_time: self.shared.watchdog.get_active_time(),
+                _parity: budgets.parity.acquire_bytes(memory_bytes).await,
+                in_flight: None,
+            },
         })
     }
 
@@ -309,6 +315,7 @@ impl FragmentCalls<'_> {
                 shared.slow_members.lock().record_waiting_stripe(holders);
             }
             self.calls.iter().try_for_each(|(_, call)| call.check_timeout(self.session))?;
+            self.session.check_queued_timeout(permits.enqueue_time)?;
         }
     }
 
