@@ -1,0 +1,152 @@
+#include "workload.h"
+
+#include <err.h>
+#include <math.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/param.h>
+
+// The ratios of the longest range to the shortest.
+enum { PARTICLE_LENGTH_RATIO = 64, SCATTERED_LENGTH_RATIO = 1024 };
+
+typedef piece decomposition(int64_t variable, int64_t rank);
+
+static workload job;
+static decomposition *decompose_variable;
+static int64_t *particle_boundaries, *scattered_boundaries;
+
+// The finalizer of SplitMix64.
+static uint64_t hash_pair(uint64_t first, uint64_t second) {
+    uint64_t value = (first + 1) * 0x9e3779b97f4a7c15 + second;
+    value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
+    value = (value ^ value >> 27) * 0x94d049bb133111eb;
+    return value ^ value >> 31;
+}
+
+// Divides a variable with one dimension into `range_count` ranges of log-uniform length.
+static int64_t *compute_uneven_boundaries(int64_t range_count, double length_ratio) {
+    int64_t *boundaries = calloc(range_count + 1, sizeof *boundaries);
+    if (!boundaries) err(1, "allocation of %ld boundaries", range_count);
+    for (int64_t index = 0; index < range_count; index++)
+        boundaries[index + 1] = boundaries[index] + 1024 * pow(length_ratio, hash_pair(range_count, index) * 0x1p-64);
+    __int128 length = job.writer_count * job.piece_element_count;
+    for (int64_t index = 1; index <= range_count; index++)
+        boundaries[index] = length * boundaries[index] / boundaries[range_count];
+    return boundaries;
+}
+
+// Factors `rank_count` into a grid that is close to a cube.
+static void compute_grid(int64_t rank_count, int dimension_count, int64_t *grid) {
+    for (int dimension = 0; dimension < dimension_count; rank_count /= grid[dimension++]) {
+        grid[dimension] = pow(rank_count + 0.5, 1.0 / (dimension_count - dimension));
+        while (rank_count % grid[dimension] != 0) grid[dimension]--;
+    }
+}
+
+// Inner boundaries are shifted by a quarter of a block, so that no layout benefits from alignment.
+static int64_t compute_block_boundary(int64_t length, int64_t block_count, int64_t index) {
+    return length * index / block_count + (index % block_count == 0 ? 0 : length / block_count / 4);
+}
+
+static piece compute_block(int dimension_count, int64_t rank) {
+    piece block = {.dimension_count = dimension_count, .extent_count = 1, .step = {1, 1, 1}};
+    int64_t writer_grid[DIMENSION_COUNT_MAX], grid[DIMENSION_COUNT_MAX];
+    compute_grid(job.writer_count, dimension_count, writer_grid);
+    compute_grid(job.rank_count, dimension_count, grid);
+    for (int dimension = dimension_count - 1; dimension >= 0; rank /= grid[dimension--]) {
+        int64_t index = rank % grid[dimension], length = writer_grid[dimension] * lround(cbrt(job.piece_element_count));
+        block.shape[dimension] = length;
+        block.start[dimension] = compute_block_boundary(length, grid[dimension], index);
+        block.count[dimension] = compute_block_boundary(length, grid[dimension], index + 1) - block.start[dimension];
+    }
+    return block;
+}
+
+// The variable has `extent_count` sections. Each has one range per rank, in an order that `seed` rotates.
+static piece compute_ranges(const int64_t *boundaries, int extent_count, int64_t seed, int64_t rank) {
+    piece ranges = {.dimension_count = 1, .extent_count = extent_count, .step = {1}};
+    ranges.shape[0] = boundaries[extent_count * job.rank_count];
+    for (int extent = 0; extent < extent_count; extent++) {
+        int64_t index = extent * job.rank_count + (rank + (hash_pair(seed, extent) >> 1)) % job.rank_count;
+        ranges.start[extent] = boundaries[index];
+        ranges.count[extent] = boundaries[index + 1] - boundaries[index];
+    }
+    return ranges;
+}
+
+static piece decompose_blocks(int64_t variable, int64_t rank) {
+    (void)variable;
+    return compute_block(3, rank);
+}
+
+static piece decompose_records(int64_t variable, int64_t rank) {
+    (void)variable;
+    int64_t record_count = job.writer_count * MAX(1, job.piece_element_count / job.record_element_count);
+    return (piece){.dimension_count = 2, .extent_count = 1, .shape = {record_count, job.record_element_count},
+                   .start = {MIN(rank, record_count - 1), 0}, .step = {job.rank_count, 1},
+                   .count = {(record_count - rank + job.rank_count - 1) / job.rank_count, job.record_element_count}};
+}
+
+static piece decompose_particles(int64_t variable, int64_t rank) {
+    (void)variable;
+    return compute_ranges(particle_boundaries, 1, 0, rank);
+}
+
+static piece decompose_scattered(int64_t variable, int64_t rank) {
+    return compute_ranges(scattered_boundaries, EXTENT_COUNT_MAX, variable, rank);
+}
+
+// Cycles through volumes, surfaces, particles, profiles and records.
+static piece decompose_mixed(int64_t variable, int64_t rank) {
+    switch (variable % 5) {
+        case 0: return compute_block(3, rank);
+        case 1: return compute_block(2, rank);
+        case 2: return decompose_particles(variable, rank);
+        case 3: return compute_block(1, rank);
+        default: return decompose_records(variable, rank);
+    }
+}
+
+void select_workload(workload selected) {
+    static const struct {
+        const char *name;
+        decomposition *decompose;
+    } WORKLOADS[] = {
+        {"blocks", decompose_blocks}, {"records", decompose_records},     {"particles", decompose_particles},
+        {"mixed", decompose_mixed},   {"scattered", decompose_scattered},
+    };
+    job = selected;
+    for (size_t index = 0; index < sizeof WORKLOADS / sizeof *WORKLOADS; index++)
+        if (strcmp(job.name, WORKLOADS[index].name) == 0) decompose_variable = WORKLOADS[index].decompose;
+    if (!decompose_variable) errx(2, "unknown workload \"%s\"", job.name);
+    particle_boundaries = compute_uneven_boundaries(job.rank_count, PARTICLE_LENGTH_RATIO);
+    scattered_boundaries = compute_uneven_boundaries(job.rank_count * EXTENT_COUNT_MAX, SCATTERED_LENGTH_RATIO);
+}
+
+piece compute_piece(int64_t variable, int64_t rank) {
+    piece part = decompose_variable(variable, rank);
+    for (int extent = 0; extent < part.extent_count; extent++) part.element_count += part.count[extent];
+    for (int dimension = 1; dimension < part.dimension_count; dimension++) part.element_count *= part.count[dimension];
+    return part;
+}
+
+// An element depends on its row-major index in the variable, on the variable and on the step.
+void visit_piece(const piece *part, int64_t variable, int64_t step, uint64_t *elements, bool is_verifying) {
+    uint64_t seed = hash_pair(step, variable), *end = elements + part->element_count;
+    int last_dimension = part->dimension_count - 1;
+    for (int64_t row = 0; elements < end; row++) {
+        int range = last_dimension == 0 ? row : last_dimension;
+        int64_t first = part->start[range], stride = 1, quotient = row;
+        for (int dimension = last_dimension - 1; dimension >= 0; quotient /= part->count[dimension--]) {
+            stride *= part->shape[dimension + 1];
+            first += (part->start[dimension] + quotient % part->count[dimension] * part->step[dimension]) * stride;
+        }
+        for (int64_t index = first, row_end = first + part->count[range]; index < row_end; index++, elements++) {
+            uint64_t expected = seed + index * 0x9e3779b97f4a7c15;
+            if (!is_verifying) *elements = expected;
+            if (*elements != expected)
+                errx(1, "element %ld of variable %ld of step %ld is %#lx, expected %#lx", index, variable, step,
+                     *elements, expected);
+        }
+    }
+}

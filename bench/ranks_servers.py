@@ -1,0 +1,158 @@
+"""The servers of a rank benchmark: their counters, their restart, and the kill during a checkpoint."""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import http.client
+import json
+import os
+import signal
+import statistics
+import subprocess
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from ranks_hosts import HostGroup, Report
+from soak_pool import LocalPool, Record
+from suite_systems import run_command
+
+CODING_OVERHEAD = 1.125
+SCRAPE_TIMEOUT_SECONDS = 5
+SCRAPE_THREAD_COUNT = 32
+KILL_POLL_SECONDS = 0.01
+
+# The value of each counter, by its name and then by server id or process id.
+Counters = dict[str, dict[int, float]]
+
+
+def scrape_metric(server: Record, name: str) -> float | None:
+    """Return a metric of an entry of `status --servers`, or None if it is absent or unreachable."""
+    host = server["address"].rpartition(":")[0]
+    metrics_host, _, port = (server.get("metrics_address") or "").rpartition(":")
+    if not port or (metrics_host.startswith("127.") and metrics_host != host):
+        return None
+    try:
+        with contextlib.closing(http.client.HTTPConnection(host, int(port), SCRAPE_TIMEOUT_SECONDS)) as connection:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+    except (OSError, http.client.HTTPException):
+        return None
+    return next((float(line.split()[1]) for line in lines if line.startswith(f"epochstore_{name} ")), None)
+
+
+def summarize_counters(before: Counters, after: Counters, direction: str, byte_count: float) -> dict[str, float]:
+    """Compare the servers that have both samples. `direction` is "write" or "read"."""
+    device_bytes, requests = (
+        subtract_counters(before, after, name) for name in (f"device_{direction}_bytes", "requests")
+    )
+    figures = {"device_bytes_per_byte": sum(device_bytes) / byte_count}
+    if requests:
+        figures["requests"] = sum(requests)
+    for name, values, average in [
+        ("busiest_requests_over_median", requests, statistics.median),
+        ("busiest_bytes_over_median", device_bytes, statistics.median),
+        ("busiest_bytes_over_mean", device_bytes, statistics.mean),
+    ]:
+        if values and average(values) > 0:
+            figures[name] = max(values) / average(values)
+    return figures
+
+
+def subtract_counters(before: Counters, after: Counters, name: str) -> list[float]:
+    return [value - before[name][key] for key, value in after[name].items() if key in before[name]]
+
+
+class Servers:
+    """A pool that this host started (`local_pool`), or an existing one. EPOCHSTORE_POOL names its pool file."""
+
+    def __init__(self, options: argparse.Namespace, hosts: HostGroup, local_pool: LocalPool | None) -> None:
+        self.options = options
+        self.hosts = hosts
+        self.local_pool = local_pool
+        self.pid_paths: list[Path] = options.pid_files
+        self.victim_pid_paths = self.pid_paths if hosts.index == options.hosts - 1 else []
+        if local_pool:
+            self.pid_paths = [local_pool.get_server_directory(index) / "pid" for index in range(options.servers)]
+            self.victim_pid_paths = [self.pid_paths[options.servers // 2]]
+
+    def list_responding_servers(self) -> list[Record]:
+        status = json.loads(run_command([self.options.binary, "status", "--json", "--servers"]))
+        return [server for server in status["servers"] if server.get("storage")]
+
+    def read_cpu_seconds(self) -> Counters:
+        """Sample the running servers of this host."""
+        seconds = {}
+        for path in self.pid_paths:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                pid = int(path.read_text())
+                ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+                seconds[pid] = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+        return {"cpu_seconds": seconds}
+
+    def read_counters(self) -> Counters:
+        """Sample every server of the pool, on host 0 alone."""
+        servers = self.list_responding_servers() if self.hosts.index == 0 else []
+        with ThreadPoolExecutor(SCRAPE_THREAD_COUNT) as executor:
+            counts = executor.map(lambda server: (server["id"], scrape_metric(server, "requests_total")), servers)
+        return {"requests": {server_id: count for server_id, count in counts if count is not None}} | {
+            name: {server["id"]: server["storage"][name] for server in servers}
+            for name in ("device_write_bytes", "device_read_bytes")
+        }
+
+    @contextlib.contextmanager
+    def measure_usage(self, direction: str, byte_count: float, figures: Record) -> Iterator[None]:
+        """Add the servers' work during the block to `figures`. All hosts enter the block together."""
+        before = self.read_counters()
+        self.hosts.wait_for_hosts()
+        before |= self.read_cpu_seconds()
+        yield
+        cpu_seconds = sum(subtract_counters(before, self.read_cpu_seconds(), "cpu_seconds"))
+        figures |= self.hosts.reduce_reports(Report({"server_cpu_seconds": cpu_seconds} if self.pid_paths else {})).sums
+        figures |= summarize_counters(before, self.read_counters(), direction, byte_count)
+
+    @contextlib.contextmanager
+    def kill_victims_at(self, fraction: float, byte_count: float, figures: Record) -> Iterator[None]:
+        """Send SIGKILL once one server has written `fraction` of its share, or else at the end of the block."""
+        is_finished, report = threading.Event(), Report()
+
+        def wait_and_kill(server: Record, share_bytes: float) -> None:
+            progress = 0.0
+            while progress < fraction and not is_finished.wait(KILL_POLL_SECONDS):
+                if (written_bytes := scrape_metric(server, "device_written_bytes_total")) is None:
+                    raise RuntimeError(f"--kill-at cannot read the metrics of the server at {server['address']}")
+                progress = (written_bytes - server["storage"]["device_write_bytes"]) / share_bytes
+            for path in self.victim_pid_paths:
+                os.kill(int(path.read_text()), signal.SIGKILL)
+            report.maxima["killed_at"] = 1.0 if is_finished.is_set() else progress
+
+        with ThreadPoolExecutor(1) as executor:
+            task = None
+            if self.victim_pid_paths:
+                servers = self.list_responding_servers()
+                share_bytes = byte_count * CODING_OVERHEAD / len(servers)
+                task = executor.submit(wait_and_kill, servers[len(servers) // 2], share_bytes)
+            try:
+                self.hosts.wait_for_hosts()
+                yield
+            finally:
+                is_finished.set()
+            if task:
+                task.result()
+        figures |= self.hosts.reduce_reports(report).maxima
+
+    def restart_servers(self, down_count: int) -> None:
+        """Restart the servers, so that no read is served from memory. `down_count` of a local pool stay down."""
+        self.hosts.wait_for_hosts()
+        if self.local_pool:
+            skipped = ",".join(str(self.options.servers // 2 + offset) for offset in range(down_count))
+            self.local_pool.stop_servers()
+            self.local_pool.start_servers(*(["--skip", skipped] if skipped else []))
+        elif self.options.restart_command:
+            subprocess.run(self.options.restart_command, shell=True, check=True, stdout=subprocess.DEVNULL)
+        is_restarted = bool(self.local_pool or self.options.restart_command)
+        restart_count = self.hosts.reduce_reports(Report({"count": is_restarted})).sums["count"]
+        if restart_count and self.hosts.index == 0 and not down_count:
+            run_command([self.options.binary, "wait", "--all-up", "--timeout", str(self.options.timeout)])

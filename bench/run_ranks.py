@@ -1,0 +1,233 @@
+#!/usr/bin/env python3
+"""Time checkpoints and a restart with one process per rank, and verify every element. Prints one JSON line per case.
+
+Needs `epochstore` on PATH and the C library in PKG_CONFIG_PATH. README.md explains the figures.
+"""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import json
+import os
+import resource
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from ranks_hosts import HostGroup, Report
+from ranks_job import Job, build_program, start_job
+from ranks_servers import CODING_OVERHEAD, Servers
+from soak_pool import Record, start_pool
+from suite_systems import BENCH_DIRECTORY, GIBIBYTE, measure_disk, run_command
+
+WORKLOADS = ["blocks", "records", "particles", "mixed", "scattered"]
+# 1,061,208 and 64,000 bytes are blocks with edges of 51 and 20 elements.
+CASES = {
+    "large": "--servers 36 --ranks 216 --variables 36 --piece-bytes 1061208 --restart-ranks 125",
+    "small": "--servers 36 --ranks 512 --variables 250 --piece-bytes 64000 --restart-ranks 343",
+    "large-512": "--servers 512 --ranks 512 --variables 16 --piece-bytes 1061208 --restart-ranks 343",
+    "small-512": "--servers 512 --ranks 1000 --variables 128 --piece-bytes 64000",
+    "variables": "--servers 512 --ranks 4096 --variables 400 --piece-bytes 64 --attributes 3 --checkpoints 2",
+    "steady": "--servers 36 --ranks 216 --variables 36 --piece-bytes 1061208 --checkpoints 6 --keep 2",
+} | {
+    workload: f"--servers 36 --ranks 300 --variables 100 --piece-bytes 280000 --restart-ranks 177 --workload {workload}"
+    for workload in WORKLOADS[1:]
+}
+# Readers of the previous checkpoint read this fraction of its variables.
+READER_VARIABLE_FRACTION = 0.25
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", help=f"sets of options, which explicit ones override: {', '.join(CASES)}")
+    add = parser.add_argument_group("job").add_argument
+    add("--workload", choices=WORKLOADS, default="blocks")
+    add("--ranks", type=int, default=64)
+    add("--variables", type=int, default=40)
+    add("--piece-bytes", type=int, default=64000, help="mean size of one rank's part of one variable")
+    add("--record-bytes", type=int, default=4000, help="size of one interleaved record")
+    add("--attributes", type=int, default=0, help="attributes per variable, set by each rank that defines it")
+    add("--root-defines", action="store_true", help="only rank 0 defines the variables")
+    add("--zero-copy", action="store_true", help="put with EPOCHSTORE_ZERO_COPY")
+    add("--checkpoints", type=int, default=1)
+    add("--keep", type=int, default=0, help="count of checkpoints that retention keeps (default: all)")
+    add("--idle-seconds", type=float, default=1, help="pause after each commit and restart, before memory is sampled")
+    add("--readers", type=int, default=0, help="ranks that read a quarter of the previous checkpoint during each one")
+    add("--kill-at", type=float, metavar="FRACTION", help="kill a server at this fraction of the last checkpoint")
+    add("--restart-ranks", type=int, help="ranks of the restart, or 0 for no restart (default: --ranks)")
+    add("--container", default="rank-checkpoint")
+    add("--timeout", type=int, default=600, help="seconds for one phase")
+    add("--binary", type=Path, default=Path("epochstore"))
+    add("--program", type=Path, help="the rank program, which is compiled to this path unless it exists")
+    add = parser.add_argument_group("a new pool on this host").add_argument
+    add("--servers", type=int, default=36)
+    add("--cluster-arguments", default="", help="further arguments of `epochstore cluster start`")
+    add("--directory", type=Path, help="a directory on the disk to measure")
+    add("--servers-down", type=int, default=0, help="repeat the restart with this many servers down")
+    add("--discard-writes", metavar="GB_PER_SECOND", help="use the discarding device, which allows no reads")
+    add("--limit", choices=["disk", "tcp", "none"], help="measured before and after (default: disk; tcp if discarding)")
+    add = parser.add_argument_group("an existing pool, from one host or many").add_argument
+    add("--pool", type=Path, help="the pool file")
+    add("--hosts", type=int, default=1, help="count of hosts that run this command")
+    add("--host-index", type=int, default=0, help="host 0 prints the result")
+    add("--coordinator", metavar="HOST:PORT", help="the address on which host 0 listens")
+    add("--client-hosts", type=int, help="only the first hosts run ranks (default: all)")
+    add("--pid-files", type=Path, nargs="*", default=[], help="of this host's servers; --kill-at kills the last host's")
+    add("--restart-command", help="a shell command that restarts this host's servers before the reads")
+    return parser
+
+
+def parse_options(case: str) -> argparse.Namespace:
+    parser = build_parser()
+    if case and case not in CASES:
+        parser.error(f"unknown case {case!r}; expected one of {', '.join(CASES)}")
+    options = parser.parse_args([*CASES.get(case, "").split(), *sys.argv[1:]])
+    is_victim_host = options.kill_at is not None and options.host_index == options.hosts - 1
+    for is_invalid, message in [
+        (min(options.ranks, options.checkpoints) < 1, "--ranks and --checkpoints must be positive"),
+        (not 0 <= options.host_index < options.hosts, "--host-index must be from 0 to --hosts minus 1"),
+        (not 0 <= (options.client_hosts or 0) <= options.hosts, "--client-hosts must be at most --hosts"),
+        (options.hosts > 1 and not (options.pool and options.coordinator), "--hosts needs --pool and --coordinator"),
+        (options.pool and options.servers_down, "--servers-down cannot be combined with --pool"),
+        (options.discard_writes and options.readers, "--readers cannot be combined with --discard-writes"),
+        (not 0 <= (options.kill_at or 0) <= 1, "--kill-at must be from 0 to 1"),
+        (options.pool and is_victim_host and not options.pid_files, "--kill-at needs --pid-files on the last host"),
+    ]:
+        if is_invalid:
+            parser.error(message)
+    if options.restart_ranks is None:
+        options.restart_ranks = options.ranks
+    if options.discard_writes:
+        options.restart_ranks = 0
+    options.limit = options.limit or ("none" if options.pool else "tcp" if options.discard_writes else "disk")
+    return options
+
+
+def summarize_phases(phases: dict[str, Report], idle: Report) -> Record:
+    seconds = sum(report.maxima["seconds"] for report in phases.values())
+    return {
+        "gib": idle.sums["bytes"] / GIBIBYTE,
+        "seconds": seconds,
+        "gib_per_second": idle.sums["bytes"] / GIBIBYTE / seconds,
+        "phase_seconds": {name: report.maxima["seconds"] for name, report in phases.items()},
+        "client_cpu_seconds": sum(report.sums["cpu_seconds"] for report in phases.values()),
+        "rank_sockets": max(report.maxima["sockets"] for report in phases.values()),
+        "rank_threads": max(report.maxima["threads"] for report in phases.values()),
+        "rank_peak_mib": idle.maxima["peak_mib"],
+        "rank_idle_mib": idle.maxima["private_mib"],
+    }
+
+
+def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: Job, step: int) -> Record:
+    byte_count = writers.run_phase("generate", step).sums["bytes"]
+    figures: Record = {}
+    with contextlib.ExitStack() as jobs:
+        readers = None
+        if options.readers and step > 1:
+            variable_count = max(1, int(options.variables * READER_VARIABLE_FRACTION))
+            job = start_job(options, servers.hosts, options.readers, variable_count=variable_count)
+            readers = jobs.enter_context(job)
+            readers.run_phase("connect")
+            readers.run_phase("open", step - 1)
+        with servers.measure_usage("write", byte_count, figures), contextlib.ExitStack() as faults:
+            if options.kill_at is not None and step == options.checkpoints:
+                faults.enter_context(servers.kill_victims_at(options.kill_at, byte_count, figures))
+            phases = {name: writers.run_phase(name, step) for name in ("begin", "attach_define")}
+            if readers:
+                readers.start_phase("read", step - 1)
+            phases |= {name: writers.run_phase(name, step) for name in ("put_flush", "commit")}
+        if readers:
+            report = readers.finish_phase()
+            readers.run_phase("verify", step - 1)
+            readers.run_phase("close")
+            figures |= {"reader_gib": report.sums["bytes"] / GIBIBYTE, "reader_seconds": report.maxima["seconds"]}
+    return summarize_phases(phases, measure_idle_and_close(options, writers)) | figures
+
+
+def measure_idle_and_close(options: argparse.Namespace, job: Job) -> Report:
+    time.sleep(options.idle_seconds)
+    idle = job.run_phase("idle")
+    job.run_phase("close")
+    return idle
+
+
+def measure_restart(options: argparse.Namespace, servers: Servers, down_count: int) -> Record:
+    servers.restart_servers(down_count)
+    figures: Record = {}
+    with start_job(options, servers.hosts, options.restart_ranks) as job:
+        with servers.measure_usage("read", job.run_phase("idle").sums["bytes"], figures):
+            phases = {name: job.run_phase(name, options.checkpoints) for name in ("connect", "open", "read")}
+        figures["verified_bytes"] = job.run_phase("verify", options.checkpoints).sums["bytes"]
+        return summarize_phases(phases, measure_idle_and_close(options, job)) | figures
+
+
+def measure_job(options: argparse.Namespace, directory: Path) -> Record:
+    hosts = HostGroup(options.host_index, options.hosts, options.coordinator, options.timeout)
+    cluster_arguments = ["--servers", options.servers, *options.cluster_arguments.split()]
+    if options.discard_writes:
+        os.environ["EPOCHSTORE_DISCARD_WRITES"] = options.discard_writes
+    with contextlib.ExitStack() as stack:
+        pool = None if options.pool else stack.enter_context(start_pool(options.binary, directory, *cluster_arguments))
+        os.environ.update(pool.environment if pool else {"EPOCHSTORE_POOL": str(options.pool)})
+        servers = Servers(options, hosts, pool)
+        with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
+            result: Record = {"connect_seconds": writers.run_phase("connect").maxima["seconds"]}
+            steps = range(1, options.checkpoints + 1)
+            result["checkpoints"] = [measure_checkpoint(options, servers, writers, step) for step in steps]
+        if options.restart_ranks:
+            result["restart"] = measure_restart(options, servers, 0)
+            if options.servers_down:
+                result["degraded_restart"] = measure_restart(options, servers, options.servers_down)
+    return result
+
+
+def measure_limit(kind: str, directory: Path) -> dict[str, float]:
+    """Return limits in GiB/s of application data, by the name of the share that each defines."""
+    if kind == "disk":
+        disk = measure_disk(directory)
+        return {name: rate / (1 if name == "read" else CODING_OVERHEAD) for name, rate in disk.items()}
+    if kind == "tcp":
+        program, core_count = directory / "tcp_limit", min(64, max(2, os.cpu_count() or 2))
+        run_command(["cc", "-O2", "-pthread", BENCH_DIRECTORY / "tcp_limit.c", "-lisal", "-o", program])
+        server_count = max(1, core_count * 3 // 8)
+        output = run_command([program, str(server_count), str(core_count - server_count), "64"])
+        return {"tcp": json.loads(output)["gib_per_second"]}
+    return {}
+
+
+def measure_case(options: argparse.Namespace, directory: Path) -> Record:
+    options.program = (options.program or directory / "rank_checkpoint").resolve()
+    if not options.program.exists():
+        build_program(options.program)
+    before = measure_limit(options.limit, directory)
+    result = measure_job(options, directory)
+    after = measure_limit(options.limit, directory)
+    result["limits"] = {name: [before[name], after[name]] for name in before}
+    restarts = [result[name] for name in ("restart", "degraded_restart") if name in result]
+    for name, rates in result["limits"].items():
+        for figures in restarts if name == "read" else result["checkpoints"]:
+            figures[f"{name}_share"] = figures["gib_per_second"] / statistics.mean(rates)
+    return result
+
+
+def main() -> None:
+    # Host 0 has one socket per host, and a rank up to one per server.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cases = [(case, parse_options(case)) for case in build_parser().parse_args().cases or [""]]
+    for case, options in cases:
+        with tempfile.TemporaryDirectory(prefix="ranks-", dir=options.directory) as directory:
+            try:
+                result = {"case": case or options.workload} | measure_case(options, Path(directory).resolve())
+            except (RuntimeError, OSError, subprocess.SubprocessError) as error:
+                sys.exit(f"error on host {options.host_index}: {error}")
+        if options.host_index == 0:
+            rounded = json.loads(json.dumps(result), parse_float=lambda text: float(f"{float(text):.4g}"))
+            print(json.dumps(rounded), flush=True)
+
+
+if __name__ == "__main__":
+    main()

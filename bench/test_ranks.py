@@ -1,0 +1,78 @@
+"""Tiny runs of the rank benchmark. scripts/test-native runs them with its library and its pool, EPOCHSTORE_POOL."""
+
+from __future__ import annotations
+
+import json
+import os
+import socket
+import sys
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from ranks_hosts import HostGroup
+from ranks_job import build_program, start_job
+from run_ranks import WORKLOADS, build_parser
+from soak_pool import Record
+from suite_systems import BENCH_DIRECTORY, run_command
+
+JOB_ARGUMENTS = "--ranks 4 --restart-ranks 3 --variables 5 --piece-bytes 8000 --record-bytes 80 --idle-seconds 0"
+CHECKPOINT_BYTES = 4 * 5 * 8000
+
+
+class RankBenchmarkTest(unittest.TestCase):
+    program: Path
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        directory = tempfile.TemporaryDirectory()
+        cls.addClassCleanup(directory.cleanup)
+        cls.program = build_program(Path(directory.name) / "rank_checkpoint")
+
+    def run_benchmark(self, arguments: str, *, is_pool_shared: bool = True) -> Record:
+        command: list[str | Path] = [sys.executable, BENCH_DIRECTORY / "run_ranks.py", "--program", self.program]
+        command += ["--pool", os.environ["EPOCHSTORE_POOL"]] if is_pool_shared else ["--limit", "none"]
+        result: Record = json.loads(run_command([*command, *f"{JOB_ARGUMENTS} {arguments}".split()]) or "{}")
+        return result
+
+    def test_each_workload_is_read_back_whole(self) -> None:
+        for index, workload in enumerate(WORKLOADS):
+            with self.subTest(workload):
+                flags = "--root-defines --zero-copy" if index % 2 else ""
+                result = self.run_benchmark(f"--workload {workload} --container {workload} --attributes 2 {flags}")
+                expected_bytes = 4 * (3 * 8000 + 800 + 80) if workload == "mixed" else CHECKPOINT_BYTES
+                self.assertEqual(result["restart"]["verified_bytes"], expected_bytes)
+
+    def test_readers_retention_kill_and_degraded_restart(self) -> None:
+        arguments = "--servers 6 --checkpoints 2 --keep 1 --readers 2 --kill-at 0.4 --servers-down 2"
+        result = self.run_benchmark(arguments, is_pool_shared=False)
+        self.assertGreater(result["checkpoints"][0]["device_bytes_per_byte"], 1)
+        self.assertGreater(result["checkpoints"][1]["reader_gib"], 0)
+        self.assertGreaterEqual(result["checkpoints"][1]["killed_at"], 0.4)
+        self.assertEqual(result["degraded_restart"]["verified_bytes"], CHECKPOINT_BYTES)
+
+    def test_hosts_divide_the_ranks(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        arguments = f"--container hosts --hosts 3 --client-hosts 2 --coordinator 127.0.0.1:{port} --timeout 60"
+        with ThreadPoolExecutor(3) as executor:
+            results = list(
+                executor.map(self.run_benchmark, (f"{arguments} --host-index {index}" for index in range(3)))
+            )
+        self.assertEqual(results[0]["restart"]["verified_bytes"], CHECKPOINT_BYTES)
+        self.assertEqual(results[1:], [{}, {}])
+
+    def test_verification_rejects_the_values_of_another_step(self) -> None:
+        self.run_benchmark("--container mismatch --restart-ranks 0")
+        arguments = [*JOB_ARGUMENTS.split(), "--container", "mismatch", "--program", str(self.program)]
+        with (
+            self.assertRaisesRegex(RuntimeError, "a rank failed in the phase verify"),
+            start_job(build_parser().parse_args(arguments), HostGroup(0, 1, "", 60), rank_count=1) as job,
+        ):
+            for phase, step in [("connect", 1), ("open", 1), ("read", 1), ("verify", 2)]:
+                job.run_phase(phase, step)
+
+
+if __name__ == "__main__":
+    unittest.main()
