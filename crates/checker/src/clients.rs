@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use tempfile::NamedTempFile;
 
-use crate::FaultKind;
+use crate::faults::{ClockLibrary, FaultKind, verify_library_loaded};
 use crate::history::{Fault, History, INSPECTOR_CLIENT, Operation, Outcome, Promise, Timestamp, Violation, read_clock};
 use crate::worker::{Event, Job};
 
@@ -27,19 +30,22 @@ pub(crate) struct Clients {
     /// The events of every client that was started.
     event_files: BTreeMap<u32, File>,
     faults: Vec<Fault>,
+    clock_library: ClockLibrary,
 }
 
 struct Client {
     child: Child,
     pause_time: Option<Timestamp>,
+    clock_offset_file: Arc<NamedTempFile>,
 }
 
 impl Clients {
     /// Starts `client_count` clients, each with `job` and a number of its own.
     pub(crate) fn start(binary: &Path, job: Job, client_count: usize) -> Result<Self> {
         let (running, event_files, faults) = Default::default();
-        let mut clients = Self { binary: binary.to_owned(), job, running, event_files, faults };
-        (0..client_count).try_for_each(|_| clients.spawn_client())?;
+        let clock_library = ClockLibrary::create()?;
+        let mut clients = Self { binary: binary.to_owned(), job, running, event_files, faults, clock_library };
+        (0..client_count).try_for_each(|_| clients.spawn_client(Arc::new(NamedTempFile::new()?)))?;
         Ok(clients)
     }
 
@@ -88,24 +94,38 @@ impl Clients {
     /// Kills an active client, and starts a new one.
     pub(crate) fn replace_client(&mut self, number: u32) -> Result<()> {
         let start_time = read_clock();
-        self.running.remove(&number);
+        let clock_offset_file =
+            self.running.remove(&number).context("the client does not run")?.clock_offset_file.clone();
         self.record_fault(FaultKind::KillClient, number, start_time);
-        self.spawn_client()
+        self.spawn_client(clock_offset_file)
+    }
+
+    /// Sets the wall clock of an active client ahead of the host's, or behind it.
+    pub(crate) fn step_clock(&mut self, number: u32, offset_seconds: i64) -> Result<()> {
+        let (client, start_time) = (self.running.get(&number).context("the client does not run")?, read_clock());
+        // A process without events may not have loaded its libraries yet.
+        if self.get_event_bytes(number)? > 0 {
+            verify_library_loaded(client.child.id())?;
+        }
+        client.clock_offset_file.as_file().write_all_at(&offset_seconds.to_ne_bytes(), 0)?;
+        self.record_fault(FaultKind::StepClientClock, number, start_time);
+        Ok(())
     }
 
     fn record_fault(&mut self, kind: FaultKind, number: u32, start_time: Timestamp) {
         self.faults.push(Fault { kind, victims: vec![number as usize], start_time, end_time: read_clock() });
     }
 
-    fn spawn_client(&mut self) -> Result<()> {
+    fn spawn_client(&mut self, clock_offset_file: Arc<NamedTempFile>) -> Result<()> {
         let number = INSPECTOR_CLIENT + 1 + self.event_files.len() as u32;
         let event_file = tempfile::tempfile().context("cannot create a temporary file")?;
         let mut command = Command::new(&self.binary);
         command.args(["check", "--worker"]).stdin(Stdio::piped()).stdout(event_file.try_clone()?);
+        command.envs(self.clock_library.build_environment(clock_offset_file.path()));
         // A paused process in this one's group would get SIGHUP when the shell that started a background check exits.
         command.process_group(0);
         let child = command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;
-        let mut client = Client { child, pause_time: None };
+        let mut client = Client { child, pause_time: None, clock_offset_file };
         let job = serde_json::to_string(&Job { client: number, ..self.job.clone() })?;
         writeln!(client.child.stdin.as_mut().context("the client has no stdin")?, "{job}")?;
         self.running.insert(number, client);

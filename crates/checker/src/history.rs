@@ -151,6 +151,12 @@ pub(crate) struct Fault {
     pub(crate) end_time: Timestamp,
 }
 
+impl Fault {
+    pub(crate) fn overlaps(&self, operation: &Operation) -> bool {
+        self.start_time <= operation.end_time && operation.start_time <= self.end_time
+    }
+}
+
 /// A promise of `docs/guarantees.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
@@ -225,9 +231,15 @@ impl History {
         self.faults.iter().any(|fault| {
             fault.kind == FaultKind::PauseClient
                 && fault.victims == [operation.id.get_client() as usize]
-                && fault.start_time <= operation.end_time
-                && operation.start_time <= fault.end_time
+                && fault.overlaps(operation)
         })
+    }
+
+    /// Returns whether `operation` is an update that got `NoSpace` while a fault had exhausted a resource.
+    pub(crate) fn is_refusal_injected(&self, operation: &Operation) -> bool {
+        matches!(operation.outcome, Outcome::Failed(Error::NoSpace(_)))
+            && !operation.action.get_updated_regions().is_empty()
+            && self.faults.iter().any(|fault| fault.kind.can_refuse_updates() && fault.overlaps(operation))
     }
 
     /// Writes the history to `path` durably.

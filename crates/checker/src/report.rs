@@ -52,8 +52,10 @@ impl Report {
         Self {
             seed: history.seed,
             operation_count: history.operations.len(),
-            operation_counts: count_items(history.operations.iter().map(classify_operation)),
-            error_count: history.operations.iter().filter(|operation| is_error(&operation.outcome)).count(),
+            operation_counts: count_items(
+                history.operations.iter().map(|operation| classify_operation(history, operation)),
+            ),
+            error_count: history.operations.iter().filter(|operation| is_error(history, operation)).count(),
             fault_counts: count_items(history.faults.iter().map(|fault| fault.kind)),
             latency_seconds_max: latencies.max().unwrap_or(0) as f64 / NANOSECONDS_PER_SECOND as f64,
             audit: history.audit,
@@ -81,16 +83,17 @@ impl fmt::Display for Report {
     }
 }
 
-fn is_error(outcome: &Outcome) -> bool {
-    let Outcome::Failed(error) = outcome else { return false };
-    !matches!(error, Error::EpochReclaimed { .. } | Error::EpochInFuture { .. } | Error::NotFound(_))
+fn is_error(history: &History, operation: &Operation) -> bool {
+    let Outcome::Failed(error) = &operation.outcome else { return false };
+    !history.is_refusal_injected(operation)
+        && !matches!(error, Error::EpochReclaimed { .. } | Error::EpochInFuture { .. } | Error::NotFound(_))
 }
 
-fn classify_operation(operation: &Operation) -> &'static str {
+fn classify_operation(history: &History, operation: &Operation) -> &'static str {
     match (&operation.action, &operation.outcome) {
         _ if operation.is_uncertain_update() => "updates of unknown outcome",
         (_, Outcome::Interrupted) => "interrupted",
-        (_, outcome) if is_error(outcome) => "errors",
+        _ if is_error(history, operation) => "errors",
         (_, Outcome::Failed(_)) => "refused",
         (Action::Write(_), _) => "writes",
         (Action::Punch(_), _) => "punches",

@@ -53,6 +53,15 @@ impl Default for ClusterOptions {
     }
 }
 
+/// The limits of one server. `None` selects the cluster's default.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ServerLimits {
+    /// Bytes that each target may use.
+    pub capacity_bytes: Option<u64>,
+    /// Bytes of index memory from which writes are refused.
+    pub index_memory_bytes: Option<u64>,
+}
+
 /// A pool of processes on this host. Dropping the handle leaves them running.
 #[derive(Debug)]
 pub struct LocalCluster {
@@ -107,6 +116,12 @@ impl LocalCluster {
     /// Adds `variables` to the environment of server `index` whenever this handle starts it.
     pub fn set_server_environment(&self, index: usize, variables: Vec<(&'static str, OsString)>) {
         self.environments.lock().insert(index, variables);
+    }
+
+    /// Changes the limits of server `index` from its next start on. It must have been started before.
+    pub fn set_server_limits(&self, index: usize, limits: ServerLimits) -> Result<()> {
+        let (path, capacity) = (self.get_config_path(index), limits.capacity_bytes.or(self.manifest.capacity_bytes));
+        ServerConfig { capacity, index_memory: limits.index_memory_bytes, ..ServerConfig::load(&path)? }.save(&path)
     }
 
     /// Returns the cluster's directory.

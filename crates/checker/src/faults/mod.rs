@@ -2,6 +2,7 @@
 
 mod clocks;
 mod disk;
+mod exhaustion;
 mod servers;
 
 use std::cell::RefCell;
@@ -14,6 +15,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use self::clocks::draw_clock_offset;
+pub(crate) use self::clocks::verify_library_loaded;
 pub use self::clocks::{ClockLibrary, set_clock_offsets, verify_pool_time};
 pub(crate) use self::servers::inject_server_faults;
 use crate::clients::Clients;
@@ -50,16 +53,31 @@ pub enum FaultKind {
     StepLeaderClock,
     /// The same step on all servers, without a restart
     StepAllClocks,
+    /// A job that fills a lowered capacity with fragments, a restart, and the deletion of the job's data
+    ExhaustFragmentSpace,
+    /// The same with small values, which fill the log
+    ExhaustLogSpace,
+    /// The same with a lowered limit of index memory
+    ExhaustIndexMemory,
+    /// The same with snapshots, which fill a container's share of the catalog
+    ExhaustCatalog,
     /// SIGSTOP of a client, and SIGCONT up to several seconds later
     PauseClient,
     /// SIGKILL of a client, which a new one replaces
     KillClient,
+    /// A client's wall clock that stays decades ahead or behind, also for the client that replaces it
+    StepClientClock,
 }
 
 impl FaultKind {
     /// Returns whether the victim is a client process rather than a server.
     pub fn is_client_fault(self) -> bool {
-        matches!(self, Self::PauseClient | Self::KillClient)
+        matches!(self, Self::PauseClient | Self::KillClient | Self::StepClientClock)
+    }
+
+    /// Returns whether the fault may refuse the updates of other containers. A full share of the catalog must not.
+    pub(crate) fn can_refuse_updates(self) -> bool {
+        matches!(self, Self::ExhaustFragmentSpace | Self::ExhaustLogSpace | Self::ExhaustIndexMemory)
     }
 }
 
@@ -113,6 +131,8 @@ pub(crate) async fn inject_client_faults(
             clients.borrow_mut().pause_client(victim)?;
             sleep(rng.random_range(Duration::ZERO..CLIENT_PAUSE_MAX).min(get_remaining_time())).await;
             clients.borrow_mut().resume_client(victim)?;
+        } else if kind == FaultKind::StepClientClock {
+            clients.borrow_mut().step_clock(victim, draw_clock_offset(&mut rng))?;
         } else {
             clients.borrow_mut().replace_client(victim)?;
         }

@@ -9,15 +9,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use epochstore_client::{Pool, PoolStatus};
-use epochstore_local_cluster::LocalCluster;
+use epochstore_local_cluster::{LocalCluster, ServerLimits};
 use epochstore_protocol::{CLOCK_ROUND_INTERVAL, PARITY_FRAGMENT_COUNT};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::index;
 use tokio::time::sleep;
 
-use super::clocks::{set_clock_offsets, verify_library_loaded, verify_pool_time};
+use super::clocks::{draw_clock_offset, set_clock_offsets, verify_library_loaded, verify_pool_time};
 use super::disk::{copy_directory, corrupt_files};
+use super::exhaustion::{Consumer, Resource};
 use super::{FaultKind, FaultSchedule, KindSequence};
 use crate::clients::Clients;
 use crate::history::{Fault, History, Promise, Violation, read_clock};
@@ -27,9 +28,6 @@ const FAULT_INTERVAL_MAX: Duration = Duration::from_millis(1000);
 const OUTAGE_MAX: Duration = Duration::from_secs(6);
 const START_INTERVAL_MAX: Duration = Duration::from_millis(150);
 const DISK_AGE_MAX: Duration = Duration::from_secs(2);
-const YEAR_SECONDS: i64 = 365 * 24 * 3600;
-/// The larger steps reach 1970, or pass the end of the range of epochs.
-const CLOCK_STEP_YEARS: std::ops::Range<i64> = 10..100;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Injector<'a> {
@@ -110,7 +108,13 @@ impl Injector<'_> {
             FaultKind::StepClock | FaultKind::StepLeaderClock | FaultKind::StepAllClocks => {
                 self.step_clocks(fault.kind, victims).await?;
             }
-            FaultKind::PauseClient | FaultKind::KillClient => unreachable!("the sequence has only server faults"),
+            FaultKind::ExhaustFragmentSpace => self.exhaust_resource(Resource::FragmentSpace, victims).await?,
+            FaultKind::ExhaustLogSpace => self.exhaust_resource(Resource::LogSpace, victims).await?,
+            FaultKind::ExhaustIndexMemory => self.exhaust_resource(Resource::IndexMemory, victims).await?,
+            FaultKind::ExhaustCatalog => self.exhaust_resource(Resource::Catalog, victims).await?,
+            FaultKind::PauseClient | FaultKind::KillClient | FaultKind::StepClientClock => {
+                unreachable!("the sequence has only server faults")
+            }
         }
         if self.rng.random() {
             self.wait_for_status("every group is served", is_serving).await?;
@@ -137,9 +141,8 @@ impl Injector<'_> {
     async fn step_clocks(&mut self, kind: FaultKind, victims: &[usize]) -> Result<()> {
         // A pool that is starting takes its time from most of the wall clocks.
         self.wait_for_status("every group is served", is_serving).await?;
-        verify_library_loaded(self.cluster, victims[0])?;
-        let sign = if self.rng.random() { 1 } else { -1 };
-        set_clock_offsets(self.cluster, victims, sign * self.rng.random_range(CLOCK_STEP_YEARS) * YEAR_SECONDS)?;
+        verify_library_loaded(self.cluster.find_pid(victims[0])?.context("the victim is not running")?)?;
+        set_clock_offsets(self.cluster, victims, draw_clock_offset(&mut self.rng))?;
         if kind == FaultKind::StepClock {
             self.sleep_up_to(FAULT_INTERVAL_MAX).await;
             self.cluster.restart_server(victims[0])?;
@@ -149,6 +152,33 @@ impl Injector<'_> {
         self.wait_for_status("every group is served", is_serving).await?;
         verify_pool_time(self.pool).await?;
         set_clock_offsets(self.cluster, victims, 0)
+    }
+
+    /// The victims keep their lowered limits until the pool has recovered, so no restart frees the resource.
+    async fn exhaust_resource(&mut self, resource: Resource, victims: &[usize]) -> Result<()> {
+        let status = self.wait_for_full_redundancy(&[]).await?;
+        for &victim in victims {
+            self.cluster.set_server_limits(victim, resource.compute_limits(&status.servers[victim])?)?;
+        }
+        self.restart_servers(victims).await?;
+        let consumer = Consumer::create(self.pool, resource).await?;
+        let refused_numbers = consumer.exhaust_resource().await?;
+        self.restart_servers(&victims[..1]).await?;
+        consumer.verify_refusals(&refused_numbers).await?;
+        consumer.free_resource(&refused_numbers, self.recovery_timeout).await?;
+        victims.iter().try_for_each(|&victim| self.cluster.set_server_limits(victim, ServerLimits::default()))?;
+        self.restart_servers(victims).await
+    }
+
+    /// Returns once every group is served with the new processes.
+    async fn restart_servers(&self, servers: &[usize]) -> Result<()> {
+        let old = self.wait_for_status("every group is served", is_serving).await?;
+        servers.iter().try_for_each(|&server| self.cluster.restart_server(server))?;
+        let is_restarted = |status: &PoolStatus| {
+            is_serving(status)
+                && servers.iter().all(|&server| status.servers[server].incarnation > old.servers[server].incarnation)
+        };
+        self.wait_for_status("every group is served after a restart", is_restarted).await.map(drop)
     }
 
     async fn damage_disks(&mut self, kind: FaultKind, victims: &[usize]) -> Result<()> {

@@ -33,6 +33,7 @@ pub(super) fn verify_errors(history: &History, violations: &mut Violations) {
             {
                 continue;
             }
+            _ if history.is_refusal_injected(operation) => continue,
             (_, Error::StaleMap { .. } | Error::GroupNotReady { .. }) => Promise::P4,
             _ => Promise::Availability,
         };

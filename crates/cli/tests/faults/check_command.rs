@@ -6,9 +6,16 @@ use crate::common::SCRATCH_DIRECTORY;
 use crate::harness::{POOL_SLOTS, TestPool, build_command, run_for_json};
 
 async fn check_temporary_pool(faults: &str) {
+    check_temporary_pool_for(10, faults).await;
+}
+
+/// No fault starts after `duration_seconds`, but the clients run until the last one has ended.
+async fn check_temporary_pool_for(duration_seconds: u32, faults: &str) {
     let _slot = POOL_SLOTS.acquire().await.unwrap();
     let directory = tempfile::tempdir_in(SCRATCH_DIRECTORY).unwrap();
-    let mut command = build_command(&format!("check --seed 1 --servers 7 --clients 2 --duration 10 --faults {faults}"));
+    let mut command = build_command(&format!(
+        "check --seed 1 --servers 7 --clients 2 --duration {duration_seconds} --faults {faults}"
+    ));
     let report = run_for_json(command.arg("--dir").arg(directory.path()), true);
     assert!(!report["fault_counts"].as_object().unwrap().is_empty(), "{report}");
     assert!(report["audit"]["fragment_count"].as_u64().unwrap() > 0, "{report}");
@@ -27,7 +34,27 @@ async fn history_is_correct_under_disk_faults() {
 
 #[tokio::test]
 async fn history_is_correct_under_clock_steps() {
-    check_temporary_pool("step-clock,step-leader-clock,step-all-clocks").await;
+    check_temporary_pool("step-clock,step-leader-clock,step-all-clocks,step-client-clock,kill-client").await;
+}
+
+#[tokio::test]
+async fn history_is_correct_with_exhausted_fragment_space() {
+    check_temporary_pool_for(3, "exhaust-fragment-space").await;
+}
+
+#[tokio::test]
+async fn history_is_correct_with_exhausted_log_space() {
+    check_temporary_pool_for(3, "exhaust-log-space").await;
+}
+
+#[tokio::test]
+async fn history_is_correct_with_exhausted_index_memory() {
+    check_temporary_pool_for(3, "exhaust-index-memory").await;
+}
+
+#[tokio::test]
+async fn history_is_correct_with_exhausted_catalog() {
+    check_temporary_pool_for(3, "exhaust-catalog").await;
 }
 
 #[tokio::test]
