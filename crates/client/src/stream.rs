@@ -57,8 +57,10 @@ pub struct StreamReader {
     stream: Stream,
     length: u64,
     position: ReadPosition,
-    batches: Mutex<HashMap<u64, Arc<OnceCell<Arc<[Unit]>>>>>,
+    batches: Mutex<HashMap<u64, CachedBatch>>,
 }
+
+type CachedBatch = Arc<OnceCell<Arc<[Unit]>>>;
 
 #[derive(Debug, PartialEq)]
 enum Unit {

@@ -3,6 +3,7 @@
 //! A commit merges the ranks' flush records into a manifest, takes an expiring snapshot, verifies that the attempt is complete in it, and only then records it as a
 //! checkpoint. So nothing that races with the commit can change what was verified.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
@@ -122,7 +123,7 @@ impl Ownership {
         Ok((result?, candidate))
     }
 
-    async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Manifest)> {
+    async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Arc<Manifest>)> {
         let container = self.run.get_container().with_fence_token(self.attempt.serial + 1);
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
@@ -142,7 +143,11 @@ impl Ownership {
         )))
     }
 
-    async fn verify_candidate(&self, candidate: &Snapshot, (head, manifest): (ManifestHead, Manifest)) -> Result<()> {
+    async fn verify_candidate(
+        &self,
+        candidate: &Snapshot,
+        (head, manifest): (ManifestHead, Arc<Manifest>),
+    ) -> Result<()> {
         let (container, position) = (self.run.get_container(), ReadPosition::Epoch(candidate.epoch));
         let ((), mut checkpoints) = tokio::try_join!(self.verify_intact(&position), self.run.load_checkpoints())?;
         let candidate =

@@ -65,6 +65,11 @@ impl VariableDefinition {
         self.data_type.get_element_bytes() as usize
     }
 
+    /// Returns the size of all elements, or `u64::MAX` if that overflows.
+    pub(crate) fn get_byte_count(&self) -> u64 {
+        self.select_all().get_element_count().saturating_mul(self.get_element_bytes() as u64)
+    }
+
     /// Returns the pattern that unwritten elements of the array read as.
     pub(crate) fn get_fill_pattern(&self) -> &[u8] {
         self.fill_value.as_deref().filter(|_| self.data_type != DataType::String).unwrap_or(&[0])
@@ -90,8 +95,7 @@ impl VariableDefinition {
         if let Some(chunk_shape) = self.chunk_shape.as_ref().filter(|chunk_shape| !chunk_shape.is_empty()) {
             definition = definition.with_chunk_shape(chunk_shape)?;
         } else if shape.len() > 1 {
-            let byte_count = self.select_all().get_element_count().saturating_mul(self.get_element_bytes() as u64);
-            let server_share = byte_count / server_count.max(1) as u64;
+            let server_share = self.get_byte_count() / server_count.max(1) as u64;
             definition = definition.with_chunk_bytes(server_share.clamp(DEFAULT_CHUNK_BYTES, LARGE_CHUNK_BYTES))?;
         }
         Ok(definition.with_metadata(encode_record(self)))

@@ -1,7 +1,7 @@
 //! The stored form of a checkpoint. `docs/checkpoint-format.md` describes it.
 //!
-//! Between two flushes a rank writes one stream: its pieces, then its [`Schema`], then its [`PieceTable`]. The flush ends
-//! with a [`FlushRecord`]. The commit merges those records into a [`Manifest`], which leads a reader to the streams that
+//! Between two flushes a rank writes one stream: its pieces, then its [`PieceTable`]. The flush ends with its [`Schema`]
+//! and a [`FlushRecord`]. The commit merges those records into a [`Manifest`], which leads a reader to the streams that
 //! it needs.
 
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use epochstore_client::{Container, Error, Object, ObjectId, Result, Stream, Stre
 use epochstore_protocol::Ticket;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::geometry::{Fingerprint, Hull, Pattern};
 use crate::names::AttemptId;
@@ -18,6 +19,8 @@ use crate::{Attribute, VariableDefinition};
 
 /// The dkeys of [`WriterState`] values start with this. The akey is the stream's name.
 pub(crate) const WRITER_DKEY_PREFIX: &[u8] = b"w";
+/// The dkeys of schemas start with this, and their akeys with the digest. So each group keeps a distinct schema once.
+pub(crate) const SCHEMA_DKEY_PREFIX: &[u8] = b"s";
 /// The akey of the [`ManifestHead`], among the attempt's values in the run's object.
 pub(crate) const MANIFEST_AKEY: &[u8] = b"manifest";
 /// An attempt's object has this id plus its serial number.
@@ -93,7 +96,6 @@ pub(crate) enum WriterState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FlushRecord {
     pub(crate) stream: StreamLocation,
-    pub(crate) schema_offset: u64,
     /// SHA-256 of the stored schema, so that the commit reads each distinct one once.
     pub(crate) schema_digest: [u8; 32],
     /// Whether the process that began the attempt wrote the stream.
@@ -109,6 +111,8 @@ pub(crate) struct FlushRecord {
 /// Locates the copies of a manifest. A checkpoint without it stores each variable as an array.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ManifestHead {
+    /// Where the manifest starts in each copy. The elements of [`Manifest::replicated`] precede it.
+    pub(crate) offset: u64,
     pub(crate) length: u64,
     pub(crate) copy_count: u32,
 }
@@ -117,6 +121,8 @@ pub(crate) struct ManifestHead {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub(crate) variables: Vec<ManifestVariable>,
+    /// The indexes of the small variables that each copy contains whole, because every rank may read them.
+    pub(crate) replicated: Vec<u32>,
     /// For each distinct schema, the index in `variables` of each of its variables.
     pub(crate) schemas: Vec<Vec<u32>>,
     pub(crate) directories: Vec<Directory>,
@@ -140,6 +146,7 @@ pub(crate) struct ManifestVariable {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Directory {
     pub(crate) tiling: Tiling,
+    pub(crate) entry_count: usize,
     pub(crate) pages: Vec<(Hull, Page)>,
 }
 
@@ -197,6 +204,10 @@ impl ManifestStream {
 pub(crate) fn open_attempt_object(container: &Container, attempt: AttemptId) -> Object {
     let id = ObjectId(FIRST_ATTEMPT_OBJECT + u128::from(attempt.serial));
     container.open_object(id).expect("the id is not reserved for arrays")
+}
+
+pub(crate) fn compute_digest(stored_schema: &[u8]) -> [u8; 32] {
+    Sha256::digest(stored_schema).into()
 }
 
 pub(crate) fn compress_record(record: &impl Serialize) -> Vec<u8> {

@@ -89,7 +89,7 @@ impl CheckpointReader {
     }
 
     /// Returns this reader with the manifest that its commit has just stored.
-    pub(crate) fn with_manifest(self, head: ManifestHead, manifest: Manifest) -> Result<Self> {
+    pub(crate) fn with_manifest(self, head: ManifestHead, manifest: Arc<Manifest>) -> Result<Self> {
         let index =
             CheckpointIndex::new(open_attempt_object(&self.container, self.attempt), self.get_position(), manifest)?;
         let streamed = Arc::new(StreamedCheckpoint::new(index)).into();

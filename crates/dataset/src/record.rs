@@ -4,13 +4,17 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use epochstore_client::run_settings::RUN_OBJECT;
-use epochstore_client::{Container, Error, KeyRange, Object, ReadPosition, Result, Versioned};
-use epochstore_protocol::{decode, encode_into};
+use epochstore_client::{Batch, Container, Error, KeyRange, Object, ReadPosition, Result, Versioned};
+use epochstore_protocol::{INLINE_VALUE_BYTES_MAX, decode, encode_into};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The first byte of every record and handle.
 const FORMAT_VERSION: u8 = 1;
+
+/// Up to this many bytes are cut into values that the index stores, so that writing or reading them takes one server.
+pub(crate) const INLINE_PARTS_BYTES_MAX: usize = 64 << 10;
+const INLINE_PART_BYTES: usize = INLINE_VALUE_BYTES_MAX - 8;
 
 pub(crate) fn encode_record(record: &impl Serialize) -> Vec<u8> {
     encode_into(record, vec![FORMAT_VERSION])
@@ -42,10 +46,10 @@ pub(crate) async fn list_array_names(
 pub(crate) async fn read_records<T: DeserializeOwned>(
     object: &Object,
     dkey: impl AsRef<[u8]>,
-    prefix: &str,
+    prefix: impl AsRef<[u8]>,
     position: &ReadPosition,
 ) -> Result<Vec<(Bytes, Versioned<T>)>> {
-    let range = KeyRange { prefix: Bytes::copy_from_slice(prefix.as_bytes()), after: None, limit: usize::MAX };
+    let range = KeyRange { prefix: Bytes::copy_from_slice(prefix.as_ref()), after: None, limit: usize::MAX };
     let (dkey, mut restart_count) = (dkey.as_ref(), 0);
     let (page, values) = loop {
         let page = object.list_akeys(dkey, &range, position).await?;
@@ -59,4 +63,25 @@ pub(crate) async fn read_records<T: DeserializeOwned>(
     found
         .map(|(akey, found)| Ok((akey, Versioned { epoch: found.epoch, value: decode_record(&found.value)? })))
         .collect()
+}
+
+/// Adds `bytes` to `batch`, as values of `dkey` whose akeys start with `prefix`.
+pub(crate) fn put_parts(
+    batch: &mut Batch<'_>,
+    object: &Object,
+    dkey: &[u8],
+    prefix: &[u8],
+    bytes: &[u8],
+) -> Result<()> {
+    let part_bytes = if bytes.len() <= INLINE_PARTS_BYTES_MAX { INLINE_PART_BYTES } else { bytes.len() };
+    for (index, part) in (0u32..).zip(bytes.chunks(part_bytes)) {
+        batch.put_value(object, dkey, &[prefix, &index.to_be_bytes()].concat(), encode_record(&part))?;
+    }
+    Ok(())
+}
+
+/// Reverses [`put_parts`]. The result is empty if there are no such values.
+pub(crate) async fn read_parts(object: &Object, dkey: &[u8], prefix: &[u8]) -> Result<Vec<u8>> {
+    let parts = read_records::<Vec<u8>>(object, dkey, prefix, &ReadPosition::Latest).await?;
+    Ok(parts.into_iter().flat_map(|(_, part)| part.value).collect())
 }

@@ -37,13 +37,14 @@ pub(crate) struct SharedWriter {
     pub(crate) declarations: Declarations,
     pub(crate) decompositions: DecompositionCache,
     incremental_access: IncrementalAccess,
-    incremental_arrays: Mutex<HashMap<Arc<str>, (Arc<VariableDefinition>, Array)>>,
+    incremental_arrays: Mutex<HashMap<Arc<str>, IncrementalArray>>,
     /// Present in the process that began the attempt.
     ownership: Option<Ownership>,
     /// The commit, once it has started. An abort holds the lock, so the two never overlap.
     commit: tokio::sync::Mutex<Option<PendingCommit>>,
 }
 
+type IncrementalArray = (Arc<VariableDefinition>, Array);
 /// The result of a commit that runs as a task of its own, so that a cancelled caller cannot leave it half done.
 type PendingCommit = Shared<BoxFuture<'static, Result<CheckpointInfo>>>;
 

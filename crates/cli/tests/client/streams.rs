@@ -5,12 +5,12 @@ use epochstore_dataset::{
     Attribute, AttributeValue, CheckpointSelector, CheckpointWriter, DataType, Hyperslab, MemoryLayout, Run,
     VariableDefinition,
 };
-use epochstore_local_cluster::TemporaryCluster;
+use epochstore_local_cluster::{ClusterOptions, TemporaryCluster};
 use futures::future::try_join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::start_cluster;
+use crate::{common, start_cluster};
 
 const LATEST: CheckpointSelector = CheckpointSelector::Latest;
 const DENSE: &MemoryLayout = &MemoryLayout::Dense;
@@ -162,7 +162,8 @@ async fn a_directory_of_several_pages_finds_every_block_and_every_gap() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn declarations_of_different_ranks_merge_at_the_commit() {
-    let cluster = start_cluster(5);
+    // With this many groups, the owner's definitions are also copied.
+    let cluster = common::start_cluster(&ClusterOptions { group_count: Some(130), ..common::build_cluster_options(5) });
     let pool = connect(&cluster).await;
     let run = create_run(&pool, "declarations").await;
     let build_units =

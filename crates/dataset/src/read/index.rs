@@ -25,7 +25,9 @@ pub(crate) struct CheckpointIndex {
     /// The attempt's object.
     pub(crate) object: Object,
     position: ReadPosition,
-    pub(crate) manifest: Manifest,
+    pub(crate) manifest: Arc<Manifest>,
+    /// The manifest's copy, with one piece for each replicated variable.
+    replicas: Option<Arc<LoadedTable>>,
     variable_indexes: HashMap<Arc<str>, u32>,
     /// By stream index and offset.
     pages: LoadCache<(u32, u64), Arc<[DirectoryEntry]>>,
@@ -52,7 +54,8 @@ pub(super) struct LoadedPiece {
 }
 
 /// Loads each value once, also for concurrent callers. It is emptied when it is full.
-struct LoadCache<K, V>(Mutex<(HashMap<K, Arc<OnceCell<V>>>, usize)>);
+struct LoadCache<K, V>(Mutex<(CacheCells<K, V>, usize)>);
+type CacheCells<K, V> = HashMap<K, Arc<OnceCell<V>>>;
 
 impl<K: Eq + Hash, V: Clone> LoadCache<K, V> {
     /// `load` also returns the value's size in memory.
@@ -80,18 +83,40 @@ impl CheckpointIndex {
     /// Reads a random copy of the manifest.
     pub(crate) async fn load(object: Object, position: ReadPosition, head: ManifestHead) -> Result<Self> {
         let copy = ManifestStream::Copy((draw_random_id()? % u64::from(head.copy_count.max(1))) as u32);
-        let bytes = copy.open(&object).open_reader(head.length, position.clone()).read_tail(0).await?;
-        Self::new(object, position, decompress_record(&bytes)?)
+        let stream = copy.open(&object);
+        let (id, reader) = (stream.get_id(), stream.open_reader(head.length, position.clone()));
+        let index = Self::new(object, position, decompress_record(&reader.read_tail(head.offset).await?)?)?;
+        let (mut table, mut address) = (LoadedTable { id, reader, patterns: Vec::new(), pieces: Vec::new() }, 0u64);
+        for (pattern, &variable) in (0..).zip(&index.manifest.replicated) {
+            let definition = &get_stored_item(&index.manifest.variables, variable, "variable")?.definition;
+            table.patterns.push(Pattern::Slab(Hyperslab::select_all(&definition.shape)));
+            table.pieces.push(LoadedPiece { key: (variable, 0), pattern, address, ticket: Ticket::default() });
+            address = address.saturating_add(definition.get_byte_count());
+            if definition.get_byte_count() == 0 || address > head.offset {
+                return Err(Error::Malformed(format!("replicated variable {variable} is outside {head:?}")));
+            }
+        }
+        table.pieces.sort_by_key(|piece| piece.key);
+        Ok(Self { replicas: Some(Arc::new(table)), ..index })
     }
 
-    pub(crate) fn new(object: Object, position: ReadPosition, manifest: Manifest) -> Result<Self> {
+    pub(crate) fn new(object: Object, position: ReadPosition, manifest: Arc<Manifest>) -> Result<Self> {
         for ManifestVariable { name, definition, directory } in &manifest.variables {
             definition.validate(name)?;
             get_stored_item(&manifest.directories, *directory, "directory")?;
         }
         let variable_indexes = manifest.variables.iter().map(|variable| variable.name.clone()).zip(0..).collect();
         let (pages, tables) = (LoadCache(Mutex::default()), LoadCache(Mutex::default()));
-        Ok(Self { object, position, manifest, variable_indexes, pages, tables, unions: LoadCache(Mutex::default()) })
+        Ok(Self {
+            object,
+            position,
+            manifest,
+            replicas: None,
+            variable_indexes,
+            pages,
+            tables,
+            unions: LoadCache(Mutex::default()),
+        })
     }
 
     pub(crate) fn find_variable(&self, name: &str) -> Option<u32> {
@@ -100,6 +125,10 @@ impl CheckpointIndex {
 
     pub(crate) fn get_variable(&self, variable: u32) -> &ManifestVariable {
         &self.manifest.variables[variable as usize]
+    }
+
+    pub(super) fn find_replica(&self, variable: u32) -> Option<&Arc<LoadedTable>> {
+        self.replicas.as_ref().filter(|table| !table.find_pieces(variable, 0).is_empty())
     }
 
     pub(crate) fn get_tiling(&self, variable: u32) -> Tiling {

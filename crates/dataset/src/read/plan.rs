@@ -1,5 +1,6 @@
 //! Finds the transfers of a get. What it learns about one variable serves all that were decomposed in the same way.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Result};
@@ -15,8 +16,8 @@ use crate::geometry::{Transfer, plan_transfers};
 pub(super) struct Planner {
     index: Arc<CheckpointIndex>,
     pub(super) decomposition: Decomposition,
-    /// By directory.
-    sources: Mutex<HashMap<u32, Vec<Source>>>,
+    /// By directory, and under `None` for the replicated variables.
+    sources: Mutex<HashMap<Option<u32>, Vec<Source>>>,
 }
 
 /// A region that may have elements of a target.
@@ -50,7 +51,8 @@ impl Planner {
     }
 
     pub(super) async fn plan_read(&self, variable: u32) -> Result<ReadPlan> {
-        let directory = self.index.get_variable(variable).directory;
+        let directory =
+            self.index.find_replica(variable).is_none().then(|| self.index.get_variable(variable).directory);
         if let Some(sources) = self.sources.lock().get_mut(&directory) {
             return self.list_steps(variable, sources);
         }
@@ -63,6 +65,9 @@ impl Planner {
     }
 
     async fn find_sources(&self, variable: u32, target: usize) -> Result<Vec<Source>> {
+        if let Some(table) = self.index.find_replica(variable) {
+            return Ok(vec![Source { target, table: table.clone(), region: 0, transfers: HashMap::default() }]);
+        }
         let (bounds, fingerprint) = self.decomposition.get_targets()[target].summarize(self.decomposition.get_shape());
         let mut entries = self.index.find_entries(variable, &bounds).await?;
         // In a tiling, a region with exactly the target's elements is the only one that has any. So a restart on the
@@ -90,20 +95,22 @@ impl Planner {
             let (mut ordered, mut last_covering) = (Vec::new(), None);
             for Source { target: target_index, table, region, transfers } in sources {
                 for piece in table.find_pieces(variable, *region) {
-                    let key = (piece.pattern, element_bytes);
-                    if !transfers.contains_key(&key) {
-                        let planned =
-                            plan_transfers(&table.patterns[piece.pattern as usize], target, shape, element_bytes);
-                        if planned.is_empty() && table.patterns[piece.pattern as usize].is_box() {
-                            continue;
+                    let transfers = match transfers.entry((piece.pattern, element_bytes)) {
+                        Entry::Occupied(entry) => entry.into_mut(),
+                        Entry::Vacant(entry) => {
+                            let pattern = &table.patterns[piece.pattern as usize];
+                            let planned = plan_transfers(pattern, target, shape, element_bytes);
+                            if planned.is_empty() && pattern.is_box() {
+                                continue;
+                            }
+                            entry.insert(planned.into_iter().map(Arc::new).collect())
                         }
-                        transfers.insert(key, planned.into_iter().map(Arc::new).collect());
-                    }
+                    };
                     let order = (piece.ticket, table.id, piece.address);
-                    let piece_count: u64 = transfers[&key].iter().map(|transfer| transfer.get_delivered_count()).sum();
+                    let piece_count: u64 = transfers.iter().map(|transfer| transfer.get_delivered_count()).sum();
                     delivered_count += piece_count;
                     last_covering = last_covering.max((piece_count == target_count).then_some(order));
-                    ordered.extend(transfers[&key].iter().cloned().map(|transfer| {
+                    ordered.extend(transfers.iter().cloned().map(|transfer| {
                         (order, Step { target: *target_index, table: table.clone(), address: piece.address, transfer })
                     }));
                 }

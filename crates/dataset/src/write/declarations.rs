@@ -1,43 +1,27 @@
 //! The definitions and attributes that one handle knows, and how it learns those of other ranks.
 //!
-//! A declaration is local, and reaches the pool in its rank's stream. The process that began the attempt also publishes
-//! its definitions, since programs define on one rank and put on others. It does not wait for each to be durable: a
-//! define returns once its request has left the process, and a durable marker tells the others that some may still be
-//! on their way. So a rank that needs one waits only for servers.
+//! A declaration is local, and reaches the pool in its rank's stream.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use epochstore_client::{Epoch, Error, ReadPosition, Result};
+use epochstore_client::Result;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use futures::future::BoxFuture;
 use indexmap::IndexMap;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use super::merge::load_schemas;
+use super::publications::{Publisher, load_publications};
 use super::{Output, WriterTable};
 use crate::attributes::AttributeSet;
 use crate::fill_value::FILL_VALUE_ATTRIBUTE;
 use crate::format::{Schema, WriterState};
-use crate::record::{encode_record, read_records};
 use crate::{Attribute, AttributeValue, VariableDefinition};
-
-/// Holds a value for each publication, and one without a schema for each marker.
-const PUBLICATIONS_DKEY: &str = "definitions";
-/// A marker is removed once nothing has been published for this long.
-const MARKER_IDLE_DURATION: Duration = Duration::from_millis(20);
-/// The delay between two lookups doubles from the minimum to the maximum.
-const LOOKUP_DELAY_MIN: Duration = Duration::from_millis(1);
-const LOOKUP_DELAY_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct Declarations {
     output: Arc<Output>,
     known: Mutex<Known>,
-    /// The count of the akeys that this handle has used, and that of its marker if it has one.
-    publications: Arc<Mutex<(u64, Option<u64>)>>,
+    publisher: Arc<Publisher>,
 }
 
 #[derive(Default)]
@@ -48,7 +32,7 @@ struct Known {
 
 impl Declarations {
     pub(crate) fn new(output: Arc<Output>) -> Self {
-        Self { output, known: Mutex::default(), publications: Arc::default() }
+        Self { publisher: Publisher::new(output.clone()), output, known: Mutex::default() }
     }
 
     /// Adds those of the valid declarations in `schema` that are new. It adds none if any conflicts with a known one.
@@ -65,7 +49,7 @@ impl Declarations {
         call.get_stream().add_declarations(&added);
         added.attributes.retain(is_fill_attribute);
         let must_publish = self.output.is_owner && !added.is_empty();
-        call.finish(if must_publish { Box::pin(self.publish_schema(added)).await } else { Ok(()) })
+        call.finish(if must_publish { Box::pin(self.publisher.publish_schema(added)).await } else { Ok(()) })
     }
 
     /// Fails if this handle knows another definition of `name`.
@@ -106,25 +90,13 @@ impl Declarations {
 
     /// Loads the owner's publications, and then the schemas of all flushed streams, until `is_found`.
     async fn load_declarations(&self, is_found: impl Fn() -> bool) -> Result<()> {
-        let (object, position) = (&self.output.object, &ReadPosition::Latest);
-        let timeout = object.get_container().get_pool().get_session().get_options().timeout;
-        let (deadline, mut delay) = (Instant::now() + timeout, LOOKUP_DELAY_MIN);
-        let mut may_be_published = !self.output.is_owner;
-        while may_be_published {
-            let records = read_records::<Option<Schema>>(object, PUBLICATIONS_DKEY, "", position).await?;
-            may_be_published = records.iter().any(|(_, record)| record.value.is_none());
-            self.known.lock().learn_schemas(records.into_iter().filter_map(|(_, record)| record.value));
-            if is_found() {
-                return Ok(());
-            } else if may_be_published && Instant::now() > deadline {
-                let step = self.output.step;
-                return Err(Error::Unavailable(format!(
-                    "the process that began step {step} has not finished its defines within timeout={timeout:?}"
-                )));
-            } else if may_be_published {
-                tokio::time::sleep(delay).await;
-                delay = LOOKUP_DELAY_MAX.min(delay * 2);
-            }
+        let object = &self.output.object;
+        let learn_schemas = |schemas: Vec<Schema>| {
+            self.known.lock().learn_schemas(schemas.into_iter());
+            is_found()
+        };
+        if !self.output.is_owner && load_publications(&self.output, learn_schemas).await? {
+            return Ok(());
         }
         let states = WriterTable::new(object.clone()).load_states().await?.into_iter();
         let records =
@@ -133,51 +105,6 @@ impl Declarations {
         self.known.lock().learn_schemas(schemas.into_values());
         Ok(())
     }
-
-    /// The caller holds the output's lock, so publications do not overlap.
-    async fn publish_schema(&self, schema: Schema) -> Result<()> {
-        let (object, dkey, record) = (&self.output.object, PUBLICATIONS_DKEY.as_bytes(), encode_record(&Some(schema)));
-        let (sender, started) = oneshot::channel::<BoxFuture<'static, Result<Epoch>>>();
-        let (index, has_marker) = {
-            let (akey_count, marker) = &mut *self.publications.lock();
-            *akey_count += 2;
-            if marker.is_some() {
-                // Queued under the lock, so that the marker's removal waits for this publication.
-                self.output.queue.start_write(None, async move |_| match started.await {
-                    Ok(put) => put.await.map(drop),
-                    Err(_) => Ok(()),
-                })?;
-            }
-            (*akey_count, marker.is_some())
-        };
-        if has_marker {
-            let put = object.send_put(dkey, &index.to_be_bytes(), record).await;
-            let _ = sender.send(put);
-            return Ok(());
-        }
-        let mut batch = object.get_container().begin_batch();
-        batch.put_value(object, dkey, &index.to_be_bytes(), record)?;
-        batch.put_value(object, dkey, &(index - 1).to_be_bytes(), encode_record(&None::<Schema>))?;
-        batch.commit().await?;
-        self.publications.lock().1 = Some(index - 1);
-        tokio::spawn(remove_marker(self.output.clone(), self.publications.clone()));
-        Ok(())
-    }
-}
-
-/// A failure only delays the error of a rank that opens an undefined variable.
-async fn remove_marker(output: Arc<Output>, publications: Arc<Mutex<(u64, Option<u64>)>>) -> Result<()> {
-    let marker = loop {
-        let earlier_count = publications.lock().0;
-        tokio::time::sleep(MARKER_IDLE_DURATION).await;
-        let (akey_count, marker) = &mut *publications.lock();
-        if let Some(marker) = marker.take_if(|_| *akey_count == earlier_count) {
-            break marker;
-        }
-    };
-    output.queue.wait_for_writes().await?;
-    output.check_open()?;
-    output.object.punch_akey(PUBLICATIONS_DKEY.as_bytes(), &marker.to_be_bytes()).await.map(drop)
 }
 
 fn is_fill_attribute(attribute: &Attribute) -> bool {

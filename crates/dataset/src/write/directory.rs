@@ -72,7 +72,7 @@ pub(super) fn build_directory(
         }
         stack.extend(<[_; 2]>::from(entries.split_at_mut(middle)));
     }
-    Ok(Directory { tiling, pages })
+    Ok(Directory { tiling, entry_count: entries.len(), pages })
 }
 
 impl PageStreams {

@@ -6,22 +6,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Object, ReadPosition, Result, STREAM_UNIT_BYTES};
+use epochstore_client::{Error, Object, Result, STREAM_UNIT_BYTES};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 
 use super::directory::{PageStreams, RankedEntry, build_directory};
 use super::output::build_failure_error;
+use super::replication::{choose_variables, read_variables};
 use crate::VariableDefinition;
 use crate::attributes::AttributeSet;
 use crate::fill_value::FILL_VALUE_ATTRIBUTE;
 use crate::format::{
-    DirectoryEntry, FlushRecord, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable, Schema,
-    WriterState, compress_record, decompress_record, get_stored_item,
+    DirectoryEntry, FlushRecord, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable,
+    SCHEMA_DKEY_PREFIX, Schema, WriterState, compress_record, compute_digest, decompress_record, get_stored_item,
 };
 use crate::names::AttemptId;
-use crate::record::{encode_record, open_run_object};
+use crate::record::{encode_record, open_run_object, read_parts};
 
 /// A manifest has one copy per this many streams, since about as many ranks will read it at once.
 const STREAMS_PER_COPY: usize = 32;
@@ -29,7 +30,7 @@ const CONCURRENT_SCHEMA_COUNT: usize = 256;
 
 /// A manifest that is not stored yet.
 pub(crate) struct MergedAttempt {
-    pub(crate) manifest: Manifest,
+    manifest: Arc<Manifest>,
     pages: Vec<Vec<u8>>,
     attributes: Vec<u8>,
     copy_count: u32,
@@ -69,9 +70,12 @@ pub(super) async fn load_schemas(object: &Object, records: &[FlushRecord]) -> Re
 }
 
 async fn load_schema(object: &Object, record: &FlushRecord) -> Result<([u8; 32], Schema)> {
-    let FlushRecord { stream, schema_offset, schema_digest, .. } = *record;
-    let reader = object.open_stream(stream.id).open_reader(stream.length, ReadPosition::Latest);
-    let bytes = reader.read_range(schema_offset, stream.table_offset.saturating_sub(schema_offset)).await?;
+    let FlushRecord { stream, schema_digest, .. } = *record;
+    let dkey = object.open_stream(stream.id).find_colocated_dkey(SCHEMA_DKEY_PREFIX);
+    let bytes = read_parts(object, &dkey, &schema_digest).await?;
+    if compute_digest(&bytes) != schema_digest {
+        return Err(Error::Corrupt(format!("the schema of {stream:?} does not match its digest")));
+    }
     Ok((schema_digest, decompress_record(&bytes)?))
 }
 
@@ -120,8 +124,9 @@ pub(crate) async fn merge_records(object: &Object, records: &[FlushRecord]) -> R
     }
     let (attributes, pages) = (attributes.into_list(), pages.into_streams());
     let attributes = if attributes.is_empty() { Vec::new() } else { compress_record(&attributes) };
-    let manifest = Manifest {
+    let mut manifest = Manifest {
         variables: listed,
+        replicated: Vec::new(),
         schemas: schema_variables,
         directories: directories.into_values().collect(),
         page_stream_lengths: pages.iter().map(|stream| stream.len() as u64).collect(),
@@ -129,7 +134,10 @@ pub(crate) async fn merge_records(object: &Object, records: &[FlushRecord]) -> R
         server_count: map.servers.len(),
     };
     let copy_count = (records.len() / STREAMS_PER_COPY).clamp(1, group_count) as u32;
-    Ok(MergedAttempt { manifest, pages, attributes, copy_count })
+    if copy_count > 1 {
+        manifest.replicated = choose_variables(&manifest);
+    }
+    Ok(MergedAttempt { manifest: Arc::new(manifest), pages, attributes, copy_count })
 }
 
 fn list_entries(profiles: &Profiles<'_>, footprints: &[(usize, u32)]) -> Result<Vec<RankedEntry>> {
@@ -150,9 +158,11 @@ fn list_entries(profiles: &Profiles<'_>, footprints: &[(usize, u32)]) -> Result<
 
 impl MergedAttempt {
     /// Writes the manifest to the attempt's `object`.
-    pub(crate) async fn store(self, object: &Object, attempt: AttemptId) -> Result<(ManifestHead, Manifest)> {
-        let root = Bytes::from(compress_record(&self.manifest));
-        let head = ManifestHead { length: root.len() as u64, copy_count: self.copy_count };
+    pub(crate) async fn store(self, object: &Object, attempt: AttemptId) -> Result<(ManifestHead, Arc<Manifest>)> {
+        let elements = read_variables(object, &self.manifest).await?;
+        let root = Bytes::from([&elements[..], &compress_record(&self.manifest)].concat());
+        let head =
+            ManifestHead { offset: elements.len() as u64, length: root.len() as u64, copy_count: self.copy_count };
         let mut contents = vec![(ManifestStream::Attributes, Bytes::from(self.attributes))];
         contents.extend((0..self.copy_count).map(|index| (ManifestStream::Copy(index), root.clone())));
         contents.extend((0..).zip(self.pages).map(|(index, pages)| (ManifestStream::Pages(index), pages.into())));

@@ -6,16 +6,18 @@
 //! | `output` | a handle's current stream, from its registration to its flush record |
 //! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
 //! | `writers` | the stored state of each stream |
-//! | `declarations` | definitions and attributes, and how other ranks learn of them |
+//! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
 //! | `array` | puts of incremental variables |
-//! | `merge`, `directory` | the commit's merge of all flush records |
+//! | `merge`, `directory`, `replication` | the commit's merge of all flush records |
 
 mod array;
 mod declarations;
 mod directory;
 mod merge;
 mod output;
+mod publications;
 mod queue;
+mod replication;
 mod table;
 mod tickets;
 mod units;

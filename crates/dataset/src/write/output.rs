@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_client::{Error, Object, Result, Stream};
-use sha2::{Digest, Sha256};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::queue::{FailureGuard, WriteQueue};
@@ -17,7 +16,7 @@ use super::table::{TableBuilder, TableSummary};
 use super::tickets::TicketLog;
 use super::units::UnitWriter;
 use super::writers::store_state;
-use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record};
+use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
 use crate::geometry::{Strides, Target};
 use crate::{Hyperslab, VariableDefinition};
 
@@ -124,7 +123,7 @@ impl Output {
     pub(crate) async fn report_failure(&self, reason: &str) -> Result<()> {
         let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
         self.queue.record_failure(build_failure_error(self.step, reason));
-        store_state(&self.object, &self.allocate_stream()?, &WriterState::Failed(reason.into())).await
+        store_state(&self.object, &self.allocate_stream()?, &WriterState::Failed(reason.into()), &[]).await
     }
 
     fn allocate_stream(&self) -> Result<Stream> {
@@ -135,7 +134,7 @@ impl Output {
     async fn replace_stream(&self, slot: &mut Option<OpenStream>) -> Result<()> {
         let stream = self.allocate_stream()?;
         if !self.is_owner {
-            store_state(&self.object, &stream, &WriterState::Open).await?;
+            store_state(&self.object, &stream, &WriterState::Open, &[]).await?;
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone());
@@ -148,9 +147,8 @@ impl Output {
     /// Queues the end of the stream, and its record, which is written once all earlier writes are durable.
     async fn finish_stream(&self, OpenStream { mut units, table, tickets }: OpenStream) -> Result<()> {
         self.queue.check_failure()?;
-        let (schema, schema_offset) = (compress_record(table.get_schema()), units.get_length());
+        let schema = compress_record(table.get_schema());
         let (table, TableSummary { footprints, footprint_runs }) = table.finish(tickets.finish());
-        units.append_copy(&schema).await?;
         let table_offset = units.get_length();
         units.append_copy(&compress_record(&table)).await?;
         units.queue_unit().await?;
@@ -160,8 +158,7 @@ impl Output {
         };
         let record = WriterState::Flushed(FlushRecord {
             stream: StreamLocation { id: units.stream.get_id(), table_offset, length: units.get_length(), last_ticket },
-            schema_offset,
-            schema_digest: Sha256::digest(&schema).into(),
+            schema_digest: compute_digest(&schema),
             is_from_owner: self.is_owner,
             tickets: table.tickets.iter().map(|&(_, ticket)| ticket).collect(),
             footprints,
@@ -170,7 +167,7 @@ impl Output {
         let (object, stream, earlier_writes) = (self.object.clone(), units.stream, self.queue.wait_for_writes());
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            store_state(&object, &stream, &record).await
+            store_state(&object, &stream, &record, &schema).await
         })
     }
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use epochstore_client::{Batch, Error, Object, ReadPosition, Result, Stream};
 use futures::future::try_join_all;
 
-use crate::format::{WRITER_DKEY_PREFIX, WriterState};
-use crate::record::{encode_record, read_records};
+use crate::format::{SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState};
+use crate::record::{encode_record, put_parts, read_records};
 
 /// The akey of [`WriterState::Closed`].
 const CLOSED_AKEY: &[u8] = b"closed";
@@ -21,11 +21,14 @@ pub(crate) struct ClosedWriters {
     pub(crate) is_fenced: bool,
 }
 
-/// Sets the state of `stream`. It fails once the attempt's commit has reached the stream's group.
-pub(super) async fn store_state(object: &Object, stream: &Stream, state: &WriterState) -> Result<()> {
+/// Sets the state of `stream`, with its `schema` if it is flushed. It fails once the commit has reached the stream's group.
+pub(super) async fn store_state(object: &Object, stream: &Stream, state: &WriterState, schema: &[u8]) -> Result<()> {
     let (dkey, akey) = (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), stream.get_id().name.to_be_bytes());
     let mut batch = object.get_container().begin_batch();
     batch.require_value(object, &dkey, CLOSED_AKEY, None)?.put_value(object, &dkey, &akey, encode_record(state))?;
+    if let WriterState::Flushed(record) = state {
+        put_parts(&mut batch, object, &stream.find_colocated_dkey(SCHEMA_DKEY_PREFIX), &record.schema_digest, schema)?;
+    }
     match (batch.commit().await, object.get_container().get_fence_token()) {
         (Err(Error::ConditionFailed(_)), Some(token)) => Err(Error::Fenced { token, fence: token + 1 }),
         (result, _) => result.map(drop),

@@ -1,0 +1,51 @@
+//! Copies small variables into every copy of a large job's manifest.
+//!
+//! Every rank of a restart reads the model's time and vertical levels, which would otherwise all come from one group.
+
+use std::sync::Arc;
+
+use epochstore_client::{Object, ReadPosition, Result};
+use futures::future::try_join_all;
+
+use crate::format::Manifest;
+use crate::read::{CheckpointIndex, Destination, StreamedCheckpoint};
+use crate::{Decomposition, Hyperslab};
+
+/// Upper bound of the total size of the replicated variables.
+const REPLICATED_BYTES_MAX: u64 = 256 << 10;
+/// The readers of a variable with more regions than this are spread over its writers' groups already.
+const ENTRY_COUNT_MAX: usize = 16;
+
+/// Returns the smallest variables that few streams have.
+pub(super) fn choose_variables(manifest: &Manifest) -> Vec<u32> {
+    let get_bytes = |index: &u32| manifest.variables[*index as usize].definition.get_byte_count();
+    let count_entries =
+        |index: &u32| manifest.directories[manifest.variables[*index as usize].directory as usize].entry_count;
+    let mut indexes = Vec::from_iter(0..manifest.variables.len() as u32);
+    indexes.retain(|index| (1..=ENTRY_COUNT_MAX).contains(&count_entries(index)));
+    indexes.sort_by_cached_key(get_bytes);
+    let mut byte_count = 0u64;
+    indexes.retain(|index| {
+        byte_count = byte_count.saturating_add(get_bytes(index));
+        byte_count <= REPLICATED_BYTES_MAX
+    });
+    indexes
+}
+
+/// Returns the concatenated elements of the replicated variables, from the streams in the attempt's `object`.
+pub(super) async fn read_variables(object: &Object, manifest: &Arc<Manifest>) -> Result<Vec<u8>> {
+    let checkpoint =
+        StreamedCheckpoint::new(CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?);
+    let reads = manifest.replicated.iter().map(|&variable| read_variable(&checkpoint, variable));
+    Ok(try_join_all(Vec::from_iter(reads)).await?.concat())
+}
+
+async fn read_variable(checkpoint: &StreamedCheckpoint, variable: u32) -> Result<Vec<u8>> {
+    let definition = &checkpoint.index.get_variable(variable).definition;
+    let whole = Decomposition::from_hyperslab(&definition.shape, &Hyperslab::select_all(&definition.shape));
+    let (mut buffer, targets) =
+        (vec![0; definition.get_byte_count() as usize], whole.list_layouts(definition.get_element_bytes()));
+    let destination = Destination { buffer: &mut buffer, targets, fill_pattern: definition.get_fill_pattern() };
+    checkpoint.read_elements(variable, &whole, destination).await?;
+    Ok(buffer)
+}
