@@ -1,18 +1,15 @@
 //! Serves the requests that a server gets as a holder of fragments.
 
-use bytes::Bytes;
-use epochstore_maintenance::Maintenance;
 use epochstore_placement::locate_target;
 use epochstore_protocol::{
-    CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, Span, StripeScope, check_generation_limit,
+    CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, StripeScope, check_generation_limit,
 };
-use epochstore_storage::{Priority, ReadReceiver, Target};
+use epochstore_storage::{Priority, Target};
 use epochstore_stripe::{HolderGather, verify_fragment};
 use epochstore_transport::Responder;
-use smallvec::SmallVec;
-use tokio::runtime::Handle;
 
 use crate::data_plane::DataPlane;
+use crate::holder_reads::{Fetch, Gather, ReadContext};
 
 impl DataPlane {
     /// Returns once `payload` is no longer needed. The reply follows when the disk has done its part.
@@ -28,33 +25,13 @@ impl DataPlane {
         match request {
             FragmentRequest::Store(copy) => self.store_fragment(is_client, scope, copy, payload, responder).await,
             FragmentRequest::Fetch { fragment, ranges } => {
-                let maintenance = is_client.then(|| self.maintenance.clone());
-                maintenance.iter().for_each(Maintenance::handle_client_read);
-                let target = self.get_target(fragment);
-                let fetch = Fetch {
-                    target: target.clone(),
-                    runtime: Handle::current(),
-                    maintenance,
-                    scope,
-                    fragment,
-                    ranges: ranges.clone(),
-                    responder,
-                };
-                target.submit_read(scope, fragment, &ranges, fetch);
+                Fetch { context: self.begin_read(is_client, scope, fragment, responder), fragment, ranges }
+                    .submit_read();
             }
             FragmentRequest::Gather(request) => match HolderGather::new(request) {
                 Ok(gather) => {
-                    self.maintenance.handle_client_read();
-                    let (target, mut responder) = (self.get_target(gather.get_request().fragment).clone(), responder);
-                    tokio::spawn(async move {
-                        let request = gather.get_request();
-                        responder.reserve_payload(gather.get_stored_range().length as usize).await;
-                        match target.read_fragment(scope, request.fragment, &[gather.get_stored_range()]).await {
-                            Ok(bytes) if gather.is_verbatim() => responder.send_payload(Response::Done, bytes),
-                            Ok(bytes) => responder.send_payload(Response::Done, gather.build_reply(&bytes)),
-                            Err(error) => responder.send(Err(error)),
-                        }
-                    });
+                    let context = self.begin_read(is_client, scope, gather.get_request().fragment, responder);
+                    Gather { context, gather }.submit_read().await;
                 }
                 Err(error) => responder.send(Err(error)),
             },
@@ -95,41 +72,22 @@ impl DataPlane {
         self.get_target(copy.fragment).store_fragment(scope, copy, bytes, priority, on_durable).await;
     }
 
+    fn begin_read(
+        &self,
+        is_client: bool,
+        scope: StripeScope,
+        fragment: FragmentId,
+        responder: Responder,
+    ) -> ReadContext {
+        ReadContext::new(
+            self.get_target(fragment).clone(),
+            is_client.then(|| self.maintenance.clone()),
+            scope,
+            responder,
+        )
+    }
+
     fn get_target(&self, fragment: FragmentId) -> &Target {
         &self.targets[locate_target(fragment.stripe, self.targets.len())]
-    }
-}
-
-/// A fetch that waits in a target's read queue, without a task and without a reservation for its payload.
-struct Fetch {
-    target: Target,
-    runtime: Handle,
-    /// Set for a client's fetch. Background work must yield while a long queue drains, although no request arrives.
-    maintenance: Option<Maintenance>,
-    scope: StripeScope,
-    fragment: FragmentId,
-    ranges: SmallVec<[Span; 2]>,
-    responder: Responder,
-}
-
-impl ReadReceiver for Fetch {
-    fn try_reserve_memory(&mut self, byte_count: usize) -> bool {
-        self.responder.try_reserve_payload(byte_count)
-    }
-
-    fn handle_refusal(mut self, byte_count: usize) {
-        self.runtime.clone().spawn(async move {
-            self.responder.reserve_payload(byte_count).await;
-            let result = self.target.read_fragment(self.scope, self.fragment, &self.ranges).await;
-            self.handle_result(result);
-        });
-    }
-
-    fn handle_result(self, result: Result<Bytes>) {
-        self.maintenance.iter().for_each(Maintenance::handle_client_read);
-        match result {
-            Ok(bytes) => self.responder.send_payload(Response::Done, bytes),
-            Err(error) => self.responder.send(Err(error)),
-        }
     }
 }

@@ -12,6 +12,7 @@ mod file_system;
 mod group_driver;
 mod group_hosts;
 mod holder;
+mod holder_reads;
 #[cfg(feature = "fault-injection")]
 mod injection;
 mod memory_limit;

@@ -20,6 +20,7 @@ mod inventory;
 mod log;
 mod options;
 mod pacing;
+mod read_cache;
 mod read_request;
 mod read_scheduler;
 mod reader;
@@ -40,5 +41,5 @@ mod writer;
 
 pub use format::STORED_FRAGMENT_BYTES_MAX;
 pub use options::{Priority, TargetOptions, Tuning};
-pub use read_request::ReadReceiver;
+pub use read_request::{ReadBytes, ReadReceiver};
 pub use target::Target;

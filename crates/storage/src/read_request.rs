@@ -5,11 +5,56 @@ use epochstore_protocol::{Error, Result, Span};
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use crate::read_cache::{BufferLease, CacheKey};
 use crate::segments::SegmentPin;
+
+/// Copying fewer bytes is cheaper than keeping a page busy.
+const RETAINED_BYTES_MIN: usize = 32 << 10;
+
+/// The bytes of a read, which may still be in the target's buffer.
+pub struct ReadBytes(Storage);
+
+enum Storage {
+    Leased { lease: BufferLease, may_retain: bool },
+    Owned(Vec<u8>),
+}
+
+impl ReadBytes {
+    /// Returns bytes that the receiver may keep. They are a copy if the target is short of buffers.
+    pub fn into_bytes(self) -> Bytes {
+        match self.0 {
+            Storage::Leased { lease, may_retain: true } if lease.as_ref().len() >= RETAINED_BYTES_MIN => {
+                Bytes::from_owner(lease)
+            }
+            _ => self.into_vec().into(),
+        }
+    }
+
+    fn into_vec(self) -> Vec<u8> {
+        match self.0 {
+            Storage::Leased { lease, .. } => lease.as_ref().to_vec(),
+            Storage::Owned(bytes) => bytes,
+        }
+    }
+}
+
+impl AsRef<[u8]> for ReadBytes {
+    fn as_ref(&self) -> &[u8] {
+        match &self.0 {
+            Storage::Leased { lease, .. } => lease.as_ref(),
+            Storage::Owned(bytes) => bytes,
+        }
+    }
+}
 
 /// Receives the outcome of [`Target::submit_read`](crate::Target::submit_read). The methods run on the caller's thread
 /// or on the reader thread, so they must be short. Exactly one of the two `handle_` methods is called.
 pub trait ReadReceiver: Send + 'static {
+    /// Identifies the client. The clients with queued reads get equal shares of the device.
+    fn get_client_id(&self) -> usize {
+        0
+    }
+
     /// Called at most once, just before the device is read. If it returns false, the read is refused.
     fn try_reserve_memory(&mut self, byte_count: usize) -> bool;
 
@@ -17,14 +62,14 @@ pub trait ReadReceiver: Send + 'static {
     fn handle_refusal(self, byte_count: usize);
 
     /// Takes the concatenated ranges, or the error.
-    fn handle_result(self, result: Result<Bytes>);
+    fn handle_result(self, result: Result<ReadBytes>);
 }
 
 /// [`ReadReceiver`] as a trait object.
 trait BoxedReceiver: Send {
     fn try_reserve_memory(&mut self, byte_count: usize) -> bool;
     fn handle_refusal(self: Box<Self>, byte_count: usize);
-    fn handle_result(self: Box<Self>, result: Result<Bytes>);
+    fn handle_result(self: Box<Self>, result: Result<ReadBytes>);
 }
 
 impl<R: ReadReceiver> BoxedReceiver for R {
@@ -36,7 +81,7 @@ impl<R: ReadReceiver> BoxedReceiver for R {
         R::handle_refusal(*self, byte_count);
     }
 
-    fn handle_result(self: Box<Self>, result: Result<Bytes>) {
+    fn handle_result(self: Box<Self>, result: Result<ReadBytes>) {
         R::handle_result(*self, result);
     }
 }
@@ -53,8 +98,8 @@ impl<F: FnOnce(Result<Bytes>) + Send + 'static> ReadReceiver for ReadCallback<F>
         unreachable!("a callback's reservation always succeeds");
     }
 
-    fn handle_result(self, result: Result<Bytes>) {
-        (self.0)(result);
+    fn handle_result(self, result: Result<ReadBytes>) {
+        (self.0)(result.map(|bytes| bytes.into_vec().into()));
     }
 }
 
@@ -63,18 +108,31 @@ pub struct ReadRequest {
     pub pin: SegmentPin,
     /// At least one. Ascending and disjoint, within [`READ_BYTES_MAX`](crate::reader::READ_BYTES_MAX).
     pub spans: SmallVec<[Span; 2]>,
+    /// What to read from the device. It covers `spans`.
+    pub bounds: Span,
+    pub cache_use: Option<CacheUse>,
+    pub client_id: usize,
     /// The request's share of the target's bound on queued reads.
     pub permit: Option<OwnedSemaphorePermit>,
     receiver: Box<dyn BoxedReceiver>,
 }
 
+/// Lets a read use and fill the cache.
+#[derive(Clone, Copy)]
+pub struct CacheUse {
+    pub key: CacheKey,
+    pub consumed_bytes: u32,
+}
+
 impl ReadRequest {
     pub fn new(pin: SegmentPin, spans: SmallVec<[Span; 2]>, receiver: impl ReadReceiver) -> Self {
-        Self { pin, spans, permit: None, receiver: Box::new(receiver) }
+        let (bounds, client_id) = (compute_bounds(&spans), receiver.get_client_id());
+        Self { pin, spans, bounds, cache_use: None, client_id, permit: None, receiver: Box::new(receiver) }
     }
 
-    pub fn get_bounds(&self) -> Span {
-        Span::from_bounds(self.spans[0].start, self.spans[self.spans.len() - 1].get_end())
+    /// Returns the range from the first byte of the result to its last.
+    pub fn get_required_bounds(&self) -> Span {
+        compute_bounds(&self.spans)
     }
 
     /// Returns the request if its receiver has memory for the result, and refuses it otherwise.
@@ -87,11 +145,33 @@ impl ReadRequest {
         None
     }
 
+    /// Completes the request from a lease of [`Self::get_required_bounds`].
+    pub fn deliver_bytes(self, lease: BufferLease, may_retain: bool) {
+        match self.spans[..] {
+            [_] => self.complete(Ok(ReadBytes(Storage::Leased { lease, may_retain }))),
+            _ => {
+                let offset = self.spans[0].start as usize;
+                self.deliver_copy(lease.as_ref(), offset);
+            }
+        }
+    }
+
+    /// Completes the request from `bytes`, which start at `offset` in the segment.
+    pub fn deliver_copy(self, bytes: &[u8], offset: usize) {
+        let pieces: SmallVec<[&[u8]; 2]> =
+            self.spans.iter().map(|span| &bytes[span.start as usize - offset..][..span.length as usize]).collect();
+        self.complete(Ok(ReadBytes(Storage::Owned(pieces.concat()))));
+    }
+
     /// Releases the pin first, so that the receiver's effects find the segment reusable.
-    pub fn complete(self, result: Result<Bytes>) {
+    pub fn complete(self, result: Result<ReadBytes>) {
         drop(self.pin);
         self.receiver.handle_result(result);
     }
+}
+
+fn compute_bounds(spans: &[Span]) -> Span {
+    Span::from_bounds(spans[0].start, spans[spans.len() - 1].get_end())
 }
 
 pub fn count_span_bytes(spans: &[Span]) -> usize {

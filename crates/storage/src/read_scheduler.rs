@@ -1,12 +1,14 @@
 //! Decides the order of a target's reads, and merges neighbours into one device request.
 //!
-//! It works in rounds. A round serves the requests that were queued at its start, in the order of their locations, so no
-//! request waits for more than two rounds. Merging happens only when a read starts and also takes in younger requests,
-//! so a longer queue gives fewer and larger device requests.
+//! Clients get equal shares of the bytes, by self-clocked fair queuing: a request's finish tag is its length plus the tag of
+//! its client's previous request or of the request in service, and the lowest tag is served first. So a client with few
+//! requests does not wait behind the queues of others. Merging happens only when a read starts and takes in the requests of
+//! all clients, so a longer queue gives fewer and larger device requests.
 
 use std::collections::BTreeMap;
 
 use epochstore_protocol::Span;
+use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
 
 use crate::buffer::HUGE_PAGE_BYTES;
@@ -16,12 +18,15 @@ use crate::read_request::ReadRequest;
 /// Reading a gap of this size costs the device less than another request.
 pub const MERGE_GAP_BYTES_MAX: u32 = 32 << 10;
 
-/// Orders requests by location, then by arrival.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// The finish tag, then the sequence number.
+type ServiceOrder = (u64, u64);
+
+/// Orders requests by location.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RequestKey {
     slot: u32,
     start: u32,
-    sequence: u64,
+    order: ServiceOrder,
 }
 
 /// One device request. It fits in a huge page.
@@ -40,13 +45,15 @@ impl MergedRead {
         get_block_bytes(self.bounds)
     }
 
-    /// Returns the bounds with `request` included, if it is near and the result is small enough.
-    fn extend_bounds(&self, request: &ReadRequest) -> Option<Span> {
-        let (own, other) = (self.bounds, request.get_bounds());
+    /// Returns the bounds with `request` included, if it is near and the result is small enough. A request that overlaps
+    /// may exceed `bytes_max`, because its bytes would otherwise be read twice.
+    fn extend_bounds(&self, request: &ReadRequest, bytes_max: usize) -> Option<Span> {
+        let (own, other) = (self.bounds, request.bounds);
         let gap_bytes = own.start.max(other.start).saturating_sub(own.get_end().min(other.get_end()));
         let union = Span::from_bounds(own.start.min(other.start), own.get_end().max(other.get_end()));
         let is_near = request.pin.get_slot() == self.slot && gap_bytes <= MERGE_GAP_BYTES_MAX;
-        (is_near && get_block_bytes(union) <= HUGE_PAGE_BYTES).then_some(union)
+        let bytes_max = if own.intersect(other).is_some() { HUGE_PAGE_BYTES } else { bytes_max };
+        (is_near && get_block_bytes(union) <= bytes_max).then_some(union)
     }
 }
 
@@ -59,17 +66,30 @@ fn get_block_bytes(span: Span) -> usize {
 #[derive(Default)]
 pub struct ReadScheduler {
     requests: BTreeMap<RequestKey, ReadRequest>,
+    keys: BTreeMap<ServiceOrder, RequestKey>,
     next_sequence: u64,
-    /// The current round has the requests with a lower sequence number.
-    round_end_sequence: u64,
-    /// No request of the current round is below this.
-    cursor: RequestKey,
+    /// The finish tag of the request that was served last.
+    virtual_time: u64,
+    /// The finish tag of each client's last request. One at or below `virtual_time` may be missing.
+    client_tags: HashMap<usize, u64>,
 }
 
 impl ReadScheduler {
     pub fn add_request(&mut self, request: ReadRequest) {
-        let (slot, start) = (request.pin.get_slot(), request.get_bounds().start);
-        self.requests.insert(RequestKey { slot, start, sequence: self.next_sequence }, request);
+        if self.is_empty() {
+            self.client_tags.clear();
+        } else if self.client_tags.len() == self.client_tags.capacity() {
+            self.client_tags.retain(|_, tag| *tag > self.virtual_time);
+            self.client_tags.reserve(self.client_tags.len());
+        }
+        let tag = self.client_tags.entry(request.client_id).or_default();
+        // Each request costs the device about as much as the longest gap that is merged.
+        *tag = self.virtual_time.max(*tag) + u64::from(request.bounds.length + MERGE_GAP_BYTES_MAX);
+        // The readers of one fragment must be adjacent, so that all of them join its read.
+        let start = request.cache_use.map_or(request.bounds, |cache_use| cache_use.key.fragment).start;
+        let key = RequestKey { slot: request.pin.get_slot(), start, order: (*tag, self.next_sequence) };
+        self.keys.insert(key.order, key);
+        self.requests.insert(key, request);
         self.next_sequence += 1;
     }
 
@@ -77,16 +97,19 @@ impl ReadScheduler {
         self.requests.is_empty()
     }
 
-    /// Removes the next request of the round together with its neighbours. Requests without memory are refused.
-    pub fn take_read(&mut self) -> Option<MergedRead> {
-        let first = loop {
-            if let Some(request) = self.take_next_request()?.admit_read() {
-                break request;
+    /// Removes the next request together with the neighbours that fit in `bytes_max`, which is at most a huge page.
+    /// Requests without memory are refused.
+    pub fn take_read(&mut self, bytes_max: usize) -> Option<MergedRead> {
+        let (first_key, first) = loop {
+            let key = *self.keys.first_key_value()?.1;
+            self.virtual_time = key.order.0;
+            if let Some(request) = self.admit_request(key) {
+                break (key, request);
             }
         };
-        let mut read = MergedRead { slot: self.cursor.slot, bounds: first.get_bounds(), requests: smallvec![first] };
-        while let Some((key, bounds)) = self.find_neighbour(&read) {
-            if let Some(request) = self.requests.remove(&key).and_then(ReadRequest::admit_read) {
+        let mut read = MergedRead { slot: first_key.slot, bounds: first.bounds, requests: smallvec![first] };
+        while let Some((key, bounds)) = self.find_neighbour(first_key, &read, bytes_max) {
+            if let Some(request) = self.admit_request(key) {
                 read.bounds = bounds;
                 read.requests.push(request);
             }
@@ -94,22 +117,17 @@ impl ReadScheduler {
         Some(read)
     }
 
-    fn take_next_request(&mut self) -> Option<ReadRequest> {
-        let mut remaining_keys = self.requests.range(self.cursor..).map(|(key, _)| key);
-        self.cursor = match remaining_keys.find(|key| key.sequence < self.round_end_sequence) {
-            Some(key) => *key,
-            None => {
-                self.round_end_sequence = self.next_sequence;
-                *self.requests.first_key_value()?.0
-            }
-        };
-        self.requests.remove(&self.cursor)
+    /// Removes a request, and returns it unless it was refused.
+    fn admit_request(&mut self, key: RequestKey) -> Option<ReadRequest> {
+        self.keys.remove(&key.order);
+        self.requests.remove(&key)?.admit_read()
     }
 
-    /// Returns a request next to the cursor that `read` can take in, and the resulting bounds.
-    fn find_neighbour(&self, read: &MergedRead) -> Option<(RequestKey, Span)> {
-        let candidates = [self.requests.range(self.cursor..).next(), self.requests.range(..self.cursor).next_back()];
-        candidates.into_iter().flatten().find_map(|(key, request)| Some((*key, read.extend_bounds(request)?)))
+    /// Returns a request next to `origin` that `read` can take in, and the resulting bounds.
+    fn find_neighbour(&self, origin: RequestKey, read: &MergedRead, bytes_max: usize) -> Option<(RequestKey, Span)> {
+        let extend = |(key, request): (&RequestKey, _)| Some((*key, read.extend_bounds(request, bytes_max)?));
+        let following = self.requests.range(origin..).next().and_then(extend);
+        following.or_else(|| self.requests.range(..origin).next_back().and_then(extend))
     }
 }
 
@@ -122,34 +140,38 @@ mod tests {
     const UNIT_BYTES: u32 = 64 << 10;
 
     /// Adds a read of one unit at each (slot, unit index).
-    fn add_requests(scheduler: &mut ReadScheduler, locations: impl IntoIterator<Item = (u32, u32)>) {
+    fn add_requests(scheduler: &mut ReadScheduler, client_id: usize, locations: impl IntoIterator<Item = (u32, u32)>) {
         for (slot, unit_index) in locations {
             let spans = smallvec![Span { start: unit_index * UNIT_BYTES, length: UNIT_BYTES }];
-            scheduler.add_request(PendingRead::prepare(SegmentPin::new(slot), spans).0);
+            let (mut request, _) = PendingRead::prepare(SegmentPin::new(slot), spans);
+            request.client_id = client_id;
+            scheduler.add_request(request);
         }
     }
 
     /// Returns the slot, the first unit index and the request count of the next read.
     fn describe_next_read(scheduler: &mut ReadScheduler) -> Option<(u32, u32, usize)> {
-        scheduler.take_read().map(|read| (read.slot, read.bounds.start / UNIT_BYTES, read.requests.len()))
+        scheduler
+            .take_read(HUGE_PAGE_BYTES)
+            .map(|read| (read.slot, read.bounds.start / UNIT_BYTES, read.requests.len()))
     }
 
     #[test]
     fn neighbours_merge_up_to_a_huge_page_and_within_one_segment() {
         let mut scheduler = ReadScheduler::default();
-        add_requests(&mut scheduler, (0..40).rev().map(|index| (0, index)).chain([(1, 40), (1, 40), (1, 42)]));
+        add_requests(&mut scheduler, 0, (0..40).rev().map(|index| (0, index)).chain([(1, 40), (1, 40), (1, 42)]));
         let reads = Vec::from_iter(std::iter::from_fn(|| describe_next_read(&mut scheduler)));
-        assert_eq!(reads, [(0, 0, 32), (0, 32, 8), (1, 40, 2), (1, 42, 1)]);
+        assert_eq!(reads, [(0, 8, 32), (0, 0, 8), (1, 40, 2), (1, 42, 1)]);
         assert!(scheduler.is_empty());
     }
 
     #[test]
-    fn later_requests_join_the_current_round_only_as_neighbours() {
+    fn a_new_client_alternates_with_one_that_has_a_long_queue() {
         let mut scheduler = ReadScheduler::default();
-        add_requests(&mut scheduler, [(0, 10), (0, 20), (0, 30)]);
+        add_requests(&mut scheduler, 1, (1..100).map(|index| (0, 10 * index)));
         assert_eq!(describe_next_read(&mut scheduler), Some((0, 10, 1)));
-        add_requests(&mut scheduler, [(0, 0), (0, 15), (0, 19), (0, 21)]);
-        let reads = Vec::from_iter(std::iter::from_fn(|| describe_next_read(&mut scheduler)));
-        assert_eq!(reads, [(0, 19, 3), (0, 30, 1), (0, 0, 1), (0, 15, 1)]);
+        add_requests(&mut scheduler, 2, [(1, 5), (1, 0), (0, 901)]);
+        let reads = Vec::from_iter(std::iter::from_fn(|| describe_next_read(&mut scheduler)).take(7));
+        assert_eq!(reads, [(0, 20, 1), (1, 5, 1), (0, 30, 1), (1, 0, 1), (0, 40, 1), (0, 900, 2), (0, 50, 1)]);
     }
 }

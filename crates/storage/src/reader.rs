@@ -6,18 +6,21 @@
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::{Arc, atomic::Ordering};
+use std::time::Instant;
 use std::{mem, slice, thread};
 
 use bytes::Bytes;
 use epochstore_protocol::{Error, Result, Span};
 use io_uring::{IoUring, opcode, types};
+use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use smallvec::{SmallVec, smallvec};
 
-use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
+use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES};
 use crate::disk::{Disk, DiskFile, FileId};
 use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
-use crate::read_request::{PendingRead, ReadRequest};
+use crate::read_cache::{BufferLease, ReadCache};
+use crate::read_request::{CacheUse, PendingRead, ReadRequest};
 use crate::read_scheduler::{MergedRead, ReadScheduler};
 use crate::segments::SegmentPin;
 use crate::worker_queue::{WorkerAction, WorkerQueue};
@@ -27,13 +30,42 @@ pub const READ_BYTES_MAX: u32 = STORED_FRAGMENT_BYTES_MAX as u32;
 const QUEUE_DEPTH: usize = 64;
 /// Submitting blocks while the device's queue is full, so completions are handled after this many reads have started.
 const SUBMISSION_READ_COUNT_MAX: usize = 8;
-const BUFFER_COUNT_MAX: usize = 4;
+/// Reads start while fewer bytes are in flight than the device delivers in about 12 ms, within these bounds. Further reads
+/// would only wait in the device's queue, where they cannot merge, and where they delay commits and other clients.
+const IN_FLIGHT_BYTES_MIN: usize = 768 << 10;
+const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
+const IN_FLIGHT_DEMAND_DIVISOR: usize = 16;
+/// The cache may keep what the device delivers in about a second.
+const CACHE_DEMAND_FACTOR: usize = 5;
+/// A shorter rest of a page does not limit the next read, because a full fragment would not fit.
+const PAGE_REST_BYTES_MIN: usize = 264 << 10;
+/// A cached read that spans at least this fraction of its fragment reads all of it, for the fragment's other readers.
+const WHOLE_FRAGMENT_DIVISOR: u32 = 4;
 
 struct ReaderState {
     disk: Arc<Disk>,
     is_io_uring_enabled: bool,
     queue: WorkerQueue<ReadRequest>,
     wakeup: OwnedFd,
+    cache: Mutex<ReadCache>,
+}
+
+impl ReaderState {
+    /// Completes `request` from the cache, or returns it with the bounds that the device should read.
+    fn serve_from_cache(&self, mut request: ReadRequest) -> Option<ReadRequest> {
+        let Some(CacheUse { key, consumed_bytes }) = request.cache_use else { return Some(request) };
+        let (mut cache, required) = (self.cache.lock(), request.get_required_bounds());
+        let Some(lease) = cache.look_up_span(key, required, consumed_bytes, Instant::now()) else {
+            if required.length >= key.fragment.length / WHOLE_FRAGMENT_DIVISOR || cache.contains_entry(key) {
+                request.bounds = key.fragment;
+            }
+            return Some(request);
+        };
+        let may_retain = cache.may_retain_lease();
+        drop(cache);
+        request.admit_read()?.deliver_bytes(lease, may_retain);
+        None
+    }
 }
 
 /// Submits reads. Callers bound how many they have outstanding.
@@ -43,7 +75,15 @@ impl Reader {
     pub fn new(disk: Arc<Disk>, is_io_uring_enabled: bool) -> Result<Self> {
         let wakeup = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
             .map_err(|error| Error::Io(format!("cannot create an eventfd: {error}")))?;
-        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue: WorkerQueue::new(), wakeup })))
+        let cache = Mutex::new(ReadCache::new());
+        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue: WorkerQueue::new(), wakeup, cache })))
+    }
+
+    /// Completes `request` on this thread if its bytes are cached.
+    pub fn submit_cached_read(&self, request: ReadRequest) {
+        if let Some(request) = self.0.serve_from_cache(request) {
+            self.submit_reads([request]);
+        }
     }
 
     pub fn submit_reads(&self, requests: impl IntoIterator<Item = ReadRequest>) {
@@ -74,53 +114,9 @@ impl Reader {
     }
 }
 
-/// A range of a huge page that only its holder, or the kernel on its behalf, accesses.
-struct BufferLease {
-    buffer: Rc<IoBuffer>,
-    start: usize,
-}
-
-impl BufferLease {
-    fn get_pointer(&self) -> *mut u8 {
-        self.buffer.get_pointer().wrapping_add(self.start)
-    }
-}
-
-/// Hands out consecutive ranges of a few huge pages. A page starts over once all its leases have ended.
-struct BufferArena {
-    /// Each page with the count of its bytes that were handed out.
-    buffers: Vec<(Rc<IoBuffer>, usize)>,
-    demand: BufferDemand,
-}
-
-impl BufferArena {
-    fn new() -> Self {
-        Self { buffers: Vec::new(), demand: BufferDemand::new() }
-    }
-
-    fn lease_range(&mut self, length: usize) -> Option<BufferLease> {
-        for index in 0..BUFFER_COUNT_MAX {
-            if index == self.buffers.len() {
-                if self.demand.record_transfer(0) < 2 * index * HUGE_PAGE_BYTES {
-                    break;
-                }
-                self.buffers.push((Rc::new(IoBuffer::new(HUGE_PAGE_BYTES)), 0));
-            }
-            let (buffer, leased_bytes) = &mut self.buffers[index];
-            let start = if Rc::strong_count(buffer) == 1 { 0 } else { *leased_bytes };
-            if start + length <= HUGE_PAGE_BYTES {
-                *leased_bytes = start + length;
-                self.demand.record_transfer(length);
-                return Some(BufferLease { buffer: Rc::clone(buffer), start });
-            }
-        }
-        None
-    }
-}
-
 struct StartedRead {
     read: MergedRead,
-    file: DiskFile,
+    file: Rc<DiskFile>,
     /// Has `read.get_length()` bytes.
     lease: BufferLease,
 }
@@ -129,53 +125,64 @@ impl StartedRead {
     /// Completes the requests. Unless the ring has read all that they need, it reads with `pread` first, which is also
     /// how an error of the ring gets retried. If that fails, each request is read alone, so that an unreadable block
     /// fails only the requests that need it.
-    fn finish(self, disk: &Disk, ring_read_bytes: usize) {
-        let (offset, length) = (self.read.get_offset(), self.read.get_length());
-        // SAFETY: the lease covers `length` bytes that no other lease covers, and the kernel has finished with them.
-        let buffer = unsafe { slice::from_raw_parts_mut(self.lease.get_pointer(), length) };
-        disk.counters.read_bytes.fetch_add(ring_read_bytes as u64, Ordering::Relaxed);
-        let outcome = if offset + ring_read_bytes >= self.read.bounds.get_end() as usize {
-            Ok(ring_read_bytes)
-        } else {
-            disk.read_blocks(&self.file, offset as u64, buffer)
-        };
-        for request in self.read.requests {
-            let (start, end) =
-                (align_down(request.get_bounds().start as usize), request.get_bounds().get_end() as usize);
-            let read_end = match outcome {
-                Ok(read_bytes) => Ok(offset + read_bytes),
-                Err(_) => {
-                    let blocks = &mut buffer[start - offset..align_up(end) - offset];
-                    disk.read_blocks(&self.file, start as u64, blocks).map(|read_bytes| start + read_bytes)
-                }
-            };
-            let result = read_end.and_then(|read_end| {
-                if end > read_end {
-                    let path = disk.path.join(self.file.id.get_name());
-                    return Err(Error::Corrupt(format!("{} ends before offset {end}", path.display())));
-                }
-                let pieces: SmallVec<[&[u8]; 2]> = request
-                    .spans
-                    .iter()
-                    .map(|span| &buffer[span.start as usize - offset..][..span.length as usize])
-                    .collect();
-                Ok(pieces.concat().into())
-            });
-            request.complete(result);
+    fn finish(self, state: &ReaderState, ring_read_bytes: usize) {
+        state.disk.counters.read_bytes.fetch_add(ring_read_bytes as u64, Ordering::Relaxed);
+        let offset = self.read.get_offset();
+        let is_complete = offset + ring_read_bytes >= self.read.bounds.get_end() as usize
+            || self.read_span(&state.disk, self.read.bounds).is_ok();
+        if !is_complete {
+            return self.finish_separately(&state.disk);
         }
+        let slice_lease = |span: Span| self.lease.slice_range(span.start as usize - offset, span.length as usize);
+        let mut cache = state.cache.lock();
+        for request in &self.read.requests {
+            if let Some(CacheUse { key, consumed_bytes }) = request.cache_use {
+                let span = key.fragment.intersect(self.read.bounds).expect("the read covers the request");
+                cache.insert_entry(key, span, &slice_lease(span), consumed_bytes);
+            }
+        }
+        let may_retain = cache.may_retain_lease();
+        drop(cache);
+        for request in self.read.requests {
+            let lease = slice_lease(request.get_required_bounds());
+            request.deliver_bytes(lease, may_retain);
+        }
+    }
+
+    fn finish_separately(mut self, disk: &Disk) {
+        for request in mem::take(&mut self.read.requests) {
+            match self.read_span(disk, request.get_required_bounds()) {
+                // It gets a copy, because the next read may overwrite its first and last blocks.
+                Ok(()) => request.deliver_copy(self.lease.as_ref(), self.read.get_offset()),
+                Err(error) => request.complete(Err(error)),
+            }
+        }
+    }
+
+    /// Reads the blocks of `span` with `pread`.
+    fn read_span(&self, disk: &Disk, span: Span) -> Result<()> {
+        let (start, end) = (align_down(span.start as usize), span.get_end() as usize);
+        let length = align_up(end) - start;
+        let lease = self.lease.slice_range(start - self.read.get_offset(), length);
+        // SAFETY: the lease is not shared yet, and the kernel has finished with it.
+        let blocks = unsafe { slice::from_raw_parts_mut(lease.get_pointer(), length) };
+        if start + disk.read_blocks(&self.file, start as u64, blocks)? < end {
+            let path = disk.path.join(self.file.id.get_name());
+            return Err(Error::Corrupt(format!("{} ends before offset {end}", path.display())));
+        }
+        Ok(())
     }
 }
 
 struct ReaderThread {
     state: Arc<ReaderState>,
     ring: Option<IoUring>,
-    arena: BufferArena,
+    demand: BufferDemand,
     scheduler: ReadScheduler,
-    /// The next read, while it waits for a buffer.
-    blocked_read: Option<MergedRead>,
     /// Indexed by the ring's user data.
     in_flight: Vec<Option<StartedRead>>,
     unused_indexes: Vec<usize>,
+    in_flight_bytes: usize,
 }
 
 impl ReaderThread {
@@ -183,9 +190,9 @@ impl ReaderThread {
         Self {
             ring: state.is_io_uring_enabled.then(create_ring).flatten(),
             state,
-            arena: BufferArena::new(),
+            demand: BufferDemand::new(),
             scheduler: ReadScheduler::default(),
-            blocked_read: None,
+            in_flight_bytes: 0,
             in_flight: (0..QUEUE_DEPTH).map(|_| None).collect(),
             unused_indexes: (0..QUEUE_DEPTH).collect(),
         }
@@ -193,36 +200,60 @@ impl ReaderThread {
 
     fn run(mut self) {
         loop {
-            self.state.queue.take_items().into_iter().for_each(|request| self.scheduler.add_request(request));
+            self.state.queue.take_items().into_iter().for_each(|request| self.add_request(request));
             if self.start_reads() | self.finish_reads() {
                 continue;
             }
             let is_reading = self.unused_indexes.len() < QUEUE_DEPTH;
-            if !self.scheduler.is_empty() || self.blocked_read.is_some() {
+            if !self.scheduler.is_empty() {
                 // A new request could not start before a completion, so it need not wake this thread.
-                debug_assert!(is_reading, "only reads in flight exhaust the ring or the buffers");
+                debug_assert!(is_reading, "only reads in flight keep others from starting");
                 self.wait_for_event();
-            } else if !self.state.queue.wait_for_items(|| self.wait_for_event() || is_reading) {
+            } else if !self.state.queue.wait_for_items(|| self.wait_for_event() || is_reading || self.release_pages()) {
                 return;
             }
         }
     }
 
-    /// Starts a few reads unless the ring or the buffers are exhausted, and returns whether it started any.
+    /// Returns whether unsent replies still use some.
+    fn release_pages(&self) -> bool {
+        self.state.cache.lock().release_pages()
+    }
+
+    /// Queues `request`, unless the cache or a read in flight has its bytes.
+    fn add_request(&mut self, request: ReadRequest) {
+        // A read may have completed since the request was submitted.
+        let Some(request) = self.state.serve_from_cache(request) else { return };
+        let (slot, required) = (request.pin.get_slot(), request.get_required_bounds());
+        let mut reads = self.in_flight.iter_mut().flatten().map(|started| &mut started.read);
+        if request.cache_use.is_some()
+            && let Some(read) =
+                reads.find(|read| read.slot == slot && read.bounds.intersect(required) == Some(required))
+        {
+            read.requests.extend(request.admit_read());
+        } else {
+            self.scheduler.add_request(request);
+        }
+    }
+
+    /// Starts a few reads unless enough are in flight, and returns whether it started any.
     fn start_reads(&mut self) -> bool {
+        let demand_bytes = self.demand.record_transfer(0);
+        let window_bytes = (demand_bytes / IN_FLIGHT_DEMAND_DIVISOR).clamp(IN_FLIGHT_BYTES_MIN, IN_FLIGHT_BYTES_MAX);
         let mut started_count = 0;
         while started_count < SUBMISSION_READ_COUNT_MAX
             && !self.unused_indexes.is_empty()
-            && let Some(read) = self.blocked_read.take().or_else(|| self.scheduler.take_read())
+            && self.in_flight_bytes < window_bytes
+            && let Some(read) = self.scheduler.take_read(self.choose_read_bytes())
         {
-            let Some(lease) = self.arena.lease_range(read.get_length()) else {
-                self.blocked_read = Some(read);
-                break;
-            };
+            let mut cache = self.state.cache.lock();
+            cache.set_capacity(demand_bytes * CACHE_DEMAND_FACTOR);
+            let lease = cache.lease_range(read.get_length(), Instant::now());
+            drop(cache);
             started_count += 1;
+            self.demand.record_transfer(read.get_length());
             self.state.disk.counters.read_count.fetch_add(1, Ordering::Relaxed);
-            // Opening costs little beside a read, and needs no cache of descriptors that would keep deleted files alive.
-            match self.state.disk.open_for_reading(FileId::Segment(read.slot)) {
+            match self.open_segment(read.slot) {
                 Ok(file) => self.start_read(StartedRead { read, file, lease }),
                 Err(error) => read.requests.into_iter().for_each(|request| request.complete(Err(error.clone()))),
             }
@@ -230,14 +261,29 @@ impl ReaderThread {
         started_count > 0
     }
 
+    /// Returns the length up to which the next read merges.
+    fn choose_read_bytes(&self) -> usize {
+        let unleased_bytes = self.state.cache.lock().get_unleased_bytes();
+        if unleased_bytes >= PAGE_REST_BYTES_MIN { unleased_bytes } else { HUGE_PAGE_BYTES }
+    }
+
+    /// Reads in flight share a descriptor. Their pins keep the file from being deleted, which a cache of descriptors would not.
+    fn open_segment(&self, slot: u32) -> Result<Rc<DiskFile>> {
+        match self.in_flight.iter().flatten().find(|started| started.read.slot == slot) {
+            Some(started) => Ok(Rc::clone(&started.file)),
+            None => self.state.disk.open_for_reading(FileId::Segment(slot)).map(Rc::new),
+        }
+    }
+
     fn start_read(&mut self, started: StartedRead) {
-        let Some(ring) = &mut self.ring else { return started.finish(&self.state.disk, 0) };
+        let Some(ring) = &mut self.ring else { return started.finish(&self.state, 0) };
         let index = self.unused_indexes.pop().expect("the caller checked for an unused index");
         let descriptor = types::Fd(started.file.file.as_raw_fd());
         let entry = opcode::Read::new(descriptor, started.lease.get_pointer(), started.read.get_length() as u32)
             .offset(started.read.get_offset() as u64)
             .build()
             .user_data(index as u64);
+        self.in_flight_bytes += started.read.get_length();
         self.in_flight[index] = Some(started);
         // SAFETY: `in_flight` keeps the file and the lease until the completion arrives.
         unsafe { ring.submission().push(&entry) }.expect("the ring has an entry for every index");
@@ -254,7 +300,8 @@ impl ReaderThread {
         for completion in ring.completion() {
             let index = completion.user_data() as usize;
             let started = self.in_flight[index].take().expect("a completion names a read in flight");
-            started.finish(&self.state.disk, usize::try_from(completion.result()).unwrap_or(0));
+            self.in_flight_bytes -= started.read.get_length();
+            started.finish(&self.state, usize::try_from(completion.result()).unwrap_or(0));
             self.unused_indexes.push(index);
             has_work = true;
         }

@@ -18,7 +18,8 @@ use crate::disk::Disk;
 use crate::format::{Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
 use crate::log::Log;
 use crate::options::{Priority, TargetOptions, Tuning};
-use crate::read_request::{PendingRead, ReadReceiver, ReadRequest, count_span_bytes};
+use crate::read_cache::CacheKey;
+use crate::read_request::{CacheUse, PendingRead, ReadReceiver, ReadRequest, count_span_bytes};
 use crate::read_scheduler::MERGE_GAP_BYTES_MAX;
 use crate::reader::Reader;
 use crate::recovery::recover_target;
@@ -191,7 +192,7 @@ impl Target {
     /// Returns the concatenation of the ascending, disjoint `ranges` of a fragment, or all of it if there are none. The
     /// bytes are not verified: fragments carry their own checksums.
     pub async fn read_fragment(&self, scope: StripeScope, fragment: FragmentId, ranges: &[Span]) -> Result<Bytes> {
-        let (pin, spans) = self.pin_ranges(scope, fragment, ranges)?;
+        let (pin, spans, _) = self.pin_ranges(scope, fragment, ranges)?;
         let mut reads = SmallVec::<[PendingRead; 2]>::new();
         for run in split_runs(&spans) {
             let (mut request, read) = PendingRead::prepare(pin.clone(), run.into());
@@ -210,7 +211,7 @@ impl Target {
     /// Like [`Self::read_fragment`], but needs no task, and asks `receiver` for memory only when the device is about to
     /// be read. It refuses the read if the queue is full, or unless `ranges` need exactly one device request.
     pub fn submit_read(&self, scope: StripeScope, fragment: FragmentId, ranges: &[Span], receiver: impl ReadReceiver) {
-        let (pin, spans) = match self.pin_ranges(scope, fragment, ranges) {
+        let (pin, spans, _) = match self.pin_ranges(scope, fragment, ranges) {
             Ok(pinned) => pinned,
             Err(error) => return receiver.handle_result(Err(error)),
         };
@@ -224,22 +225,44 @@ impl Target {
         }
     }
 
-    /// Returns the segment of a fragment, and the spans of `ranges` in it.
+    /// Like [`Self::submit_read`] for one non-empty range, but waits while the queue is full, and shares the device's bytes
+    /// with the other cached reads of the fragment. They stay cached for a few seconds at most, and are evicted first once
+    /// the `consumed_bytes` of those reads add up to the fragment.
+    pub async fn submit_cached_read(
+        &self,
+        scope: StripeScope,
+        fragment: FragmentId,
+        range: Span,
+        consumed_bytes: u32,
+        receiver: impl ReadReceiver,
+    ) {
+        let permit = Arc::clone(&self.read_budget).acquire_owned().await.ok();
+        match self.pin_ranges(scope, fragment, &[range]) {
+            Ok((pin, spans, key)) => {
+                let mut request = ReadRequest::new(pin, spans, receiver);
+                (request.permit, request.cache_use) = (permit, Some(CacheUse { key, consumed_bytes }));
+                self.shared.reader.submit_cached_read(request);
+            }
+            Err(error) => receiver.handle_result(Err(error)),
+        }
+    }
+
+    /// Returns the segment of a fragment, the spans of `ranges` in it, and its key in the cache.
     fn pin_ranges(
         &self,
         scope: StripeScope,
         fragment: FragmentId,
         ranges: &[Span],
-    ) -> Result<(SegmentPin, SmallVec<[Span; 2]>)> {
-        let (pin, stored) = {
+    ) -> Result<(SegmentPin, SmallVec<[Span; 2]>, CacheKey)> {
+        let (pin, salt, stored) = {
             let inventory = self.shared.inventory.lock();
             let location = inventory.fragments.get_copy(scope, fragment).ok_or(Error::FragmentNotFound)?.location;
-            (inventory.segments.pin_segment(location.slot), location.span)
+            (inventory.segments.pin_segment(location.slot), inventory.segments.used[&location.slot].salt, location.span)
         };
         if stored.length == 0 {
             return Err(Error::Corrupt(format!("{fragment:?} was missing from its segment file at compaction")));
         }
-        Ok((pin, locate_ranges(stored, ranges)?))
+        Ok((pin, locate_ranges(stored, ranges)?, CacheKey { salt, fragment: stored }))
     }
 
     /// Deletes each fragment unless it is stored under a higher generation. A restart may undo this.

@@ -71,7 +71,7 @@ impl Stripe {
         let (index, reply_bytes_max) = (request.fragment.index, request.get_reply_bytes_max());
         let gather = HolderGather::new(request).unwrap();
         let stored = slice_span(&self.stored[usize::from(index)], gather.get_stored_range());
-        let reply = gather.build_reply(&stored[..]);
+        let reply = gather.build_reply(stored);
         assert!(reply.len() <= reply_bytes_max && (!gather.is_verbatim() || reply == stored));
         (index, reply)
     }

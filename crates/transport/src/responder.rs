@@ -136,6 +136,11 @@ impl Responder {
         Self { request_id: 0, charge: None, deferral: None, issuer: None }
     }
 
+    /// Returns a number that no other open connection has, or zero for a notification.
+    pub fn get_connection_id(&self) -> usize {
+        self.charge.as_ref().map_or(0, |charge| Arc::as_ptr(&charge.channel).addr())
+    }
+
     /// Like [`Self::reserve_payload`], but returns false if it would have to wait.
     pub fn try_reserve_payload(&mut self, byte_count: usize) -> bool {
         let Some(charge) = self.charge.as_mut().filter(|charge| charge.permit.is_none()) else { return true };

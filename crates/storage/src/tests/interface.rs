@@ -18,7 +18,7 @@ use super::fixture::*;
 use crate::format::BLOCK_BYTES;
 use crate::fragment_index::FragmentIndex;
 use crate::segments::Location;
-use crate::{Priority, STORED_FRAGMENT_BYTES_MAX, Target, TargetOptions};
+use crate::{Priority, ReadBytes, STORED_FRAGMENT_BYTES_MAX, Target, TargetOptions};
 
 #[test]
 fn concurrent_range_reads_match_with_and_without_io_uring() {
@@ -68,8 +68,8 @@ impl crate::ReadReceiver for TestReceiver {
         self.sender.send(Err(byte_count)).unwrap();
     }
 
-    fn handle_result(self, result: Result<Bytes, Error>) {
-        self.sender.send(Ok(result)).unwrap();
+    fn handle_result(self, result: Result<ReadBytes, Error>) {
+        self.sender.send(Ok(result.map(ReadBytes::into_bytes))).unwrap();
     }
 }
 
@@ -93,6 +93,43 @@ fn a_submitted_read_is_refused_without_memory_and_its_neighbours_are_served() {
     let distant_ranges = [Span { start: 0, length: 3 }, Span { start: 90_000, length: 4 }];
     assert_eq!(submit(0, &distant_ranges, true).recv_timeout(TIMEOUT), Ok(Err(7)));
     assert_eq!(submit(60, &[], true).recv_timeout(TIMEOUT), Ok(Ok(Err(Error::FragmentNotFound))));
+}
+
+#[test]
+fn cached_reads_of_a_fragment_share_one_device_read_and_other_reads_bypass_the_cache() {
+    const QUARTER_BYTES: u32 = 50_000;
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let verify_quarters = |expected: &[u8]| {
+        let receivers = [2, 0, 3, 1].map(|index| {
+            let (sender, receiver) = mpsc::channel();
+            let (fragment, range) =
+                (get_copy(0, 1).fragment, Span { start: index * QUARTER_BYTES, length: QUARTER_BYTES });
+            block_on(target.submit_cached_read(
+                get_scope(0),
+                fragment,
+                range,
+                0,
+                TestReceiver { has_memory: true, sender },
+            ));
+            (range, receiver)
+        });
+        for (range, receiver) in receivers {
+            let bytes = receiver.recv_timeout(TIMEOUT).unwrap().unwrap().unwrap();
+            assert!(bytes == expected[range.start as usize..range.get_end() as usize], "{range:?}");
+        }
+    };
+    // The second store replaces the fragment, as a repair does.
+    for seed in 0..2 {
+        let bytes = generate_bytes(seed, 4 * QUARTER_BYTES as usize);
+        store_fragment(&target, 0, 1, &bytes).unwrap();
+        let read_count = target.get_status().device_read_count;
+        verify_quarters(&bytes);
+        verify_quarters(&bytes);
+        assert_eq!(target.get_status().device_read_count, read_count + 1);
+        assert!(read_fragment(&target, 0).unwrap() == bytes);
+        assert_eq!(target.get_status().device_read_count, read_count + 2);
+    }
 }
 
 #[test]

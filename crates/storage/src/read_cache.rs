@@ -1,0 +1,271 @@
+//! A target's read buffers, which are also its cache.
+//!
+//! The device fills consecutive ranges of huge pages, and an entry only points into one, so caching copies nothing. A
+//! fragment's readers arrive at about the same time, and each says how many bytes it consumes. A page is reused as soon as
+//! its fragments are consumed, so the cache grows only while readers are still expected. `journal/holder-cache.md` has the
+//! measurements.
+
+use std::collections::VecDeque;
+use std::slice;
+use std::sync::Arc;
+use std::time::Instant;
+
+use epochstore_protocol::Span;
+use foldhash::HashMap;
+
+use crate::buffer::{BUFFER_RETENTION, HUGE_PAGE_BYTES, IoBuffer};
+
+/// Upper bound of the pages that are kept for their entries.
+const PAGE_COUNT_MAX: usize = 64;
+const PAGE_COUNT_MIN: usize = 4;
+/// While more pages than this are in use, replies are copies, so that slow clients cannot hold many pages.
+const BUSY_PAGE_COUNT_MAX: usize = 16;
+
+/// Names a stored fragment for good: each use of a segment file has a new salt, and stored bytes never change.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct CacheKey {
+    pub salt: u64,
+    pub fragment: Span,
+}
+
+/// A range of a page, which is not reused while a lease of it exists.
+#[derive(Clone)]
+pub struct BufferLease {
+    buffer: Arc<IoBuffer>,
+    page_id: u64,
+    start: usize,
+    length: usize,
+}
+
+impl BufferLease {
+    /// Only the receiver of [`ReadCache::lease_range`] may write through it, and only before it shares the lease.
+    pub fn get_pointer(&self) -> *mut u8 {
+        self.buffer.get_pointer().wrapping_add(self.start)
+    }
+
+    pub fn slice_range(&self, offset: usize, length: usize) -> Self {
+        assert!(offset + length <= self.length, "offset={offset} length={length} exceeds {} bytes", self.length);
+        Self { start: self.start + offset, length, ..self.clone() }
+    }
+}
+
+impl AsRef<[u8]> for BufferLease {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: the range is inside the page, and nothing writes to it: see `get_pointer`.
+        unsafe { slice::from_raw_parts(self.get_pointer(), self.length) }
+    }
+}
+
+struct Page {
+    id: u64,
+    buffer: Arc<IoBuffer>,
+    leased_bytes: usize,
+    expiry_time: Instant,
+    /// Includes those of all entries that point into this page.
+    keys: Vec<CacheKey>,
+}
+
+impl Page {
+    fn is_busy(&self) -> bool {
+        Arc::strong_count(&self.buffer) > 1
+    }
+}
+
+struct Entry {
+    page_id: u64,
+    page_offset: usize,
+    /// The cached part of the fragment, as offsets in its segment.
+    span: Span,
+    consumed_bytes: u32,
+}
+
+pub struct ReadCache {
+    /// In ascending order of id. New leases come from the last.
+    pages: VecDeque<Page>,
+    next_page_id: u64,
+    page_count_limit: usize,
+    entries: HashMap<CacheKey, Entry>,
+    /// Whether readers have consumed more than a fragment has, so that the counts do not tell when the last has come.
+    do_readers_overlap: bool,
+}
+
+impl ReadCache {
+    pub fn new() -> Self {
+        let (pages, entries) = Default::default();
+        Self { pages, next_page_id: 0, page_count_limit: PAGE_COUNT_MIN, entries, do_readers_overlap: false }
+    }
+
+    /// Sets how many bytes may be kept for expected readers, within fixed bounds.
+    pub fn set_capacity(&mut self, byte_count: usize) {
+        self.page_count_limit = (byte_count / HUGE_PAGE_BYTES).clamp(PAGE_COUNT_MIN, PAGE_COUNT_MAX);
+    }
+
+    /// Returns the length of the longest lease that needs no other page.
+    pub fn get_unleased_bytes(&self) -> usize {
+        self.pages.back().map_or(0, |page| HUGE_PAGE_BYTES - page.leased_bytes)
+    }
+
+    /// Returns whether a reply may keep a lease until it has been sent.
+    pub fn may_retain_lease(&self) -> bool {
+        self.pages.iter().filter(|page| page.is_busy()).count() < BUSY_PAGE_COUNT_MAX.min(self.page_count_limit)
+    }
+
+    /// Returns a range that no other lease or entry covers. `length` is block-aligned and fits in a page.
+    pub fn lease_range(&mut self, length: usize, now: Instant) -> BufferLease {
+        assert!(length <= HUGE_PAGE_BYTES, "length={length} exceeds a page");
+        if length > self.get_unleased_bytes() || self.pages.back().is_none_or(|page| page.expiry_time <= now) {
+            self.open_page(now);
+        }
+        let page = self.pages.back_mut().expect("a page is open");
+        page.leased_bytes += length;
+        BufferLease { buffer: Arc::clone(&page.buffer), page_id: page.id, start: page.leased_bytes - length, length }
+    }
+
+    /// Records that `lease` has the bytes of `span`, unless as many bytes of the fragment are cached already.
+    pub fn insert_entry(&mut self, key: CacheKey, span: Span, lease: &BufferLease, consumed_bytes: u32) {
+        let old = self.entries.get(&key);
+        if old.is_none_or(|old| old.span.length < span.length) {
+            let consumed_bytes = old.map_or(0, |old| old.consumed_bytes);
+            self.entries.insert(key, Entry { page_id: lease.page_id, page_offset: lease.start, span, consumed_bytes });
+            let index = self.locate_page(lease.page_id);
+            self.pages[index].keys.push(key);
+        }
+        self.record_consumption(key, consumed_bytes);
+    }
+
+    /// Returns whether any part of the fragment is cached.
+    pub fn contains_entry(&self, key: CacheKey) -> bool {
+        self.entries.contains_key(&key)
+    }
+
+    /// Returns the bytes of `span` if all are cached.
+    pub fn look_up_span(
+        &mut self,
+        key: CacheKey,
+        span: Span,
+        consumed_bytes: u32,
+        now: Instant,
+    ) -> Option<BufferLease> {
+        let entry = self.entries.get(&key)?;
+        let page = &self.pages[self.locate_page(entry.page_id)];
+        if page.expiry_time <= now {
+            self.entries.remove(&key);
+            return None;
+        } else if entry.span.intersect(span) != Some(span) {
+            return None;
+        }
+        let (start, length) = (entry.page_offset + (span.start - entry.span.start) as usize, span.length as usize);
+        let lease = BufferLease { buffer: Arc::clone(&page.buffer), page_id: page.id, start, length };
+        self.record_consumption(key, consumed_bytes);
+        Some(lease)
+    }
+
+    fn record_consumption(&mut self, key: CacheKey, consumed_bytes: u32) {
+        let entry = self.entries.get_mut(&key).expect("the caller has found the entry");
+        entry.consumed_bytes = entry.consumed_bytes.saturating_add(consumed_bytes);
+        // The margin is for the table at the end of a stream, which each of its readers needs.
+        self.do_readers_overlap |= entry.consumed_bytes > key.fragment.length + (16 << 10);
+    }
+
+    fn locate_page(&self, id: u64) -> usize {
+        self.pages.binary_search_by_key(&id, |page| page.id).expect("a page outlives its leases and its entries")
+    }
+
+    fn has_expected_readers(&self, page: &Page) -> bool {
+        let is_expected = |key: &CacheKey, entry: &Entry| {
+            // Nobody consumes the checksums and the padding.
+            let payload_bytes = key.fragment.length.saturating_sub(key.fragment.length / 2048 + 32);
+            entry.span == key.fragment && (self.do_readers_overlap || entry.consumed_bytes < payload_bytes)
+        };
+        page.keys.iter().any(|key| self.entries.get(key).is_some_and(|entry| is_expected(key, entry)))
+    }
+
+    /// Appends an empty page. The page count exceeds its limit only by busy pages, which the callers bound.
+    fn open_page(&mut self, now: Instant) {
+        let mut buffer = None;
+        while let Some(index) = self.pages.iter().position(|page| !page.is_busy() && page.expiry_time <= now) {
+            buffer = Some(self.remove_page(index));
+            self.do_readers_overlap = false;
+        }
+        if buffer.is_none() {
+            let index = self.pages.iter().position(|page| !page.is_busy() && !self.has_expected_readers(page));
+            let is_full = self.pages.len() >= self.page_count_limit;
+            let index = index.or_else(|| self.pages.iter().position(|page| is_full && !page.is_busy()));
+            buffer = index.map(|index| self.remove_page(index));
+        }
+        let buffer = Arc::new(buffer.unwrap_or_else(|| IoBuffer::new(HUGE_PAGE_BYTES)));
+        let (id, expiry_time) = (self.next_page_id, now + BUFFER_RETENTION);
+        self.pages.push_back(Page { id, buffer, leased_bytes: 0, expiry_time, keys: Vec::new() });
+        self.next_page_id += 1;
+    }
+
+    /// Unmaps the pages that are not busy, and returns whether any remain.
+    pub fn release_pages(&mut self) -> bool {
+        while let Some(index) = self.pages.iter().position(|page| !page.is_busy()) {
+            self.remove_page(index);
+        }
+        self.entries.shrink_to_fit();
+        self.do_readers_overlap = false;
+        !self.pages.is_empty()
+    }
+
+    fn remove_page(&mut self, index: usize) -> IoBuffer {
+        let page = self.pages.remove(index).expect("the index is that of a page");
+        for key in page.keys {
+            if self.entries.get(&key).is_some_and(|entry| entry.page_id == page.id) {
+                self.entries.remove(&key);
+            }
+        }
+        Arc::into_inner(page.buffer).expect("a page without leases gets new ones only from the cache")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPAN: Span = Span { start: 4096, length: HUGE_PAGE_BYTES as u32 };
+    const HALF_BYTES: u32 = SPAN.length / 2;
+
+    /// Caches a fragment that fills a page.
+    fn insert_page(cache: &mut ReadCache, salt: u64, consumed_bytes: u32, now: Instant) -> BufferLease {
+        let lease = cache.lease_range(HUGE_PAGE_BYTES, now);
+        cache.insert_entry(CacheKey { salt, fragment: SPAN }, SPAN, &lease, consumed_bytes);
+        lease
+    }
+
+    fn consume_half(cache: &mut ReadCache, salt: u64, now: Instant) -> bool {
+        cache.look_up_span(CacheKey { salt, fragment: SPAN }, SPAN, HALF_BYTES, now).is_some()
+    }
+
+    #[test]
+    fn consumed_pages_are_reused_first_unless_readers_overlap() {
+        let (mut cache, now) = (ReadCache::new(), Instant::now());
+        insert_page(&mut cache, 0, HALF_BYTES, now);
+        for salt in 1..20 {
+            insert_page(&mut cache, salt, HALF_BYTES, now);
+            assert!(consume_half(&mut cache, salt, now));
+        }
+        assert_eq!(cache.pages.len(), 2);
+        assert!(consume_half(&mut cache, 0, now) && consume_half(&mut cache, 0, now));
+        insert_page(&mut cache, 20, SPAN.length, now);
+        assert!(consume_half(&mut cache, 0, now) && consume_half(&mut cache, 19, now));
+    }
+
+    #[test]
+    fn pages_are_bounded_and_expire_but_are_never_reused_under_a_lease() {
+        let (mut cache, now) = (ReadCache::new(), Instant::now());
+        let lease = insert_page(&mut cache, 0, 0, now);
+        for salt in 1..20 {
+            assert_ne!(insert_page(&mut cache, salt, 0, now).get_pointer(), lease.get_pointer());
+        }
+        assert_eq!((cache.pages.len(), cache.entries.len()), (PAGE_COUNT_MIN, PAGE_COUNT_MIN));
+        assert!(!consume_half(&mut cache, 1, now) && consume_half(&mut cache, 19, now));
+        assert!(!consume_half(&mut cache, 19, now + BUFFER_RETENTION));
+        insert_page(&mut cache, 20, 0, now + BUFFER_RETENTION);
+        assert_eq!(cache.pages.len(), 2);
+        assert!(cache.release_pages());
+        drop(lease);
+        assert!(!cache.release_pages() && cache.entries.is_empty());
+    }
+}
