@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use epochstore_client::Result;
+use epochstore_client::{Error, Result};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
@@ -101,8 +101,11 @@ impl Declarations {
         let states = WriterTable::new(object.clone()).load_states().await?.into_iter();
         let records =
             states.filter_map(|state| if let WriterState::Flushed(record) = state { Some(record) } else { None });
-        let schemas = load_schemas(object, &Vec::from_iter(records)).await?;
-        self.known.lock().learn_schemas(schemas.into_values());
+        match load_schemas(object, &Vec::from_iter(records)).await {
+            // The attempt has ended since the states were read, so it has no declarations.
+            Err(Error::ConditionFailed(_)) => {}
+            result => self.known.lock().learn_schemas(result?.into_values()),
+        }
         Ok(())
     }
 }

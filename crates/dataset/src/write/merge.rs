@@ -73,6 +73,9 @@ async fn load_schema(object: &Object, record: &FlushRecord) -> Result<([u8; 32],
     let FlushRecord { stream, schema_digest, .. } = *record;
     let dkey = object.open_stream(stream.id).find_colocated_dkey(SCHEMA_DKEY_PREFIX);
     let bytes = read_parts(object, &dkey, &schema_digest).await?;
+    if bytes.is_empty() {
+        return Err(Error::ConditionFailed("a rollback, a deletion or a newer job ended the attempt".into()));
+    }
     if compute_digest(&bytes) != schema_digest {
         return Err(Error::Corrupt(format!("the schema of {stream:?} does not match its digest")));
     }
