@@ -55,6 +55,26 @@ impl Batch<'_> {
         Ok(self)
     }
 
+    /// Like [`Self::require_value`], but for any dkey. The first condition's group coordinates the commit. A condition
+    /// in another group delays the updates of its key until the commit is decided.
+    pub fn require_value_of_any_dkey(
+        &mut self,
+        object: &Object,
+        dkey: &[u8],
+        akey: &[u8],
+        expected_epoch: Option<Epoch>,
+    ) -> Result<&mut Self> {
+        self.conditions.push((self.build_key(object, dkey, akey)?, expected_epoch));
+        Ok(self)
+    }
+
+    /// Frees the data of an [`OwnedArray`](crate::OwnedArray), and makes later writes to it fail with
+    /// [`Error::NotFound`]. The batch must also remove the owner.
+    pub fn destroy_array(&mut self, array: &Array) -> Result<&mut Self> {
+        self.check_container(array.get_container())?;
+        Ok(self.add_operations(self.container.build_destruction(array.get_record())))
+    }
+
     /// Sets a single value.
     pub fn put_value(
         &mut self,

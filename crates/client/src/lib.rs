@@ -41,7 +41,7 @@ mod view;
 mod wait;
 
 pub use array::{
-    Array, ArrayDefinition, ArrayHandle, Coordinates, DEFAULT_CHUNK_BYTES, ReadSummary, Segment, Selection,
+    Array, ArrayDefinition, ArrayHandle, Coordinates, DEFAULT_CHUNK_BYTES, OwnedArray, ReadSummary, Segment, Selection,
 };
 pub use batch::Batch;
 pub use blocking::Blocking;
@@ -60,4 +60,5 @@ pub use pool::Pool;
 pub use replacement::ArrayReplacement;
 pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary};
 pub use stream::{STREAM_UNIT_BYTES, Stream, StreamId, StreamReader};
+pub use support::RetryTimer;
 pub use view::{ReadPosition, Versioned};

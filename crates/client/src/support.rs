@@ -15,14 +15,15 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 
 /// Exponential delays between the attempts of an operation with a timeout.
-pub(crate) struct RetryTimer {
+pub struct RetryTimer {
     start_time: Instant,
     timeout: Duration,
     backoff: Backoff,
 }
 
 impl RetryTimer {
-    pub(crate) fn new(timeout: Duration) -> Self {
+    /// Starts the timer.
+    pub fn new(timeout: Duration) -> Self {
         Self { start_time: Instant::now(), timeout, backoff: Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX) }
     }
 
@@ -31,7 +32,7 @@ impl RetryTimer {
     }
 
     /// Sleeps until the next attempt and returns `true`, or returns `false` if it would start after the timeout.
-    pub(crate) async fn wait_for_retry(&mut self) -> bool {
+    pub async fn wait_for_retry(&mut self) -> bool {
         let delay = self.backoff.take_delay(draw_random_id().unwrap_or_default());
         if !self.has_time_for(delay) {
             return false;

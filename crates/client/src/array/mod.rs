@@ -6,6 +6,7 @@
 mod definition;
 mod fetch;
 mod lookup;
+mod owned;
 mod pieces;
 mod read;
 mod selection;
@@ -16,10 +17,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, ObjectId, PoolId, Result};
+use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, ObjectId, PoolId, Result, ValueKey};
 use serde::{Deserialize, Serialize};
 
 pub use self::definition::{ArrayDefinition, DEFAULT_CHUNK_BYTES};
+pub use self::owned::OwnedArray;
 use self::pieces::{Piece, cut_selections};
 pub use self::read::{ReadSummary, Segment};
 pub use self::selection::{Coordinates, Selection};
@@ -39,6 +41,8 @@ struct SharedArray {
     container: Container,
     name: String,
     record: Arc<ArrayRecord>,
+    /// The value on which an array without a name depends.
+    owner: Option<ValueKey>,
     /// The epoch at which the name was put.
     creation_epoch: Epoch,
     /// The highest epoch at which the array is known to exist.
@@ -80,6 +84,7 @@ impl Array {
             container: container.clone(),
             name: name.into(),
             record: entry.value,
+            owner: None,
             creation_epoch: entry.epoch,
             validated_epoch: AtomicU64::new(validated_epoch.0),
         };
@@ -144,8 +149,8 @@ impl Array {
     }
 
     async fn validate_name_at(&self, epoch: Option<Epoch>) -> Result<()> {
-        let found = self.get_container().find_shared_entry(self.get_name(), epoch).await?;
-        if found.value.is_none_or(|entry| entry.value.object != self.get_object()) {
+        let found = self.find_existence(epoch).await?;
+        if !found.value {
             return Err(Error::NotFound(format!("{} has been deleted as of epoch {}", self.describe(), found.epoch)));
         }
         self.shared.validated_epoch.fetch_max(found.epoch.0, Ordering::Relaxed);

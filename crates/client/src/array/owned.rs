@@ -1,0 +1,69 @@
+//! Arrays without a name, which exist for as long as a single value, their owner, does.
+//!
+//! A layer with a namespace of its own, such as files, creates one by putting the owner, and deletes it by removing the
+//! owner in a batch with [`Batch::destroy_array`](crate::Batch::destroy_array).
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use epochstore_protocol::{Epoch, ObjectId, Result, ValueKey};
+
+use super::{Array, ArrayDefinition, SharedArray};
+use crate::directory::ArrayRecord;
+use crate::object::RESERVED_OBJECT_MIN;
+use crate::{Container, Object, ReadPosition, Versioned};
+
+/// Part of the stored format.
+const FILE_TREE_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 1);
+
+/// Identifies an array without a name.
+#[derive(Clone, Debug)]
+pub struct OwnedArray {
+    /// A random number, of which the low 126 bits select the array's object.
+    pub id: u128,
+    /// Stands for the name in error messages.
+    pub label: String,
+    /// Handles of one array may differ in the length of the first dimension, and in nothing else.
+    pub definition: ArrayDefinition,
+    /// The key of the owner.
+    pub owner: ValueKey,
+    /// An epoch at which the owner was seen to exist.
+    pub validated_epoch: Epoch,
+}
+
+impl Container {
+    /// Returns the reserved object that holds the container's directories and files.
+    pub fn open_file_tree_object(&self) -> Object {
+        Object { container: self.clone(), id: FILE_TREE_OBJECT }
+    }
+
+    /// Returns a handle of an array without a name, without any request.
+    pub fn attach_owned_array(&self, array: OwnedArray) -> Array {
+        let OwnedArray { id, label, definition, owner, validated_epoch } = array;
+        self.get_session().observe_epoch(validated_epoch);
+        let shared = SharedArray {
+            container: self.clone(),
+            name: label,
+            record: Arc::new(ArrayRecord { object: ObjectId(id | RESERVED_OBJECT_MIN.0 | 1 << 126), definition }),
+            owner: Some(owner),
+            creation_epoch: Epoch::ZERO,
+            validated_epoch: AtomicU64::new(validated_epoch.0),
+        };
+        Array { shared: Arc::new(shared) }
+    }
+}
+
+impl Array {
+    /// Returns whether the array has its owner or its name at `epoch`, or in the latest state.
+    pub(super) async fn find_existence(&self, epoch: Option<Epoch>) -> Result<Versioned<bool>> {
+        let container = self.get_container();
+        let Some(owner) = &self.shared.owner else {
+            let Versioned { epoch, value } = container.find_shared_entry(self.get_name(), epoch).await?;
+            return Ok(Versioned { epoch, value: value.is_some_and(|entry| entry.value.object == self.get_object()) });
+        };
+        let object = Object { container: container.clone(), id: owner.object };
+        let found =
+            object.get(&owner.dkey, &owner.akey, &epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch)).await?;
+        Ok(Versioned { epoch: found.epoch, value: found.value.is_some() })
+    }
+}
