@@ -1,0 +1,307 @@
+//! Open files.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::convert_removal_to_conflict;
+use crate::error::{quote_name, reject_argument};
+use crate::format::{DEFAULT_CHUNK_BYTES, FILE_BYTES_MAX, Record, decode_value, encode_value};
+use crate::read::ReadCache;
+use crate::write_queue::WriteQueue;
+use crate::{BufferLimits, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, Result};
+
+/// A write beyond the reserved range reserves this many times its end, so a growing file rarely updates its record.
+const RESERVATION_FACTOR: u64 = 8;
+
+/// Whether opening a file creates it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Creation {
+    /// The file must exist.
+    Never,
+    /// Any number of processes may do this at once, and all get the same file.
+    IfMissing,
+    /// The file must not exist.
+    Exclusive,
+}
+
+/// How to open a file.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenOptions {
+    /// Whether the handle may write. Every handle may read.
+    pub is_writable: bool,
+    /// Whether the file is created.
+    pub creation: Creation,
+    /// Whether an existing file is truncated to 0 bytes.
+    pub is_truncated: bool,
+    /// The permission bits of a new file.
+    pub mode: u16,
+    /// The chunk size of a new file; see [`DEFAULT_CHUNK_BYTES`].
+    pub chunk_bytes: u64,
+}
+
+impl OpenOptions {
+    /// Opens an existing file for reading.
+    pub const READ: Self = Self {
+        is_writable: false,
+        creation: Creation::Never,
+        is_truncated: false,
+        mode: 0o644,
+        chunk_bytes: DEFAULT_CHUNK_BYTES,
+    };
+    /// Opens a file for reading and writing, and creates it if it does not exist.
+    pub const CREATE: Self = Self { is_writable: true, creation: Creation::IfMissing, ..Self::READ };
+}
+
+/// An open file. Clones share one write queue, and may be used concurrently.
+///
+/// It reads its own writes, and those that other handles synced before it was opened or last synced. Queued writes are
+/// lost if it is dropped without [`Self::sync_writes`].
+#[derive(Clone)]
+pub struct File(pub(crate) Arc<OpenFile>);
+
+pub(crate) struct OpenFile {
+    pub(crate) file_system: FileSystem,
+    pub(crate) data: Array,
+    pub(crate) queue: tokio::sync::Mutex<WriteQueue>,
+    /// The first failure of a queued write, which every later call returns.
+    pub(crate) write_error: OnceLock<FileError>,
+    pub(crate) cache: parking_lot::Mutex<ReadCache>,
+    /// Incremented whenever the cache becomes invalid.
+    pub(crate) cache_version: AtomicU64,
+    handle: FileHandle,
+    reserved_bytes: tokio::sync::Mutex<u64>,
+    /// An attached handle leaves the modification time to its exporter, so that ranks do not all update one key.
+    is_attached: bool,
+    is_exported: AtomicBool,
+    is_modified: AtomicBool,
+}
+
+/// What another process needs for [`File::attach`]. It contains no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileHandle {
+    container: ContainerHandle,
+    snapshot_epoch: Option<Epoch>,
+    node: Node,
+    label: String,
+    is_writable: bool,
+    chunk_bytes: u64,
+    reserved_bytes: u64,
+    validated_epoch: Epoch,
+    size: Option<u64>,
+}
+
+impl FileHandle {
+    /// Serializes the handle.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_value(self)
+    }
+
+    /// Reverses [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode_value(bytes)
+            .map_err(|_| reject_argument(format!("these {} bytes are not an exported file", bytes.len())))
+    }
+}
+
+impl FileSystem {
+    /// Opens the file that has `name` in `directory`.
+    pub async fn open_entry(&self, directory: Node, name: &[u8], options: OpenOptions) -> Result<File> {
+        let OpenOptions { is_writable, creation, is_truncated, mode, chunk_bytes } = options;
+        let open_or_create = || async {
+            let (node, is_new) = loop {
+                match (self.look_up_entry(directory, name).await, creation) {
+                    (Ok(_), Creation::Exclusive) => return Err(FileError::AlreadyExists(quote_name(name))),
+                    (Err(FileError::NotFound(_)), Creation::IfMissing | Creation::Exclusive) => {}
+                    (result, _) => break (result?, false),
+                }
+                match self.create_entry(directory, name, NewNode::File { chunk_bytes }, mode).await {
+                    Err(FileError::AlreadyExists(_)) => {}
+                    result => break (result?, true),
+                }
+            };
+            let label = format!("file {}", quote_name(name));
+            let file = self.open_labelled(node, label, is_writable).await.map_err(convert_removal_to_conflict)?;
+            if is_truncated && !is_new {
+                file.set_size(0).await.map_err(convert_removal_to_conflict)?;
+            }
+            Ok(file)
+        };
+        self.retry_conflicts(open_or_create).await
+    }
+
+    /// Opens a file that has been looked up.
+    pub async fn open_node(&self, node: Node, is_writable: bool) -> Result<File> {
+        self.open_labelled(node, node.describe(), is_writable).await
+    }
+
+    async fn open_labelled(&self, node: Node, label: String, is_writable: bool) -> Result<File> {
+        match node.kind {
+            NodeKind::File if is_writable => self.check_writable()?,
+            NodeKind::File => {}
+            NodeKind::Directory => return Err(FileError::IsDirectory(label)),
+            NodeKind::SymbolicLink => return Err(FileError::IsSymbolicLink(label)),
+        }
+        let record = self.read_record(node).await?;
+        let handle = FileHandle {
+            container: self.get_container().export_handle(),
+            snapshot_epoch: self.snapshot_epoch,
+            node,
+            label,
+            is_writable,
+            chunk_bytes: record.value.chunk_bytes,
+            reserved_bytes: record.value.reserved_bytes,
+            validated_epoch: record.epoch,
+            size: None,
+        };
+        File::new(self.clone(), handle, false)
+    }
+
+    /// Like [`File::attach`], but the file shares the buffers of this file system. It may be of any container.
+    pub fn attach_file(&self, handle: FileHandle) -> Result<File> {
+        let tree = self.get_container().get_pool().attach_container(handle.container.clone())?.open_file_tree_object();
+        File::new(Self { tree, snapshot_epoch: handle.snapshot_epoch, ..self.clone() }, handle, true)
+    }
+}
+
+impl File {
+    fn new(file_system: FileSystem, handle: FileHandle, is_attached: bool) -> Result<Self> {
+        let FileHandle { node, ref label, chunk_bytes, validated_epoch, .. } = handle;
+        Ok(Self(Arc::new(OpenFile {
+            data: file_system.attach_data(node, label.clone(), chunk_bytes, FILE_BYTES_MAX, validated_epoch)?,
+            file_system,
+            queue: Default::default(),
+            write_error: OnceLock::new(),
+            cache: ReadCache::new(0, handle.size).into(),
+            cache_version: AtomicU64::new(0),
+            reserved_bytes: handle.reserved_bytes.into(),
+            handle,
+            is_attached,
+            is_exported: AtomicBool::new(false),
+            is_modified: AtomicBool::new(false),
+        })))
+    }
+
+    /// Opens a file that another process exported, with the same access, without any request.
+    pub fn attach(pool: &Pool, handle: FileHandle, limits: BufferLimits) -> Result<Self> {
+        FileSystem::new(&pool.attach_container(handle.container.clone())?, None, limits).attach_file(handle)
+    }
+
+    /// Returns a handle for other processes. Every later sync of this file updates the modification time for them.
+    pub async fn export_handle(&self) -> Result<FileHandle> {
+        if self.0.handle.is_writable {
+            self.reserve_bytes(FILE_BYTES_MAX).await?;
+            self.0.is_exported.store(true, Ordering::SeqCst);
+        }
+        let validated_epoch = self.0.file_system.read_record(self.get_node()).await?.epoch;
+        self.wait_for_writes().await?;
+        let (size, reserved_bytes) = (Some(self.get_size().await?), *self.0.reserved_bytes.lock().await);
+        Ok(FileHandle { size, reserved_bytes, validated_epoch, ..self.0.handle.clone() })
+    }
+
+    /// Returns the node.
+    pub fn get_node(&self) -> Node {
+        self.0.handle.node
+    }
+
+    /// Like [`FileSystem::get_metadata`], but the size includes this handle's queued writes.
+    pub async fn get_metadata(&self) -> Result<Metadata> {
+        // A write leaves the queue only after its commit, so this order misses none.
+        let queued_end = self.0.queue.lock().await.find_end();
+        let metadata = self.0.file_system.get_metadata(self.get_node()).await?;
+        Ok(Metadata { size: metadata.size.max(queued_end), ..metadata })
+    }
+
+    /// Returns the size of [`Self::get_metadata`]. It may ask every group, so one rank should broadcast it.
+    pub async fn get_size(&self) -> Result<u64> {
+        Ok(self.get_metadata().await?.size)
+    }
+
+    /// Truncates the file, or extends it with zeros, after this handle's queued writes.
+    pub async fn set_size(&self, size: u64) -> Result<()> {
+        self.check_writable()?;
+        self.wait_for_writes().await?;
+        let result = self.0.file_system.truncate_node(self.get_node(), size).await;
+        self.invalidate_cache();
+        result
+    }
+
+    /// Queues a copy of `data` for `offset`. It waits only while the buffers are full.
+    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
+        let range = offset..offset.saturating_add(data.len() as u64);
+        self.write_ranges(std::slice::from_ref(&range), data).await
+    }
+
+    /// Like [`Self::write_at`] for many ranges, whose bytes are concatenated in `data`. Of overlapping ones the later wins.
+    pub async fn write_ranges(&self, ranges: &[Range<u64>], data: &[u8]) -> Result<()> {
+        self.check_writable()?;
+        self.check_ranges(ranges, data.len())?;
+        if !data.is_empty() {
+            self.queue_writes(ranges, data).await?;
+            self.0.is_modified.store(true, Ordering::SeqCst);
+            self.invalidate_cache();
+        }
+        Ok(())
+    }
+
+    /// Makes all earlier writes durable, or returns the first failure among them. Later reads see everything that
+    /// other handles have synced by now. Call it before the handle is dropped.
+    pub async fn sync_writes(&self) -> Result<()> {
+        let is_modified = self.0.is_modified.swap(false, Ordering::SeqCst) || self.0.is_exported.load(Ordering::SeqCst);
+        self.wait_for_writes().await?;
+        self.invalidate_cache();
+        if is_modified && !self.0.is_attached {
+            // A rollback of the container may have lowered the reservation.
+            let reserved_bytes = *self.0.reserved_bytes.lock().await;
+            let update = |record: &mut Record| record.reserved_bytes = record.reserved_bytes.max(reserved_bytes);
+            let result = self.0.file_system.update_record(self.get_node(), Some(None), update).await;
+            self.0.is_modified.fetch_or(result.is_err(), Ordering::SeqCst);
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Makes later reads see everything that other handles have synced by now.
+    pub fn invalidate_cache(&self) {
+        self.0.cache_version.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Records that the file may have data below `end`. This precedes the data, so a removal frees all of it.
+    pub(crate) async fn reserve_bytes(&self, end: u64) -> Result<()> {
+        let mut reserved_bytes = self.0.reserved_bytes.lock().await;
+        if *reserved_bytes < end {
+            let update = |record: &mut Record| {
+                if record.reserved_bytes < end {
+                    record.reserved_bytes = end.saturating_mul(RESERVATION_FACTOR).min(FILE_BYTES_MAX);
+                }
+            };
+            *reserved_bytes = self.0.file_system.update_record(self.get_node(), None, update).await?.reserved_bytes;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_ranges(&self, ranges: &[Range<u64>], buffer_bytes: usize) -> Result<()> {
+        let label = &self.0.handle.label;
+        if let Some(range) = ranges.iter().find(|range| range.start > range.end || range.end > FILE_BYTES_MAX) {
+            return Err(reject_argument(format!(
+                "range {range:?} of {label} is reversed or ends above {FILE_BYTES_MAX}"
+            )));
+        }
+        match ranges.iter().map(|range| u128::from(range.end - range.start)).sum::<u128>() {
+            total if total == buffer_bytes as u128 => Ok(()),
+            total => Err(reject_argument(format!(
+                "the ranges of {label} have {total} bytes, but the buffer has {buffer_bytes}"
+            ))),
+        }
+    }
+
+    fn check_writable(&self) -> Result<()> {
+        match self.0.handle.is_writable {
+            true => Ok(()),
+            false => Err(reject_argument(format!("{} is not open for writing", self.0.handle.label))),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The handle of a container's tree.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochstore_client::{Container, Epoch, Object, ReadPosition, Versioned};
+use tokio::sync::Semaphore;
+
+use crate::format::Key;
+use crate::write_queue::BLOCK_COST_MAX;
+use crate::{FileError, Result};
+
+/// Bounds the memory of all open files of a [`FileSystem`].
+#[derive(Clone, Copy, Debug)]
+pub struct BufferLimits {
+    /// Upper bound of the written bytes in flight, at which writers wait. The blocks that files are still filling have
+    /// the same bound.
+    pub write_bytes: usize,
+    /// Upper bound of the bytes that have been read ahead.
+    pub read_bytes: usize,
+}
+
+impl Default for BufferLimits {
+    fn default() -> Self {
+        Self { write_bytes: 32 << 20, read_bytes: 64 << 20 }
+    }
+}
+
+/// The directories and files of a container, in its latest state or in a snapshot. Clones share their buffers.
+#[derive(Clone)]
+pub struct FileSystem {
+    pub(crate) tree: Object,
+    pub(crate) snapshot_epoch: Option<Epoch>,
+    pub(crate) filling_budget: Arc<Semaphore>,
+    pub(crate) in_flight_budget: Arc<Semaphore>,
+    pub(crate) read_budget: Arc<Semaphore>,
+}
+
+impl FileSystem {
+    /// Opens the latest state, which needs no request, or a snapshot, which is read-only.
+    pub async fn open(container: Container, snapshot: Option<&str>, limits: BufferLimits) -> Result<Self> {
+        let snapshot_epoch = match snapshot {
+            Some(name) => Some(container.get_snapshot(name).await?.epoch),
+            None => None,
+        };
+        Ok(Self::new(&container, snapshot_epoch, limits))
+    }
+
+    pub(crate) fn new(container: &Container, snapshot_epoch: Option<Epoch>, limits: BufferLimits) -> Self {
+        let create_budget = |byte_count: usize| Arc::new(Semaphore::new(byte_count.min(Semaphore::MAX_PERMITS)));
+        Self {
+            tree: container.open_file_tree_object(),
+            snapshot_epoch,
+            filling_budget: create_budget(limits.write_bytes),
+            in_flight_budget: create_budget(limits.write_bytes.max(BLOCK_COST_MAX)),
+            read_budget: create_budget(limits.read_bytes),
+        }
+    }
+
+    /// Returns the container.
+    pub fn get_container(&self) -> &Container {
+        self.tree.get_container()
+    }
+
+    pub(crate) fn get_position(&self) -> ReadPosition {
+        self.snapshot_epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch)
+    }
+
+    pub(crate) fn check_writable(&self) -> Result<()> {
+        match self.snapshot_epoch {
+            None => Ok(()),
+            Some(_) => {
+                Err(FileError::ReadOnly(format!("a snapshot of container {:?}", self.get_container().get_name())))
+            }
+        }
+    }
+
+    /// Reads values at one epoch.
+    pub(crate) async fn read_values(&self, keys: &[Key]) -> Result<Versioned<Vec<Option<Versioned<Bytes>>>>> {
+        Ok(self.tree.get_many(keys, &self.get_position()).await?)
+    }
+}

@@ -1,0 +1,180 @@
+//! The stored format: single values of the container's file tree object.
+//!
+//! A directory is [`SHARD_COUNT`] dkeys, its shards. A shard has these akeys:
+//!
+//! | akey | value |
+//! |---|---|
+//! | a name | its [`Node`]. A hash of the name selects the shard, but a subdirectory is in all shards. |
+//! | [`PRESENCE_AKEY`] | empty; exists for as long as the directory does, except in the root |
+//! | [`CHANGE_AKEY`] | empty; put by every change of the shard's names |
+//! | NUL, `r`, node id | the [`Record`] of a node that was created in this shard, wherever it has moved since |
+//! | NUL, `t`, node id | that node's [`ModificationTime`] |
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, Result, compute_crc32c, decode, encode_into};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Upper bound of the length of a name.
+pub const NAME_BYTES_MAX: usize = 255;
+/// Upper bound of a file's size.
+pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+/// This many consecutive bytes of a file belong to one group. It is large so that each of many interleaving writers has
+/// a wide stripe's worth of bytes in a chunk. See `journal/files.md`.
+pub const DEFAULT_CHUNK_BYTES: u64 = 256 << 20;
+
+pub(crate) const SHARD_COUNT: u8 = 16;
+pub(crate) const PRESENCE_AKEY: &[u8] = b"\0p";
+pub(crate) const CHANGE_AKEY: &[u8] = b"\0c";
+/// Below every name, and above every other akey.
+pub(crate) const NAME_LOWER_BOUND: &[u8] = b"\0\xff";
+pub(crate) const MODE_MASK: u16 = 0o7777;
+const FORMAT_VERSION: u8 = 1;
+
+/// The type of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NodeKind {
+    /// A regular file.
+    File,
+    /// A directory.
+    Directory,
+    /// A symbolic link.
+    SymbolicLink,
+}
+
+/// Identifies a file, directory or symbolic link, also after a rename.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Node {
+    pub(crate) id: u128,
+    pub(crate) kind: NodeKind,
+    /// Holds the record. It is the shard of the first name, so creating a file involves one group.
+    pub(crate) record_shard: Shard,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Shard {
+    directory_id: u128,
+    index: u8,
+}
+
+/// A dkey and an akey.
+pub(crate) type Key = (Bytes, Bytes);
+
+/// `None` stands for the epoch of the value itself, which is pool time.
+pub(crate) type ModificationTime = Option<SystemTime>;
+
+/// The properties of a node. The node exists for as long as its record does.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub(crate) mode: u16,
+    pub(crate) user_id: Option<u32>,
+    pub(crate) group_id: Option<u32>,
+    /// The size of a file is the maximum of this, which the last truncation set, and the end of its data.
+    pub(crate) size_min: u64,
+    pub(crate) chunk_bytes: u64,
+    /// A file has no data from this offset on, so its size and its removal involve only the groups below.
+    pub(crate) reserved_bytes: u64,
+    /// The parent of a directory other than the root.
+    pub(crate) parent: Option<Node>,
+    pub(crate) link_target: Bytes,
+}
+
+impl Node {
+    /// The root directory.
+    pub const ROOT: Self = Self { id: 1, kind: NodeKind::Directory, record_shard: Shard { directory_id: 1, index: 0 } };
+
+    /// Returns the type.
+    pub fn get_kind(self) -> NodeKind {
+        self.kind
+    }
+
+    /// Returns a number that is the same on all hosts: 1 for the root, and random otherwise.
+    pub fn get_inode_number(self) -> u64 {
+        self.id as u64 & i64::MAX as u64
+    }
+
+    pub(crate) fn describe(self) -> String {
+        format!("inode {}", self.get_inode_number())
+    }
+
+    pub(crate) fn get_shard(self, hash: u64) -> Shard {
+        Shard { directory_id: self.id, index: (hash % u64::from(SHARD_COUNT)) as u8 }
+    }
+
+    pub(crate) fn locate_name(self, name: &[u8]) -> Shard {
+        self.get_shard(compute_crc32c(name).into())
+    }
+
+    pub(crate) fn iter_shards(self) -> impl Iterator<Item = Shard> {
+        (0..SHARD_COUNT).map(move |index| self.get_shard(index.into()))
+    }
+
+    pub(crate) fn build_shard_keys(self, akey: &[u8]) -> Vec<Key> {
+        self.iter_shards().map(|shard| shard.build_key(akey)).collect()
+    }
+
+    /// Returns the keys under which this directory stores `child` as `name`.
+    pub(crate) fn build_entry_keys(self, name: &[u8], child: Node) -> Vec<Key> {
+        match child.kind {
+            NodeKind::Directory => self.build_shard_keys(name),
+            NodeKind::File | NodeKind::SymbolicLink => vec![self.locate_name(name).build_key(name)],
+        }
+    }
+
+    pub(crate) fn build_record_key(self) -> Key {
+        self.record_shard.build_key(&[b"\0r", &self.id.to_le_bytes()[..]].concat())
+    }
+
+    pub(crate) fn build_time_key(self) -> Key {
+        self.record_shard.build_key(&[b"\0t", &self.id.to_le_bytes()[..]].concat())
+    }
+}
+
+impl Shard {
+    pub(crate) fn build_dkey(self) -> Bytes {
+        [&self.directory_id.to_le_bytes()[..], &[self.index]].concat().into()
+    }
+
+    pub(crate) fn build_key(self, akey: &[u8]) -> Key {
+        (self.build_dkey(), Bytes::copy_from_slice(akey))
+    }
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    encode_into(value, vec![FORMAT_VERSION])
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match bytes {
+        [FORMAT_VERSION, body @ ..] => decode(body),
+        _ => Err(Error::Malformed(format!(
+            "file metadata has format version {:?}; this client reads version {FORMAT_VERSION}",
+            bytes.first()
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_values_stay_readable() {
+        let node = Node { id: 9, kind: NodeKind::Directory, record_shard: Node::ROOT.locate_name(b"123456789") };
+        let (user_id, parent, link_target) = (Some(5), Some(node), "x".into());
+        let expected = Record {
+            mode: 7,
+            user_id,
+            group_id: None,
+            size_min: 2,
+            chunk_bytes: 3,
+            reserved_bytes: 4,
+            parent,
+            link_target,
+        };
+        assert_eq!(decode_value(&[1, 7, 1, 5, 0, 2, 3, 4, 1, 9, 1, 1, 3, 1, b'x']), Ok(expected));
+        assert!(matches!(decode_value::<Node>(&[2, 9, 1, 1, 3]), Err(Error::Malformed(_))));
+    }
+}

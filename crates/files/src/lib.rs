@@ -1,0 +1,36 @@
+//! Directories and files in a container. `docs/files.md` is the manual, and `journal/files.md` explains the design.
+//!
+//! Every change of the tree is one conditional commit, so it needs no lock and no recovery. A file's bytes are a byte
+//! array that any number of processes write at once.
+//!
+//! ```no_run
+//! use epochstore_files::{FileSystem, OpenOptions};
+//!
+//! # async fn run(container: epochstore_client::Container) -> epochstore_files::Result<()> {
+//! let file_system = FileSystem::open(container, None, Default::default()).await?;
+//! let file = file_system.open_path(b"restart.tmp", OpenOptions::CREATE).await?;
+//! file.write_at(0, b"state").await?;
+//! file.sync_writes().await?;
+//! file_system.rename_path(b"restart.tmp", b"restart").await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod directory;
+mod error;
+mod file;
+mod file_system;
+mod format;
+mod metadata;
+mod paths;
+mod read;
+mod read_ahead;
+mod transaction;
+mod write_queue;
+
+pub use directory::{DirectoryEntry, NewNode};
+pub use error::{FileError, Result};
+pub use file::{Creation, File, FileHandle, OpenOptions};
+pub use file_system::{BufferLimits, FileSystem};
+pub use format::{DEFAULT_CHUNK_BYTES, FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind};
+pub use metadata::{AttributeChanges, Metadata};

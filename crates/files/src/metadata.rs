@@ -1,0 +1,206 @@
+//! Reads and changes the size, times and permissions of a node.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use epochstore_client::{Array, ArrayDefinition, Epoch, Error, OwnedArray, ValueKey, Versioned};
+
+use crate::error::reject_argument;
+use crate::format::{CHANGE_AKEY, FILE_BYTES_MAX, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_value};
+use crate::{FileError, FileSystem, Result};
+
+/// Upper bound of the chunks that one commit of a truncation punches.
+const PUNCH_CHUNK_COUNT_MAX: u64 = 1 << 16;
+
+/// The properties of a node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Metadata {
+    /// The node.
+    pub node: Node,
+    /// The length of a file or of a link's target, and 0 for a directory.
+    pub size: u64,
+    /// The permission bits. They are stored and not enforced.
+    pub mode: u16,
+    /// The owner, if one has been set.
+    pub user_id: Option<u32>,
+    /// The group, if one has been set.
+    pub group_id: Option<u32>,
+    /// When writes were last synced or entries changed, unless a time has been set since.
+    pub modification_time: SystemTime,
+    /// When the contents or the attributes last changed.
+    pub change_time: SystemTime,
+    /// The target of a symbolic link.
+    pub link_target: Bytes,
+}
+
+/// The attributes that [`FileSystem::set_attributes`] changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AttributeChanges {
+    /// The permission bits.
+    pub mode: Option<u16>,
+    /// The owner.
+    pub user_id: Option<u32>,
+    /// The group.
+    pub group_id: Option<u32>,
+    /// A time from 1970 on.
+    pub modification_time: Option<SystemTime>,
+}
+
+impl FileSystem {
+    /// Returns the stored properties of a node. The size of a file costs a request to each group that may hold its data.
+    pub async fn get_metadata(&self, node: Node) -> Result<Metadata> {
+        let mut keys = vec![node.build_record_key(), node.build_time_key()];
+        if node.kind == NodeKind::Directory {
+            keys.extend(node.build_shard_keys(CHANGE_AKEY));
+        }
+        let Versioned { epoch, value: values } = self.read_values(&keys).await?;
+        let record = decode_record(node, values[0].as_ref())?;
+        let size = match node.kind {
+            NodeKind::File => self.find_size(node, Versioned { epoch, value: record.clone() }).await?,
+            NodeKind::Directory | NodeKind::SymbolicLink => record.link_target.len() as u64,
+        };
+        let find_last_epoch = |values: &[Option<Versioned<Bytes>>]| {
+            values.iter().flatten().map(|stored| stored.epoch).max().unwrap_or_default()
+        };
+        let modification_epoch = find_last_epoch(&values[1..]);
+        let explicit_time: ModificationTime = match &values[1] {
+            Some(stored) if stored.epoch == modification_epoch => decode_value(&stored.value)?,
+            _ => None,
+        };
+        let modification_time = explicit_time.unwrap_or(UNIX_EPOCH + modification_epoch.to_unix_time());
+        let change_time = UNIX_EPOCH + find_last_epoch(&values).to_unix_time();
+        let Record { mode, user_id, group_id, link_target, .. } = record;
+        Ok(Metadata { node, size, mode, user_id, group_id, modification_time, change_time, link_target })
+    }
+
+    async fn find_size(&self, node: Node, mut record: Versioned<Record>) -> Result<u64> {
+        loop {
+            let data_end = self.find_data_end(&self.attach_reserved_data(node, &record.value, record.epoch)?).await?;
+            // A truncation between the two reads could yield a size that the file never had.
+            let previous = std::mem::replace(&mut record, self.read_record(node).await?);
+            if previous.value.size_min == record.value.size_min {
+                return Ok(data_end.max(record.value.size_min));
+            }
+        }
+    }
+
+    async fn find_data_end(&self, data: &Array) -> Result<u64> {
+        Ok(data.get_size(&self.get_position()).await.map_err(|error| convert_data_error(data, error))?.value)
+    }
+
+    /// Changes attributes atomically.
+    pub async fn set_attributes(&self, node: Node, changes: AttributeChanges) -> Result<()> {
+        if let Some(time) = changes.modification_time.filter(|&time| time < UNIX_EPOCH) {
+            return Err(reject_argument(format!("modification_time={time:?} is before 1970")));
+        }
+        let update = |record: &mut Record| {
+            record.mode = changes.mode.unwrap_or(record.mode) & MODE_MASK;
+            record.user_id = changes.user_id.or(record.user_id);
+            record.group_id = changes.group_id.or(record.group_id);
+        };
+        self.update_record(node, changes.modification_time.map(Some), update).await.map(drop)
+    }
+
+    /// Applies `update` and stores `time`. An unchanged record is not put again, so identical updates do not conflict.
+    pub(crate) async fn update_record(
+        &self,
+        node: Node,
+        time: Option<ModificationTime>,
+        update: impl Fn(&mut Record),
+    ) -> Result<Record> {
+        self.retry_conflicts(|| async {
+            let mut transaction = self.begin_transaction()?;
+            let old_record = transaction.read_record(node).await?;
+            let mut record = old_record.clone();
+            update(&mut record);
+            if record != old_record {
+                transaction.put_value(&node.build_record_key(), &record)?;
+            }
+            if let Some(time) = &time {
+                transaction.put_value(&node.build_time_key(), time)?;
+            }
+            if record != old_record || time.is_some() {
+                transaction.commit().await?;
+            }
+            Ok(record)
+        })
+        .await
+    }
+
+    /// Sets a file's size, and punches its data beyond in the same commit.
+    pub(crate) async fn truncate_node(&self, node: Node, size: u64) -> Result<()> {
+        if size > FILE_BYTES_MAX {
+            return Err(reject_argument(format!("size={size} exceeds {FILE_BYTES_MAX}")));
+        }
+        while !self.retry_conflicts(|| self.try_truncate(node, size)).await? {}
+        Ok(())
+    }
+
+    /// Returns `false` after punching only the last [`PUNCH_CHUNK_COUNT_MAX`] chunks of a longer tail.
+    async fn try_truncate(&self, node: Node, size: u64) -> Result<bool> {
+        let mut transaction = self.begin_transaction()?;
+        let record = transaction.read_record(node).await?;
+        let data = self.attach_reserved_data(node, &record, Epoch::ZERO)?;
+        let data_end = self.find_data_end(&data).await?;
+        let mut punch_start = size;
+        // Without a tail nothing is punched, so that extending a file cannot erase a concurrent write.
+        if data_end > size && size == 0 {
+            transaction.punch_array(&data, data.get_definition().select_all())?;
+        } else if data_end > size {
+            punch_start = size.max(data_end.saturating_sub(PUNCH_CHUNK_COUNT_MAX * record.chunk_bytes));
+            transaction.punch_array(&data, (punch_start..data_end).into())?;
+        }
+        if record.size_min != size {
+            transaction.put_value(&node.build_record_key(), &Record { size_min: size, ..record })?;
+        }
+        transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
+        transaction.commit().await.and(Ok(punch_start == size))
+    }
+
+    /// Returns a node's record, with the epoch of the read.
+    pub(crate) async fn read_record(&self, node: Node) -> Result<Versioned<Record>> {
+        let Versioned { epoch, value } = self.read_values(&[node.build_record_key()]).await?;
+        Ok(Versioned { epoch, value: decode_record(node, value[0].as_ref())? })
+    }
+
+    /// Returns the part of a file's array that may have data.
+    pub(crate) fn attach_reserved_data(&self, node: Node, record: &Record, validated_epoch: Epoch) -> Result<Array> {
+        self.attach_data(node, node.describe(), record.chunk_bytes, record.reserved_bytes, validated_epoch)
+    }
+
+    pub(crate) fn attach_data(
+        &self,
+        node: Node,
+        label: String,
+        chunk_bytes: u64,
+        length: u64,
+        validated_epoch: Epoch,
+    ) -> Result<Array> {
+        let definition = ArrayDefinition::new(&[length], 1)?.with_chunk_shape(&[chunk_bytes])?;
+        let (dkey, akey) = node.build_record_key();
+        let owner = ValueKey { object: self.tree.get_id(), dkey, akey };
+        Ok(self.get_container().attach_owned_array(OwnedArray {
+            id: node.id,
+            label,
+            definition,
+            owner,
+            validated_epoch,
+        }))
+    }
+}
+
+pub(crate) fn decode_record(node: Node, stored: Option<&Versioned<Bytes>>) -> Result<Record> {
+    match stored {
+        Some(stored) => Ok(decode_value(&stored.value)?),
+        None if node == Node::ROOT => Ok(Record { mode: 0o755, ..Record::default() }),
+        None => Err(FileError::Removed(node.describe())),
+    }
+}
+
+/// Converts the error of an operation on a file's array.
+pub(crate) fn convert_data_error(data: &Array, error: Error) -> FileError {
+    match error {
+        Error::NotFound(_) => FileError::Removed(data.get_name().into()),
+        other => other.into(),
+    }
+}

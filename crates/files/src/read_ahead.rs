@@ -1,0 +1,164 @@
+//! Detects sequential and evenly strided reads, and fetches their continuation in windows.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochstore_client::{Error, Result, Segment, Selection};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::AbortHandle;
+
+use crate::{FILE_BYTES_MAX, File};
+
+const WINDOW_BYTES_MAX: u64 = 4 << 20;
+const WINDOW_RANGE_COUNT_MAX: u64 = 1024;
+const WINDOW_COUNT_MAX: usize = 32;
+/// A new pattern is read ahead by this multiple of its length so far, up to the initial distance.
+const RAMP_FACTOR: u64 = 8;
+/// Ranks that read adjacent parts of a file each fetch this much in vain, so it is small.
+const INITIAL_SEQUENTIAL_DISTANCE: u64 = 2 << 20;
+const INITIAL_STRIDED_DISTANCE: u64 = 8 << 20;
+/// Beyond the initial distance, at most one in this many fetched bytes is wasted.
+const WASTE_DIVISOR: u64 = 8;
+const DISTANCE_MAX: u64 = 48 << 20;
+/// Windows are kept this far behind a read, because the kernel's concurrent reads arrive in any order.
+const REORDER_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct ReadAhead {
+    previous: Range<u64>,
+    /// The distance between the end of a read and the start of the next.
+    gap: u64,
+    /// The bytes that have been read in the current pattern.
+    pattern_bytes: u64,
+    /// In ascending order.
+    windows: VecDeque<Arc<Window>>,
+}
+
+/// Ranges of equal length that one task fetches.
+pub(crate) struct Window {
+    ranges: Vec<Range<u64>>,
+    /// The written bytes in ascending order, with offsets in the file.
+    segments: Shared<BoxFuture<'static, Result<Arc<[Segment]>>>>,
+    task: AbortHandle,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl ReadAhead {
+    /// Records a read of a file of `size` bytes, and starts further windows. Returns the windows that cover `range`.
+    pub(crate) fn plan_read(&mut self, file: &File, range: &Range<u64>, size: Option<u64>) -> Option<Vec<Arc<Window>>> {
+        let length = range.end - range.start;
+        let overlapping =
+            Vec::from_iter(self.windows.iter().filter(|window| window.count_bytes_in(range) > 0).cloned());
+        let is_covered = overlapping.iter().map(|window| window.count_bytes_in(range)).sum::<u64>() == length;
+        let gap = range.start.checked_sub(self.previous.end);
+        let is_continuation =
+            gap == Some(self.gap) && (self.gap == 0 || length == self.previous.end - self.previous.start);
+        if is_continuation || is_covered {
+            self.windows.retain(|window| window.get_end() + REORDER_BYTES > range.start);
+            if is_continuation || self.gap == 0 {
+                self.start_windows(file, range, size.unwrap_or(FILE_BYTES_MAX));
+            }
+        } else {
+            *self = Self { gap: gap.unwrap_or(0), ..Self::default() };
+        }
+        self.pattern_bytes += length;
+        self.previous = range.clone();
+        is_covered.then_some(overlapping)
+    }
+
+    fn start_windows(&mut self, file: &File, range: &Range<u64>, size: u64) {
+        let length = range.end - range.start;
+        let initial_distance = if self.gap == 0 { INITIAL_SEQUENTIAL_DISTANCE } else { INITIAL_STRIDED_DISTANCE };
+        let ramp_distance = self.pattern_bytes.saturating_mul(RAMP_FACTOR).min(initial_distance);
+        let distance = ramp_distance.max(self.pattern_bytes / WASTE_DIVISOR).min(DISTANCE_MAX);
+        if distance < length {
+            return;
+        }
+        let window_bytes = distance.div_ceil(2).min(WINDOW_BYTES_MAX);
+        let (range_bytes, range_count) = match self.gap {
+            0 => (window_bytes, 1),
+            _ => (length, (window_bytes / length).clamp(1, WINDOW_RANGE_COUNT_MAX)),
+        };
+        let remainder = range.end..FILE_BYTES_MAX;
+        let mut ahead_bytes: u64 = self.windows.iter().map(|window| window.count_bytes_in(&remainder)).sum();
+        while ahead_bytes < distance && self.windows.len() < WINDOW_COUNT_MAX {
+            let first_start = self.windows.back().map_or(0, |window| window.get_end()).max(range.end) + self.gap;
+            let starts = (first_start..size).step_by((range_bytes + self.gap) as usize).take(range_count as usize);
+            let ranges = Vec::from_iter(starts.map(|start| start..start + range_bytes));
+            let Some(window) = Window::start_fetch(file, ranges, range_bytes) else { return };
+            self.windows.push_back(Arc::new(window));
+            ahead_bytes += range_bytes * range_count;
+        }
+    }
+}
+
+impl Window {
+    /// Returns `None` if there is nothing to fetch or the budget is exhausted.
+    fn start_fetch(file: &File, ranges: Vec<Range<u64>>, range_bytes: u64) -> Option<Self> {
+        ranges.last().filter(|last| last.end <= FILE_BYTES_MAX)?;
+        let budget = file.0.file_system.read_budget.clone();
+        let permit = budget.try_acquire_many_owned((range_bytes * ranges.len() as u64) as u32).ok()?;
+        let selections = Vec::from_iter(ranges.iter().cloned().map(Selection::from));
+        let (data, position) = (file.0.data.clone(), file.0.file_system.get_position());
+        let task = tokio::spawn(async move {
+            let mut segments = Vec::new();
+            for Segment { mut offset, mut bytes } in data.read_segments(&selections, &position).await?.value {
+                while !bytes.is_empty() {
+                    let (index, skipped_bytes) = ((offset / range_bytes) as usize, offset % range_bytes);
+                    let part = bytes.split_to(bytes.len().min((range_bytes - skipped_bytes) as usize));
+                    offset += part.len() as u64;
+                    segments.push(Segment { offset: selections[index].start[0] + skipped_bytes, bytes: part });
+                }
+            }
+            Ok(segments.into())
+        });
+        let abort_handle = task.abort_handle();
+        let segments =
+            task.map(|result| result.map_err(|error| Error::Io(format!("a read-ahead task failed: {error}")))?);
+        Some(Self { ranges, segments: segments.boxed().shared(), task: abort_handle, _permit: permit })
+    }
+
+    fn get_end(&self) -> u64 {
+        self.ranges.last().map_or(0, |range| range.end)
+    }
+
+    fn count_bytes_in(&self, range: &Range<u64>) -> u64 {
+        self.count_bytes_below(range.end) - self.count_bytes_below(range.start)
+    }
+
+    fn count_bytes_below(&self, offset: u64) -> u64 {
+        let index = self.ranges.partition_point(|range| range.end <= offset);
+        let partial_bytes = self.ranges.get(index).map_or(0, |range| offset.saturating_sub(range.start));
+        index as u64 * (self.ranges[0].end - self.ranges[0].start) + partial_bytes
+    }
+}
+
+impl Drop for Window {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Fills `buffer` with the bytes at `offset`, which `windows` cover. Returns how many are written; the others are zero.
+pub(crate) async fn copy_from_windows(windows: &[Arc<Window>], offset: u64, buffer: &mut [u8]) -> Result<usize> {
+    let end = offset + buffer.len() as u64;
+    let (mut filled_bytes, mut written_bytes) = (0, 0);
+    for window in windows {
+        let segments = window.segments.clone().await?;
+        let first_index = segments.partition_point(|segment| segment.offset + segment.bytes.len() as u64 <= offset);
+        for segment in segments[first_index..].iter().take_while(|segment| segment.offset < end) {
+            let start = segment.offset.max(offset);
+            let source = &segment.bytes[(start - segment.offset) as usize..];
+            let (target_start, byte_count) = ((start - offset) as usize, source.len().min((end - start) as usize));
+            buffer[filled_bytes..target_start].fill(0);
+            filled_bytes = target_start + byte_count;
+            buffer[target_start..filled_bytes].copy_from_slice(&source[..byte_count]);
+            written_bytes += byte_count;
+        }
+    }
+    buffer[filled_bytes..].fill(0);
+    Ok(written_bytes)
+}
