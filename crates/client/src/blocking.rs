@@ -33,7 +33,12 @@ pub struct Blocking<T> {
 impl Blocking<Pool> {
     /// Starts a runtime with one background thread and connects to a pool.
     pub fn connect(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
-        let runtime = start_runtime(1)?;
+        Self::connect_with_threads(pool_file, options, 1)
+    }
+
+    /// Like [`Self::connect`], with `thread_count` background threads.
+    pub fn connect_with_threads(pool_file: PoolFile, options: SessionOptions, thread_count: usize) -> Result<Self> {
+        let runtime = start_runtime(thread_count)?;
         let handle = runtime.block_on(Pool::connect_with(pool_file, options))?;
         Ok(Self { handle, runtime: Arc::new(runtime) })
     }

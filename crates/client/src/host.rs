@@ -3,6 +3,7 @@
 use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
+use std::ops::RangeInclusive;
 
 use epochstore_protocol::{Error, Result};
 use tokio::runtime::{Builder, Runtime};
@@ -15,6 +16,7 @@ const DEFAULT_FLOAT_ENVIRONMENT: *const FloatEnvironment = std::ptr::without_pro
 /// A fault raises these in the thread that caused it. Blocking them would bypass the host's crash handlers.
 const FAULT_SIGNALS: [c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS];
+const THREAD_COUNT_MAX: usize = 256;
 
 #[link(name = "m")]
 unsafe extern "C" {
@@ -81,9 +83,17 @@ impl Drop for SignalMaskGuard {
 
 /// Starts a runtime whose threads receive none of the host program's signals and have none of its floating-point traps.
 pub fn start_runtime(worker_count: usize) -> Result<Runtime> {
+    check_setting("thread_count", worker_count, 1..=THREAD_COUNT_MAX)?;
     // A thread inherits both from the thread that starts it.
     let _guards = (HostStateGuard::save_state(), SignalMaskGuard::block_signals());
     let runtime =
         Builder::new_multi_thread().worker_threads(worker_count).thread_name("epochstore").enable_all().build();
     runtime.map_err(|error| Error::Io(format!("cannot start the client's threads: {error}")))
+}
+
+pub(crate) fn check_setting(name: &str, value: usize, range: RangeInclusive<usize>) -> Result<()> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(Error::InvalidArgument(format!("{name}={value} must be from {} to {}", range.start(), range.end())))
 }

@@ -13,11 +13,16 @@ use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::{Credential, PoolFile};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::STREAM_UNIT_BYTES;
 use crate::array::SharedFetches;
 use crate::coalescer::Coalescer;
 use crate::directory::DirectoryLookups;
+use crate::host::check_setting;
 use crate::support::{RetryTimer, reject_reply, run_requests, validate_name};
 use crate::{Container, ContainerHandle};
+
+/// Upper bound of the buffer limits in [`SessionOptions`].
+const BUFFER_BYTES_MAX: usize = 1 << 40;
 
 /// Upper bound of the bytes that a process holds in copies of non-contiguous write data.
 const GATHER_BYTES_MAX: u32 = 256 << 20;
@@ -55,6 +60,8 @@ impl Pool {
 
     /// Connects to a pool. Background tasks run on the current tokio runtime.
     pub async fn connect_with(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
+        check_setting("put_buffer_bytes", options.put_buffer_bytes, 2 * STREAM_UNIT_BYTES..=BUFFER_BYTES_MAX)?;
+        check_setting("get_buffer_bytes", options.get_buffer_bytes, 1..=BUFFER_BYTES_MAX)?;
         let credential = pool_file.credential.clone();
         let session = Session::connect(pool_file, options).await?;
         let group_count = session.get_placement().get_map().parameters.group_count;

@@ -55,6 +55,7 @@ pub use coverage::Coverage;
 pub use data_type::DataType;
 pub use definition::VariableDefinition;
 pub use geometry::{BoxList, Decomposition, Hyperslab, MemoryLayout};
+pub use read::PendingGet;
 pub use reader::{CheckpointReader, ReaderHandle};
 pub use run::{CheckpointInfo, CheckpointSelector, Run};
 pub use variable_reader::VariableReader;

@@ -11,7 +11,7 @@ use crate::format::{MANIFEST_AKEY, Manifest, ManifestHead, open_attempt_object};
 use crate::geometry::DecompositionCache;
 use crate::lease::Lease;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
-use crate::read::{CheckpointIndex, StreamedCheckpoint};
+use crate::read::{CheckpointIndex, GetQueue, StreamedCheckpoint};
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::variable_reader::Storage;
 use crate::{Attribute, CheckpointSelector, Run, VariableDefinition, VariableReader};
@@ -36,6 +36,7 @@ pub(crate) struct SharedReader {
     head: OnceCell<Option<ManifestHead>>,
     streamed: OnceCell<Arc<StreamedCheckpoint>>,
     pub(crate) decompositions: DecompositionCache,
+    pub(crate) gets: Arc<GetQueue>,
 }
 
 /// What another process needs to read the same checkpoint. It contains no secret.
@@ -105,8 +106,16 @@ impl CheckpointReader {
         Ok(Self { lease: Some(Arc::new(lease)), ..self })
     }
 
-    /// Ends the protection from retention now, for all clones. Dropping them does the same in the background.
+    /// Waits until the earlier non-blocking gets of this reader and its clones have released their buffers, and returns
+    /// the first failure. That failure is permanent for non-blocking gets, and does not affect blocking ones.
+    pub async fn wait_for_gets(&self) -> Result<()> {
+        self.shared.gets.wait_for_gets().await
+    }
+
+    /// Waits for the non-blocking gets, whose result [`Self::wait_for_gets`] still returns, and ends the protection from
+    /// retention for all clones. Dropping them does the same in the background.
     pub async fn close(&self) {
+        let _ = self.wait_for_gets().await;
         if let Some(lease) = &self.lease {
             lease.release().await;
         }

@@ -7,7 +7,7 @@ use epochstore_client::{Array, Coordinates, Error, Result, Selection};
 use crate::geometry::{OwnedBoxList, Strides};
 use crate::read::{ArrayReader, Destination, StreamedCheckpoint};
 use crate::strings::{REFERENCE_BYTES, StringStore};
-use crate::{BoxList, CheckpointReader, Decomposition, Hyperslab, MemoryLayout, VariableDefinition};
+use crate::{BoxList, CheckpointReader, Decomposition, Hyperslab, MemoryLayout, PendingGet, VariableDefinition};
 
 /// A variable of a complete checkpoint.
 #[derive(Clone)]
@@ -26,6 +26,15 @@ pub(crate) enum Storage {
     Array(Array),
 }
 
+/// A non-empty get whose arguments have been checked against the size of its buffer.
+pub(crate) struct PreparedGet {
+    pub(crate) decomposition: Decomposition,
+    /// The shape and the layout of each target.
+    targets: Vec<(Coordinates, Strides)>,
+    /// `None` for a list of boxes.
+    hyperslab: Option<Hyperslab>,
+}
+
 impl VariableReader {
     /// Returns the name.
     pub fn get_name(&self) -> &str {
@@ -40,6 +49,11 @@ impl VariableReader {
     /// Returns the shape of a chunk, which suits parallel readers as a unit of work.
     pub fn get_chunk_shape(&self) -> &[u64] {
         &self.chunk_shape[..self.definition.shape.len()]
+    }
+
+    /// Returns whether the variable is stored as an array, where each box of a get costs an index lookup in a server.
+    pub fn is_stored_as_array(&self) -> bool {
+        matches!(self.storage, Storage::Array(_))
     }
 
     /// Reads a hyperslab into `buffer`. Unwritten elements get the fill value, and other bytes stay as they are.
@@ -61,19 +75,33 @@ impl VariableReader {
 
     /// Like [`Self::get_many`], for a prepared list.
     pub async fn get_decomposed(&self, decomposition: &Decomposition, buffer: &mut [u8]) -> Result<()> {
+        let Some(request) = self.prepare_decomposed(decomposition, buffer.len())? else { return Ok(()) };
+        self.run_get(&request, buffer).await
+    }
+
+    /// Starts [`Self::get`] in the background, where it shares requests with the checkpoint's other non-blocking gets.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn start_get<B: AsMut<[u8]> + Send + 'static>(
+        &self,
+        hyperslab: &Hyperslab,
+        mut buffer: B,
+        layout: &MemoryLayout,
+    ) -> Result<PendingGet<B>> {
         self.definition.check_call(&self.name, false)?;
-        let element_bytes = self.definition.get_element_bytes();
-        decomposition.check_buffer(&self.name, &self.definition.shape, element_bytes, buffer.len())?;
-        match &self.storage {
-            _ if buffer.is_empty() => Ok(()),
-            Storage::Array(array) => {
-                Box::pin(self.open_array(array).read_boxes(&decomposition.list_array_boxes(), buffer)).await
-            }
-            Storage::Streams(checkpoint, variable) => {
-                let destination = self.build_destination(buffer, decomposition.list_layouts(element_bytes));
-                checkpoint.read_elements(*variable, decomposition, destination).await
-            }
-        }
+        let request = self.prepare_hyperslab(hyperslab, buffer.as_mut().len(), layout)?;
+        self.checkpoint.shared.gets.start_get(self, request, buffer)
+    }
+
+    /// Like [`Self::start_get`], for a prepared list of boxes.
+    pub fn start_get_decomposed<B: AsMut<[u8]> + Send + 'static>(
+        &self,
+        decomposition: &Decomposition,
+        mut buffer: B,
+    ) -> Result<PendingGet<B>> {
+        let request = self.prepare_decomposed(decomposition, buffer.as_mut().len())?;
+        self.checkpoint.shared.gets.start_get(self, request, buffer)
     }
 
     /// Reads a hyperslab of a string variable, in row-major order.
@@ -96,23 +124,53 @@ impl VariableReader {
     }
 
     async fn get_elements(&self, hyperslab: &Hyperslab, buffer: &mut [u8], layout: &MemoryLayout) -> Result<()> {
+        let Some(request) = self.prepare_hyperslab(hyperslab, buffer.len(), layout)? else { return Ok(()) };
+        self.run_get(&request, buffer).await
+    }
+
+    fn prepare_hyperslab(
+        &self,
+        hyperslab: &Hyperslab,
+        buffer_bytes: usize,
+        layout: &MemoryLayout,
+    ) -> Result<Option<PreparedGet>> {
         hyperslab.validate(&self.name, &self.definition.shape)?;
         if hyperslab.get_element_count() == 0 {
-            return Ok(());
+            return Ok(None);
         }
-        let strides = layout.resolve(&hyperslab.count, self.definition.get_element_bytes(), buffer.len())?;
-        match &self.storage {
-            Storage::Array(array) => Box::pin(self.open_array(array).read_hyperslab(hyperslab, strides, buffer)).await,
-            Storage::Streams(checkpoint, variable) => {
-                let decomposition = Decomposition::from_hyperslab(&self.definition.shape, hyperslab);
-                let destination = self.build_destination(buffer, vec![(hyperslab.count.clone(), strides)]);
-                checkpoint.read_elements(*variable, &decomposition, destination).await
+        let strides = layout.resolve(&hyperslab.count, self.definition.get_element_bytes(), buffer_bytes)?;
+        Ok(Some(PreparedGet {
+            decomposition: Decomposition::from_hyperslab(&self.definition.shape, hyperslab),
+            targets: vec![(hyperslab.count.clone(), strides)],
+            hyperslab: Some(hyperslab.clone()),
+        }))
+    }
+
+    fn prepare_decomposed(&self, decomposition: &Decomposition, buffer_bytes: usize) -> Result<Option<PreparedGet>> {
+        self.definition.check_call(&self.name, false)?;
+        let element_bytes = self.definition.get_element_bytes();
+        decomposition.check_buffer(&self.name, &self.definition.shape, element_bytes, buffer_bytes)?;
+        let targets = decomposition.list_layouts(element_bytes);
+        Ok((buffer_bytes > 0).then(|| PreparedGet { decomposition: decomposition.clone(), targets, hyperslab: None }))
+    }
+
+    pub(crate) async fn run_get(&self, request: &PreparedGet, buffer: &mut [u8]) -> Result<()> {
+        let PreparedGet { decomposition, targets, hyperslab } = request;
+        match (&self.storage, hyperslab) {
+            (Storage::Streams(checkpoint, variable), _) => {
+                checkpoint.read_elements(*variable, decomposition, self.build_destination(request, buffer)).await
+            }
+            (Storage::Array(array), Some(hyperslab)) => {
+                Box::pin(self.open_array(array).read_hyperslab(hyperslab, targets[0].1.clone(), buffer)).await
+            }
+            (Storage::Array(array), None) => {
+                Box::pin(self.open_array(array).read_boxes(&decomposition.list_array_boxes(), buffer)).await
             }
         }
     }
 
-    fn build_destination<'a>(&'a self, buffer: &'a mut [u8], targets: Vec<(Coordinates, Strides)>) -> Destination<'a> {
-        Destination { buffer, targets, fill_pattern: self.definition.get_fill_pattern() }
+    pub(crate) fn build_destination<'a>(&'a self, request: &'a PreparedGet, buffer: &'a mut [u8]) -> Destination<'a> {
+        Destination { buffer, targets: &request.targets, fill_pattern: self.definition.get_fill_pattern() }
     }
 
     pub(crate) fn open_array<'a>(&'a self, array: &'a Array) -> ArrayReader<'a> {

@@ -18,6 +18,11 @@ pub struct SessionOptions {
     /// and for parity. Written data is not copied, so it does not count. A stripe that exceeds the bound is processed
     /// alone. Servers merge more reads if more are outstanding; see `journal/restart-reads.md`.
     pub memory_bytes_max: usize,
+    /// Upper bound of the copies of put buffers that one checkpoint handle holds. At least 8 MiB.
+    pub put_buffer_bytes: usize,
+    /// Upper bound of the bytes that one open checkpoint reads ahead, and of those that its non-blocking gets have in
+    /// flight. A blocking get has up to twice as much in flight. One transfer, of up to 8 MiB, may exceed the bound.
+    pub get_buffer_bytes: usize,
     /// Upper bound of the stripe bytes that wait for receipts from responsive servers. Further writes are queued.
     pub in_flight_bytes_max: usize,
     /// The bound is lower unless the session's rate needs all of it: this much per server, with a small pool counted as
@@ -41,6 +46,8 @@ impl Default for SessionOptions {
         Self {
             timeout: Duration::from_secs(30),
             memory_bytes_max: 1 << 30,
+            put_buffer_bytes: 256 << 20,
+            get_buffer_bytes: 64 << 20,
             in_flight_bytes_max: 256 << 20,
             in_flight_bytes_per_server: 2 << 20,
             fragment_bytes_min: 4 << 10,

@@ -17,8 +17,6 @@ use super::index::CheckpointIndex;
 use super::plan::{Planner, ReadPlan};
 use crate::Decomposition;
 
-/// Upper bound of the bytes that one open checkpoint has read ahead.
-const AHEAD_BYTES_MAX: u64 = 64 << 20;
 /// A track's window starts at this size, and grows by this factor with each get that it has served.
 const FIRST_WINDOW_BYTES: u64 = 512 << 10;
 const WINDOW_GROWTH: u64 = 4;
@@ -29,6 +27,8 @@ const TRACK_COUNT_MAX: usize = 256;
 /// A checkpoint whose variables are stored in streams.
 pub(crate) struct StreamedCheckpoint {
     pub(crate) index: Arc<CheckpointIndex>,
+    /// Upper bound of the bytes that have been read ahead.
+    ahead_bytes_max: u64,
     /// The most recently used is first.
     tracks: Mutex<VecDeque<Track>>,
 }
@@ -52,7 +52,9 @@ struct PendingRead {
 
 impl StreamedCheckpoint {
     pub(crate) fn new(index: CheckpointIndex) -> Self {
-        Self { index: Arc::new(index), tracks: Mutex::default() }
+        let ahead_bytes_max =
+            index.object.get_container().get_pool().get_session().get_options().get_buffer_bytes as u64;
+        Self { index: Arc::new(index), ahead_bytes_max, tracks: Mutex::default() }
     }
 
     /// Reads the non-empty `decomposition` of `variable`.
@@ -76,7 +78,7 @@ impl StreamedCheckpoint {
                 _ => {}
             }
         }
-        destination.run_plan(planner.plan_read(variable).await?).await
+        destination.run_plan(planner.plan_read(variable).await?, 2 * self.ahead_bytes_max).await
     }
 
     /// Updates the track of `decomposition`, and starts the reads that it now predicts.
@@ -95,13 +97,13 @@ impl StreamedCheckpoint {
         let is_descending = variable < track.last_variable;
         if pending.is_some() {
             track.pending_bytes -= get_bytes;
-            track.window_bytes = AHEAD_BYTES_MAX.min(track.window_bytes * WINDOW_GROWTH);
+            track.window_bytes = self.ahead_bytes_max.min(track.window_bytes * WINDOW_GROWTH);
         } else if !track.visited.contains(&variable) {
             // A get in any other order restarts with a window that only small variables fit in.
             let is_next = self.iter_candidates(&track, is_descending).next() == Some(variable);
             track.window_bytes = FIRST_WINDOW_BYTES.max(if is_next { get_bytes.saturating_mul(2) } else { 0 });
             track.visited.insert(variable);
-            let is_full = tracks.iter().map(|other| other.pending_bytes).sum::<u64>() > AHEAD_BYTES_MAX / 2;
+            let is_full = tracks.iter().map(|other| other.pending_bytes).sum::<u64>() > self.ahead_bytes_max / 2;
             if let Some(oldest) = tracks.iter_mut().rfind(|other| is_full && other.pending_bytes > 0) {
                 oldest.discard_pending();
             }
@@ -112,7 +114,8 @@ impl StreamedCheckpoint {
             let active = tracks.iter().filter(|other| other.pending_bytes > 0);
             let (other_bytes, track_count) =
                 active.fold((0, 1), |(sum, count), other| (sum + other.pending_bytes, count + 1));
-            let limit = track.window_bytes.min(AHEAD_BYTES_MAX / track_count).min(AHEAD_BYTES_MAX - other_bytes);
+            let limit =
+                track.window_bytes.min(self.ahead_bytes_max / track_count).min(self.ahead_bytes_max - other_bytes);
             if track.pending_bytes <= limit / 2 {
                 self.start_reads(&mut track, limit, is_descending);
             }
@@ -161,8 +164,9 @@ impl StreamedCheckpoint {
         for variables in batches.into_iter().filter(|variables| !variables.is_empty()) {
             let (senders, receivers): (Vec<_>, Vec<_>) = variables.iter().map(|_| oneshot::channel()).unzip();
             let (planner, fetched_variables) = (track.planner.clone(), variables.clone());
+            let limit_bytes = self.ahead_bytes_max;
             let task = Arc::new(spawn_task(async move {
-                match fetch_variables(&planner, &fetched_variables).await {
+                match fetch_variables(&planner, &fetched_variables, limit_bytes).await {
                     Ok(results) => {
                         senders.into_iter().zip(results).for_each(|(sender, result)| drop(sender.send(Ok(result))))
                     }
@@ -185,14 +189,18 @@ impl Track {
     }
 }
 
-async fn fetch_variables(planner: &Planner, variables: &[u32]) -> Result<Vec<(ReadPlan, Vec<StepData>)>> {
+async fn fetch_variables(
+    planner: &Planner,
+    variables: &[u32],
+    limit_bytes: u64,
+) -> Result<Vec<(ReadPlan, Vec<StepData>)>> {
     let mut plans = Vec::new();
     for &variable in variables {
         plans.push(planner.plan_read(variable).await?);
     }
     let steps = Vec::from_iter(plans.iter().flat_map(|plan| &plan.steps));
     // Overlapping or scattered pieces can make a fetch far larger than its gets, which then run by themselves.
-    if steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum::<u64>() > AHEAD_BYTES_MAX {
+    if steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum::<u64>() > limit_bytes {
         return Ok(Vec::new());
     }
     let mut data = fetch_steps(&steps).await?.into_iter();

@@ -12,6 +12,8 @@ const EXCESS_BYTES_MAX: u64 = 16 << 10;
 const EXCESS_RATIO_MAX: u64 = 4;
 /// Upper bound of the slabs in one read.
 const SLAB_COUNT_MAX: usize = 16_384;
+/// Upper bound of the boxes in one read, which keeps it below the client's limit of chunk accesses.
+const BOX_COUNT_MAX: usize = 65_536;
 
 pub(crate) struct ArrayReader<'a> {
     pub(crate) array: &'a Array,
@@ -123,7 +125,13 @@ impl ArrayReader<'_> {
         Ok(())
     }
 
-    pub(crate) async fn read_boxes(&self, boxes: &[Selection], buffer: &mut [u8]) -> Result<()> {
-        self.array.read_into(boxes, &self.position, buffer, self.definition.get_fill_pattern()).await.map(drop)
+    pub(crate) async fn read_boxes(&self, boxes: &[Selection], mut buffer: &mut [u8]) -> Result<()> {
+        for boxes in boxes.chunks(BOX_COUNT_MAX) {
+            let element_count: u64 = boxes.iter().map(Selection::get_element_count).sum();
+            let byte_count = element_count as usize * self.definition.get_element_bytes();
+            let output = buffer.split_off_mut(..byte_count).expect("the buffer has the size of the boxes");
+            self.array.read_into(boxes, &self.position, output, self.definition.get_fill_pattern()).await?;
+        }
+        Ok(())
     }
 }

@@ -12,10 +12,9 @@ use smallvec::SmallVec;
 use super::plan::{ReadPlan, Step};
 use crate::geometry::{ByteCursor, Strides};
 
-/// Steps are fetched in batches of up to this size, of which this many are in flight.
+/// Steps are fetched in batches of up to this size.
 pub(super) const BATCH_BYTES_MAX: u64 = 8 << 20;
-const BATCH_STEP_COUNT_MAX: usize = 4096;
-const CONCURRENT_BATCH_COUNT: usize = 16;
+pub(super) const BATCH_STEP_COUNT_MAX: usize = 4096;
 
 /// The fetched bytes of one step.
 pub(super) type StepData = SmallVec<[Bytes; 2]>;
@@ -24,7 +23,7 @@ pub(super) type StepData = SmallVec<[Bytes; 2]>;
 pub(crate) struct Destination<'a> {
     pub(crate) buffer: &'a mut [u8],
     /// The shape and the layout of each target.
-    pub(crate) targets: Vec<(Coordinates, Strides)>,
+    pub(crate) targets: &'a [(Coordinates, Strides)],
     pub(crate) fill_pattern: &'a [u8],
 }
 
@@ -42,8 +41,8 @@ impl Destination<'_> {
         }
     }
 
-    /// Fetches and delivers `plan`, in bounded memory. The runtime receives while the caller's thread copies.
-    pub(super) async fn run_plan(&mut self, plan: ReadPlan) -> Result<()> {
+    /// Fetches and delivers `plan`, with `limit_bytes` in flight. The runtime receives while the caller's thread copies.
+    pub(super) async fn run_plan(&mut self, plan: ReadPlan, limit_bytes: u64) -> Result<()> {
         self.fill_if_needed(&plan);
         let mut steps = plan.steps.into_iter().peekable();
         let batches = std::iter::from_fn(move || {
@@ -55,7 +54,7 @@ impl Destination<'_> {
             }
             (!batch.is_empty()).then(|| spawn_task(fetch_batch(batch)))
         });
-        let mut results = stream::iter(batches).buffered(CONCURRENT_BATCH_COUNT);
+        let mut results = stream::iter(batches).buffered(limit_bytes.div_ceil(BATCH_BYTES_MAX) as usize);
         while let Some(result) = results.next().await {
             let (steps, data) = result?;
             self.deliver_steps(&steps, &data);
@@ -71,7 +70,7 @@ pub(super) fn spawn_task<T: Send + 'static>(future: impl Future<Output = T> + Se
     handle
 }
 
-async fn fetch_batch(steps: Vec<Step>) -> Result<(Vec<Step>, Vec<StepData>)> {
+pub(super) async fn fetch_batch(steps: Vec<Step>) -> Result<(Vec<Step>, Vec<StepData>)> {
     let data = fetch_steps(&Vec::from_iter(&steps)).await?;
     Ok((steps, data))
 }

@@ -6,6 +6,7 @@
 //! | `plan` | the transfers of one variable for one decomposition |
 //! | `fetch` | reads the bytes of transfers from their streams, and delivers them |
 //! | `ahead` | predicts the next gets, and starts their fetches |
+//! | `queue` | non-blocking gets |
 //! | `array` | gets of incremental variables, and of checkpoints that store each variable as an array |
 
 mod ahead;
@@ -13,8 +14,11 @@ mod array;
 mod fetch;
 mod index;
 mod plan;
+mod queue;
 
 pub(crate) use ahead::StreamedCheckpoint;
 pub(crate) use array::ArrayReader;
 pub(crate) use fetch::Destination;
 pub(crate) use index::CheckpointIndex;
+pub(crate) use queue::GetQueue;
+pub use queue::PendingGet;

@@ -58,7 +58,8 @@ pub(crate) struct OutputCall {
 impl Output {
     pub(crate) fn new(object: Object, step: i64, is_owner: bool) -> Arc<Self> {
         let (is_closed, stream) = Default::default();
-        Arc::new(Self { object, step, is_owner, queue: WriteQueue::new(step), is_closed, stream })
+        let copy_bytes_max = object.get_container().get_pool().get_session().get_options().put_buffer_bytes;
+        Arc::new(Self { object, step, is_owner, queue: WriteQueue::new(step, copy_bytes_max), is_closed, stream })
     }
 
     /// Refuses calls from now on. Those in progress continue.

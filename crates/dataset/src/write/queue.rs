@@ -13,13 +13,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::geometry::do_boxes_overlap;
 
-/// Upper bound of the bytes that one checkpoint handle holds in copies of put buffers.
-const COPY_BYTES_MAX: usize = 256 << 20;
 /// Every write is charged at least this much, which bounds the count of writes in flight.
 const WRITE_BYTES_MIN: usize = 64 << 10;
 
 pub(crate) struct WriteQueue {
     step: i64,
+    /// Upper bound of the bytes in copies of put buffers.
+    copy_bytes_max: usize,
     budget: Arc<Semaphore>,
     state: Mutex<QueueState>,
 }
@@ -52,13 +52,18 @@ struct TrackedData {
 pub(super) struct FailureGuard(Option<Arc<WriteQueue>>);
 
 impl WriteQueue {
-    pub(super) fn new(step: i64) -> Arc<Self> {
-        Arc::new(Self { step, budget: Arc::new(Semaphore::new(COPY_BYTES_MAX)), state: Mutex::default() })
+    pub(super) fn new(step: i64, copy_bytes_max: usize) -> Arc<Self> {
+        Arc::new(Self {
+            step,
+            copy_bytes_max,
+            budget: Arc::new(Semaphore::new(copy_bytes_max)),
+            state: Mutex::default(),
+        })
     }
 
     /// Waits until `copy_bytes` may be copied. A stream's unfinished unit may hold its share indefinitely.
     pub(super) async fn reserve_bytes(&self, copy_bytes: usize) -> OwnedSemaphorePermit {
-        let permit_count = copy_bytes.clamp(WRITE_BYTES_MIN, COPY_BYTES_MAX - STREAM_UNIT_BYTES) as u32;
+        let permit_count = copy_bytes.clamp(WRITE_BYTES_MIN, self.copy_bytes_max - STREAM_UNIT_BYTES) as u32;
         self.budget.clone().acquire_many_owned(permit_count).await.expect("the budget is never closed")
     }
 

@@ -45,7 +45,8 @@ async fn read_variable(checkpoint: &StreamedCheckpoint, variable: u32) -> Result
     let whole = Decomposition::from_hyperslab(&definition.shape, &Hyperslab::select_all(&definition.shape));
     let (mut buffer, targets) =
         (vec![0; definition.get_byte_count() as usize], whole.list_layouts(definition.get_element_bytes()));
-    let destination = Destination { buffer: &mut buffer, targets, fill_pattern: definition.get_fill_pattern() };
+    let destination =
+        Destination { buffer: &mut buffer, targets: &targets, fill_pattern: definition.get_fill_pattern() };
     checkpoint.read_elements(variable, &whole, destination).await?;
     Ok(buffer)
 }

@@ -1,0 +1,210 @@
+//! Non-blocking gets. One task fetches them in order, in batches that span variables, and fills their buffers.
+//!
+//! A failure drops every unfinished get, whichever thread started it. So the first failure is permanent: otherwise a
+//! later wait could succeed although its gets were dropped.
+
+use std::collections::VecDeque;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use epochstore_client::{Error, Result};
+use futures::FutureExt;
+use futures::future::RemoteHandle;
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+use super::fetch::{BATCH_BYTES_MAX, BATCH_STEP_COUNT_MAX, StepData, fetch_batch, spawn_task};
+use super::plan::{Planner, Step};
+use super::{Destination, StreamedCheckpoint};
+use crate::variable_reader::{PreparedGet, Storage};
+use crate::{Decomposition, VariableReader};
+
+/// Upper bound of the decompositions whose plans are kept for later gets.
+const PLANNER_COUNT_MAX: usize = 256;
+
+/// The unfinished non-blocking gets of one open checkpoint.
+#[derive(Default)]
+pub(crate) struct GetQueue {
+    state: Mutex<QueueState>,
+    /// The count of the first gets that have filled and released their buffers, and the failure of all later ones.
+    progress: watch::Sender<(u64, Option<Error>)>,
+}
+
+#[derive(Default)]
+struct QueueState {
+    unplanned: VecDeque<QueuedGet>,
+    started_count: u64,
+    has_worker: bool,
+}
+
+struct QueuedGet {
+    variable: VariableReader,
+    request: PreparedGet,
+    output: Box<dyn Output>,
+}
+
+trait Output: Send {
+    fn get_bytes(&mut self) -> &mut [u8];
+    fn return_buffer(self: Box<Self>);
+}
+
+impl<B: AsMut<[u8]> + Send> Output for (B, oneshot::Sender<B>) {
+    fn get_bytes(&mut self) -> &mut [u8] {
+        self.0.as_mut()
+    }
+
+    fn return_buffer(self: Box<Self>) {
+        let _ = self.1.send(self.0);
+    }
+}
+
+/// A non-blocking get. It continues if this handle is dropped, and then drops its buffer.
+pub struct PendingGet<B> {
+    buffer: oneshot::Receiver<B>,
+    queue: Arc<GetQueue>,
+}
+
+impl<B> PendingGet<B> {
+    /// Returns the filled buffer, or the first failure of the checkpoint's non-blocking gets.
+    pub async fn wait_for_buffer(self) -> Result<B> {
+        match self.buffer.await {
+            Ok(buffer) => Ok(buffer),
+            Err(_) => Err(self.queue.wait_for_gets().await.expect_err("only a failure drops a get")),
+        }
+    }
+}
+
+impl GetQueue {
+    /// Queues `request`, which is `None` if it selects no element.
+    pub(crate) fn start_get<B: AsMut<[u8]> + Send + 'static>(
+        self: &Arc<Self>,
+        variable: &VariableReader,
+        request: Option<PreparedGet>,
+        buffer: B,
+    ) -> Result<PendingGet<B>> {
+        let (sender, receiver) = oneshot::channel();
+        let (output, mut state) = (Box::new((buffer, sender)), self.state.lock());
+        self.progress.borrow().1.clone().map_or(Ok(()), Err)?;
+        if let Some(request) = request {
+            if !state.has_worker {
+                let limit_bytes = variable.checkpoint.container.get_pool().get_session().get_options().get_buffer_bytes;
+                tokio::spawn(self.clone().run_worker(limit_bytes as u64));
+            }
+            state.unplanned.push_back(QueuedGet { variable: variable.clone(), request, output });
+            (state.started_count, state.has_worker) = (state.started_count + 1, true);
+        } else {
+            output.return_buffer();
+        }
+        Ok(PendingGet { buffer: receiver, queue: self.clone() })
+    }
+
+    /// Returns when the gets that were started before this call have released their buffers, also after a failure.
+    pub(crate) async fn wait_for_gets(&self) -> Result<()> {
+        let (started_count, mut progress) = (self.state.lock().started_count, self.progress.subscribe());
+        let ended = progress.wait_for(|(finished_count, error)| *finished_count >= started_count || error.is_some());
+        ended.await.expect("the queue owns the sender").1.clone().map_or(Ok(()), Err)
+    }
+
+    async fn run_worker(self: Arc<Self>, limit_bytes: u64) {
+        let error = match AssertUnwindSafe(Worker::default().run_gets(&self, limit_bytes)).catch_unwind().await {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => error,
+            Err(_) => Error::Io("the task of the non-blocking gets panicked".into()),
+        };
+        // The worker has dropped its gets. The lock keeps new ones out until the failure is visible to them.
+        let mut state = self.state.lock();
+        state.unplanned.clear();
+        self.progress.send_modify(|progress| progress.1 = Some(error));
+    }
+}
+
+impl QueuedGet {
+    fn get_destination(&mut self) -> Destination<'_> {
+        self.variable.build_destination(&self.request, self.output.get_bytes())
+    }
+}
+
+type FetchedBatch = RemoteHandle<Result<(Vec<Step>, Vec<StepData>)>>;
+
+#[derive(Default)]
+struct Worker {
+    /// The most recently used is first.
+    planners: VecDeque<Planner>,
+    /// The planned gets, each with the count of its undelivered steps. Those are in `batches`, then in `unfetched`.
+    planned: VecDeque<(QueuedGet, usize)>,
+    batches: VecDeque<(FetchedBatch, u64)>,
+    unfetched: std::vec::IntoIter<Step>,
+}
+
+impl Worker {
+    /// Gets that start during a fetch accumulate, so batches grow when the pool is slower than the caller.
+    async fn run_gets(mut self, queue: &GetQueue, limit_bytes: u64) -> Result<()> {
+        loop {
+            while let Some(free_bytes @ 1..) = limit_bytes.checked_sub(self.batches.iter().map(|batch| batch.1).sum())
+                && self.start_batch(queue, free_bytes.min(BATCH_BYTES_MAX)).await?
+            {}
+            if let Some((batch, _)) = self.batches.pop_front() {
+                let (steps, data) = batch.await?;
+                self.deliver_batch(queue, &steps, &data);
+                // The copy may have used the runtime's only thread, which also receives the other batches.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let mut state = queue.state.lock();
+            if state.unplanned.is_empty() {
+                state.has_worker = false;
+                return Ok(());
+            }
+        }
+    }
+
+    /// Fetches the next steps, until they have `batch_bytes`. Returns whether there were any.
+    async fn start_batch(&mut self, queue: &GetQueue, batch_bytes: u64) -> Result<bool> {
+        let (mut steps, mut byte_count) = (Vec::new(), 0);
+        while byte_count < batch_bytes && steps.len() < BATCH_STEP_COUNT_MAX {
+            if let Some(step) = self.unfetched.next() {
+                byte_count += step.transfer.get_fetched_bytes();
+                steps.push(step);
+                continue;
+            }
+            let Some(mut get) = queue.state.lock().unplanned.pop_front() else { break };
+            self.unfetched = self.plan_get(&mut get).await?.into_iter();
+            self.planned.push_back((get, self.unfetched.len()));
+            self.deliver_batch(queue, &[], &[]);
+        }
+        let has_steps = !steps.is_empty();
+        self.batches.extend(has_steps.then(|| (spawn_task(fetch_batch(steps)), byte_count)));
+        Ok(has_steps)
+    }
+
+    /// A variable that is stored as an array has no steps, and is read here.
+    async fn plan_get(&mut self, get: &mut QueuedGet) -> Result<Vec<Step>> {
+        let Storage::Streams(checkpoint, variable) = &get.variable.storage else {
+            return get.variable.run_get(&get.request, get.output.get_bytes()).await.map(|()| Vec::new());
+        };
+        let plan = self.find_planner(checkpoint, &get.request.decomposition).plan_read(*variable).await?;
+        get.get_destination().fill_if_needed(&plan);
+        Ok(plan.steps)
+    }
+
+    fn find_planner(&mut self, checkpoint: &StreamedCheckpoint, decomposition: &Decomposition) -> &Planner {
+        let position = self.planners.iter().position(|planner| planner.decomposition.is_same(decomposition));
+        let planner = position.and_then(|position| self.planners.remove(position));
+        self.planners.truncate(PLANNER_COUNT_MAX - 1);
+        self.planners
+            .push_front(planner.unwrap_or_else(|| Planner::new(checkpoint.index.clone(), decomposition.clone())));
+        &self.planners[0]
+    }
+
+    /// Delivers the oldest undelivered steps, and finishes the leading gets that have none left.
+    fn deliver_batch(&mut self, queue: &GetQueue, mut steps: &[Step], mut data: &[StepData]) {
+        while let Some((get, remaining_count)) = self.planned.front_mut() {
+            let count = steps.len().min(*remaining_count);
+            get.get_destination().deliver_steps(&steps[..count], &data[..count]);
+            (steps, data, *remaining_count) = (&steps[count..], &data[count..], *remaining_count - count);
+            let Some((get, _)) = self.planned.pop_front_if(|(_, remaining_count)| *remaining_count == 0) else { break };
+            get.output.return_buffer();
+            queue.progress.send_modify(|progress| progress.0 += 1);
+        }
+    }
+}
