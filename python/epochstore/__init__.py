@@ -18,6 +18,7 @@ from epochstore.container import (
     Snapshot,
     ValueChanged,
 )
+from epochstore.decomposition import Decomposition
 from epochstore.errors import (
     AlreadyExistsError,
     ConditionFailedError,
@@ -35,7 +36,7 @@ from epochstore.errors import (
     UnavailableError,
 )
 from epochstore.objects import ByteArray, Object, Versioned
-from epochstore.pool import Pool, connect
+from epochstore.pool import Pool, connect, set_thread_count
 from epochstore.reader import Checkpoint, Coverage, Variable
 from epochstore.run import Run
 from epochstore.writer import AttributeWriter, CheckpointInfo, CheckpointWriter, PendingCommit, VariableWriter
@@ -55,6 +56,7 @@ __all__ = [
     "Container",
     "Coverage",
     "DataUnreadableError",
+    "Decomposition",
     "Difference",
     "EpochInFutureError",
     "EpochReclaimedError",
@@ -78,4 +80,5 @@ __all__ = [
     "VariableWriter",
     "Versioned",
     "connect",
+    "set_thread_count",
 ]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import operator
+from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from typing import SupportsIndex
 
@@ -13,6 +14,8 @@ from epochstore.errors import InvalidArgumentError
 
 def check_integer(name: str, value: SupportsIndex, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
     """Return `value` as an `int` within the inclusive bounds."""
+    if type(value) is int and minimum <= value <= maximum:
+        return value
     with contextlib.suppress(TypeError):
         if (
             not isinstance(value, bool)
@@ -21,6 +24,12 @@ def check_integer(name: str, value: SupportsIndex, minimum: int = 0, maximum: in
         ):
             return operator.index(value)
     raise InvalidArgumentError(f"{name}={value!r} must be an integer from {minimum} to {maximum}")
+
+
+def check_shape(shape: int | Sequence[int]) -> tuple[int, ...]:
+    """Return the length of each dimension. An integer stands for one dimension."""
+    lengths = shape if isinstance(shape, Iterable) else [shape]
+    return tuple([check_integer("shape", length, maximum=2**63 - 1) for length in lengths])
 
 
 def check_step(step: SupportsIndex) -> int:

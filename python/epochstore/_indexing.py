@@ -83,19 +83,19 @@ class BoxSelection:
 
         grid_shape = (*point_shape, *(self.shape[axis] for axis in stepped_axes))
         dimensions = [item for item in items if item is not None]
-        boxes = np.ones((*grid_shape, 2, len(dimensions)), np.uint64)
+        boxes = np.ones((2, *grid_shape, len(dimensions)), np.uint64)
         later_axis_count = len(stepped_axes)
         for dimension, item in enumerate(dimensions):
             if not isinstance(item, range):
-                boxes[..., 0, dimension] = np.reshape(item, np.shape(item) + (1,) * len(stepped_axes))
+                boxes[0, ..., dimension] = np.reshape(item, np.shape(item) + (1,) * len(stepped_axes))
             elif item.step == 1:
-                boxes[..., dimension] = (item.start, len(item))
+                boxes[0, ..., dimension], boxes[1, ..., dimension] = item.start, len(item)
             else:
                 later_axis_count -= 1
                 indexes = np.arange(item.start, item.stop, item.step)
-                boxes[..., 0, dimension] = indexes.reshape((len(item),) + (1,) * later_axis_count)
-        self.boxes = boxes.reshape(math.prod(grid_shape), 2, len(dimensions))
-        """The start and the count of each box. All have the same count."""
+                boxes[0, ..., dimension] = indexes.reshape((len(item),) + (1,) * later_axis_count)
+        self.boxes = boxes.reshape(2, math.prod(grid_shape), len(dimensions))
+        """The starts and the counts, with one row per box. All counts are equal."""
 
     def view_boxes(self, array: NDArray[Any]) -> NDArray[Any]:
         """Return a view of `array`, which has `self.shape`, whose row-major order is that of the boxes."""
@@ -161,22 +161,28 @@ def build_boxes(starts: ArrayLike, counts: ArrayLike, shape: tuple[int, ...]) ->
         count_rows = count_rows.reshape(-1, 1) if count_rows.ndim == 1 and len(shape) == 1 else count_rows
     if start_rows.ndim != 2 or start_rows.shape[1] != len(shape):
         raise InvalidArgumentError(f"starts has shape {start_rows.shape}, but needs (box_count, {len(shape)})")
-    boxes = np.empty((len(start_rows), 2, len(shape)), np.uint64)
+    boxes = np.empty((2, len(start_rows), len(shape)), np.uint64)
     for index, (name, rows) in enumerate([("starts", start_rows), ("counts", count_rows)]):
         if rows.size and (rows.dtype.kind not in "iu" or rows.min() < 0):
             raise InvalidIndexError(f"{name} must be non-negative integers")
-        boxes[:, index] = broadcast_values(rows, start_rows.shape)
+        boxes[index] = broadcast_values(rows, start_rows.shape)
     lengths = np.array(shape, np.uint64)
-    is_outside = (boxes[:, 1] > lengths) | (boxes[:, 0] > lengths - boxes[:, 1])
+    is_outside = (boxes[1] > lengths) | (boxes[0] > lengths - boxes[1])
     if is_outside.any():
-        start, count = boxes[is_outside.any(axis=1).argmax()].tolist()
+        start, count = boxes[:, is_outside.any(axis=1).argmax()].tolist()
         raise InvalidIndexError(f"the box with start={start} and count={count} is outside shape {shape}")
     return boxes
 
 
+def count_box_elements(boxes: NDArray[np.uint64]) -> int:
+    """Return the total count of elements in `boxes`."""
+    # NumPy reduces along a short axis slowly, so this multiplies whole columns.
+    return int(math.prod(boxes[1].T, start=np.ones(boxes.shape[1], np.uint64)).sum())
+
+
 def iter_hyperslabs(boxes: NDArray[np.uint64]) -> Iterator[Hyperslab]:
     """Yield each of `boxes` as a hyperslab."""
-    return ((start, count, [1] * len(start)) for start, count in boxes.tolist())
+    return ((start, count, [1] * len(start)) for start, count in boxes.swapaxes(0, 1).tolist())
 
 
 def _convert_part(part: Any) -> Any:

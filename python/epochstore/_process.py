@@ -15,7 +15,7 @@ import time
 import weakref
 from abc import ABC, abstractmethod
 from datetime import timedelta
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from epochstore import _native
 
@@ -29,6 +29,14 @@ _CLEANUP_TIMEOUT_SECONDS = 3.0
 _INTERRUPT_TIMEOUT_SECONDS = 1.0
 
 
+class ConnectionOptions(NamedTuple):
+    """The checked options of `connect`. `None` stands for the default."""
+
+    timeout: timedelta | None
+    put_buffer_bytes: int | None
+    get_buffer_bytes: int | None
+
+
 class ProcessState:
     """A forked child replaces this object, so it inherits neither a held lock nor its parent's duties."""
 
@@ -36,13 +44,13 @@ class ProcessState:
         self.attach_lock = threading.RLock()
         # Reentrant, because a signal handler may connect while it interrupts another `connect`.
         self._connect_lock = threading.RLock()
-        self._connections: dict[tuple[str, timedelta | None], tuple[object, _native.Pool]] = {}
+        self._connections: dict[tuple[str, ConnectionOptions], tuple[object, _native.Pool]] = {}
         self._open_readers: set[_native.Reader] = set()
         self._cleanup_deadlines: dict[_native.Task, float] = {}
         self._exit_finalizer: multiprocessing.util.Finalize[None] | None = None
         self.has_interrupted_commit = False
 
-    def get_connection(self, path: str, timeout: timedelta | None) -> _native.Pool:
+    def get_connection(self, path: str, options: ConnectionOptions) -> _native.Pool:
         """Return the shared connection for a pool file. A file that was replaced gets a new one."""
         try:
             status = os.stat(path)
@@ -50,9 +58,9 @@ class ProcessState:
         except OSError:
             file_version = None
         with self._connect_lock:
-            entry = self._connections.get((path, timeout))
+            entry = self._connections.get((path, options))
             if entry is None or entry[0] != file_version:
-                entry = self._connections[path, timeout] = (file_version, _native.Pool(path, timeout))
+                entry = self._connections[path, options] = (file_version, _native.Pool(path, *options))
             return entry[1]
 
     def track_reader(self, owner: object, reader: _native.Reader) -> None:

@@ -5,8 +5,8 @@ from __future__ import annotations
 import os
 
 from epochstore import _native
-from epochstore._arguments import convert_seconds
-from epochstore._process import Handle, get_process_state
+from epochstore._arguments import check_integer, convert_seconds
+from epochstore._process import ConnectionOptions, Handle, get_process_state
 from epochstore.errors import InvalidArgumentError
 from epochstore.run import Run
 
@@ -19,9 +19,19 @@ class Pool(Handle[_native.Pool]):
     path: str
     """The absolute path of the pool file. Pickles contain this path, and not the file's secret."""
 
-    def __init__(self, path: str | os.PathLike[str], timeout: float | None = None) -> None:
+    def __init__(
+        self,
+        path: str | os.PathLike[str],
+        timeout: float | None = None,
+        put_buffer_bytes: int | None = None,
+        get_buffer_bytes: int | None = None,
+    ) -> None:
         self.path = os.path.abspath(path)
-        self._timeout = None if timeout is None else convert_seconds("timeout", timeout)
+        self._options = ConnectionOptions(
+            None if timeout is None else convert_seconds("timeout", timeout),
+            None if put_buffer_bytes is None else check_integer("put_buffer_bytes", put_buffer_bytes),
+            None if get_buffer_bytes is None else check_integer("get_buffer_bytes", get_buffer_bytes),
+        )
         self._get_native()
 
     def container(
@@ -49,15 +59,31 @@ class Pool(Handle[_native.Pool]):
         return f"<epochstore.Pool {self.path!r}>"
 
     def _attach_native(self) -> _native.Pool:
-        return get_process_state().get_connection(self.path, self._timeout)
+        return get_process_state().get_connection(self.path, self._options)
 
 
-def connect(path: str | os.PathLike[str] | None = None, *, timeout: float | None = None) -> Pool:
+def connect(
+    path: str | os.PathLike[str] | None = None,
+    *,
+    timeout: float | None = None,
+    put_buffer_bytes: int | None = None,
+    get_buffer_bytes: int | None = None,
+) -> Pool:
     """Connect to the pool of the pool file at `path`, by default `$EPOCHSTORE_POOL`.
 
-    An operation fails after `timeout` seconds without progress (30 by default).
+    An operation fails after `timeout` seconds without progress (30 by default). `put_buffer_bytes` bounds the copies
+    that the puts of one checkpoint hold (256 MiB by default, at least 8 MiB). `get_buffer_bytes` bounds what one
+    checkpoint reads ahead, or has in flight for non-blocking gets (64 MiB by default).
     """
     path = os.environ.get(POOL_VARIABLE) if path is None else path
     if not path:
         raise InvalidArgumentError(f"give the path of a pool file, or set {POOL_VARIABLE}")
-    return Pool(path, timeout)
+    return Pool(path, timeout, put_buffer_bytes, get_buffer_bytes)
+
+
+def set_thread_count(thread_count: int) -> None:
+    """Set the count of background threads of this process and its forks. Call it before the first `connect`.
+
+    The default is the count of available cores, up to 4.
+    """
+    _native.set_thread_count(check_integer("thread_count", thread_count, 1))

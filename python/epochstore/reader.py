@@ -14,23 +14,23 @@ from epochstore import _native
 from epochstore._indexing import (
     BoxSelection,
     Hyperslab,
-    SlabSelection,
     build_boxes,
+    count_box_elements,
     has_ellipsis,
     iter_hyperslabs,
     parse_key,
 )
 from epochstore._process import Handle, get_process_state, wait_for_cleanup
 from epochstore._types import Definition, VariableProperties, decode_attribute
+from epochstore.decomposition import Decomposition
 from epochstore.errors import InvalidArgumentError, NotFoundError
 
 if TYPE_CHECKING:
     from epochstore.pool import Pool
 
-# Upper bound of the boxes in one native read, which keeps it below the client's limit of chunk accesses.
-_READ_BOX_COUNT_MAX = 65_536
 # An index array reads its bounding box if that has at most this many bytes per box, and no more than the limit.
-_BOUNDING_BYTES_PER_BOX = 4096
+_BOUNDING_BYTES_PER_ARRAY_BOX = 4096
+_BOUNDING_BYTES_PER_STREAM_BOX = 64
 _BOUNDING_BYTES_MAX = 256 << 20
 # Upper bound of the variables that stay open for unpickled handles, of which Dask makes one per task.
 _ATTACHED_VARIABLE_COUNT_MAX = 1024
@@ -79,9 +79,22 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return Checkpoint(self.pool, self._get_native().protect())
 
     def close(self) -> None:
-        """End the protection from retention. Later reads succeed for as long as the checkpoint exists."""
-        if (native := self._find_native()) and (task := get_process_state().release_reader(native)):
+        """Wait for the non-blocking gets, and end the protection from retention.
+
+        Later reads succeed for as long as the checkpoint exists.
+        """
+        if not (native := self._find_native()):
+            return
+        if task := get_process_state().release_reader(native):
             wait_for_cleanup(task)
+        wait_for_cleanup(native.start_wait_for_gets())
+
+    def wait_for_gets(self) -> None:
+        """Return when every `start_get` of this process on this checkpoint's variables has filled its output.
+
+        After a failure the outputs are undefined, and every later `start_get`, `wait_for_gets` and `close` raises it.
+        """
+        self._get_native().start_wait_for_gets().get_result()
 
     def __enter__(self) -> Self:
         return self
@@ -153,6 +166,9 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
         return self.checkpoint._get_attributes(self.name)
 
     def __getitem__(self, key: Any) -> Any:
+        if isinstance(key, Decomposition):
+            self.get_into(key, elements := np.empty(key.size, self.dtype))
+            return elements
         selection = parse_key(key, self.shape)
         if isinstance(selection, BoxSelection):
             return self._read_box_selection(selection)
@@ -162,18 +178,14 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
 
     def get_into(self, key: Any, output: NDArray[Any]) -> None:
         """Read `self[key]` into `output`, which has the result's shape and dtype, and any strides."""
-        selection = parse_key(key, self.shape)
-        if (output.shape, output.dtype, output.flags.writeable) != (selection.shape, self.dtype, True):
-            raise InvalidArgumentError(
-                f"output must be writable with shape={selection.shape} and dtype={self.dtype}, "
-                f"but has shape={output.shape}, dtype={output.dtype} and writeable={output.flags.writeable}"
-            )
-        if isinstance(selection, SlabSelection):
-            self._read_hyperslab(selection.hyperslab, selection.view_hyperslab(np.asarray(output)))
-        else:
-            np.asarray(output)[...] = self._read_box_selection(selection)
-        if isinstance(mask := np.ma.getmask(output), np.ndarray):
-            mask[...] = False
+        self._read_into(key, output, is_blocking=True)
+
+    def start_get(self, key: Any, output: NDArray[Any]) -> None:
+        """Start `get_into` in the background. Do not access `output` until `self.checkpoint.wait_for_gets` returns.
+
+        Strings, index arrays, masks, and a `Decomposition` with a non-contiguous `output` are read within this call.
+        """
+        self._read_into(key, output, is_blocking=False)
 
     def get_many(self, starts: ArrayLike, counts: ArrayLike = 1) -> NDArray[Any]:
         """Read boxes, and return the concatenation of their row-major elements. See `VariableWriter.put_many`."""
@@ -199,6 +211,32 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
     def _attach_native(self) -> _native.VariableReader:
         return _attach_variable(self.checkpoint.pool._get_native(), self.checkpoint._handle, self.name)
 
+    def _read_into(self, key: Any, output: NDArray[Any], is_blocking: bool) -> None:
+        selection = key if isinstance(key, Decomposition) else parse_key(key, self.shape)
+        shape = (selection.size,) if isinstance(selection, Decomposition) else selection.shape
+        if (output.shape, output.dtype, output.flags.writeable) != (shape, self.dtype, True):
+            raise InvalidArgumentError(
+                f"output must be writable with shape={shape} and dtype={self.dtype}, "
+                f"but has shape={output.shape}, dtype={output.dtype} and writeable={output.flags.writeable}"
+            )
+        # An unpickled variable is attached apart from its checkpoint, whose wait would miss its gets.
+        native = self._get_native() if is_blocking else self.checkpoint._get_native().open_variable(self.name)
+        array = np.asarray(output)
+        if isinstance(selection, BoxSelection):
+            array[...] = self._read_box_selection(selection)
+        elif isinstance(selection, Decomposition):
+            selection._check_variable(self)
+            if self.dtype.kind == "O" or not array.flags.c_contiguous:
+                array[...] = self._read_boxes(selection._boxes)
+            else:
+                (native.get_many if is_blocking else native.start_get_many)(selection._get_native(), array)
+        elif is_blocking or self.dtype.kind == "O":
+            self._read_hyperslab(selection.hyperslab, selection.view_hyperslab(array))
+        else:
+            native.start_get(selection.hyperslab, selection.view_hyperslab(array))
+        if isinstance(mask := np.ma.getmask(output), np.ndarray):
+            mask[...] = False
+
     def _read_hyperslab(self, hyperslab: Hyperslab, output: NDArray[Any]) -> None:
         if self.dtype.kind == "O":
             output[...] = np.array(self._get_native().get_strings(hyperslab), object).reshape(output.shape)
@@ -209,11 +247,13 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
         boxes = selection.boxes
         if math.prod(selection.shape) == 0:
             return np.empty(selection.shape, self.dtype)
-        starts, count = boxes[:, 0], boxes[0, 1]
+        starts, count = boxes[0], boxes[1, 0]
         bounds_start = starts.min(axis=0)
         bounds_count = (starts.max(axis=0) + count - bounds_start).tolist()
         bounds_bytes = math.prod(bounds_count) * self.dtype.itemsize
-        if bounds_bytes > min(len(boxes) * _BOUNDING_BYTES_PER_BOX, _BOUNDING_BYTES_MAX):
+        is_array = self.dtype.kind == "O" or self._get_native().is_stored_as_array()
+        bytes_per_box = _BOUNDING_BYTES_PER_ARRAY_BOX if is_array else _BOUNDING_BYTES_PER_STREAM_BOX
+        if bounds_bytes > min(len(starts) * bytes_per_box, _BOUNDING_BYTES_MAX):
             return selection.view_result(self._read_boxes(boxes))
         bounds = np.empty(bounds_count, self.dtype)
         self._read_hyperslab((bounds_start.tolist(), bounds_count, [1] * self.ndim), bounds)
@@ -221,13 +261,9 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
         return selection.view_result(windows[tuple((starts - bounds_start).T)])
 
     def _read_boxes(self, boxes: NDArray[np.uint64]) -> NDArray[Any]:
-        offsets = np.concatenate([[0], boxes[:, 1].prod(axis=1, dtype=np.int64).cumsum()])
-        elements = np.empty(offsets[-1], self.dtype)
+        elements, native = np.empty(count_box_elements(boxes), self.dtype), self._get_native()
         if self.dtype.kind == "O":
-            for index, hyperslab in enumerate(iter_hyperslabs(boxes)):
-                self._read_hyperslab(hyperslab, elements[offsets[index] : offsets[index + 1]])
-            return elements
-        for first in range(0, len(boxes), _READ_BOX_COUNT_MAX):
-            end = min(first + _READ_BOX_COUNT_MAX, len(boxes))
-            self._get_native().get_many(boxes[first:end], elements[offsets[first] : offsets[end]])
+            elements[:] = [text for hyperslab in iter_hyperslabs(boxes) for text in native.get_strings(hyperslab)]
+        else:
+            native.get_many(boxes, elements)
         return elements

@@ -13,16 +13,23 @@ import math
 import multiprocessing.util
 import os
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from epochstore import _native
-from epochstore._arguments import check_integer, convert_seconds
+from epochstore._arguments import check_integer, check_shape, convert_seconds
 from epochstore._conversion import convert_values
-from epochstore._indexing import BoxSelection, broadcast_values, build_boxes, iter_hyperslabs, parse_key
+from epochstore._indexing import (
+    BoxSelection,
+    broadcast_values,
+    build_boxes,
+    count_box_elements,
+    iter_hyperslabs,
+    parse_key,
+)
 from epochstore._process import Handle, get_process_state, wait_for_cleanup
 from epochstore._types import (
     Definition,
@@ -32,6 +39,7 @@ from epochstore._types import (
     format_type_name,
     parse_type_name,
 )
+from epochstore.decomposition import Decomposition
 from epochstore.errors import Error, InvalidArgumentError
 
 if TYPE_CHECKING:
@@ -96,11 +104,7 @@ class AttributeWriter:
 
     def update(self, attributes: Mapping[str, Any]) -> None:
         """Set several attributes, or none if one is refused."""
-        encoded = [(self._variable_name, name, encode_attribute(name, value)) for name, value in attributes.items()]
-        if encoded:
-            local = self._checkpoint._get_native()
-            local.native.set_attributes(encoded)
-            local.flush_if_synchronous()
+        self._checkpoint._get_native().set_attributes([self._variable_name], attributes)
 
     def __setitem__(self, name: str, value: Any) -> None:
         self.update({name: value})
@@ -126,6 +130,11 @@ class _LocalWriter:
     def flush_if_synchronous(self) -> None:
         if self.is_synchronous:
             self.native.flush()
+
+    def set_attributes(self, variable_names: Sequence[str | None], attributes: Mapping[str, Any]) -> None:
+        if encoded := [(name, encode_attribute(name, value)) for name, value in attributes.items()]:
+            self.native.set_attributes([(owner, name, value) for owner in variable_names for name, value in encoded])
+            self.flush_if_synchronous()
 
     def run_put(self, queue_values: Callable[[], None]) -> None:
         """Call `queue_values`. A copy outside a `with` block then flushes, and fails the commit if it dies first."""
@@ -199,21 +208,40 @@ class CheckpointWriter(Handle[_LocalWriter]):
         `dtype=str` is text of any length. Unwritten elements read as `fill_value`, or, with `incremental`, keep the
         values of the checkpoint that this one continues. `chunks` overrides the shape of a stored chunk.
         """
+        return self.define_many(
+            [name], shape, dtype, dims=dims, fill_value=fill_value, attrs=attrs, incremental=incremental, chunks=chunks
+        )[0]
+
+    def define_many(
+        self,
+        names: Sequence[str],
+        shape: int | Sequence[int],
+        dtype: DTypeLike,
+        *,
+        dims: str | Sequence[str] | None = None,
+        fill_value: Any = None,
+        attrs: Mapping[str, Any] | None = None,
+        incremental: bool = False,
+        chunks: Sequence[int] | None = None,
+    ) -> list[VariableWriter]:
+        """Like `define`, for variables that differ only in their names. If a definition is refused, none is made."""
+        if isinstance(names, str):
+            raise InvalidArgumentError(f"names={names!r} must be a sequence of names, not one name")
         type_name = format_type_name(dtype)
-        lengths = shape if isinstance(shape, Iterable) else [shape]
         definition = Definition(
             type_name,
-            [check_integer("shape", length, maximum=2**63 - 1) for length in lengths],
+            check_shape(shape),
             [dims] if isinstance(dims, str) else list(dims or ()),
             encode_fill_value(fill_value, parse_type_name(type_name)),
             bool(incremental),
             None if chunks is None else [check_integer("chunks", length, 1) for length in chunks],
         )
         local = self._get_native()
-        variable = VariableWriter(self, name, local.native.define_variable(name, definition))
+        names = list(names)
+        natives = local.native.define_variables([(name, definition) for name in names])
         local.flush_if_synchronous()
-        variable.attrs.update(attrs or {})
-        return variable
+        local.set_attributes(names, attrs or {})
+        return [VariableWriter(self, name, native) for name, native in zip(names, natives, strict=True)]
 
     def __getitem__(self, name: str) -> VariableWriter:
         """Open a variable that any rank has defined. A copy that defines it in a `with` block must have flushed."""
@@ -349,6 +377,11 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         self.checkpoint._get_native().run_put(lambda: self._write_selection(key, values, zero_copy))
 
     def _write_selection(self, key: Any, values: ArrayLike, zero_copy: bool) -> None:
+        if isinstance(key, Decomposition):
+            key._check_variable(self)
+            elements = broadcast_values(self._convert_values(values), (key.size,)).ravel()
+            self._write_boxes(key._boxes, elements, zero_copy and _is_shared(elements, values), key._get_native())
+            return
         selection = parse_key(key, self.shape)
         array = broadcast_values(self._convert_values(values), selection.shape)
         if isinstance(selection, BoxSelection):
@@ -382,12 +415,18 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
     def _convert_values(self, values: ArrayLike) -> NDArray[Any]:
         return convert_values(values, self.dtype, f"the values of variable {self.name!r}", lambda: self.fill_value)
 
-    def _write_boxes(self, boxes: NDArray[np.uint64], elements: NDArray[Any], zero_copy: bool) -> None:
+    def _write_boxes(
+        self,
+        boxes: NDArray[np.uint64],
+        elements: NDArray[Any],
+        zero_copy: bool,
+        prepared: _native.Decomposition | None = None,
+    ) -> None:
         target = self._get_native()
         if self.dtype.kind != "O":
-            (target.put_shared if zero_copy else target.put_many)(boxes, elements)
+            (target.put_shared if zero_copy else target.put_many)(prepared or boxes, elements)
             return
-        if (selected_count := int(boxes[:, 1].prod(axis=1).sum())) != len(elements):
+        if (selected_count := count_box_elements(boxes)) != len(elements):
             raise InvalidArgumentError(f"{selected_count} elements are selected, but values has {len(elements)}")
         texts = iter(elements)
         for hyperslab in iter_hyperslabs(boxes):

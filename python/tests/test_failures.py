@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import gc
+import pickle
 import signal
 import subprocess
 import sys
+import weakref
 from collections.abc import Iterator
 
 import numpy as np
@@ -108,3 +111,24 @@ def test_lost_data_is_an_error_and_not_a_fill_value(own_pool: LocalPool) -> None
     for source in (variable, array):
         with pytest.raises((epochstore.DataUnreadableError, epochstore.UnavailableError)):
             source[:]
+
+
+def test_failed_nonblocking_gets_release_their_outputs(own_pool: LocalPool) -> None:
+    original = epochstore.connect(own_pool.pool_path, timeout=3, get_buffer_bytes=1).container("run").open_checkpoint()
+    # A copy has no protection to release, so its `close` makes no request.
+    checkpoint = pickle.loads(pickle.dumps(original))
+    variable, outputs = checkpoint["v"], [np.zeros(1 << 18) for _ in range(3)]
+    for server_index in range(3):
+        own_pool.signal_server(server_index, signal.SIGKILL)
+    references = list(map(weakref.ref, outputs))
+    with pytest.raises((epochstore.DataUnreadableError, epochstore.UnavailableError)) as failure:
+        while outputs:
+            variable.start_get(..., outputs.pop())
+        checkpoint.wait_for_gets()
+    failure_type = failure.type
+    del failure, outputs
+    gc.collect()
+    for call in (checkpoint.wait_for_gets, lambda: variable.start_get(..., np.zeros(1 << 18)), checkpoint.close):
+        with pytest.raises(failure_type):
+            call()
+    assert all(reference() is None for reference in references)

@@ -64,7 +64,7 @@ impl NativeArray {
     }
 
     fn read_into(&self, offset: u64, buffer: &Bound<'_, PyAny>, position: Position) -> PyResult<u64> {
-        self.fill_buffer(buffer.py(), offset, Memory::export_contiguous(buffer)?.get_mutable_bytes()?, position)
+        self.fill_buffer(buffer.py(), offset, Memory::export_contiguous(buffer)?.require_writable()?.as_mut(), position)
     }
 
     fn get_size(&self, py: Python<'_>, position: Position) -> PyResult<(u64, u64)> {

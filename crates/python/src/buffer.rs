@@ -5,9 +5,9 @@
 
 use std::ptr::NonNull;
 
-use epochstore_client::{Bytes, Selection};
+use epochstore_client::Bytes;
 use epochstore_dataset::MemoryLayout;
-use pyo3::buffer::{PyBuffer, PyUntypedBuffer};
+use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::PyBufferError;
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
@@ -65,12 +65,11 @@ impl Memory {
         }
     }
 
-    pub(crate) fn get_mutable_bytes(&mut self) -> PyResult<&mut [u8]> {
+    pub(crate) fn require_writable(self) -> PyResult<WritableMemory> {
         if !self.is_writable {
             return Err(PyBufferError::new_err("the buffer must be writable"));
         }
-        // SAFETY: the export is writable, and outlives the slice.
-        Ok(unsafe { self.bytes.as_mut() })
+        Ok(WritableMemory(self))
     }
 }
 
@@ -86,26 +85,12 @@ pub(crate) fn share_bytes(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     Memory::export_contiguous(object).map(Bytes::from_owner)
 }
 
-/// Boxes, from a `uint64` array of shape `(box_count, 2, dimension_count)` that holds each one's start and count.
-pub(crate) struct Boxes {
-    numbers: Vec<u64>,
-    box_count: usize,
-    dimension_count: usize,
-}
+/// An export that is known to be writable.
+pub(crate) struct WritableMemory(Memory);
 
-impl Boxes {
-    pub(crate) fn import(array: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let buffer = PyBuffer::<u64>::get(array)?;
-        match *buffer.shape() {
-            [box_count, 2, dimension_count] => {
-                Ok(Self { numbers: buffer.to_vec(array.py())?, box_count, dimension_count })
-            }
-            ref shape => Err(PyBufferError::new_err(format!("boxes have shape {shape:?}, not (n, 2, ndim)"))),
-        }
-    }
-
-    pub(crate) fn build_selections(&self) -> Vec<Selection> {
-        let get_row = |index: usize| &self.numbers[index * self.dimension_count..][..self.dimension_count];
-        (0..self.box_count).map(|index| Selection::new(get_row(2 * index), get_row(2 * index + 1))).collect()
+impl AsMut<[u8]> for WritableMemory {
+    fn as_mut(&mut self) -> &mut [u8] {
+        // SAFETY: the export is writable, and outlives the slice.
+        unsafe { self.0.bytes.as_mut() }
     }
 }

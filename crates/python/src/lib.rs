@@ -10,6 +10,7 @@ mod blob;
 mod buffer;
 mod container;
 mod convert;
+mod decomposition;
 mod object;
 mod pool;
 mod reader;
@@ -23,10 +24,11 @@ mod _native {
         array::NativeArray,
         blob::NativeBlobStore,
         container::NativeContainer,
+        decomposition::NativeDecomposition,
         object::NativeObject,
         pool::NativePool,
         reader::{NativeReader, NativeVariableReader},
-        runtime::{NativeTask, finish_commits},
+        runtime::{NativeTask, finish_commits, set_thread_count},
         writer::{NativeVariableWriter, NativeWriter},
     };
 

@@ -19,9 +19,17 @@ pub(crate) struct NativePool(ProcessLocal<Pool>);
 #[pymethods]
 impl NativePool {
     #[new]
-    fn connect(py: Python<'_>, path: PathBuf, timeout: Option<Duration>) -> PyResult<Self> {
+    fn connect(
+        py: Python<'_>,
+        path: PathBuf,
+        timeout: Option<Duration>,
+        put_buffer_bytes: Option<usize>,
+        get_buffer_bytes: Option<usize>,
+    ) -> PyResult<Self> {
         let mut options = SessionOptions::default();
         options.timeout = timeout.unwrap_or(options.timeout);
+        options.put_buffer_bytes = put_buffer_bytes.unwrap_or(options.put_buffer_bytes);
+        options.get_buffer_bytes = get_buffer_bytes.unwrap_or(options.get_buffer_bytes);
         let pool = block_on(py, async || Pool::connect_with(PoolFile::load(&path)?, options).await)?;
         Ok(Self(pool.into()))
     }

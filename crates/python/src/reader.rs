@@ -3,10 +3,11 @@
 use epochstore_dataset::{CheckpointReader, VariableReader};
 use pyo3::prelude::*;
 
-use crate::buffer::{Boxes, Memory};
+use crate::buffer::Memory;
 use crate::convert::{
     AttributeTuple, DefinitionTuple, HyperslabTuple, export_attribute, export_definition, import_hyperslab,
 };
+use crate::decomposition::Boxes;
 use crate::runtime::{NativeTask, ProcessLocal, block_on};
 
 #[pyclass(frozen, name = "Reader")]
@@ -41,6 +42,11 @@ impl NativeReader {
         })
     }
 
+    fn start_wait_for_gets(&self, py: Python<'_>) -> PyResult<NativeTask> {
+        let reader = CheckpointReader::clone(&self.0);
+        NativeTask::spawn(py, async move { reader.wait_for_gets().await })
+    }
+
     fn list_variables(&self, py: Python<'_>) -> PyResult<Vec<NativeVariableReader>> {
         let variables = block_on(py, async || self.0.list_variables().await)?;
         Ok(variables.into_iter().map(|variable| NativeVariableReader(variable.into())).collect())
@@ -72,17 +78,36 @@ impl NativeVariableReader {
         self.0.get_chunk_shape().to_vec()
     }
 
+    fn is_stored_as_array(&self) -> bool {
+        self.0.is_stored_as_array()
+    }
+
     fn get(&self, hyperslab: HyperslabTuple, output: &Bound<'_, PyAny>) -> PyResult<()> {
-        let (hyperslab, mut memory) = (import_hyperslab(hyperslab), Memory::export_strided(output)?);
-        let layout = memory.get_layout(hyperslab.count.len());
-        let buffer = memory.get_mutable_bytes()?;
-        block_on(output.py(), async || self.0.get(&hyperslab, buffer, &layout).await)
+        let (hyperslab, memory) = (import_hyperslab(hyperslab), Memory::export_strided(output)?);
+        let (layout, mut memory) = (memory.get_layout(hyperslab.count.len()), memory.require_writable()?);
+        block_on(output.py(), async || self.0.get(&hyperslab, memory.as_mut(), &layout).await)
+    }
+
+    fn start_get(&self, hyperslab: HyperslabTuple, output: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (hyperslab, memory) = (import_hyperslab(hyperslab), Memory::export_strided(output)?);
+        let (layout, memory) = (memory.get_layout(hyperslab.count.len()), memory.require_writable()?);
+        block_on(output.py(), async || self.0.start_get(&hyperslab, memory, &layout).map(drop))
     }
 
     fn get_many(&self, boxes: &Bound<'_, PyAny>, output: &Bound<'_, PyAny>) -> PyResult<()> {
-        let (boxes, mut memory) = (Boxes::import(boxes)?, Memory::export_contiguous(output)?);
-        let buffer = memory.get_mutable_bytes()?;
-        block_on(output.py(), async || self.0.get_many(&boxes.build_selections(), buffer).await)
+        let (boxes, mut memory) = (Boxes::import(boxes)?, Memory::export_contiguous(output)?.require_writable()?);
+        block_on(output.py(), async || {
+            let decomposition = boxes.prepare_with(|list| self.0.prepare_boxes(list))?;
+            self.0.get_decomposed(&decomposition, memory.as_mut()).await
+        })
+    }
+
+    fn start_get_many(&self, boxes: &Bound<'_, PyAny>, output: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (boxes, memory) = (Boxes::import(boxes)?, Memory::export_contiguous(output)?.require_writable()?);
+        block_on(output.py(), async || {
+            let decomposition = boxes.prepare_with(|list| self.0.prepare_boxes(list))?;
+            self.0.start_get_decomposed(&decomposition, memory).map(drop)
+        })
     }
 
     fn get_strings(&self, py: Python<'_>, hyperslab: HyperslabTuple) -> PyResult<Vec<String>> {

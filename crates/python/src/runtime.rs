@@ -7,7 +7,7 @@ use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -20,10 +20,13 @@ use tokio::sync::watch;
 
 use crate::convert::convert_error;
 
-/// Upper bound of the runtime's threads. A host often runs one Python process per core, so each must stay small.
+/// Upper bound of the default thread count. A host often runs one Python process per core, so each must stay small.
 const WORKER_COUNT_MAX: usize = 4;
 /// How often a blocked call runs Python's signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The argument of [`set_thread_count`], or 0. A forked child inherits it.
+static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// A value that only the process which created it may use or drop.
 ///
@@ -72,11 +75,30 @@ fn get_runtime(py: Python<'_>) -> PyResult<&'static Runtime> {
     {
         return Ok(runtime);
     }
-    let worker_count = thread::available_parallelism().map_or(1, usize::from).min(WORKER_COUNT_MAX);
+    let worker_count = match THREAD_COUNT.load(Ordering::Relaxed) {
+        0 => thread::available_parallelism().map_or(1, usize::from).min(WORKER_COUNT_MAX),
+        thread_count => thread_count,
+    };
     let runtime = start_runtime(worker_count).map_err(|error| convert_error(py, error))?;
     let runtime: &'static ProcessLocal<Runtime> = Box::leak(Box::new(runtime.into()));
     RUNTIME.store(ptr::from_ref(runtime).cast_mut(), Ordering::Release);
     Ok(runtime)
+}
+
+/// Starts this process's runtime with `thread_count` threads. Fails if it is running with another count.
+#[pyfunction]
+pub(crate) fn set_thread_count(py: Python<'_>, thread_count: usize) -> PyResult<()> {
+    let previous_count = THREAD_COUNT.swap(thread_count, Ordering::Relaxed);
+    let result = get_runtime(py).and_then(|runtime| match runtime.metrics().num_workers() {
+        actual_count if actual_count == thread_count => Ok(()),
+        actual_count => {
+            let cause = format!(
+                "thread_count={thread_count} is too late: {actual_count} threads are running; set it before connecting"
+            );
+            Err(convert_error(py, Error::InvalidArgument(cause)))
+        }
+    });
+    result.inspect_err(|_| THREAD_COUNT.store(previous_count, Ordering::Relaxed))
 }
 
 struct ThreadWaker(Thread);

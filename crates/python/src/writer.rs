@@ -4,11 +4,12 @@ use epochstore_client::{Bytes, Result};
 use epochstore_dataset::{CheckpointWriter, VariableWriter};
 use pyo3::prelude::*;
 
-use crate::buffer::{Boxes, Memory, share_bytes};
+use crate::buffer::{Memory, share_bytes};
 use crate::convert::{
     AttributeTuple, DefinitionTuple, HyperslabTuple, InfoTuple, export_definition, export_info, import_attribute,
     import_definition, import_hyperslab,
 };
+use crate::decomposition::Boxes;
 use crate::runtime::{NativeTask, ProcessLocal, block_on};
 
 #[pyclass(frozen, name = "Writer")]
@@ -26,14 +27,17 @@ impl NativeWriter {
         self.0.export_handle().encode()
     }
 
-    fn define_variable(
+    fn define_variables(
         &self,
         py: Python<'_>,
-        name: &str,
-        definition: DefinitionTuple,
-    ) -> PyResult<NativeVariableWriter> {
-        let variable = block_on(py, async || self.0.define_variable(name, import_definition(definition)?).await)?;
-        Ok(NativeVariableWriter(variable.into()))
+        definitions: Vec<(String, DefinitionTuple)>,
+    ) -> PyResult<Vec<NativeVariableWriter>> {
+        let (names, definitions): (Vec<_>, Vec<_>) = definitions.into_iter().unzip();
+        let variables = block_on(py, async || {
+            let definitions = definitions.into_iter().map(import_definition).collect::<Result<Vec<_>>>()?;
+            self.0.define_variables(names.iter().map(String::as_str).zip(definitions).collect()).await
+        })?;
+        Ok(variables.into_iter().map(|variable| NativeVariableWriter(variable.into())).collect())
     }
 
     fn attach_variable(
@@ -115,12 +119,16 @@ impl NativeVariableWriter {
 
     fn put_many(&self, boxes: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<()> {
         let (boxes, memory) = (Boxes::import(boxes)?, Memory::export_contiguous(values)?);
-        block_on(values.py(), async || self.0.put_many(&boxes.build_selections(), memory.as_ref()).await)
+        block_on(values.py(), async || {
+            self.0.put_decomposed(&boxes.prepare_with(|list| self.0.prepare_boxes(list))?, memory.as_ref()).await
+        })
     }
 
     fn put_shared(&self, boxes: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<()> {
         let (boxes, data) = (Boxes::import(boxes)?, share_bytes(values)?);
-        block_on(values.py(), async || self.0.put_shared(&boxes.build_selections(), data).await)
+        block_on(values.py(), async || {
+            self.0.put_decomposed_shared(&boxes.prepare_with(|list| self.0.prepare_boxes(list))?, data).await
+        })
     }
 
     fn put_strings(&self, py: Python<'_>, hyperslab: HyperslabTuple, texts: Vec<String>) -> PyResult<()> {
