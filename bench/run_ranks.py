@@ -66,6 +66,7 @@ def build_parser() -> argparse.ArgumentParser:
     add = parser.add_argument_group("a new pool on this host").add_argument
     add("--servers", type=int, default=36)
     add("--cluster-arguments", default="", help="further arguments of `epochstore cluster start`")
+    add("--container-arguments", default="", help="further arguments of `epochstore container create`")
     add("--directory", type=Path, help="a directory on the disk to measure")
     add("--servers-down", type=int, default=0, help="repeat the restart with this many servers down")
     add("--discard-writes", metavar="GB_PER_SECOND", help="use the discarding device, which allows no reads")
@@ -173,6 +174,8 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
     with contextlib.ExitStack() as stack:
         pool = None if options.pool else stack.enter_context(start_pool(options.binary, directory, *cluster_arguments))
         os.environ.update(pool.environment if pool else {"EPOCHSTORE_POOL": str(options.pool)})
+        if pool:
+            pool.run_command("container", "create", options.container, *options.container_arguments.split())
         servers = Servers(options, hosts, pool)
         with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
             result: Record = {"connect_seconds": writers.run_phase("connect").maxima["seconds"]}

@@ -46,7 +46,7 @@ class RankBenchmarkTest(unittest.TestCase):
 
     def test_readers_retention_kill_and_degraded_restart(self) -> None:
         arguments = "--servers 6 --checkpoints 2 --keep 1 --readers 2 --kill-at 0.4 --servers-down 2"
-        result = self.run_benchmark(arguments, is_pool_shared=False)
+        result = self.run_benchmark(f"{arguments} --container-arguments=--history-window=1", is_pool_shared=False)
         self.assertGreater(result["checkpoints"][0]["device_bytes_per_byte"], 1)
         self.assertGreater(result["checkpoints"][1]["reader_gib"], 0)
         self.assertGreaterEqual(result["checkpoints"][1]["killed_at"], 0.4)
