@@ -79,6 +79,7 @@ module epochstore
   use epochstore_support, only: epochstore_get_error_message
   use epochstore_checkpoints
   use epochstore_variables
+  use epochstore_requests, only: epochstore_create_decomposition
   use epochstore_typed_text
   use epochstore_typed_logical
   use epochstore_typed_bool

@@ -49,6 +49,10 @@ module epochstore_bindings
   integer(c_int), parameter :: EPOCHSTORE_EXPORT_BYTES_MAX = 2048
   integer(c_int), parameter :: EPOCHSTORE_ZERO_COPY = 2
 
+  type, bind(c) :: options_t
+    integer(c_int64_t) :: put_buffer_bytes = 0, get_buffer_bytes = 0, thread_count = 0
+  end type
+
   type, bind(c) :: selector_t
     integer(c_int) :: kind
     integer(c_int64_t) :: value
@@ -121,6 +125,16 @@ module epochstore_bindings
       type(c_ptr), value :: pool_file
       character(kind=c_char), intent(in) :: name(*)
       integer(c_int), value :: flags
+      integer(c_int64_t), intent(out) :: run
+    end function
+
+    integer(c_int) function c_open_run_with_options(pool_file, name, flags, options, run) &
+        bind(c, name='epochstore_open_run_with_options')
+      import
+      type(c_ptr), value :: pool_file
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: flags
+      type(options_t), intent(in) :: options
       integer(c_int64_t), intent(out) :: run
     end function
 
@@ -216,6 +230,13 @@ module epochstore_bindings
       type(variable_t), intent(in) :: variable
     end function
 
+    integer(c_int) function c_define_variables(checkpoint, list, count) bind(c, name='epochstore_define_variables')
+      import
+      integer(c_int64_t), value :: checkpoint
+      type(variable_t), intent(in) :: list(*)
+      integer(c_size_t), value :: count
+    end function
+
     integer(c_int) function c_list_variables(checkpoint, list, count) bind(c, name='epochstore_list_variables')
       import
       integer(c_int64_t), value :: checkpoint
@@ -288,6 +309,58 @@ module epochstore_bindings
       type(extents_t), intent(in) :: extents
       type(c_ptr), value :: buffer
       integer(c_size_t), value :: buffer_bytes
+    end function
+
+    integer(c_int) function c_create_decomposition(run, shape, extents, decomposition) &
+        bind(c, name='epochstore_create_decomposition')
+      import
+      integer(c_int64_t), value :: run
+      type(c_ptr), value :: shape
+      type(extents_t), intent(in) :: extents
+      integer(c_int64_t), intent(out) :: decomposition
+    end function
+
+    integer(c_int) function c_put_decomposed(checkpoint, name, decomposition, data_type, buffer, buffer_bytes, flags) &
+        bind(c, name='epochstore_put_decomposed')
+      import
+      integer(c_int64_t), value :: checkpoint, decomposition
+      character(kind=c_char), intent(in) :: name(*), data_type(*)
+      type(c_ptr), value :: buffer
+      integer(c_size_t), value :: buffer_bytes
+      integer(c_int), value :: flags
+    end function
+
+    integer(c_int) function c_get_decomposed(checkpoint, name, decomposition, data_type, buffer, buffer_bytes) &
+        bind(c, name='epochstore_get_decomposed')
+      import
+      integer(c_int64_t), value :: checkpoint, decomposition
+      character(kind=c_char), intent(in) :: name(*), data_type(*)
+      type(c_ptr), value :: buffer
+      integer(c_size_t), value :: buffer_bytes
+    end function
+
+    integer(c_int) function c_start_get(checkpoint, name, selection, data_type, buffer, buffer_bytes) &
+        bind(c, name='epochstore_start_get')
+      import
+      integer(c_int64_t), value :: checkpoint
+      character(kind=c_char), intent(in) :: name(*), data_type(*)
+      type(selection_t), intent(in) :: selection
+      type(c_ptr), value :: buffer
+      integer(c_size_t), value :: buffer_bytes
+    end function
+
+    integer(c_int) function c_start_get_decomposed(checkpoint, name, decomposition, data_type, buffer, buffer_bytes) &
+        bind(c, name='epochstore_start_get_decomposed')
+      import
+      integer(c_int64_t), value :: checkpoint, decomposition
+      character(kind=c_char), intent(in) :: name(*), data_type(*)
+      type(c_ptr), value :: buffer
+      integer(c_size_t), value :: buffer_bytes
+    end function
+
+    integer(c_int) function c_wait_for_gets(checkpoint) bind(c, name='epochstore_wait_for_gets')
+      import
+      integer(c_int64_t), value :: checkpoint
     end function
 
     integer(c_int) function c_get_strings(checkpoint, name, selection, texts) bind(c, name='epochstore_get_strings')

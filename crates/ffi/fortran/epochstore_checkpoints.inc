@@ -8,7 +8,7 @@ module epochstore_checkpoints
   public :: epochstore_open_run, epochstore_list_checkpoints, epochstore_set_retention, epochstore_set_pinned
   public :: epochstore_delete_checkpoint, epochstore_begin_checkpoint, epochstore_open_checkpoint, epochstore_get_step
   public :: epochstore_export_checkpoint, epochstore_attach_checkpoint, epochstore_flush, epochstore_commit
-  public :: epochstore_start_commit, epochstore_abort, epochstore_close
+  public :: epochstore_start_commit, epochstore_abort, epochstore_wait_for_gets, epochstore_close
 
   type, public :: epochstore_checkpoint_entry
     integer(c_int64_t) :: id, step
@@ -17,17 +17,23 @@ module epochstore_checkpoints
 
 contains
 
-  subroutine epochstore_open_run(name, run, pool_file, create, status)
+  subroutine epochstore_open_run(name, run, pool_file, create, status, put_buffer_bytes, get_buffer_bytes, thread_count)
     character(*), intent(in) :: name
     integer(epochstore_handle), intent(out) :: run
     character(*), intent(in), optional :: pool_file
     logical, intent(in), optional :: create
     integer, intent(out), optional :: status
+    class(*), intent(in), optional :: put_buffer_bytes, get_buffer_bytes, thread_count
     type(arena_t) :: arena
-    integer(c_int) :: flags
+    type(options_t) :: options
+    integer(c_int) :: flags, code
     flags = 0
     if (present(create)) flags = merge(EPOCHSTORE_CREATE, 0_c_int, create)
-    call report_status(c_open_run(arena%store_text(pool_file), terminate_text(name), flags, run), status)
+    if (present(put_buffer_bytes)) options%put_buffer_bytes = convert_integer(put_buffer_bytes)
+    if (present(get_buffer_bytes)) options%get_buffer_bytes = convert_integer(get_buffer_bytes)
+    if (present(thread_count)) options%thread_count = convert_integer(thread_count)
+    code = c_open_run_with_options(arena%store_text(pool_file), terminate_text(name), flags, options, run)
+    call report_status(code, status)
   end subroutine
 
   subroutine epochstore_list_checkpoints(run, entries, status)
@@ -123,6 +129,12 @@ contains
     integer(c_int8_t), allocatable, target :: packed(:)
     allocate (packed, source=bytes)
     call report_status(c_attach_checkpoint(run, c_loc(packed), size(bytes, kind=c_size_t), checkpoint), status)
+  end subroutine
+
+  subroutine epochstore_wait_for_gets(checkpoint, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    integer, intent(out), optional :: status
+    call report_status(c_wait_for_gets(checkpoint), status)
   end subroutine
 
   subroutine epochstore_flush(checkpoint, status)

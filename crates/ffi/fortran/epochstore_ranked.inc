@@ -50,6 +50,45 @@
     integer, intent(out), optional :: status
     call PASTE(read_array_)RANK(EXTENTS_REQUEST, checkpoint, name, values, status, starts, counts)
   end subroutine
+
+  subroutine PASTE(put_decomposed_)RANK(checkpoint, name, values, decomposition, status)
+    integer(epochstore_handle), intent(in) :: checkpoint, decomposition
+    character(*), intent(in) :: name
+    ELEMENT, intent(in) :: values DIMENSIONS
+    integer, intent(out), optional :: status
+    call PASTE(write_array_)RANK(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition)
+  end subroutine
+
+  subroutine PASTE(get_decomposed_)RANK(checkpoint, name, values, decomposition, status)
+    integer(epochstore_handle), intent(in) :: checkpoint, decomposition
+    character(*), intent(in) :: name
+    ELEMENT, intent(inout) :: values DIMENSIONS
+    integer, intent(out), optional :: status
+    call PASTE(read_array_)RANK(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition)
+  end subroutine
+
+  ! Only an allocatable argument is certain to be the caller's own, contiguous memory.
+  subroutine PASTE(start_get_)RANK(checkpoint, name, values, SELECTION_ARGUMENTS, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    ELEMENT, allocatable, target, intent(inout) :: values DIMENSIONS
+    type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
+    integer, intent(out), optional :: status
+    if (.not. check_allocation(allocated(values), status)) return
+    call PASTE(read_array_)RANK(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS, &
+                                caller_address=c_loc(values))
+  end subroutine
+
+  subroutine PASTE(start_get_decomposed_)RANK(checkpoint, name, values, decomposition, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    ELEMENT, allocatable, target, intent(inout) :: values DIMENSIONS
+    integer(epochstore_handle), intent(in) :: decomposition
+    integer, intent(out), optional :: status
+    if (.not. check_allocation(allocated(values), status)) return
+    call PASTE(read_array_)RANK(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition, &
+                                caller_address=c_loc(values))
+  end subroutine
 #endif
 
   subroutine PASTE(set_attribute_)RANK(checkpoint, name, values, variable, status)
@@ -70,7 +109,8 @@
     call PASTE(read_array_)RANK(ATTRIBUTE_REQUEST, checkpoint, name, values, status, variable=variable)
   end subroutine
 
-  subroutine PASTE(write_array_)RANK(kind, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable)
+  subroutine PASTE(write_array_)RANK(kind, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, &
+                                     decomposition)
     integer, intent(in) :: kind
     integer(epochstore_handle), intent(in) :: checkpoint
     character(*), intent(in) :: name
@@ -78,9 +118,10 @@
     integer, intent(out), optional :: status
     type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
     character(*), intent(in), optional :: variable
+    integer(epochstore_handle), intent(in), optional :: decomposition
     type(request_t), pointer :: request
     request => create_request(kind, checkpoint, name, shape(values, c_int64_t), &
-                              SELECTION_ARGUMENTS, variable=variable)
+                              SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition)
     if (request%code == EPOCHSTORE_OK) then
 #ifndef HAS_FIXED_RANKS
       select rank (values)
@@ -104,7 +145,8 @@
     call finish_request(request, status)
   end subroutine
 
-  subroutine PASTE(read_array_)RANK(kind, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable)
+  subroutine PASTE(read_array_)RANK(kind, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, &
+                                    decomposition, caller_address)
     integer, intent(in) :: kind
     integer(epochstore_handle), intent(in) :: checkpoint
     character(*), intent(in) :: name
@@ -112,9 +154,12 @@
     integer, intent(out), optional :: status
     type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
     character(*), intent(in), optional :: variable
+    integer(epochstore_handle), intent(in), optional :: decomposition
+    type(c_ptr), intent(in), optional :: caller_address
     type(request_t), pointer :: request
     request => create_request(kind, checkpoint, name, shape(values, c_int64_t), &
-                              SELECTION_ARGUMENTS, variable=variable)
+                              SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition, &
+                              caller_address=caller_address)
     if (request%code == EPOCHSTORE_OK) then
 #ifndef HAS_FIXED_RANKS
       select rank (values)

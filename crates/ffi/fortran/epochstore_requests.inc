@@ -5,6 +5,7 @@ module epochstore_requests
   implicit none
 
   integer, parameter :: SELECTION_REQUEST = 1, ZERO_COPY_REQUEST = 2, EXTENTS_REQUEST = 3, ATTRIBUTE_REQUEST = 4
+  integer, parameter :: DECOMPOSED_REQUEST = 5
   ! A zero-copy put of a smaller array copies it, which takes less time than waiting for the servers.
   integer(c_size_t), parameter :: ZERO_COPY_BYTES_MIN = 16 * 1024**2
   ! gfortran takes the array in a `select rank` block for contiguous, unless it is a section with a variable stride.
@@ -14,7 +15,10 @@ module epochstore_requests
     integer :: kind
     ! The result so far.
     integer(c_int) :: code = EPOCHSTORE_OK
-    integer(epochstore_handle) :: checkpoint
+    integer(epochstore_handle) :: checkpoint, decomposition = 0
+    ! The caller's own memory, for a get that may outlive the call. A get into any other buffer, which is a temporary
+    ! copy, ends within the call.
+    type(c_ptr) :: caller_address = c_null_ptr
     ! NUL-terminated.
     character(:), allocatable :: name
     integer(c_size_t) :: element_count
@@ -27,20 +31,24 @@ module epochstore_requests
 contains
 
   ! `finish_request` frees the result. For extents, `start` and `count` have one column per box.
-  function create_request(kind, checkpoint, name, array_shape, start, count, stride, memory_start, variable) &
-      result(request)
+  function create_request(kind, checkpoint, name, array_shape, start, count, stride, memory_start, variable, &
+                          decomposition, caller_address) result(request)
     integer, intent(in) :: kind
     integer(epochstore_handle), intent(in) :: checkpoint
     character(*), intent(in) :: name
     integer(c_int64_t), intent(in) :: array_shape(:)
     type(*), dimension(..), intent(in), optional :: start, count, stride, memory_start
     character(*), intent(in), optional :: variable
+    integer(epochstore_handle), intent(in), optional :: decomposition
+    type(c_ptr), intent(in), optional :: caller_address
     type(request_t), pointer :: request
     allocate (request)
     request%kind = kind
     request%checkpoint = checkpoint
     request%name = terminate_text(name)
     request%element_count = product(array_shape)
+    if (present(decomposition)) request%decomposition = decomposition
+    if (present(caller_address)) request%caller_address = caller_address
     select case (kind)
     case (SELECTION_REQUEST, ZERO_COPY_REQUEST)
       call describe_selection(request, array_shape, start, count, stride, memory_start)
@@ -52,6 +60,13 @@ contains
       request%attribute%dimension_count = size(array_shape, kind=c_int)
       request%attribute%shape = store_words(request%arena, array_shape(size(array_shape):1:-1))
     end select
+  end function
+
+  logical function check_allocation(is_allocated, status)
+    logical, intent(in) :: is_allocated
+    integer, intent(out), optional :: status
+    check_allocation = is_allocated
+    if (.not. is_allocated) call report_status(reject_argument('the array is not allocated'), status)
   end function
 
   subroutine finish_request(request, status)
@@ -126,6 +141,25 @@ contains
     end function
   end subroutine
 
+  ! Prepares the boxes once, for variables of `shape`. Column i of `starts` and `counts` describes box i.
+  subroutine epochstore_create_decomposition(run, shape, decomposition, starts, counts, status)
+    integer(epochstore_handle), intent(in) :: run
+    type(*), intent(in) :: shape(..), starts(..)
+    integer(epochstore_handle), intent(out) :: decomposition
+    type(*), intent(in), optional :: counts(..)
+    integer, intent(out), optional :: status
+    type(request_t), pointer :: request
+    type(c_ptr) :: lengths
+    decomposition = 0
+    request => create_request(EXTENTS_REQUEST, run, '', [0_c_int64_t], starts, counts)
+    if (request%code == EPOCHSTORE_OK) then
+      lengths = store_indexes(request%arena, 'shape', shape, request%extents%dimension_count, 0, request%code)
+      if (request%code == EPOCHSTORE_OK) &
+          request%code = c_create_decomposition(run, lengths, request%extents, decomposition)
+    end if
+    call finish_request(request, status)
+  end subroutine
+
   ! Performs a put, or sets an attribute, from the C representation at `buffer`.
   integer(c_int) function write_buffer(request, data_type, buffer, buffer_bytes) result(code)
     type(request_t), intent(inout) :: request
@@ -142,6 +176,9 @@ contains
     case (EXTENTS_REQUEST)
       code = c_put_extents(request%checkpoint, request%name, request%extents, terminate_text(data_type), buffer, &
                            buffer_bytes, flags)
+    case (DECOMPOSED_REQUEST)
+      code = c_put_decomposed(request%checkpoint, request%name, request%decomposition, terminate_text(data_type), &
+                              buffer, buffer_bytes, flags)
     case default
       request%attribute%data_type = store_text(request%arena, data_type)
       request%attribute%values = buffer
@@ -159,9 +196,21 @@ contains
     character(*), intent(in) :: data_type
     type(c_ptr), value :: buffer
     integer(c_size_t), intent(in) :: buffer_bytes
+    procedure(c_get), pointer :: get_selection
+    procedure(c_get_decomposed), pointer :: get_decomposed
+    get_selection => c_get
+    get_decomposed => c_get_decomposed
+    if (c_associated(buffer, request%caller_address)) then
+      get_selection => c_start_get
+      get_decomposed => c_start_get_decomposed
+    end if
     select case (request%kind)
     case (SELECTION_REQUEST)
-      code = c_get(request%checkpoint, request%name, request%selection, terminate_text(data_type), buffer, buffer_bytes)
+      code = get_selection(request%checkpoint, request%name, request%selection, terminate_text(data_type), buffer, &
+                           buffer_bytes)
+    case (DECOMPOSED_REQUEST)
+      code = get_decomposed(request%checkpoint, request%name, request%decomposition, terminate_text(data_type), &
+                            buffer, buffer_bytes)
     case (EXTENTS_REQUEST)
       code = c_get_extents(request%checkpoint, request%name, request%extents, terminate_text(data_type), buffer, &
                            buffer_bytes)

@@ -96,13 +96,13 @@ contains
     text = format_padded_integer(number)
   end function
 
-  ! Steps and ids are class(*), so that each may be a 32-bit or a 64-bit integer.
+  ! Steps, ids and options are class(*), so that each may be a 32-bit or a 64-bit integer.
   pure integer(c_int64_t) function convert_integer(number)
     class(*), intent(in) :: number
     select type (number)
     type is (integer(c_int32_t)); convert_integer = number
     type is (integer(c_int64_t)); convert_integer = number
-    class default; error stop 'epochstore: a step or id must be a 32-bit or 64-bit integer'
+    class default; error stop 'epochstore: a step, id or option must be a 32-bit or 64-bit integer'
     end select
   end function
 

@@ -46,6 +46,24 @@ module TYPED_MODULE
 #define PREFIX get_extents_
 #include "epochstore_specifics.inc"
   end interface
+
+  public :: epochstore_put_decomposed, epochstore_get_decomposed, epochstore_start_get, epochstore_start_get_decomposed
+  interface epochstore_put_decomposed
+#define PREFIX put_decomposed_
+#include "epochstore_specifics.inc"
+  end interface
+  interface epochstore_get_decomposed
+#define PREFIX get_decomposed_
+#include "epochstore_specifics.inc"
+  end interface
+  interface epochstore_start_get
+#define PREFIX start_get_
+#include "epochstore_specifics.inc"
+  end interface
+  interface epochstore_start_get_decomposed
+#define PREFIX start_get_decomposed_
+#include "epochstore_specifics.inc"
+  end interface
 #endif
 
 contains

@@ -5,7 +5,7 @@ module epochstore_variables
   implicit none
   private
   public :: epochstore_define, epochstore_list_variables, epochstore_inquire_variable, epochstore_check_coverage
-  public :: epochstore_list_attributes, epochstore_inquire_attribute
+  public :: epochstore_list_attributes, epochstore_inquire_attribute, epochstore_define_variables
 
 contains
 
@@ -19,12 +19,28 @@ contains
     character(*), intent(in), optional :: dimension_names(:)
     logical, intent(in), optional :: incremental
     integer, intent(out), optional :: status
+    call epochstore_define_variables(checkpoint, [name], data_type, shape, dimension_names, fill_value, incremental, &
+                                     chunk_shape, status)
+  end subroutine
+
+  ! Defines variables that differ only in their names. If one is refused, none is defined.
+  subroutine epochstore_define_variables(checkpoint, names, data_type, shape, dimension_names, fill_value, &
+                                         incremental, chunk_shape, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: names(:), data_type
+    type(*), intent(in), optional :: shape(..), chunk_shape(..)
+    class(*), intent(in), optional :: fill_value
+    character(*), intent(in), optional :: dimension_names(:)
+    logical, intent(in), optional :: incremental
+    integer, intent(out), optional :: status
     type(arena_t) :: arena
     type(variable_t) :: variable
+    type(variable_t), allocatable :: variables(:)
     integer(c_int) :: code
+    integer :: index
 
     code = EPOCHSTORE_OK
-    variable = variable_t(arena%store_text(name), arena%store_text(data_type))
+    variable = variable_t(data_type=arena%store_text(data_type))
     if (present(shape)) then
       variable%dimension_count = size(shape, kind=c_int)
       variable%shape = store_indexes(arena, 'shape', shape, variable%dimension_count, 0, code)
@@ -49,7 +65,11 @@ contains
       if (get_data_type(fill_value) /= data_type) code = reject_argument('fill_value is not of data_type ' // data_type)
     end if
     if (present(incremental)) variable%is_incremental = merge(1_c_int, 0_c_int, incremental)
-    if (code == EPOCHSTORE_OK) code = c_define(checkpoint, variable)
+    allocate (variables(size(names)), source=variable)
+    do index = 1, size(names)
+      variables(index)%name = arena%store_text(names(index))
+    end do
+    if (code == EPOCHSTORE_OK) code = c_define_variables(checkpoint, variables, size(variables, kind=c_size_t))
     call report_status(code, status)
   end subroutine
 

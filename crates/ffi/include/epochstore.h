@@ -98,8 +98,19 @@
 // with or without an error.
 #define EPOCHSTORE_ZERO_COPY 2
 
-// An open run, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
+// An open run, a decomposition, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
 typedef int64_t epochstore_handle;
+
+// The resources of a run. Zero-initialize it: a field that is 0 has its default.
+typedef struct epochstore_options {
+    // Upper bound of the copies that the puts through one checkpoint handle hold. At least 8 MiB; by default 256 MiB.
+    int64_t put_buffer_bytes;
+    // Upper bound of the bytes that one checkpoint handle reads ahead, or has in flight for non-blocking gets. By
+    // default 64 MiB.
+    int64_t get_buffer_bytes;
+    // The count of background threads; by default 1.
+    int64_t thread_count;
+} epochstore_options;
 
 // A complete checkpoint or an incomplete attempt.
 typedef struct epochstore_checkpoint_entry {
@@ -141,6 +152,18 @@ typedef struct epochstore_variable {
     const int64_t *chunk_shape;
 } epochstore_variable;
 
+// A list of boxes of a variable. The buffer is the concatenation of their row-major elements.
+typedef struct epochstore_extents {
+    // The variable's dimension count.
+    int dimension_count;
+    // The count of boxes.
+    size_t extent_count;
+    // The first index of each box, as an array `[extent_count][dimension_count]`.
+    const int64_t *starts;
+    // The size of each box, in the same form, or NULL if every box is one element.
+    const int64_t *counts;
+} epochstore_extents;
+
 // A hyperslab of a variable, and its position in a buffer. Zero-initialize it: only the first three fields are
 // required. A NULL selection stands for the whole variable.
 typedef struct epochstore_selection {
@@ -157,18 +180,6 @@ typedef struct epochstore_selection {
     // With `memory_shape`, the index in the buffer of the first selected element.
     const int64_t *memory_start;
 } epochstore_selection;
-
-// A list of boxes of a variable. The buffer is the concatenation of their row-major elements.
-typedef struct epochstore_extents {
-    // The variable's dimension count.
-    int dimension_count;
-    // The count of boxes.
-    size_t extent_count;
-    // The first index of each box, as an array `[extent_count][dimension_count]`.
-    const int64_t *starts;
-    // The size of each box, in the same form, or NULL if every box is one element.
-    const int64_t *counts;
-} epochstore_extents;
 
 // A named scalar or array that describes a checkpoint or a variable.
 typedef struct epochstore_attribute {
@@ -200,12 +211,19 @@ int epochstore_set_error(int code, const char *message);
 // Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
 // checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
 // started: then this waits for the commit and returns its result. Closing a run waits for its background commits, and
-// returns a failure that no other call has returned.
+// returns a failure that no other call has returned. Closing a reader includes epochstore_wait_for_gets().
 int epochstore_close(epochstore_handle handle);
 
 // Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
 // stands for the environment variable EPOCHSTORE_POOL. `flags` is 0 or EPOCHSTORE_CREATE.
 int epochstore_open_run(const char *pool_file, const char *name, int flags, epochstore_handle *run);
+
+// Like epochstore_open_run(). NULL `options` stand for the defaults.
+int epochstore_open_run_with_options(const char *pool_file,
+                                     const char *name,
+                                     int flags,
+                                     const struct epochstore_options *options,
+                                     epochstore_handle *run);
 
 // Lists checkpoints and attempts in the order in which they began. Stores their total in `count`, and the first
 // `capacity` of them in `entries`, which may be NULL if `capacity` is 0.
@@ -273,6 +291,9 @@ int epochstore_abort(epochstore_handle checkpoint);
 // Defines a variable in an attempt. Any process may repeat an identical definition, or put without repeating it.
 int epochstore_define(epochstore_handle checkpoint, const struct epochstore_variable *variable);
 
+// Like epochstore_define(), for `count` variables. If one is refused, none is defined.
+int epochstore_define_variables(epochstore_handle checkpoint, const struct epochstore_variable *list, size_t count);
+
 // Lists the variables of a complete checkpoint in the order of their definition. The list is valid until the
 // checkpoint is closed.
 int epochstore_list_variables(epochstore_handle checkpoint, const struct epochstore_variable **list, size_t *count);
@@ -282,6 +303,13 @@ int epochstore_find_variable(epochstore_handle checkpoint, const char *name, str
 
 // Counts the elements of a variable of a complete checkpoint that no process wrote, from metadata alone.
 int epochstore_check_coverage(epochstore_handle checkpoint, const char *name, int64_t *unwritten_count);
+
+// Checks, sorts and copies `extents` once, for the puts and gets of all variables of `shape` in any checkpoint.
+// `shape` has the `dimension_count` of `extents`. epochstore_close() releases the result, also while gets use it.
+int epochstore_create_decomposition(epochstore_handle run,
+                                    const int64_t *shape,
+                                    const struct epochstore_extents *extents,
+                                    epochstore_handle *decomposition);
 
 // Copies the selected elements from `buffer` and queues them for writing. `data_type` must be the variable's, and
 // `buffer_bytes` the size of the whole buffer. `flags` is 0 or EPOCHSTORE_ZERO_COPY. A later put, flush or commit
@@ -302,6 +330,15 @@ int epochstore_put_extents(epochstore_handle checkpoint,
                            const void *buffer,
                            size_t buffer_bytes,
                            int flags);
+
+// Like epochstore_put_extents(), for the result of epochstore_create_decomposition().
+int epochstore_put_decomposed(epochstore_handle checkpoint,
+                              const char *name,
+                              epochstore_handle decomposition,
+                              const char *data_type,
+                              const void *buffer,
+                              size_t buffer_bytes,
+                              int flags);
 
 // Puts `text_count` texts, in row-major order, into a variable of type EPOCHSTORE_STRING.
 int epochstore_put_strings(epochstore_handle checkpoint,
@@ -326,6 +363,36 @@ int epochstore_get_extents(epochstore_handle checkpoint,
                            const char *data_type,
                            void *buffer,
                            size_t buffer_bytes);
+
+// Like epochstore_get_extents(), for the result of epochstore_create_decomposition().
+int epochstore_get_decomposed(epochstore_handle checkpoint,
+                              const char *name,
+                              epochstore_handle decomposition,
+                              const char *data_type,
+                              void *buffer,
+                              size_t buffer_bytes);
+
+// Starts epochstore_get() in the background. If this call succeeds, `buffer` must stay allocated, and nothing else may
+// access its selected elements, until the next epochstore_wait_for_gets() or epochstore_close() of the checkpoint has
+// returned, with or without an error. The other arguments are copied.
+int epochstore_start_get(epochstore_handle checkpoint,
+                         const char *name,
+                         const struct epochstore_selection *selection,
+                         const char *data_type,
+                         void *buffer,
+                         size_t buffer_bytes);
+
+// Like epochstore_start_get(), for the result of epochstore_create_decomposition().
+int epochstore_start_get_decomposed(epochstore_handle checkpoint,
+                                    const char *name,
+                                    epochstore_handle decomposition,
+                                    const char *data_type,
+                                    void *buffer,
+                                    size_t buffer_bytes);
+
+// Returns when every get that was started through this handle has ended. After a failure their selected elements are
+// undefined, and every later start, wait and close of the handle returns that failure. Blocking gets still work.
+int epochstore_wait_for_gets(epochstore_handle checkpoint);
 
 // Reads texts in row-major order. `*texts` gets one pointer per selected element, followed by NULL. Release the
 // pointers and the texts together with one free(*texts). A stored text that contains NUL is an error.

@@ -59,7 +59,7 @@ pub extern "C" fn epochstore_get_step(checkpoint: Handle, step: Option<&mut Mayb
         *step = match get_entry(checkpoint)? {
             Entry::Writer(writer) => writer.get_step(),
             Entry::Reader(reader) => reader.checkpoint.get_step(),
-            Entry::Run(_) => return Err(reject_kind(checkpoint, "a checkpoint")),
+            _ => return Err(reject_kind(checkpoint, "a checkpoint")),
         };
         Ok(())
     })
@@ -79,7 +79,7 @@ pub unsafe extern "C" fn epochstore_export_checkpoint(
         let bytes = match get_entry(checkpoint)? {
             Entry::Writer(writer) => [vec![WRITER_TAG], writer.export_handle().encode()].concat(),
             Entry::Reader(reader) => [vec![READER_TAG], reader.checkpoint.export_handle().encode()].concat(),
-            Entry::Run(_) => return Err(reject_kind(checkpoint, "a checkpoint")),
+            _ => return Err(reject_kind(checkpoint, "a checkpoint")),
         };
         *length = bytes.len();
         // SAFETY: the crate's contract.

@@ -1,4 +1,4 @@
-//! The table of open runs and checkpoints.
+//! The table of open runs, checkpoints and decompositions.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::c_int;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
 
 use epochstore_client::Blocking;
-use epochstore_dataset::{CheckpointReader, CheckpointWriter, Run, VariableReader};
+use epochstore_dataset::{CheckpointReader, CheckpointWriter, Decomposition, Run, VariableReader};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arena::CachedList;
@@ -14,7 +14,7 @@ use crate::attributes::Attribute;
 use crate::status::{EPOCHSTORE_ERROR_FORKED, Failure, Result, reject_argument, run_call};
 use crate::variables::Variable;
 
-/// An open run, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
+/// An open run, a decomposition, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
 pub type Handle = i64;
 
 static TABLE: RwLock<BTreeMap<Handle, Entry>> = RwLock::new(BTreeMap::new());
@@ -27,6 +27,7 @@ pub(crate) enum Entry {
     Run(Blocking<Run>),
     Writer(Blocking<CheckpointWriter>),
     Reader(Arc<Reader>),
+    Decomposition(Decomposition),
 }
 
 /// A checkpoint that is open for reading, with the results whose addresses the caller may keep.
@@ -106,6 +107,13 @@ pub(crate) fn get_reader(handle: Handle) -> Result<Arc<Reader>> {
     }
 }
 
+pub(crate) fn get_decomposition(handle: Handle) -> Result<Decomposition> {
+    match get_entry(handle)? {
+        Entry::Decomposition(decomposition) => Ok(decomposition),
+        _ => Err(reject_kind(handle, "a decomposition")),
+    }
+}
+
 pub(crate) fn reject_kind(handle: Handle, expected_kind: &str) -> Failure {
     reject_argument(format!("handle {handle} is not {expected_kind}"))
 }
@@ -113,7 +121,7 @@ pub(crate) fn reject_kind(handle: Handle, expected_kind: &str) -> Failure {
 /// Closes any handle, also if it returns an error. Closing 0 does nothing, and a run may be closed before its
 /// checkpoints. An attached attempt is flushed. An attempt that this process began is aborted, unless its commit has
 /// started: then this waits for the commit and returns its result. Closing a run waits for its background commits, and
-/// returns a failure that no other call has returned.
+/// returns a failure that no other call has returned. Closing a reader includes epochstore_wait_for_gets().
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
     run_call(|| {
@@ -123,7 +131,11 @@ pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
         match access_table(handle, || TABLE.write().remove(&handle))? {
             Entry::Run(run) => run.block_on(run.wait_for_commits())?,
             Entry::Writer(writer) => writer.block_on(writer.close())?,
-            Entry::Reader(reader) => reader.checkpoint.block_on(reader.checkpoint.close()),
+            Entry::Reader(reader) => reader.checkpoint.block_on(async {
+                reader.checkpoint.close().await;
+                reader.checkpoint.wait_for_gets().await
+            })?,
+            Entry::Decomposition(_) => {}
         }
         Ok(())
     })

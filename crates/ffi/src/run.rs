@@ -21,6 +21,19 @@ pub const EPOCHSTORE_BY_STEP: c_int = 1;
 /// Selects the complete checkpoint whose id is `value`.
 pub const EPOCHSTORE_BY_ID: c_int = 2;
 
+/// The resources of a run. Zero-initialize it: a field that is 0 has its default.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Options {
+    /// Upper bound of the copies that the puts through one checkpoint handle hold. At least 8 MiB; by default 256 MiB.
+    pub put_buffer_bytes: i64,
+    /// Upper bound of the bytes that one checkpoint handle reads ahead, or has in flight for non-blocking gets. By
+    /// default 64 MiB.
+    pub get_buffer_bytes: i64,
+    /// The count of background threads; by default 1.
+    pub thread_count: i64,
+}
+
 /// Chooses a complete checkpoint. A NULL selector chooses the latest.
 #[repr(C)]
 pub struct Selector {
@@ -52,6 +65,21 @@ pub(crate) fn convert_selector(selector: Option<&Selector>) -> Result<Checkpoint
     }
 }
 
+/// Returns the options of the session and the thread count.
+fn convert_options(options: Options) -> Result<(SessionOptions, usize)> {
+    let (mut session, mut thread_count) = (SessionOptions::default(), 1);
+    for (name, value, setting) in [
+        ("put_buffer_bytes", options.put_buffer_bytes, &mut session.put_buffer_bytes),
+        ("get_buffer_bytes", options.get_buffer_bytes, &mut session.get_buffer_bytes),
+        ("thread_count", options.thread_count, &mut thread_count),
+    ] {
+        if value != 0 {
+            *setting = value.try_into().map_err(|_| reject_argument(format!("{name}={value} is negative")))?;
+        }
+    }
+    Ok((session, thread_count))
+}
+
 /// Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
 /// stands for the environment variable EPOCHSTORE_POOL. `flags` is 0 or EPOCHSTORE_CREATE.
 #[unsafe(no_mangle)]
@@ -61,6 +89,19 @@ pub unsafe extern "C" fn epochstore_open_run(
     flags: c_int,
     run: Option<&mut MaybeUninit<Handle>>,
 ) -> c_int {
+    // SAFETY: the crate's contract.
+    unsafe { epochstore_open_run_with_options(pool_file, name, flags, None, run) }
+}
+
+/// Like epochstore_open_run(). NULL `options` stand for the defaults.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_open_run_with_options(
+    pool_file: *const c_char,
+    name: *const c_char,
+    flags: c_int,
+    options: Option<&Options>,
+    run: Option<&mut MaybeUninit<Handle>>,
+) -> c_int {
     run_call(|| {
         let run = reset_output("run", run, 0)?;
         // SAFETY: the crate's contract.
@@ -68,8 +109,10 @@ pub unsafe extern "C" fn epochstore_open_run(
         let path = path.map(PathBuf::from).or_else(|| std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from));
         let path = path.ok_or_else(|| reject_argument("no pool_file is given, and EPOCHSTORE_POOL is not set"))?;
         let (pool_file, may_create) = (PoolFile::load(&path)?, has_flag(flags, EPOCHSTORE_CREATE)?);
+        let (options, thread_count) = convert_options(options.copied().unwrap_or_default())?;
         claim_process();
-        let opened = Blocking::connect(pool_file, SessionOptions::default())?.open(async |pool| match may_create {
+        let pool = Blocking::connect_with_threads(pool_file, options, thread_count)?;
+        let opened = pool.open(async |pool| match may_create {
             true => pool.open_or_create_container(name, Default::default()).await.map(Run::new),
             false => pool.open_container(name).await.map(Run::new),
         })?;

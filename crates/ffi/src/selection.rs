@@ -1,12 +1,14 @@
 //! Which elements a put or get transfers, and where they are in memory.
 
 use std::ffi::c_int;
+use std::mem::MaybeUninit;
 
 use epochstore_client::Coordinates;
 use epochstore_dataset::{BoxList, Decomposition, Hyperslab, MemoryLayout, VariableDefinition};
 
-use crate::arguments::{convert_dimension_count, read_coordinates, read_slice};
-use crate::status::{Result, reject_argument};
+use crate::arguments::{convert_dimension_count, read_coordinates, read_slice, require_pointer, reset_output};
+use crate::handles::{Entry, Handle, get_run, insert_entry};
+use crate::status::{Result, reject_argument, run_call};
 
 /// A hyperslab of a variable, and its position in a buffer. Zero-initialize it: only the first three fields are
 /// required. A NULL selection stands for the whole variable.
@@ -93,4 +95,25 @@ impl Extents {
         }
         Ok(prepare(BoxList { box_count: self.extent_count, starts, counts })?)
     }
+}
+
+/// Checks, sorts and copies `extents` once, for the puts and gets of all variables of `shape` in any checkpoint.
+/// `shape` has the `dimension_count` of `extents`. epochstore_close() releases the result, also while gets use it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_create_decomposition(
+    run: Handle,
+    shape: *const i64,
+    extents: Option<&Extents>,
+    decomposition: Option<&mut MaybeUninit<Handle>>,
+) -> c_int {
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe {
+        let (handle, extents) =
+            (reset_output("decomposition", decomposition, 0)?, require_pointer("extents", extents)?);
+        // Only a process that has opened a run may use the table of handles.
+        get_run(run)?;
+        let shape = read_coordinates("shape", shape, convert_dimension_count(extents.dimension_count)?)?;
+        *handle = insert_entry(Entry::Decomposition(extents.read_boxes(|boxes| Decomposition::new(&shape, boxes))?));
+        Ok(())
+    })
 }

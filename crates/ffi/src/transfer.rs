@@ -2,15 +2,16 @@
 
 use std::ffi::{c_char, c_int, c_void};
 use std::mem::MaybeUninit;
+use std::sync::Arc;
 
 use epochstore_client::{Blocking, Bytes, Error};
-use epochstore_dataset::{CheckpointWriter, VariableDefinition, VariableWriter};
+use epochstore_dataset::{CheckpointWriter, Decomposition, VariableDefinition, VariableReader, VariableWriter};
 
 use crate::arguments::{
     borrow_output, check_c_text, has_flag, read_data_type, read_slice, read_text, read_texts, require_pointer,
     reset_output,
 };
-use crate::handles::{Handle, get_reader, get_writer};
+use crate::handles::{Handle, Reader, get_decomposition, get_reader, get_writer};
 use crate::selection::{Extents, Selection, read_hyperslab, read_selection};
 use crate::status::{Result, reject_argument, run_call};
 
@@ -25,6 +26,21 @@ unsafe fn open_writer(checkpoint: Handle, name: *const c_char) -> Result<(Blocki
     // SAFETY: the caller's guarantee.
     let variable = writer.block_on(writer.open_variable(unsafe { read_text("name", name) }?))?;
     Ok((writer, variable))
+}
+
+/// Opens a variable for a get into a buffer of `data_type`. Requires the crate's contract for both texts.
+unsafe fn open_reader(
+    checkpoint: Handle,
+    name: *const c_char,
+    data_type: *const c_char,
+) -> Result<(Arc<Reader>, VariableReader)> {
+    let reader = get_reader(checkpoint)?;
+    // SAFETY: the caller's guarantee.
+    unsafe {
+        let variable = reader.open_variable(read_text("name", name)?)?;
+        check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
+        Ok((reader, variable))
+    }
 }
 
 /// Values are never converted, so a buffer of another type is refused. Requires the crate's contract for `data_type`.
@@ -81,12 +97,40 @@ pub unsafe extern "C" fn epochstore_put_extents(
         let (writer, variable) = open_writer(checkpoint, name)?;
         check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
         let boxes = require_pointer("extents", extents)?.read_boxes(|boxes| variable.prepare_boxes(boxes))?;
-        let buffer = read_slice("buffer", buffer.cast(), buffer_bytes)?;
-        Ok(match has_flag(flags, EPOCHSTORE_ZERO_COPY)? {
-            true => writer.block_on(variable.put_decomposed_shared(&boxes, Bytes::from_static(buffer))),
-            false => writer.block_on(variable.put_decomposed(&boxes, buffer)),
-        }?)
+        writer.block_on(put_boxes(&variable, &boxes, read_slice("buffer", buffer.cast(), buffer_bytes)?, flags))
     })
+}
+
+/// Like epochstore_put_extents(), for the result of epochstore_create_decomposition().
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_put_decomposed(
+    checkpoint: Handle,
+    name: *const c_char,
+    decomposition: Handle,
+    data_type: *const c_char,
+    buffer: *const c_void,
+    buffer_bytes: usize,
+    flags: c_int,
+) -> c_int {
+    // SAFETY: the crate's contract, and that of the flag for the lifetime of a shared buffer.
+    run_call(|| unsafe {
+        let (writer, variable) = open_writer(checkpoint, name)?;
+        check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
+        let boxes = get_decomposition(decomposition)?;
+        writer.block_on(put_boxes(&variable, &boxes, read_slice("buffer", buffer.cast(), buffer_bytes)?, flags))
+    })
+}
+
+async fn put_boxes(
+    variable: &VariableWriter,
+    boxes: &Decomposition,
+    buffer: &'static [u8],
+    flags: c_int,
+) -> Result<()> {
+    Ok(match has_flag(flags, EPOCHSTORE_ZERO_COPY)? {
+        true => variable.put_decomposed_shared(boxes, Bytes::from_static(buffer)).await,
+        false => variable.put_decomposed(boxes, buffer).await,
+    }?)
 }
 
 /// Puts `text_count` texts, in row-major order, into a variable of type EPOCHSTORE_STRING.
@@ -119,9 +163,7 @@ pub unsafe extern "C" fn epochstore_get(
 ) -> c_int {
     // SAFETY: the crate's contract.
     run_call(|| unsafe {
-        let reader = get_reader(checkpoint)?;
-        let variable = reader.open_variable(read_text("name", name)?)?;
-        check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
+        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
         let (hyperslab, layout) = read_selection(selection, variable.get_definition())?;
         let buffer = borrow_output("buffer", buffer.cast(), buffer_bytes)?;
         Ok(reader.checkpoint.block_on(variable.get(&hyperslab, buffer, &layout))?)
@@ -140,12 +182,79 @@ pub unsafe extern "C" fn epochstore_get_extents(
 ) -> c_int {
     // SAFETY: the crate's contract.
     run_call(|| unsafe {
-        let reader = get_reader(checkpoint)?;
-        let variable = reader.open_variable(read_text("name", name)?)?;
-        check_data_type(variable.get_name(), variable.get_definition(), data_type)?;
+        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
         let boxes = require_pointer("extents", extents)?.read_boxes(|boxes| variable.prepare_boxes(boxes))?;
         let buffer = borrow_output("buffer", buffer.cast(), buffer_bytes)?;
         Ok(reader.checkpoint.block_on(variable.get_decomposed(&boxes, buffer))?)
+    })
+}
+
+/// Like epochstore_get_extents(), for the result of epochstore_create_decomposition().
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_get_decomposed(
+    checkpoint: Handle,
+    name: *const c_char,
+    decomposition: Handle,
+    data_type: *const c_char,
+    buffer: *mut c_void,
+    buffer_bytes: usize,
+) -> c_int {
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe {
+        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+        let boxes = get_decomposition(decomposition)?;
+        let buffer = borrow_output("buffer", buffer.cast::<u8>(), buffer_bytes)?;
+        Ok(reader.checkpoint.block_on(variable.get_decomposed(&boxes, buffer))?)
+    })
+}
+
+/// Starts epochstore_get() in the background. If this call succeeds, `buffer` must stay allocated, and nothing else may
+/// access its selected elements, until the next epochstore_wait_for_gets() or epochstore_close() of the checkpoint has
+/// returned, with or without an error. The other arguments are copied.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_start_get(
+    checkpoint: Handle,
+    name: *const c_char,
+    selection: Option<&Selection>,
+    data_type: *const c_char,
+    buffer: *mut c_void,
+    buffer_bytes: usize,
+) -> c_int {
+    // SAFETY: the crate's contract, and that of epochstore_start_get() for the lifetime of the buffer.
+    run_call(|| unsafe {
+        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+        let (hyperslab, layout) = read_selection(selection, variable.get_definition())?;
+        let buffer = borrow_output("buffer", buffer.cast::<u8>(), buffer_bytes)?;
+        Ok(reader.checkpoint.block_on(async { variable.start_get(&hyperslab, buffer, &layout).map(drop) })?)
+    })
+}
+
+/// Like epochstore_start_get(), for the result of epochstore_create_decomposition().
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_start_get_decomposed(
+    checkpoint: Handle,
+    name: *const c_char,
+    decomposition: Handle,
+    data_type: *const c_char,
+    buffer: *mut c_void,
+    buffer_bytes: usize,
+) -> c_int {
+    // SAFETY: the crate's contract, and that of epochstore_start_get() for the lifetime of the buffer.
+    run_call(|| unsafe {
+        let (reader, variable) = open_reader(checkpoint, name, data_type)?;
+        let boxes = get_decomposition(decomposition)?;
+        let buffer = borrow_output("buffer", buffer.cast::<u8>(), buffer_bytes)?;
+        Ok(reader.checkpoint.block_on(async { variable.start_get_decomposed(&boxes, buffer).map(drop) })?)
+    })
+}
+
+/// Returns when every get that was started through this handle has ended. After a failure their selected elements are
+/// undefined, and every later start, wait and close of the handle returns that failure. Blocking gets still work.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_wait_for_gets(checkpoint: Handle) -> c_int {
+    run_call(|| {
+        let reader = get_reader(checkpoint)?;
+        Ok(reader.checkpoint.block_on(reader.checkpoint.wait_for_gets())?)
     })
 }
 

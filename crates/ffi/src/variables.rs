@@ -108,14 +108,26 @@ fn load_variables(reader: &Reader) -> Result<&[Variable]> {
 /// Defines a variable in an attempt. Any process may repeat an identical definition, or put without repeating it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_define(checkpoint: Handle, variable: Option<&Variable>) -> c_int {
-    run_call(|| {
-        let (writer, variable) = (get_writer(checkpoint)?, require_pointer("variable", variable)?);
-        // SAFETY: the crate's contract.
-        let name = unsafe { read_text("name", variable.name) }?;
-        // SAFETY: the crate's contract.
-        let definition = unsafe { variable.read_definition(name) }?;
-        Ok(writer.block_on(writer.define_variable(name, definition)).map(drop)?)
-    })
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe { define_variables(checkpoint, std::slice::from_ref(require_pointer("variable", variable)?)) })
+}
+
+/// Like epochstore_define(), for `count` variables. If one is refused, none is defined.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_define_variables(checkpoint: Handle, list: *const Variable, count: usize) -> c_int {
+    // SAFETY: the crate's contract.
+    run_call(|| unsafe { define_variables(checkpoint, read_slice("list", list, count)?) })
+}
+
+/// Requires the crate's contract for the pointers in `variables`.
+unsafe fn define_variables(checkpoint: Handle, variables: &[Variable]) -> Result<()> {
+    let writer = get_writer(checkpoint)?;
+    // SAFETY: the caller's guarantee.
+    let definitions = variables.iter().map(|variable| unsafe {
+        let name = read_text("name", variable.name)?;
+        Ok((name, variable.read_definition(name)?))
+    });
+    Ok(writer.block_on(writer.define_variables(definitions.collect::<Result<_>>()?)).map(drop)?)
 }
 
 /// Lists the variables of a complete checkpoint in the order of their definition. The list is valid until the

@@ -7,11 +7,13 @@
   call epochstore_put(writer, 'put', array); \
   call epochstore_put_zero_copy(writer, 'zero_copy', array); \
   call epochstore_put_extents(writer, 'extents', array, POINTS); \
+  call epochstore_put_decomposed(writer, 'boxes', array, decomposition); \
   call epochstore_set_attribute(writer, 'attribute', array)
 
 #define GET_NUMBERS(array) \
   array = 0; call epochstore_get(reader, 'put', array); call check_storage(__LINE__); \
   array = 0; call epochstore_get_extents(reader, 'put', array, POINTS); call check_storage(__LINE__); \
+  array = 0; call epochstore_get_decomposed(reader, 'put', array, decomposition); call check_storage(__LINE__); \
   array = 0; call epochstore_get_attribute(reader, 'attribute', array); call check_storage(__LINE__)
 
 #define CHECK_REALS(array) \
@@ -42,7 +44,7 @@ program layouts
 
   integer, parameter :: NUMBERS(4) = [2, 3, 1, 4], POINTS(1, 4) = reshape([1, 2, 3, 4], [1, 4])
   character(4), parameter :: TEXTS(4) = ['east', 'n   ', 'up  ', 'time']
-  character(9), parameter :: VARIABLES(3) = ['put      ', 'zero_copy', 'extents  ']
+  character(9), parameter :: VARIABLES(4) = ['put      ', 'zero_copy', 'extents  ', 'boxes    ']
 
   type :: cell_t
     integer :: padding = -1, number = -2, vector(3) = -3
@@ -65,13 +67,14 @@ program layouts
   real, pointer :: real_pointer(:)
   character(4), pointer :: text_pointer(:)
 
-  integer(epochstore_handle) :: run, writer, reader = 0, grid_reader
+  integer(epochstore_handle) :: run, writer, reader = 0, grid_reader, decomposition
   integer :: grid(4, 9, 1, 16), box(3, 5, 1, 7) = 0, step = 1, index
   integer, allocatable :: expected_storage(:)
 
   allocate (wide_cell_t :: wide_cells(4))
   grid = reshape([(index, index=1, size(grid))], shape(grid))
   call epochstore_open_run('layouts', run, create=.true.)
+  call epochstore_create_decomposition(run, [4], decomposition, POINTS)
   call epochstore_begin_checkpoint(run, step, writer)
   call epochstore_define(writer, 'grid', EPOCHSTORE_INT32, shape(grid))
   call epochstore_put(writer, 'grid', grid)
@@ -155,26 +158,26 @@ contains
 
   subroutine check_integers(line)
     integer, intent(in) :: line
-    integer :: actual(4, 4)
+    integer :: actual(4, 5)
     integer(int64), allocatable :: lengths(:)
     call commit_and_reopen()
     do index = 1, size(VARIABLES)
       call epochstore_get(reader, VARIABLES(index), actual(:, index))
     end do
-    call epochstore_get_attribute(reader, 'attribute', actual(:, 4))
+    call epochstore_get_attribute(reader, 'attribute', actual(:, 5))
     call epochstore_inquire_variable(reader, 'shape', shape=lengths)
-    call check_condition(all(actual == spread(NUMBERS, 2, 4)) .and. all(lengths == NUMBERS), line)
+    call check_condition(all(actual == spread(NUMBERS, 2, 5)) .and. all(lengths == NUMBERS), line)
   end subroutine
 
   subroutine check_reals(line)
     integer, intent(in) :: line
-    real :: actual(4, 4)
+    real :: actual(4, 5)
     call commit_and_reopen()
     do index = 1, size(VARIABLES)
       call epochstore_get(reader, VARIABLES(index), actual(:, index))
     end do
-    call epochstore_get_attribute(reader, 'attribute', actual(:, 4))
-    call check_condition(all(actual == spread(NUMBERS, 2, 4)), line)
+    call epochstore_get_attribute(reader, 'attribute', actual(:, 5))
+    call check_condition(all(actual == spread(NUMBERS, 2, 5)), line)
   end subroutine
 
   subroutine check_texts(line)
