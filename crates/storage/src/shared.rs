@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::compaction::Relocation;
 use crate::disk::{Disk, FileSystemSpace};
@@ -16,7 +16,7 @@ use crate::options::Tuning;
 use crate::reader::Reader;
 use crate::replica_queue::ReplicaRequest;
 use crate::space::Space;
-use crate::staging::Staging;
+use crate::staging::{STAGING_BYTES_MIN, Staging};
 
 /// How long a measurement of the file system's free space is used. Other processes change it.
 const FILE_SYSTEM_SPACE_LIFETIME: Duration = Duration::from_millis(50);
@@ -44,13 +44,13 @@ pub struct Shared {
     pub inventory: Mutex<Inventory>,
     pub queues: Mutex<Queues>,
     pub work_queued: Condvar,
-    /// Held by the first store that waits for a staging page, so that stores are served in order.
-    pub staging_queue: tokio::sync::Mutex<()>,
+    /// The bytes that may still be staged. Stores wait for them in order, and one batch's end admits all that fit.
+    pub staging_budget: Semaphore,
     /// The length of the fragments that are staged or being written.
     pub staged_bytes: AtomicU64,
     /// The length of the replica records that are not in a batch yet.
     pub queued_record_bytes: AtomicU64,
-    /// Wakes the stores that wait for a staging page or for compaction.
+    /// Wakes the stores that wait for compaction.
     pub space_changed: Notify,
     /// Asks the writer to store the superblock again and to leave the head segment. The scrub sets it.
     pub is_renewal_requested: AtomicBool,
@@ -80,7 +80,7 @@ impl Shared {
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),
             work_queued: Condvar::new(),
-            staging_queue: tokio::sync::Mutex::new(()),
+            staging_budget: Semaphore::new(STAGING_BYTES_MIN),
             staged_bytes: AtomicU64::new(0),
             queued_record_bytes: AtomicU64::new(0),
             space_changed: Notify::new(),

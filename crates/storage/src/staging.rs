@@ -8,8 +8,15 @@ use epochstore_protocol::{CopyId, Result, StripeScope};
 use crate::buffer::{BufferDemand, BufferPart, BufferPool, HUGE_PAGE_BYTES};
 use crate::format::align_up;
 
+/// The staging budget of a slow target.
+pub const STAGING_BYTES_MIN: usize = 2 * HUGE_PAGE_BYTES;
 /// Bounds the memory that tiny fragments take apart from their bytes.
-const PAGE_FRAGMENT_COUNT_MAX: usize = 8192;
+const CHARGE_BYTES_MIN: usize = 256;
+
+/// Returns what a fragment of `length` bytes takes from the staging budget.
+pub fn get_staging_charge(length: usize) -> usize {
+    length.max(CHARGE_BYTES_MIN)
+}
 
 /// Receives the outcome of storing a fragment.
 pub type FragmentCallback = Box<dyn FnOnce(Result<()>) + Send>;
@@ -40,15 +47,13 @@ impl StagingBuffer {
     }
 }
 
-/// The huge pages that callers fill. Their count follows the transfer rate, and a slow target uses one.
+/// The huge pages that callers fill. The budget for their contents follows the transfer rate.
 pub struct Staging {
     /// In submission order. Only the last one gets more fragments, and only it can be empty.
     buffers: VecDeque<StagingBuffer>,
     pub pool: BufferPool,
-    /// The pages that have a part here or in the writer's backlog.
-    page_count: usize,
-    page_count_max: usize,
-    last_page_fragment_count: usize,
+    /// The size of the staging budget, used or not.
+    budget_bytes: usize,
     demand: BufferDemand,
 }
 
@@ -57,40 +62,26 @@ impl Default for Staging {
         Self {
             buffers: VecDeque::new(),
             pool: BufferPool::default(),
-            page_count: 0,
-            page_count_max: 1,
-            last_page_fragment_count: 0,
+            budget_bytes: STAGING_BYTES_MIN,
             demand: BufferDemand::new(),
         }
     }
 }
 
 impl Staging {
-    /// Returns whether a fragment of `length` bytes can be added without exceeding the page count.
-    pub fn has_capacity(&self, length: usize) -> bool {
-        self.page_count < self.page_count_max || self.fits_in_last_page(length)
-    }
-
-    fn fits_in_last_page(&self, length: usize) -> bool {
-        self.last_page_fragment_count < PAGE_FRAGMENT_COUNT_MAX
-            && self.buffers.back().is_some_and(|last| last.get_end() + length <= last.buffer.len())
-    }
-
-    /// Takes another page if need be, also beyond the bound: each thread may have passed [`Self::has_capacity`].
+    /// Copies a fragment whose charge the caller has taken from the budget.
     pub fn add_fragment(&mut self, write: FragmentWrite, bytes: &[u8]) {
-        if !self.fits_in_last_page(bytes.len()) {
+        if self.buffers.back().is_none_or(|last| last.get_end() + bytes.len() > last.buffer.len()) {
             if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty()) {
                 self.release_part(unused.buffer);
             }
             let buffer = BufferPart::new(self.pool.take_buffer());
             self.buffers.push_back(StagingBuffer { buffer, fragments: VecDeque::new() });
-            (self.page_count, self.last_page_fragment_count) = (self.page_count + 1, 0);
         }
         let last = self.buffers.back_mut().expect("a buffer was just added");
         let range = last.get_end()..last.get_end() + bytes.len();
         copy_uncached(&mut last.buffer[range.clone()], bytes);
         last.fragments.push_back((write, range));
-        self.last_page_fragment_count += 1;
     }
 
     /// Removes the oldest fragments. Callers keep filling the rest of the last page.
@@ -114,13 +105,16 @@ impl Staging {
     fn release_part(&mut self, part: BufferPart) {
         if let Some(buffer) = part.into_buffer() {
             self.pool.return_buffer(buffer);
-            self.page_count -= 1;
         }
     }
 
-    /// Adapts the page count to the rate at which fragments are written, up to `bytes_max`.
-    pub fn record_transfer(&mut self, bytes: usize, bytes_max: usize) {
-        self.page_count_max = (self.demand.record_transfer(bytes).min(bytes_max) / HUGE_PAGE_BYTES).max(1);
+    /// Adapts the budget to the rate at which fragments are written, up to `bytes_max`. Returns how many bytes become
+    /// available now that `charged_bytes` are written.
+    pub fn record_transfer(&mut self, charged_bytes: usize, bytes_max: usize) -> usize {
+        let remaining_bytes = self.budget_bytes - charged_bytes;
+        let useful_bytes = self.demand.record_transfer(charged_bytes).min(bytes_max).max(STAGING_BYTES_MIN);
+        self.budget_bytes = useful_bytes.max(remaining_bytes);
+        self.budget_bytes - remaining_bytes
     }
 }
 
@@ -174,28 +168,26 @@ mod tests {
         add_fragment(&mut staging, &[1; 5000]);
         let first = staging.take_buffer().unwrap();
         assert!(staging.take_buffer().is_none());
-        assert!(staging.has_capacity(HUGE_PAGE_BYTES - 8192));
-        assert!(!staging.has_capacity(HUGE_PAGE_BYTES - 8191));
         add_fragment(&mut staging, &[2; 100]);
         let second = staging.take_buffer().unwrap();
         assert_eq!(second.buffer.as_ptr(), first.buffer.as_ptr().wrapping_add(8192));
         assert_eq!((&first.buffer[..5000], &second.buffer[..100]), (&[1; 5000][..], &[2; 100][..]));
 
+        let page_start = first.buffer.as_ptr();
         staging.return_part(first.buffer);
-        assert!(!staging.has_capacity(HUGE_PAGE_BYTES));
         staging.return_part(second.buffer);
-        assert!(staging.has_capacity(HUGE_PAGE_BYTES));
+        add_fragment(&mut staging, &[3; 100]);
+        assert_eq!(staging.take_buffer().unwrap().buffer.as_ptr(), page_start);
     }
 
     #[test]
-    fn the_page_count_follows_the_rate_and_bounds_tiny_fragments() {
+    fn the_budget_follows_the_rate_and_shrinks_only_by_returned_bytes() {
+        const UNIT: usize = STAGING_BYTES_MIN;
         let mut staging = Staging::default();
-        let fill_pages = |staging: &mut Staging| {
-            std::iter::from_fn(|| staging.has_capacity(1).then(|| add_fragment(staging, &[1]))).count()
-        };
-        assert_eq!(fill_pages(&mut staging), PAGE_FRAGMENT_COUNT_MAX);
-        staging.record_transfer(1 << 30, 3 * HUGE_PAGE_BYTES);
-        assert_eq!(fill_pages(&mut staging), 2 * PAGE_FRAGMENT_COUNT_MAX);
+        assert_eq!(staging.record_transfer(100, 3 * UNIT), 100);
+        staging.demand.record_transfer(usize::MAX);
+        assert_eq!(staging.record_transfer(UNIT, 3 * UNIT), 3 * UNIT);
+        assert_eq!([UNIT; 3].map(|bytes| staging.record_transfer(bytes, UNIT)), [0, 0, UNIT]);
     }
 
     #[test]

@@ -28,7 +28,7 @@ use crate::scrub;
 use crate::segments::SegmentPin;
 use crate::shared::Shared;
 use crate::space::CAPACITY_BYTES_MIN;
-use crate::staging::FragmentWrite;
+use crate::staging::{FragmentWrite, get_staging_charge};
 use crate::writer::Writer;
 
 /// Upper bound of the queued fragment reads. They take no buffer until they start, and a longer queue merges better.
@@ -138,23 +138,11 @@ impl Target {
         }
     }
 
-    /// Waits until a staging page has capacity for `length` bytes, or the target has stopped.
-    async fn wait_for_staging(&self, length: usize) -> Result<()> {
-        let _queue_head = self.shared.staging_queue.lock().await;
-        loop {
-            let space_changed = self.shared.space_changed.notified();
-            {
-                let queues = self.shared.queues.lock();
-                if let Some(reason) = &queues.stop_reason {
-                    return Err(reason.clone());
-                } else if queues.staging.has_capacity(length) {
-                    return Ok(());
-                }
-            }
-            space_changed.await;
-        }
+    fn get_stop_reason(&self) -> Error {
+        self.shared.queues.lock().stop_reason.clone().expect("the writer sets it before it closes the budget")
     }
 
+    /// Waits for buffer and disk space. After `Ok`, the writer returns the fragment's charge to the staging budget.
     async fn admit_fragment(&self, length: usize, priority: Priority) -> Result<()> {
         if !(1..=STORED_FRAGMENT_BYTES_MAX).contains(&length) {
             return Err(Error::InvalidArgument(format!(
@@ -163,7 +151,8 @@ impl Target {
         }
         let mut first_attempt_at = None;
         loop {
-            self.wait_for_staging(length).await?;
+            let permit = self.shared.staging_budget.acquire_many(get_staging_charge(length) as u32).await;
+            let permit = permit.map_err(|_| self.get_stop_reason())?;
             let space_changed = pin!(self.shared.space_changed.notified());
             let space = self.shared.get_space();
             let available_bytes = space.get_available_bytes(priority);
@@ -171,8 +160,10 @@ impl Target {
                 return Err(failure);
             }
             if available_bytes > length as u64 {
+                permit.forget();
                 return Ok(());
             }
+            drop(permit);
             let is_settled = self.shared.inventory.lock().segments.settled_pressure >= Some(space.get_pressure());
             let is_final = is_settled && self.shared.staged_bytes.load(Ordering::Relaxed) == 0;
             if is_final || first_attempt_at.get_or_insert_with(Instant::now).elapsed() > COMPACTION_TIMEOUT {

@@ -19,7 +19,7 @@ use crate::log::Log;
 use crate::pacing::Pacer;
 use crate::replica_queue::ReplicaQueue;
 use crate::shared::Shared;
-use crate::staging::StagingBuffer;
+use crate::staging::{StagingBuffer, get_staging_charge};
 
 /// Work that would delay a batch starts after this time without one.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
@@ -72,6 +72,7 @@ impl Writer {
         self.backlog.extend(std::iter::from_fn(|| queues.staging.take_buffer()));
         self.replicas.requests.append(&mut queues.replica_requests);
         drop(queues);
+        self.shared.staging_budget.close();
         self.fail_backlog(&reason);
         self.shared.space_changed.notify_waiters();
     }
@@ -225,13 +226,15 @@ impl Writer {
         let Some(staged) = self.backlog.front_mut() else { return };
         let completed: Vec<_> = staged.fragments.drain(..count).collect();
         let completed_bytes: usize = completed.iter().map(|(_, range)| range.len()).sum();
+        let charged_bytes = completed.iter().map(|(_, range)| get_staging_charge(range.len())).sum();
         let mut queues = self.shared.queues.lock();
         if let Some(emptied) = self.backlog.pop_front_if(|staged| staged.fragments.is_empty()) {
             queues.staging.return_part(emptied.buffer);
         }
-        queues.staging.record_transfer(completed_bytes, 2 * self.shared.tuning.batch_bytes_max as usize);
+        let free_bytes = queues.staging.record_transfer(charged_bytes, 2 * self.shared.tuning.batch_bytes_max as usize);
         drop(queues);
         self.shared.staged_bytes.fetch_sub(completed_bytes as u64, Ordering::Relaxed);
+        self.shared.staging_budget.add_permits(free_bytes);
         completed.into_iter().for_each(|(write, _)| (write.on_durable)(result.clone()));
     }
 }
