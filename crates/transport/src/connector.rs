@@ -63,6 +63,7 @@ struct Dialer {
     pool: Arc<BufferPool>,
     /// Whether any server has accepted the credential.
     is_credential_verified: AtomicBool,
+    is_progress_reported: AtomicBool,
 }
 
 struct Connection {
@@ -93,7 +94,12 @@ enum Failure {
 impl Connector {
     /// Returns a connector that spawns its tasks on the current tokio runtime.
     pub fn new(credential: Credential) -> Self {
-        let dialer = Dialer { credential, pool: BufferPool::new(), is_credential_verified: AtomicBool::new(false) };
+        let dialer = Dialer {
+            credential,
+            pool: BufferPool::new(),
+            is_credential_verified: AtomicBool::new(false),
+            is_progress_reported: AtomicBool::new(false),
+        };
         Self(Arc::new(ConnectionTable {
             dialer: Arc::new(dialer),
             runtime: Handle::current(),
@@ -147,6 +153,11 @@ impl Connector {
         let connections = self.0.connections.read();
         let requests = connections.get(address)?.requests.lock();
         (!requests.outstanding.is_empty()).then(|| requests.silence_start_time.elapsed())
+    }
+
+    /// Returns whether, since the last call, a server has reported that a request waits in a queue that advances.
+    pub fn take_progress_report(&self) -> bool {
+        self.0.dialer.is_progress_reported.swap(false, Ordering::Relaxed)
     }
 
     /// Closes the connection to `address`, which fails its outstanding requests.
@@ -313,6 +324,10 @@ impl ConnectionTask {
     fn complete_request(&self, frame: Frame<'_>) -> Result<()> {
         let result: Result<Response> = match frame.kind {
             FrameKind::Reply => decode(frame.message)?,
+            FrameKind::Progress => {
+                self.dialer.is_progress_reported.store(true, Ordering::Relaxed);
+                return Ok(());
+            }
             FrameKind::Refusal => return Err(decode(frame.message)?),
             kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),
         };

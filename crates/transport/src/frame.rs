@@ -55,6 +55,8 @@ pub(crate) enum FrameKind {
     Notification = 4,
     /// A `Result<Response>`.
     Reply = 5,
+    /// No message. The server is not reading the connection's next request yet, but the queue in front of it advances.
+    Progress = 6,
 }
 
 /// A verified header.
@@ -82,8 +84,14 @@ impl Header {
         if wire.header_checksum != wire.compute_checksum() {
             return Err(Error::Malformed("frame header checksum mismatch".to_owned()));
         }
-        let kinds =
-            [FrameKind::Handshake, FrameKind::Refusal, FrameKind::Request, FrameKind::Notification, FrameKind::Reply];
+        let kinds = [
+            FrameKind::Handshake,
+            FrameKind::Refusal,
+            FrameKind::Request,
+            FrameKind::Notification,
+            FrameKind::Reply,
+            FrameKind::Progress,
+        ];
         let kind = kinds.into_iter().find(|&kind| wire.kind == kind as u16);
         let kind = kind.ok_or_else(|| Error::Malformed(format!("unknown frame kind {}", wire.kind)))?;
         let (message_bytes, payload_bytes) = (wire.message_bytes.get() as usize, wire.payload_bytes.get() as usize);

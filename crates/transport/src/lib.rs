@@ -15,6 +15,7 @@ mod credential;
 mod frame;
 mod handshake;
 mod outbox;
+mod payload_queue;
 mod pool_file;
 mod reader;
 mod resolver;
@@ -28,6 +29,7 @@ pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_re
 pub use connector::{Connector, Reply, ReplyFuture};
 pub use credential::Credential;
 pub use frame::Payload;
+pub use payload_queue::PayloadQueue;
 pub use pool_file::{PoolFile, write_private_file};
 pub use resolver::{refresh_address, resolve_address};
 pub use responder::Responder;

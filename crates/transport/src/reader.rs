@@ -4,9 +4,9 @@
 //! past that frame's end. The reader then returns its buffer before it lets other connections run, so that they all use
 //! the same one, which stays in the CPU cache.
 //!
-//! On a server, buffers are charged to a [`Budget`]. When it is short, a frame stays in the kernel until all of it has
-//! arrived and then gets a buffer that just fits, so a peer that pauses mid-frame takes no budget. Small frames such as
-//! commits and lookups never need any.
+//! On a server, a *bulk* payload stays in the kernel until all of it has arrived and its destination admits it. So a
+//! peer that pauses mid-frame, or waits for a disk, holds no buffer. Only after a run of small frames does a server read
+//! whole batches. Its buffers are charged to a [`Budget`]; small frames such as commits and lookups never need any.
 
 use std::future::poll_fn;
 use std::io;
@@ -35,6 +35,9 @@ const CONTENDED_BUFFER_BYTES: usize = 32 << 10;
 /// The size of a buffer that needs no budget, and of the read past the end of a large frame.
 const SMALL_BUFFER_BYTES: usize = 2 << 10;
 
+/// A payload of this size is worth system calls of its own.
+const BULK_PAYLOAD_BYTES_MIN: usize = 32 << 10;
+
 pub(crate) struct FrameReader<'a> {
     stream: ReadHalf<'a>,
     pool: &'a Arc<BufferPool>,
@@ -47,12 +50,25 @@ pub(crate) struct FrameReader<'a> {
     /// The header at `start`, once it is complete.
     header: Option<Header>,
     unyielded_bytes: usize,
+    /// The length of the frames since the last bulk payload.
+    small_frame_bytes: usize,
 }
 
 impl<'a> FrameReader<'a> {
     pub(crate) fn new(stream: ReadHalf<'a>, pool: &'a Arc<BufferPool>, budget: Option<&'a Budget>) -> Self {
         let buffer = Buffer::default();
-        Self { stream, pool, budget, buffer, permit: None, start: 0, end: 0, header: None, unyielded_bytes: 0 }
+        Self {
+            stream,
+            pool,
+            budget,
+            buffer,
+            permit: None,
+            start: 0,
+            end: 0,
+            header: None,
+            unyielded_bytes: 0,
+            small_frame_bytes: 0,
+        }
     }
 
     /// Returns the next frame if all of it has been received.
@@ -65,34 +81,69 @@ impl<'a> FrameReader<'a> {
             return Ok(None);
         };
         self.start += header.get_frame_bytes();
+        self.small_frame_bytes =
+            if is_bulk(&header) { 0 } else { self.small_frame_bytes.saturating_add(header.get_frame_bytes()) };
         header.parse_body(&received[HEADER_BYTES..header.get_frame_bytes()]).map(Some)
+    }
+
+    /// Returns the unverified message of the next frame, if that has a bulk payload which is still in the kernel.
+    pub(crate) fn peek_bulk_message(&self) -> Option<&[u8]> {
+        let header = self.header.filter(|header| is_bulk(header) && self.end - self.start <= SMALL_BUFFER_BYTES)?;
+        self.buffer[self.start..self.end].get(HEADER_BYTES..HEADER_BYTES + header.message_bytes)
+    }
+
+    /// Returns the buffer, and waits until the kernel has the rest of the current frame or can take no more of it.
+    pub(crate) async fn wait_for_frame(&mut self) -> Result<()> {
+        self.release_buffer().await;
+        let frame_bytes = self.header.map_or(HEADER_BYTES, |header| header.get_frame_bytes());
+        let missing_bytes = (frame_bytes - self.end).min(PAYLOAD_BYTES_MAX);
+        wait_for_received_bytes(self.stream.as_ref(), missing_bytes).await.map_err(convert_io_error)
     }
 
     /// Receives more bytes. Call it after [`FrameReader::take_frame`] has returned `None`.
     pub(crate) async fn receive_bytes(&mut self) -> Result<()> {
         if self.unyielded_bytes >= BATCH_BYTES && self.end - self.start <= SMALL_BUFFER_BYTES {
-            self.unyielded_bytes = 0;
-            self.replace_buffer(Buffer::from(vec![0; self.end - self.start]), None);
-            // A connection that always has data must not delay the others, nor its own replies.
-            tokio::task::yield_now().await;
+            self.release_buffer().await;
         }
         loop {
             self.wait_until_readable().await?;
-            let limit = self.reserve_space().await?;
-            let mut space = ReadBuf::new(&mut self.buffer[self.end..limit]);
-            // Unlike `try_read`, `poll_read` clears the readiness after a short read, which saves a system call.
-            let poll = poll_fn(|context| Poll::Ready(Pin::new(&mut self.stream).poll_read(context, &mut space))).await;
-            match (poll, space.filled().len()) {
-                (Poll::Pending, _) => {}
-                (Poll::Ready(Err(error)), _) => return Err(convert_io_error(error)),
-                (Poll::Ready(Ok(())), 0) => return Err(convert_io_error(io::ErrorKind::UnexpectedEof.into())),
-                (Poll::Ready(Ok(())), byte_count) => {
-                    self.end += byte_count;
-                    self.unyielded_bytes += byte_count;
-                    return Ok(());
-                }
+            if self.receive_available_bytes().await? {
+                return Ok(());
             }
         }
+    }
+
+    /// Receives bytes without waiting for the peer, and returns whether there were any.
+    pub(crate) async fn receive_available_bytes(&mut self) -> Result<bool> {
+        let limit = self.reserve_space().await?;
+        let mut space = ReadBuf::new(&mut self.buffer[self.end..limit]);
+        // Unlike `try_read`, `poll_read` clears the readiness after a short read, which saves a system call.
+        let read = poll_fn(|context| Poll::Ready(Pin::new(&mut self.stream).poll_read(context, &mut space)));
+        match (tokio::task::unconstrained(read).await, space.filled().len()) {
+            (Poll::Pending, _) => Ok(false),
+            (Poll::Ready(Err(error)), _) => Err(convert_io_error(error)),
+            (Poll::Ready(Ok(())), 0) => Err(convert_io_error(io::ErrorKind::UnexpectedEof.into())),
+            (Poll::Ready(Ok(())), byte_count) => {
+                self.end += byte_count;
+                self.unyielded_bytes += byte_count;
+                Ok(true)
+            }
+        }
+    }
+
+    /// Keeps only the unreturned bytes, and yields after each batch.
+    async fn release_buffer(&mut self) {
+        self.replace_buffer(Buffer::from(vec![0; self.end - self.start]), None);
+        if self.unyielded_bytes >= BATCH_BYTES {
+            self.unyielded_bytes = 0;
+            // A connection that always has data must not delay the others, nor its own replies.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Returns whether reads go far past the current frame. On a server they would take bulk payloads out of the kernel.
+    fn is_reading_batches(&self) -> bool {
+        self.budget.is_none() || self.small_frame_bytes >= SMALL_BUFFER_BYTES
     }
 
     async fn wait_until_readable(&mut self) -> Result<()> {
@@ -115,23 +166,34 @@ impl<'a> FrameReader<'a> {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        Ok((self.start + frame_bytes + SMALL_BUFFER_BYTES).max(BATCH_BYTES).min(self.buffer.len()))
+        let known_bytes = self.header.map_or(0, |header| header.get_frame_bytes());
+        let batch_bytes =
+            if self.is_reading_batches() && !self.header.as_ref().is_some_and(is_bulk) { BATCH_BYTES } else { 0 };
+        Ok((self.start + known_bytes + SMALL_BUFFER_BYTES).max(batch_bytes).min(self.buffer.len()))
     }
 
     async fn grow_buffer(&mut self, frame_bytes: usize) -> Result<()> {
         let is_contended = self.budget.is_some_and(|budget| budget.get_used_amount() >= UNCONTENDED_BYTES_MAX);
-        let preferred_bytes = frame_bytes.max(if is_contended { CONTENDED_BUFFER_BYTES } else { BATCH_BUFFER_BYTES });
+        let preferred_bytes = (frame_bytes + SMALL_BUFFER_BYTES).max(if is_contended {
+            CONTENDED_BUFFER_BYTES
+        } else {
+            BATCH_BUFFER_BYTES
+        });
         let (length, permit) = match self.budget {
             None => (preferred_bytes, None),
+            Some(_) if frame_bytes <= SMALL_BUFFER_BYTES && !self.is_reading_batches() => (SMALL_BUFFER_BYTES, None),
             Some(budget) => match budget.try_acquire_spare_permit(preferred_bytes) {
                 Some(permit) => (preferred_bytes, Some(permit)),
                 None if frame_bytes <= SMALL_BUFFER_BYTES => (SMALL_BUFFER_BYTES, None),
                 None => {
                     // Readers that kept one permit while they waited for another could deadlock.
-                    self.replace_buffer(Buffer::from(vec![0; self.end - self.start]), None);
-                    if self.end <= SMALL_BUFFER_BYTES {
-                        let missing_bytes = (frame_bytes - self.end).min(PAYLOAD_BYTES_MAX);
-                        wait_for_received_bytes(self.stream.as_ref(), missing_bytes).await.map_err(convert_io_error)?;
+                    self.release_buffer().await;
+                    // The caller has waited for a bulk payload already, and the kernel cannot hold a huge message.
+                    if self.end <= SMALL_BUFFER_BYTES
+                        && frame_bytes <= PAYLOAD_BYTES_MAX
+                        && self.peek_bulk_message().is_none()
+                    {
+                        self.wait_for_frame().await?;
                     }
                     (frame_bytes, Some(budget.acquire_permit(frame_bytes).await))
                 }
@@ -147,4 +209,8 @@ impl<'a> FrameReader<'a> {
         buffer[..length].copy_from_slice(&self.buffer[self.start..self.end]);
         (self.buffer, self.permit, self.start, self.end) = (buffer, permit, 0, length);
     }
+}
+
+fn is_bulk(header: &Header) -> bool {
+    header.payload_bytes >= BULK_PAYLOAD_BYTES_MIN
 }

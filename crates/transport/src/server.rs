@@ -4,9 +4,11 @@
 //! traffic blocks replication or the pool service.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::{
@@ -24,9 +26,10 @@ use crate::buffer_pool::BufferPool;
 use crate::credential::{Credential, Identity};
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{Endpoint, HANDSHAKE_TIMEOUT, authenticate_client};
+use crate::payload_queue::PayloadQueue;
 use crate::reader::FrameReader;
 use crate::responder::{ReplyChannel, Responder};
-use crate::socket::get_open_file_limit;
+use crate::socket::{count_received_bytes, get_open_file_limit};
 
 /// Bound of the receive buffers of all clients. Peer servers have the same again.
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
@@ -34,6 +37,8 @@ const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
 const REPLY_BUDGET_BYTES: usize = 256 << 20;
 /// Bound of the fetches of all clients whose payload is not reserved yet. Peer servers have the same again.
 const DEFERRED_FETCH_COUNT_MAX: usize = 1 << 15;
+/// How often a connection that waits in an advancing queue says so. Well below a client's timeout.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
 const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
@@ -55,6 +60,11 @@ pub trait Service: Send + Sync + 'static {
         payload: &[u8],
         responder: Responder,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Returns the queue of the destination of a client's payload. `request` is not verified or authorized yet.
+    fn get_payload_queue(&self, _request: &Request) -> Option<&PayloadQueue> {
+        None
+    }
 
     /// Returns the time since 1970 by which credentials expire, or `None` while it is unknown.
     fn get_wall_time(&self) -> Option<Duration> {
@@ -193,7 +203,7 @@ impl<S: Service> Server<S> {
         // The reader is polled first, so that the replies to a batch of requests leave in one system call.
         let Err(error) = tokio::select! {
             biased;
-            result = connection.receive_requests(reader) => result,
+            result = connection.receive_requests(reader, stream) => result,
             result = &mut writer => return result,
         };
         if !matches!(error, Error::Io(_)) {
@@ -214,7 +224,7 @@ struct Connection<'a, S> {
 }
 
 impl<S: Service> Connection<'_, S> {
-    async fn receive_requests(&self, mut reader: FrameReader<'_>) -> Result<Infallible> {
+    async fn receive_requests(&self, mut reader: FrameReader<'_>, stream: &TcpStream) -> Result<Infallible> {
         let _permit = self.class.connections.try_acquire().map_err(|_| {
             let limit = self.class.connection_count_max;
             Error::Unavailable(format!("the server has reached its limit of {limit} connections; raise RLIMIT_NOFILE"))
@@ -224,7 +234,58 @@ impl<S: Service> Connection<'_, S> {
                 self.dispatch_frame(frame).await?;
             }
             self.channel.wait_for_window().await;
-            reader.receive_bytes().await?;
+            match reader.peek_bulk_message().map(|message| self.get_payload_queue(&decode(message).ok()?)) {
+                // Boxed, so that an idle connection does not keep its state.
+                Some(queue) => Box::pin(self.receive_bulk_frame(&mut reader, stream, queue)).await?,
+                None => reader.receive_bytes().await?,
+            }
+        }
+    }
+
+    /// Rebuild has a bound of its own, and must not wait behind every client.
+    fn get_payload_queue(&self, request: &Request) -> Option<&PayloadQueue> {
+        self.service.get_payload_queue(request).filter(|_| self.identity.claims.role != Role::Server)
+    }
+
+    /// Reads and handles a frame once it has arrived and `queue` admits it. If the kernel could not hold all of it, this
+    /// reads only a part, and the rest follows without a permit.
+    async fn receive_bulk_frame(
+        &self,
+        reader: &mut FrameReader<'_>,
+        stream: &TcpStream,
+        queue: Option<&PayloadQueue>,
+    ) -> Result<()> {
+        self.report_progress(pin!(reader.wait_for_frame()), || count_received_bytes(stream)).await?;
+        let _permit = match queue {
+            Some(queue) => Some(self.report_progress(pin!(queue.acquire_permit()), || queue.get_handled_count()).await),
+            None => None,
+        };
+        reader.receive_available_bytes().await?;
+        match reader.take_frame()? {
+            Some(frame) => self.dispatch_frame(frame).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Awaits `work`, and tells the peer after each interval in which `measure_progress()` has changed. So a saturated
+    /// server or link causes no timeout, and a hung one does.
+    async fn report_progress<T>(
+        &self,
+        mut work: Pin<&mut impl Future<Output = T>>,
+        measure_progress: impl Fn() -> u64,
+    ) -> T {
+        if let Poll::Ready(output) = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+            return output;
+        }
+        loop {
+            let old_progress = measure_progress();
+            if let Ok(output) = timeout(PROGRESS_INTERVAL, work.as_mut()).await {
+                return output;
+            }
+            if measure_progress() != old_progress && self.channel.outbox.get_control_bytes() == 0 {
+                let frame = EncodedFrame::new(FrameKind::Progress, 0, &(), Payload::new());
+                self.channel.outbox.push_frame(frame.expect("an empty frame is within the limits"), None);
+            }
         }
     }
 
@@ -248,7 +309,12 @@ impl<S: Service> Connection<'_, S> {
         };
         responder.issuer = self.identity.issuer.map(|issuer| issuer.id);
         match request {
-            Ok(request) => self.service.handle_request(&self.identity.claims, request, frame.payload, responder).await,
+            Ok(request) => {
+                let queue = self.get_payload_queue(&request);
+                let work = pin!(self.service.handle_request(&self.identity.claims, request, frame.payload, responder));
+                self.report_progress(work, || queue.map_or(0, PayloadQueue::get_handled_count)).await;
+                queue.inspect(|queue| queue.record_handled_payload());
+            }
             Err(error) => responder.send(Err(error)),
         }
         Ok(())

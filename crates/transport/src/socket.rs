@@ -15,6 +15,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 /// The kernel accepts no more data while this much is unsent. The rest waits in the outbox, where a commit can
 /// overtake it.
 const KERNEL_UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// What the kernel buffers for a new connection, so that its first fragment can arrive whole.
+const INITIAL_RECEIVE_BYTES: usize = 512 << 10;
 /// Keepalive probes free the connections of hosts that lost power.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -28,6 +30,9 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         set_options(SockRef::from(&socket))?;
+        // A low watermark enlarges the receive buffer for good. Unlike `SO_RCVBUF`, it leaves its autotuning on.
+        set_receive_low_watermark(&socket, INITIAL_RECEIVE_BYTES)?;
+        set_receive_low_watermark(&socket, 1)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
@@ -65,6 +70,9 @@ fn set_options(socket: SockRef<'_>) -> io::Result<()> {
 
 /// Waits until the kernel holds `byte_count` received bytes, can buffer no more, or has seen the end of the stream.
 pub(crate) async fn wait_for_received_bytes(stream: &TcpStream, byte_count: usize) -> io::Result<()> {
+    if count_received_bytes(stream) >= byte_count as u64 {
+        return stream.readable().await;
+    }
     set_receive_low_watermark(stream, byte_count)?;
     let check_readable = || match poll(&mut [PollFd::new(stream, PollFlags::IN)], Some(&Timespec::default())) {
         Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
@@ -75,7 +83,12 @@ pub(crate) async fn wait_for_received_bytes(stream: &TcpStream, byte_count: usiz
     set_receive_low_watermark(stream, 1)
 }
 
-fn set_receive_low_watermark(stream: &TcpStream, byte_count: usize) -> io::Result<()> {
+/// Returns how many unread bytes the kernel holds.
+pub(crate) fn count_received_bytes(stream: &TcpStream) -> u64 {
+    rustix::io::ioctl_fionread(stream).unwrap_or(0)
+}
+
+fn set_receive_low_watermark(stream: &impl AsRawFd, byte_count: usize) -> io::Result<()> {
     let value = libc::c_int::try_from(byte_count).unwrap_or(libc::c_int::MAX);
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is open while `stream` is borrowed, and `pointer` refers to `length` readable bytes.
