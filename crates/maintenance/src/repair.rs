@@ -82,7 +82,7 @@ impl Repair<'_> {
         let request = FragmentRequest::Store(copy);
         let reply = self.context.session.call_holder(item.destination, self.scope, request, fragment.parts).await?;
         let holder = match reply.response {
-            Response::Receipt(holder) if holder.server == item.destination => holder,
+            Response::Receipt { holder, .. } if holder.server == item.destination => holder,
             response => return Err(create_response_error(item.destination, &response)),
         };
         self.group

@@ -136,8 +136,13 @@ pub enum Response {
         /// The pool time, from which the client derives generations and snapshot epochs.
         clock: Epoch,
     },
-    /// The fragment is durable on this instance.
-    Receipt(ServerInstance),
+    /// A fragment is durable.
+    Receipt {
+        /// The instance that has it.
+        holder: ServerInstance,
+        /// How many bytes of fragments the sender should have outstanding there. It may always have one fragment.
+        window_bytes: u32,
+    },
     /// A list of fragments.
     Fragments(Vec<FragmentId>),
     /// From a group's leader.

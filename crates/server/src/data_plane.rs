@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochstore_group::{GroupHost, HostOptions, MemoryBudget};
 use epochstore_maintenance::{Maintenance, MaintenanceOptions};
@@ -12,19 +12,27 @@ use epochstore_protocol::{
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::Target;
-use epochstore_transport::{Connector, Credential};
+use epochstore_transport::{Connector, Credential, PayloadQueue};
+use parking_lot::Mutex;
 
 use crate::file_system::FileSystem;
+use crate::grants::WindowGrants;
 use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
 use crate::group_hosts::LocalHosts;
 use crate::memory_limit::compute_default_index_memory;
 use crate::view::PoolView;
+
+/// How many threads may receive fragments for one target at once. That exceeds the bandwidth of any device.
+const CONCURRENT_PAYLOAD_COUNT: usize = 4;
 
 /// The targets, group hosts and background work of a registered server.
 pub(crate) struct DataPlane {
     pub(crate) instance: ServerInstance,
     pub(crate) view: PoolView,
     pub(crate) targets: Vec<Target>,
+    /// One for each target.
+    pub(crate) payload_queues: Vec<PayloadQueue>,
+    pub(crate) grants: Arc<Mutex<WindowGrants>>,
     pub(crate) hosts: Arc<LocalHosts>,
     pub(crate) maintenance: Maintenance,
     memory: Arc<MemoryBudget>,
@@ -90,9 +98,22 @@ impl DataPlane {
             maintenance: maintenance.clone(),
         };
         for ((handle, target), receiver) in hosts.0.iter().zip(&targets).zip(receivers) {
-            tokio::spawn(GroupDriver::new(context.clone(), handle.clone(), target.clone()).run(receiver));
+            GroupDriver::new(context.clone(), handle.clone(), target.clone()).start(receiver)?;
         }
-        Ok(Self { instance, view, targets, hosts, maintenance, memory, file_systems, metrics_address })
+        let payload_queues = targets.iter().map(|_| PayloadQueue::new(CONCURRENT_PAYLOAD_COUNT)).collect();
+        let grants = Arc::new(Mutex::new(WindowGrants::new(targets.len(), Instant::now())));
+        Ok(Self {
+            instance,
+            view,
+            targets,
+            payload_queues,
+            grants,
+            hosts,
+            maintenance,
+            memory,
+            file_systems,
+            metrics_address,
+        })
     }
 
     pub(crate) fn get_status(&self) -> ServerStatus {

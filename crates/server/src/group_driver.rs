@@ -1,6 +1,7 @@
 //! Runs one target's [`GroupHost`]: feeds it events in batches and carries out its actions.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,13 +9,14 @@ use epochstore_group::{Action, Event, GroupHost, MaintenanceCommand, Now};
 use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    GroupId, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry, ServerId,
+    Error, GroupId, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry, ServerId,
     ServerInstance, UsageLevel,
 };
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Responder};
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::group_hosts::LocalHosts;
@@ -106,7 +108,21 @@ impl GroupDriver {
         }
     }
 
-    pub(crate) async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
+    /// On a server with several data threads the driver gets a thread of its own. Encoding a large index then delays no
+    /// connection, and no commit waits in a run queue behind fragments.
+    pub(crate) fn start(self, receiver: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+        if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+            tokio::spawn(self.run(receiver));
+            return Ok(());
+        }
+        let spawn_thread = |runtime: Runtime| {
+            thread::Builder::new().name("group-driver".to_owned()).spawn(move || runtime.block_on(self.run(receiver)))
+        };
+        let thread = Builder::new_current_thread().enable_all().build().and_then(spawn_thread);
+        thread.map(drop).map_err(|error| Error::Io(format!("cannot start a group driver thread: {error}")))
+    }
+
+    async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
         let mut placements = self.context.view.watch_placement();
         let mut catalogs = self.context.view.node.watch_catalog();
         placements.mark_changed();

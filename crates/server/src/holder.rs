@@ -1,12 +1,14 @@
 //! Serves the requests that a server gets as a holder of fragments.
 
+use std::time::Instant;
+
 use epochstore_placement::locate_target;
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, StripeScope, check_generation_limit,
 };
 use epochstore_storage::{Priority, Target};
 use epochstore_stripe::{HolderGather, verify_fragment};
-use epochstore_transport::Responder;
+use epochstore_transport::{PayloadQueue, Responder};
 
 use crate::data_plane::DataPlane;
 use crate::holder_reads::{Fetch, Gather, ReadContext};
@@ -61,13 +63,14 @@ impl DataPlane {
         }
         self.maintenance.handle_store(scope, copy, is_client);
         let priority = if is_client { Priority::Client } else { Priority::Maintenance };
-        let receipt = Response::Receipt(self.instance);
-        let maintenance = self.maintenance.clone();
+        self.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
+        let (holder, maintenance, grants) = (self.instance, self.maintenance.clone(), self.grants.clone());
         let on_durable = move |result: Result<()>| {
             if let Err(Error::NoSpace(_)) = result {
                 maintenance.handle_refused_store();
             }
-            responder.send(result.map(|()| receipt));
+            let window_bytes = grants.lock().get_window_bytes();
+            responder.send(result.map(|()| Response::Receipt { holder, window_bytes }));
         };
         self.get_target(copy.fragment).store_fragment(scope, copy, bytes, priority, on_durable).await;
     }
@@ -85,6 +88,10 @@ impl DataPlane {
             scope,
             responder,
         )
+    }
+
+    pub(crate) fn get_payload_queue(&self, fragment: FragmentId) -> &PayloadQueue {
+        &self.payload_queues[locate_target(fragment.stripe, self.targets.len())]
     }
 
     fn get_target(&self, fragment: FragmentId) -> &Target {

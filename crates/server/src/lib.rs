@@ -9,6 +9,7 @@ mod coalescing;
 mod config;
 mod data_plane;
 mod file_system;
+mod grants;
 mod group_driver;
 mod group_hosts;
 mod holder;

@@ -17,6 +17,10 @@ use crate::file_system::FileSystem;
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
 
+/// One thread cannot receive as fast as a device writes. A server with one target has one thread nevertheless, because
+/// hundreds of those share a host.
+const DATA_THREADS_PER_TARGET: usize = 2;
+
 /// Runs a server on the calling thread until SIGTERM, SIGINT or a failure that it cannot survive.
 ///
 /// Everything acknowledged is already durable, so there is no shutdown sequence. A panic on any thread aborts the
@@ -45,7 +49,9 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     };
     let targets: Vec<Target> = recovered_targets.iter().map(|(target, _)| target.clone()).collect();
     builder.on_thread_park(move || coalesce_wakeups(&targets));
-    let runtime = builder.worker_threads(config.directories.len()).max_blocking_threads(1).enable_all().build();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = core_count.min(DATA_THREADS_PER_TARGET * config.directories.len());
+    let runtime = builder.worker_threads(thread_count).max_blocking_threads(1).enable_all().build();
     let runtime = runtime.map_err(|error| Error::Io(format!("cannot start the data runtime: {error}")))?;
     let result = runtime.block_on(serve_until_exit(config, key, recovered_targets));
     runtime.shutdown_background();

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Epoch, Error, GroupId, GroupRequest, MapVersion, Request, Response, Result,
+    Catalog, Claims, CredentialId, Epoch, Error, FragmentRequest, GroupId, GroupRequest, MapVersion, Request, Response,
+    Result,
 };
-use epochstore_transport::{Credential, Responder, Service};
+use epochstore_transport::{Credential, PayloadQueue, Responder, Service};
 use tokio::sync::{SetOnce, watch};
 
 use self::pool_gateway::PoolGateway;
@@ -138,6 +139,11 @@ impl Service for ServerService {
                 respond_later(responder, async move { node.handle_peer(message).await.map(Response::PoolPeer) });
             }
         }
+    }
+
+    fn get_payload_queue(&self, request: &Request) -> Option<&PayloadQueue> {
+        let Request::Fragment { request: FragmentRequest::Store(copy), .. } = request else { return None };
+        Some(self.data_plane.get()?.get_payload_queue(copy.fragment))
     }
 
     fn get_wall_time(&self) -> Option<Duration> {

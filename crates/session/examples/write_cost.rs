@@ -48,7 +48,9 @@ impl DiscardingServer {
             tokio::time::sleep(interval * (50 + (mix_bits(flush_index) % 100) as u32) / 100).await;
             let responders = std::mem::take(&mut *self.unsynced.lock());
             FRAGMENT_COUNT.fetch_add(responders.len() as u64, Ordering::Relaxed);
-            responders.into_iter().for_each(|responder| responder.send(Ok(Response::Receipt(receipt))));
+            responders.into_iter().for_each(|responder| {
+                responder.send(Ok(Response::Receipt { holder: receipt, window_bytes: u32::MAX }))
+            });
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A stripe waits in a first-in, first-out queue, and only the head of the queue waits for bytes. An operation queues
 //! one stripe at a time, so a write of many GiB delays a small one by a single stripe.
 //!
-//! There is no deadlock because bytes are always taken in the order parity, in-flight (or fetch, decode), an operation
+//! There is no deadlock because bytes are always taken in the order parity, in-flight, windows (or fetch, decode), an operation
 //! that has the last of these waits only for servers, and a request above a budget's capacity is reduced to it.
 
 use std::pin::pin;
@@ -14,7 +14,7 @@ use epochstore_protocol::Result;
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 use crate::call::TimedOut;
-use crate::write::StoreRate;
+use crate::write::{ServerWindows, StoreRate};
 use crate::{Session, SessionOptions};
 
 pub(crate) struct Budgets {
@@ -25,6 +25,8 @@ pub(crate) struct Budgets {
     pub in_flight: ByteBudget,
     /// Scales the charges in `in_flight`.
     pub store_rate: StoreRate,
+    /// Held together with `in_flight`. It limits the queue at each server, whatever the count of senders.
+    pub windows: ServerWindows,
     pub read_queue: Mutex<()>,
     /// Held for the blocks that contain a read's result.
     pub fetch: ByteBudget,
@@ -39,6 +41,7 @@ impl Budgets {
             parity: ByteBudget::new(options.memory_bytes_max / 4),
             in_flight: ByteBudget::new(options.compute_in_flight_bytes(0)),
             store_rate: StoreRate::new(),
+            windows: ServerWindows::default(),
             read_queue: Mutex::new(()),
             fetch: ByteBudget::new(options.memory_bytes_max / 2),
             decode: ByteBudget::new(options.memory_bytes_max / 4),
@@ -110,8 +113,13 @@ impl<'a> QueueHead<'a> {
     /// Waits for bytes of `budget`, for as long as the session makes progress. Since the queue is in arrival order,
     /// checking the timeout only at its head fails every stripe on time, without waking the others on each tick.
     pub async fn acquire_bytes(&self, budget: &'a ByteBudget, byte_count: u32) -> Result<SemaphorePermit<'a>> {
+        self.wait_for_permit(budget.acquire_bytes(byte_count)).await
+    }
+
+    /// Like [`Self::acquire_bytes`], for any kind of permit.
+    pub async fn wait_for_permit<T>(&self, permit: impl Future<Output = T>) -> Result<T> {
         let shared = &*self.session.shared;
-        let mut permit = pin!(budget.acquire_bytes(byte_count));
+        let mut permit = pin!(permit);
         loop {
             self.session.check_queued_timeout(self.enqueue_time)?;
             tokio::select! {

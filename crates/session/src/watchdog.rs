@@ -108,6 +108,9 @@ impl Session {
                 self.shared.slow_members.lock().clear_measurements();
                 return;
             }
+            if self.shared.data_connections.main.take_progress_report() {
+                watchdog.record_progress();
+            }
             self.check_connections(tick_index);
             self.check_slow_members();
             self.check_map_version();

@@ -4,6 +4,7 @@
 //! visible (`commit`). Small writes that are queued for the same group go through these steps together (`pack`).
 
 mod commit;
+mod grants;
 mod pack;
 mod plan;
 mod receipts;
@@ -19,6 +20,7 @@ use epochstore_stripe::get_payload_bytes_max;
 
 use self::commit::Batch;
 pub use self::commit::{AttemptHistory, NextStep};
+pub(crate) use self::grants::ServerWindows;
 pub(crate) use self::pack::OpenPacks;
 pub use self::receipts::ReceiptTable;
 use self::store::{Admission, PendingStripe, StoreError};

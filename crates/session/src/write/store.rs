@@ -16,7 +16,9 @@ use epochstore_transport::Reply;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::SemaphorePermit;
 
+use super::grants::WindowPermit;
 use super::receipts::ReceiptTable;
+use super::window::compute_cost;
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::{Call, TimedOut, describe_server, find_layout, make_unexpected_reply_error};
@@ -49,7 +51,7 @@ pub(super) enum Admission<'a> {
 
 struct Permits<'a> {
     _parity: SemaphorePermit<'a>,
-    in_flight: Option<SemaphorePermit<'a>>,
+    in_flight: Option<(SemaphorePermit<'a>, WindowPermit<'a>)>,
     enqueue_time: Duration,
 }
 
@@ -154,7 +156,9 @@ impl Session {
             Admission::Queued(queue_head @ Some(_)) => queue_head.take(),
             Admission::Queued(None) => Some(QueueHead::wait_in_queue(self, &budgets.write_queue).await),
         };
-        let shape = stripe.choose_shape(self, find_layout(&self.get_placement(), stripe.scope.group)?);
+        let placement = self.get_placement();
+        let layout = find_layout(&placement, stripe.scope.group)?;
+        let shape = stripe.choose_shape(self, layout);
         let fragment_count = shape.get_width() as u32;
         let parity_bytes = shape.get_fragment_bytes() * PARITY_FRAGMENT_COUNT as u32;
         // The encoder copies each block that straddles two parts of the payload.
@@ -165,7 +169,12 @@ impl Session {
         Ok(match queue_head {
             Some(queue_head) => Permits {
                 _parity: queue_head.acquire_bytes(&budgets.parity, memory_bytes).await?,
-                in_flight: Some(queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?),
+                in_flight: Some((
+                    queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?,
+                    queue_head
+                        .wait_for_permit(budgets.windows.acquire_permit(&layout.members, compute_cost(shape)))
+                        .await?,
+                )),
                 enqueue_time: queue_head.enqueue_time,
             },
             None => Permits {
@@ -346,7 +355,8 @@ impl FragmentCalls<'_> {
         let (index, call) = self.calls.swap_remove(position);
         let describe_holder = || describe_server(&self.session.get_placement(), call.instance.server);
         let error = match reply {
-            Ok(Reply { response: Response::Receipt(receipt), .. }) => {
+            Ok(Reply { response: Response::Receipt { holder: receipt, window_bytes }, .. }) => {
+                self.session.shared.budgets.windows.record_grant(call.instance.server, window_bytes);
                 if receipts.record_receipt(index, receipt) {
                     self.has_new_receipt = true;
                     let fragment_bytes = receipts.shape.get_fragment_bytes();

@@ -14,6 +14,8 @@ use crate::SessionOptions;
 
 /// Each fragment counts as this many extra bytes, because its message costs as much processor time as they do.
 const FRAGMENT_CHARGE_BYTES: u32 = 16 << 10;
+/// Makes small writes queue, where they can be packed, before their messages saturate the servers.
+const STRIPE_CHARGE_BYTES_MIN: u32 = 1 << 20;
 /// The time constant of the rate estimate, and so the queueing delay beyond which charges stop shrinking.
 const RATE_WINDOW: Duration = Duration::from_millis(150);
 
@@ -35,14 +37,11 @@ impl StoreRate {
     }
 
     /// Returns the charge of a stripe in a budget of `capacity` bytes.
-    ///
-    /// A stripe counts as at least a full pack. Small writes therefore queue, where they can be packed, before their
-    /// messages saturate the servers.
     pub(super) fn compute_charge(&self, shape: StripeShape, capacity: usize, options: &SessionOptions) -> u32 {
         let recent_bytes = decay_bytes(*self.recent.lock(), Instant::now());
         let window_bytes = recent_bytes.min(options.in_flight_bytes_max as f64);
         let scale = capacity as f64 / window_bytes.max(capacity as f64);
-        (f64::from(compute_cost(shape).max(options.pack_bytes_max)) * scale).ceil() as u32
+        (f64::from(compute_cost(shape).max(STRIPE_CHARGE_BYTES_MIN)) * scale).ceil() as u32
     }
 }
 
@@ -50,7 +49,8 @@ fn decay_bytes((bytes, updated_at): (f64, Instant), now: Instant) -> f64 {
     bytes * (-now.saturating_duration_since(updated_at).div_duration_f64(RATE_WINDOW)).exp()
 }
 
-fn compute_cost(shape: StripeShape) -> u32 {
+/// Returns the bytes that a stripe counts as in a window.
+pub(super) fn compute_cost(shape: StripeShape) -> u32 {
     shape.get_width() as u32 * (shape.get_fragment_bytes() + FRAGMENT_CHARGE_BYTES)
 }
 
@@ -67,7 +67,7 @@ mod tests {
             (StoreRate::new(), SessionOptions { in_flight_bytes_max: 4 * CAPACITY, ..Default::default() });
         let compute_charge = |shape| rate.compute_charge(shape, CAPACITY, &options);
         assert_eq!(compute_charge(LARGE), compute_cost(LARGE));
-        assert_eq!(compute_charge(StripeShape { payload_bytes: 100, data_count: 1 }), options.pack_bytes_max);
+        assert_eq!(compute_charge(StripeShape { payload_bytes: 100, data_count: 1 }), STRIPE_CHARGE_BYTES_MIN);
         (0..1000).for_each(|_| rate.record_stripe(LARGE));
         assert_eq!(compute_charge(LARGE), compute_cost(LARGE) / 4);
         tokio::time::advance(10 * RATE_WINDOW).await;

@@ -39,6 +39,8 @@ pub struct PoolState {
     pub fragments: BTreeMap<(ServerId, FragmentId), Bytes>,
     pub store_count: usize,
     pub store_error: Option<Error>,
+    /// The grant in each receipt.
+    pub window_bytes: u32,
     /// Each connection takes this long per fragment.
     pub store_delay: Duration,
     /// This server takes that long per fragment instead.
@@ -98,7 +100,8 @@ impl PoolState {
                 verify_fragment(copy.fragment, payload).unwrap();
                 self.store_count += 1;
                 self.fragments.insert((server, copy.fragment), Bytes::copy_from_slice(payload));
-                self.store_error.clone().map_or(Ok(Response::Receipt(map.get_instance(server).unwrap())), Err)
+                let (holder, window_bytes) = (map.get_instance(server).unwrap(), self.window_bytes);
+                self.store_error.clone().map_or(Ok(Response::Receipt { holder, window_bytes }), Err)
             }
             Request::Fragment { request: FragmentRequest::Fetch { fragment, ranges }, .. } => {
                 self.fetch_count += 1;
@@ -271,6 +274,7 @@ impl MockPool {
             fragments: BTreeMap::new(),
             store_count: 0,
             store_error: None,
+            window_bytes: u32::MAX,
             store_delay: Duration::ZERO,
             slow_server: None,
             fetch_count: 0,
