@@ -1,0 +1,221 @@
+//! Measures how fast one server takes fragments from many connections, beside a bare receive-and-checksum loop on the
+//! same cores. The senders run on the remaining cores.
+//!
+//! ```sh
+//! cargo build --release -p epochstore --features discarding-device --bins --example server_ingest
+//! EPOCHSTORE_DISCARD_WRITES=6 target/release/examples/server_ingest --binary target/release/epochstore
+//! ```
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::Parser;
+use epochstore_local_cluster::{ClusterOptions, StartOptions, TemporaryCluster};
+use epochstore_protocol::{
+    ContainerId, CopyId, FragmentId, FragmentRequest, Generation, GroupId, MapVersion, Request, Response, StripeId,
+    StripeScope, StripeShape, compute_crc32c, get_unix_time,
+};
+use epochstore_stripe::encode_stripe;
+use epochstore_transport::{Connector, Payload, PoolFile, bind_listener, configure_stream, raise_open_file_limit};
+use rustix::thread::{CpuSet, sched_setaffinity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
+
+const WARM_UP_DURATION: Duration = Duration::from_secs(1);
+/// Each thread of the bare loop receives into this much memory, as a server does into its staging buffers.
+const RING_BYTES: usize = 32 << 20;
+const RECEIPT_BYTES: usize = 32;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The server's executable. Without it, the bare loop is measured.
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    #[arg(long, default_value_t = 16)]
+    core_count: usize,
+    #[arg(long, default_value_t = 8)]
+    target_count: usize,
+    /// Each connection has one fragment outstanding.
+    #[arg(long, default_value_t = 8000)]
+    connection_count: usize,
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..=512))]
+    fragment_kib: u32,
+    #[arg(long, default_value_t = 2)]
+    seconds: u64,
+}
+
+/// What the senders share.
+#[derive(Default)]
+struct Load {
+    payload: Bytes,
+    started_connection_count: AtomicU64,
+    fragment_count: AtomicU64,
+    is_stopped: AtomicBool,
+}
+
+impl Load {
+    async fn send_fragments(&self, mut send: impl AsyncFnMut(u32) -> Result<()>) -> Result<()> {
+        for sequence in (0..).take_while(|_| !self.is_stopped.load(Ordering::Relaxed)) {
+            send(sequence).await?;
+            self.started_connection_count.fetch_add((sequence == 0).into(), Ordering::Relaxed);
+            self.fragment_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}
+
+/// Threads and processes inherit the cores of the thread that starts them.
+fn select_cores(cores: Range<usize>) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.for_each(|core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+fn create_runtime() -> Runtime {
+    Builder::new_current_thread().enable_all().build().expect("cannot create a runtime")
+}
+
+/// Runs `run_sender` for each connection index, and returns the GB/s once all are sending.
+fn measure_senders<F: Future<Output = Result<()>> + 'static>(
+    arguments: &Arguments,
+    cores: Range<usize>,
+    run_sender: impl Fn(usize, Arc<Load>) -> F + Sync,
+) -> Result<f64> {
+    select_cores(cores.clone())?;
+    let load = Arc::new(Load { payload: vec![1; (arguments.fragment_kib << 10) as usize].into(), ..Load::default() });
+    let run_thread = |first_index| {
+        tokio::task::LocalSet::new().block_on(&create_runtime(), async {
+            let mut senders = JoinSet::new();
+            for index in (first_index..arguments.connection_count).step_by(cores.len()) {
+                senders.spawn_local(run_sender(index, load.clone()));
+            }
+            while let Some(result) = senders.join_next().await {
+                result?.inspect_err(|_| load.is_stopped.store(true, Ordering::Relaxed))?;
+            }
+            anyhow::Ok(())
+        })
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..cores.len()).map(|index| scope.spawn(move || run_thread(index))));
+        while load.started_connection_count.load(Ordering::Relaxed) < arguments.connection_count as u64
+            && !load.is_stopped.load(Ordering::Relaxed)
+        {
+            thread::sleep(Duration::from_millis(10));
+        }
+        thread::sleep(WARM_UP_DURATION);
+        let (start_count, start_time) = (load.fragment_count.load(Ordering::Relaxed), Instant::now());
+        thread::sleep(Duration::from_secs(arguments.seconds));
+        let byte_count = (load.fragment_count.load(Ordering::Relaxed) - start_count) * load.payload.len() as u64;
+        let rate = byte_count as f64 / start_time.elapsed().as_secs_f64() / 1e9;
+        load.is_stopped.store(true, Ordering::Relaxed);
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a sender panicked"))?;
+        Ok(rate)
+    })
+}
+
+fn measure_server(arguments: &Arguments, cluster: &TemporaryCluster, sender_cores: Range<usize>) -> Result<f64> {
+    cluster.start(&StartOptions::default())?;
+    let credential = PoolFile::load(&cluster.get_pool_path())?.credential;
+    let address = cluster.get_address(0)?.to_string();
+    let status = create_runtime().block_on(async {
+        Connector::new(credential.clone()).send_request(&address, &Request::GetStatus, Payload::new()).await
+    });
+    let Response::Status(status) = status?.response else { anyhow::bail!("the server sent no status") };
+    let map_version = status.map_version;
+    measure_senders(arguments, sender_cores, |index, load| {
+        let (connector, address) = (Connector::new(credential.clone()), address.clone());
+        async move {
+            let send = async |sequence| {
+                let generation = Generation(get_unix_time().as_secs() as u32);
+                let stripe = StripeId { generation, client: index as u64, sequence };
+                let (request, payload) = create_store(map_version, stripe, &load.payload);
+                connector.send_request(&address, &request, payload).await.map(drop).context("cannot store a fragment")
+            };
+            load.send_fragments(send).await
+        }
+    })
+}
+
+fn create_store(map_version: MapVersion, stripe: StripeId, bytes: &Bytes) -> (Request, Payload) {
+    let shape = StripeShape { payload_bytes: bytes.len() as u32, data_count: 1 };
+    let copy = CopyId { fragment: FragmentId { stripe, index: 0 }, generation: stripe.generation };
+    let scope = StripeScope { container: ContainerId(1), group: GroupId((stripe.client % 16) as u16) };
+    // A new owner, so that the senders do not share one reference count for every block.
+    let payload = encode_stripe(stripe, shape, &[Bytes::from_owner(bytes.clone())]).swap_remove(0).parts;
+    (Request::Fragment { map_version, scope, request: FragmentRequest::Store(copy) }, payload)
+}
+
+async fn receive_bare(mut stream: TcpStream, ring: Arc<Mutex<(Vec<u8>, usize)>>, fragment_bytes: usize) -> Result<()> {
+    loop {
+        let mut missing_bytes = fragment_bytes;
+        while missing_bytes > 0 {
+            stream.readable().await?;
+            let (ring, offset) = &mut *ring.lock().expect("no holder panics");
+            let space = &mut ring[*offset..][..missing_bytes];
+            let byte_count = match stream.try_read(space) {
+                Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => continue,
+                Ok(0) => return Ok(()),
+                result => result?,
+            };
+            std::hint::black_box(compute_crc32c(&space[..byte_count]));
+            (*offset, missing_bytes) = ((*offset + byte_count) % RING_BYTES, missing_bytes - byte_count);
+        }
+        stream.write_all(&[0; RECEIPT_BYTES]).await?;
+    }
+}
+
+fn measure_bare_loop(arguments: &Arguments, sender_cores: Range<usize>) -> Result<f64> {
+    let fragment_bytes = (arguments.fragment_kib << 10) as usize;
+    let mut addresses = Vec::new();
+    for _ in 0..arguments.core_count {
+        let runtime = create_runtime();
+        let listener = runtime.block_on(async { bind_listener(([127, 0, 0, 1], 0).into()) })?;
+        addresses.push(listener.local_addr()?);
+        let ring = Arc::new(Mutex::new((vec![1; RING_BYTES + fragment_bytes], 0)));
+        thread::spawn(move || {
+            runtime.block_on(async {
+                while let Ok((stream, _)) = listener.accept().await {
+                    tokio::spawn(receive_bare(stream, ring.clone(), fragment_bytes));
+                }
+            });
+        });
+    }
+    measure_senders(arguments, sender_cores, |index, load| {
+        let address = addresses[index % addresses.len()];
+        async move {
+            let mut stream = TcpStream::connect(address).await?;
+            configure_stream(&stream)?;
+            let send = async |_| {
+                stream.write_all(&load.payload).await?;
+                stream.read_exact(&mut [0; RECEIPT_BYTES]).await.map(drop).context("cannot read a receipt")
+            };
+            load.send_fragments(send).await
+        }
+    })
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let sender_cores = arguments.core_count..thread::available_parallelism()?.get();
+    ensure!((1..sender_cores.end).contains(&arguments.core_count), "--core-count must leave a core for the senders");
+    raise_open_file_limit();
+    select_cores(0..arguments.core_count)?;
+    let rate = match &arguments.binary {
+        Some(binary) => {
+            let options = ClusterOptions { server_count: 5, target_count: arguments.target_count, ..<_>::default() };
+            let cluster = TemporaryCluster::create_in(&std::env::temp_dir(), &binary.canonicalize()?, &options)?;
+            measure_server(&arguments, &cluster, sender_cores)?
+        }
+        None => measure_bare_loop(&arguments, sender_cores)?,
+    };
+    println!("{rate:.1} GB/s");
+    Ok(())
+}
