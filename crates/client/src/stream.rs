@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use tokio::sync::OnceCell;
 
 use crate::support::reject_reply;
-use crate::view::View;
+use crate::view::{View, retry_read};
 use crate::{Container, Object, Pool, ReadPosition};
 
 /// The length of each unit of a stream but the last.
@@ -215,7 +215,8 @@ impl StreamReader {
         let indexes = batch * BATCH_UNIT_COUNT..((batch + 1) * BATCH_UNIT_COUNT).min(self.length.div_ceil(unit_bytes));
         let dkey = self.stream.find_dkey(UNIT_DKEY_PREFIX, group);
         let keys = Vec::from_iter(indexes.clone().map(|index| self.stream.build_key(dkey.clone(), index)));
-        let (values, stripes) = match view.run_queries(vec![(group, Query::Values(keys.clone()))]).await?.pop() {
+        let mut results = retry_read!(view, view.run_queries(vec![(group, Query::Values(keys.clone()))]).await)?.value;
+        let (values, stripes) = match results.pop() {
             Some(QueryResult::Values { values, stripes }) if values.len() == keys.len() => (values, stripes),
             other => return Err(reject_reply(other)),
         };
