@@ -142,6 +142,8 @@ pub enum Response {
         holder: ServerInstance,
         /// How many bytes of fragments the sender should have outstanding there. It may always have one fragment.
         window_bytes: u32,
+        /// With several targets, a commit must not share a connection with a fragment that waits for another one.
+        target_count: u16,
     },
     /// A list of fragments.
     Fragments(Vec<FragmentId>),

@@ -65,12 +65,13 @@ impl DataPlane {
         let priority = if is_client { Priority::Client } else { Priority::Maintenance };
         self.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
         let (holder, maintenance, grants) = (self.instance, self.maintenance.clone(), self.grants.clone());
+        let target_count = self.targets.len() as u16;
         let on_durable = move |result: Result<()>| {
             if let Err(Error::NoSpace(_)) = result {
                 maintenance.handle_refused_store();
             }
             let window_bytes = grants.lock().get_window_bytes();
-            responder.send(result.map(|()| Response::Receipt { holder, window_bytes }));
+            responder.send(result.map(|()| Response::Receipt { holder, window_bytes, target_count }));
         };
         self.get_target(copy.fragment).store_fragment(scope, copy, bytes, priority, on_durable).await;
     }

@@ -49,7 +49,7 @@ impl DiscardingServer {
             let responders = std::mem::take(&mut *self.unsynced.lock());
             FRAGMENT_COUNT.fetch_add(responders.len() as u64, Ordering::Relaxed);
             responders.into_iter().for_each(|responder| {
-                responder.send(Ok(Response::Receipt { holder: receipt, window_bytes: u32::MAX }))
+                responder.send(Ok(Response::Receipt { holder: receipt, window_bytes: u32::MAX, target_count: 1 }))
             });
         }
     }

@@ -50,8 +50,7 @@ impl Call {
             session.request_map(MapVersion(0));
             return Err(Error::Unavailable(format!("server {server} is not in map_version={}", map.version)));
         };
-        let is_writing = || session.shared.budgets.in_flight.is_in_use();
-        let connector = session.shared.data_connections.choose_connector(request, is_writing);
+        let connector = session.shared.data_connections.choose_connector(request, &entry.address);
         Ok(Self {
             instance: ServerInstance { server, incarnation: entry.incarnation },
             send_time: session.shared.watchdog.get_active_time(),
@@ -175,7 +174,7 @@ impl Session {
     pub async fn wait_until_sent(&self, group: GroupId) {
         let placement = self.get_placement();
         match find_leader(&placement, group).ok().and_then(|leader| placement.get_map().get_server(leader)) {
-            Some(entry) => self.shared.data_connections.main.wait_until_sent(&entry.address).await,
+            Some(entry) => self.shared.data_connections.wait_until_sent(&entry.address).await,
             None => std::future::pending().await,
         }
     }

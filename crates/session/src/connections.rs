@@ -1,9 +1,11 @@
 //! The connections to holders and leaders.
 //!
 //! A server stops reading a connection while its disk queue is full, so a request can wait in a socket buffer behind
-//! fragments. While a session has stripes in flight, its lookups and fetches therefore take a second connection. A
-//! session that only writes, only reads, or does one after the other has one connection per server.
+//! fragments. While a server has unanswered fragments from this session, lookups and fetches therefore take a second
+//! connection. So do commits, unless every server has one target: then they would wait for the same disk anyway. A
+//! session that does one thing at a time has one connection per server.
 
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::{FragmentRequest, GroupRequest, Request};
@@ -11,30 +13,50 @@ use epochstore_transport::{Connector, Credential};
 
 pub(crate) struct DataConnections {
     pub main: Connector,
-    concurrent_reads: Connector,
+    bypass: Connector,
+    /// The highest target count in any receipt, or zero before the first.
+    target_count_max: AtomicU16,
 }
 
 impl DataConnections {
     pub fn new(credential: &Credential) -> Self {
-        Self { main: Connector::new(credential.clone()), concurrent_reads: Connector::new(credential.clone()) }
+        Self {
+            main: Connector::new(credential.clone()),
+            bypass: Connector::new(credential.clone()),
+            target_count_max: 0.into(),
+        }
     }
 
-    pub fn choose_connector(&self, request: &Request, is_writing: impl FnOnce() -> bool) -> &Connector {
+    pub fn choose_connector(&self, request: &Request, address: &str) -> &Connector {
         let is_read = matches!(
             request,
             Request::Fragment { request: FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_), .. }
                 | Request::Group { request: GroupRequest::Read { .. } | GroupRequest::GetLastEpoch, .. }
         );
-        if is_read && is_writing() { &self.concurrent_reads } else { &self.main }
+        let may_bypass =
+            is_read || matches!(request, Request::Group { .. }) && self.target_count_max.load(Ordering::Relaxed) != 1;
+        if may_bypass && self.main.has_outstanding_payload(address) { &self.bypass } else { &self.main }
+    }
+
+    pub fn record_target_count(&self, target_count: u16) {
+        self.target_count_max.fetch_max(target_count, Ordering::Relaxed);
+    }
+
+    /// See [`Connector::wait_until_sent`].
+    pub async fn wait_until_sent(&self, address: &str) {
+        if self.bypass.get_silence(address).is_some() {
+            self.bypass.wait_until_sent(address).await;
+        }
+        self.main.wait_until_sent(address).await;
     }
 
     /// Returns the longer silence, so that answers on one connection cannot hide the failure of the other.
     pub fn get_silence(&self, address: &str) -> Option<Duration> {
-        self.main.get_silence(address).max(self.concurrent_reads.get_silence(address))
+        self.main.get_silence(address).max(self.bypass.get_silence(address))
     }
 
     pub fn close_connections(&self, address: &str) {
         self.main.close_connection(address);
-        self.concurrent_reads.close_connection(address);
+        self.bypass.close_connection(address);
     }
 }

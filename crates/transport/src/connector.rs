@@ -77,9 +77,18 @@ struct Connection {
 struct RequestTable {
     /// A request that is cancelled after it was sent stays here until its reply, so it still counts as silence.
     outstanding: HashMap<u64, oneshot::Sender<Result<Reply>>>,
+    /// The ids in `outstanding` of the requests that have a payload.
+    payload_ids: HashSet<u64>,
     /// The later of the last received byte and the time at which `outstanding` became non-empty.
     silence_start_time: Instant,
     failure: Option<Failure>,
+}
+
+impl RequestTable {
+    fn remove_request(&mut self, request_id: u64) -> Option<oneshot::Sender<Result<Reply>>> {
+        self.payload_ids.remove(&request_id);
+        self.outstanding.remove(&request_id)
+    }
 }
 
 /// Why a connection ended.
@@ -155,6 +164,15 @@ impl Connector {
         (!requests.outstanding.is_empty()).then(|| requests.silence_start_time.elapsed())
     }
 
+    /// Returns whether a request to `address` that has a payload is unanswered.
+    pub fn has_outstanding_payload(&self, address: &str) -> bool {
+        self.0
+            .connections
+            .read()
+            .get(address)
+            .is_some_and(|connection| !connection.requests.lock().payload_ids.is_empty())
+    }
+
     /// Returns whether, since the last call, a server has reported that a request waits in a queue that advances.
     pub fn take_progress_report(&self) -> bool {
         self.0.dialer.is_progress_reported.swap(false, Ordering::Relaxed)
@@ -195,8 +213,12 @@ impl Drop for ConnectionTable {
 
 impl Connection {
     fn new(address: &str) -> Self {
-        let requests =
-            RequestTable { outstanding: HashMap::default(), silence_start_time: Instant::now(), failure: None };
+        let requests = RequestTable {
+            outstanding: HashMap::default(),
+            payload_ids: HashSet::default(),
+            silence_start_time: Instant::now(),
+            failure: None,
+        };
         Self {
             address: address.to_owned(),
             outbox: Outbox::new(),
@@ -220,6 +242,7 @@ impl Connection {
             _ => {}
         }
         requests.outstanding.insert(frame.request_id, sender);
+        requests.payload_ids.extend((!frame.payload.is_empty()).then_some(frame.request_id));
         drop(requests);
         self.outbox.push_frame(frame, ());
     }
@@ -236,6 +259,7 @@ impl Connection {
         }
         let unsent_ids: HashSet<u64> = self.outbox.close_queue().into_iter().collect();
         let outstanding = std::mem::take(&mut requests.outstanding);
+        requests.payload_ids.clear();
         requests.failure = Some(failure.clone());
         drop(requests);
         self.closed.notify_one();
@@ -331,7 +355,7 @@ impl ConnectionTask {
             FrameKind::Refusal => return Err(decode(frame.message)?),
             kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),
         };
-        let sender = self.connection.requests.lock().outstanding.remove(&frame.request_id);
+        let sender = self.connection.requests.lock().remove_request(frame.request_id);
         let sender =
             sender.ok_or_else(|| Error::Malformed(format!("reply to unknown request {}", frame.request_id)))?;
         if !sender.is_closed() {
@@ -378,7 +402,7 @@ impl Drop for ReplyFuture {
             return;
         }
         if self.connection.outbox.cancel_frame(self.request_id) {
-            self.connection.requests.lock().outstanding.remove(&self.request_id);
+            self.connection.requests.lock().remove_request(self.request_id);
         } else if self.has_payload {
             self.connection.outbox.release_batch();
         }

@@ -355,7 +355,8 @@ impl FragmentCalls<'_> {
         let (index, call) = self.calls.swap_remove(position);
         let describe_holder = || describe_server(&self.session.get_placement(), call.instance.server);
         let error = match reply {
-            Ok(Reply { response: Response::Receipt { holder: receipt, window_bytes }, .. }) => {
+            Ok(Reply { response: Response::Receipt { holder: receipt, window_bytes, target_count }, .. }) => {
+                self.session.shared.data_connections.record_target_count(target_count);
                 self.session.shared.budgets.windows.record_grant(call.instance.server, window_bytes);
                 if receipts.record_receipt(index, receipt) {
                     self.has_new_receipt = true;

@@ -3,6 +3,7 @@
 mod commits;
 mod connecting;
 mod failures;
+mod flow_control;
 mod mock_pool;
 mod reads;
 mod writes;

@@ -9,7 +9,7 @@ use epochstore_placement::Placement;
 use epochstore_protocol::*;
 use epochstore_session::{Session, SessionOptions, Write, WriteOperation};
 use epochstore_stripe::verify_fragment;
-use epochstore_transport::{Credential, PoolFile, Responder, Service, serve};
+use epochstore_transport::{Credential, PayloadQueue, PoolFile, Responder, Service, serve};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
@@ -41,6 +41,10 @@ pub struct PoolState {
     pub store_error: Option<Error>,
     /// The grant in each receipt.
     pub window_bytes: u32,
+    /// While this is set, receipts are not sent.
+    pub held_receipts: Option<Vec<(Responder, Response)>>,
+    /// Whether each server takes one large fragment at a time.
+    pub are_stores_serialized: bool,
     /// Each connection takes this long per fragment.
     pub store_delay: Duration,
     /// This server takes that long per fragment instead.
@@ -76,6 +80,14 @@ impl PoolState {
         self.placement = Arc::new(Placement::new(Arc::new(map)));
     }
 
+    pub fn count_held_receipts(&self) -> usize {
+        self.held_receipts.as_ref().map_or(0, Vec::len)
+    }
+
+    pub fn release_receipts(&mut self) {
+        self.held_receipts.take().into_iter().flatten().for_each(|(responder, receipt)| responder.send(Ok(receipt)));
+    }
+
     pub fn mark_down(&mut self, server: ServerId) {
         self.change_server(server, |entry| entry.state = ServerState::Down);
     }
@@ -101,7 +113,11 @@ impl PoolState {
                 self.store_count += 1;
                 self.fragments.insert((server, copy.fragment), Bytes::copy_from_slice(payload));
                 let (holder, window_bytes) = (map.get_instance(server).unwrap(), self.window_bytes);
-                self.store_error.clone().map_or(Ok(Response::Receipt { holder, window_bytes }), Err)
+                let receipt = Response::Receipt { holder, window_bytes, target_count: 2 };
+                if let Some(held_receipts) = &mut self.held_receipts {
+                    return held_receipts.push((responder, receipt));
+                }
+                self.store_error.clone().map_or(Ok(receipt), Err)
             }
             Request::Fragment { request: FragmentRequest::Fetch { fragment, ranges }, .. } => {
                 self.fetch_count += 1;
@@ -216,6 +232,7 @@ struct MockServer {
     server: ServerId,
     state: Arc<Mutex<PoolState>>,
     is_paused: watch::Receiver<bool>,
+    queue: PayloadQueue,
 }
 
 impl Service for MockServer {
@@ -227,6 +244,10 @@ impl Service for MockServer {
             tokio::time::sleep(store_delay).await;
         }
         self.state.lock().handle_request(self.server, request, payload, responder);
+    }
+
+    fn get_payload_queue(&self, request: &Request) -> Option<&PayloadQueue> {
+        (matches!(request, Request::Fragment { .. }) && self.state.lock().are_stores_serialized).then_some(&self.queue)
     }
 
     fn is_revoked(&self, _: CredentialId) -> bool {
@@ -275,6 +296,8 @@ impl MockPool {
             store_count: 0,
             store_error: None,
             window_bytes: u32::MAX,
+            held_receipts: None,
+            are_stores_serialized: false,
             store_delay: Duration::ZERO,
             slow_server: None,
             fetch_count: 0,
@@ -295,8 +318,12 @@ impl MockPool {
         let start_server = |(server, reservation): (u32, TcpSocket)| {
             let listener = bind_socket(reservation.local_addr().unwrap()).listen(128).unwrap();
             let is_paused = watch::Sender::new(false);
-            let service =
-                MockServer { server: ServerId(server), state: state.clone(), is_paused: is_paused.subscribe() };
+            let service = MockServer {
+                server: ServerId(server),
+                state: state.clone(),
+                is_paused: is_paused.subscribe(),
+                queue: PayloadQueue::new(1),
+            };
             let task = tokio::spawn(serve(listener, root_credential.clone(), Arc::new(service)));
             ServerHandle { task, is_paused, _reservation: reservation }
         };

@@ -3,6 +3,7 @@
 mod authentication;
 mod connections;
 mod parsing;
+mod payload_queues;
 mod roles;
 mod stalls;
 
