@@ -15,6 +15,7 @@ mod fetch;
 mod index;
 mod plan;
 mod queue;
+mod tiles;
 
 pub(crate) use ahead::StreamedCheckpoint;
 pub(crate) use array::ArrayReader;

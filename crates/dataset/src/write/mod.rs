@@ -20,6 +20,7 @@ mod queue;
 mod replication;
 mod table;
 mod tickets;
+mod tiles;
 mod units;
 mod writers;
 
