@@ -117,7 +117,6 @@ def summarize_phases(phases: dict[str, Report], idle: Report) -> Record:
         "phase_seconds": {name: report.maxima["seconds"] for name, report in phases.items()},
         "client_cpu_seconds": sum(report.sums["cpu_seconds"] for report in phases.values()),
         "rank_sockets": max(report.maxima["sockets"] for report in phases.values()),
-        "mean_sockets": max(report.sums.get("mean_sockets", 0) for report in phases.values()),
         "rank_threads": max(report.maxima["threads"] for report in phases.values()),
         "rank_peak_mib": idle.maxima["peak_mib"],
         "rank_idle_mib": idle.maxima["private_mib"],

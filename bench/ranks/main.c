@@ -89,10 +89,7 @@ static void report_phase(int64_t process_count) {
                              MAX(total.private_kib, usage->private_kib),
                              MAX(total.thread_count, usage->thread_count),
                              MAX(total.socket_count, usage->socket_count)};
-    long socket_count = 0;
-    for (int64_t index = 0; index < process_count; index++) socket_count += shared->usage[index].socket_count;
-    printf("{\"sums\": {\"mean_sockets\": %ld, ", socket_count / process_count);
-    printf("\"cpu_seconds\": %.4f, \"bytes\": %ld}, \"maxima\": {\"seconds\": %.6f, \"peak_mib\": %.1f, "
+    printf("{\"sums\": {\"cpu_seconds\": %.4f, \"bytes\": %ld}, \"maxima\": {\"seconds\": %.6f, \"peak_mib\": %.1f, "
            "\"private_mib\": %.1f, \"threads\": %ld, \"sockets\": %ld}, \"handle\": \"",
            total.cpu_seconds, total.payload_bytes, total.end_time - total.start_time, total.peak_private_kib / 1024.0,
            total.private_kib / 1024.0, total.thread_count, total.socket_count);

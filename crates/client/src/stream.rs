@@ -33,8 +33,6 @@ const CYCLE_GROUP_COUNT: u64 = 7;
 const CYCLE_BATCH_COUNT: u64 = 10 * CYCLE_GROUP_COUNT;
 /// A short unit has fewer fragments rather than smaller ones than this, because each costs a message and a connection.
 const FRAGMENT_BYTES_MIN: usize = 16 << 10;
-/// The phase of a stream that stays in its first group.
-const FIXED_PHASE: u8 = u8::MAX;
 const UNIT_DKEY_PREFIX: &[u8] = b"u";
 
 /// Names a stream inside an object, and places its units.
@@ -92,11 +90,6 @@ impl Object {
         Stream { object: self.clone(), id }
     }
 
-    /// Returns a new stream whose units are all in `group`.
-    pub fn allocate_group_stream(&self, group: u16) -> Result<Stream> {
-        Ok(self.open_stream(StreamId { name: draw_random_id()?, first_group: group, phase: FIXED_PHASE }))
-    }
-
     /// Returns the result of [`Stream::find_colocated_dkey`] for every group.
     pub fn list_group_dkeys(&self, prefix: &[u8]) -> Vec<Bytes> {
         let mut is_found = vec![false; self.container.get_pool().shared.group_count.into()];
@@ -129,16 +122,6 @@ impl Stream {
 
     /// Stores the concatenation of `parts` as unit `index`. Units can be written in any order, each once.
     pub async fn write_unit(&self, index: u64, parts: Vec<Bytes>) -> Result<()> {
-        self.write_unit_with_record(index, parts, None).await
-    }
-
-    /// Like [`Self::write_unit`]. The same commit stores `record`, a colocated dkey and a value, under the stream's name.
-    pub async fn write_unit_with_record(
-        &self,
-        index: u64,
-        parts: Vec<Bytes>,
-        record: Option<(Bytes, Bytes)>,
-    ) -> Result<()> {
         let (container, byte_count) = (self.object.get_container(), parts.iter().map(Bytes::len).sum::<usize>());
         container.get_pool().shared.stream_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         let dkey = self.find_dkey(UNIT_DKEY_PREFIX, self.locate_batch(index / BATCH_UNIT_COUNT));
@@ -147,12 +130,7 @@ impl Stream {
         let data_count = (byte_count / FRAGMENT_BYTES_MIN).clamp(1, data_count_max.into()) as u8;
         let operation =
             WriteOperation::Value { checksum: compute_unit_checksum(&key, byte_count as u64, &parts), key, parts };
-        let mut operations = vec![operation];
-        operations.extend(record.map(|(dkey, value)| {
-            let akey = Bytes::copy_from_slice(&self.id.name.to_be_bytes());
-            crate::values::build_put_operation(ValueKey { object: self.object.id, dkey, akey }, value)
-        }));
-        container.commit_with_redundancy(operations, Redundancy { data_count }).await.map(drop)
+        container.commit_with_redundancy(vec![operation], Redundancy { data_count }).await.map(drop)
     }
 
     /// Returns a reader of the stream's `length` bytes.
@@ -161,9 +139,6 @@ impl Stream {
     }
 
     fn locate_batch(&self, batch: u64) -> GroupId {
-        if self.id.phase == FIXED_PHASE {
-            return GroupId(self.id.first_group);
-        }
         let batch = batch + u64::from(self.id.phase);
         let offset = batch / CYCLE_BATCH_COUNT * CYCLE_GROUP_COUNT + batch % CYCLE_GROUP_COUNT;
         let group_count = self.object.get_container().get_pool().shared.group_count;

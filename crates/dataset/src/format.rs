@@ -21,8 +21,6 @@ use crate::{Attribute, VariableDefinition};
 pub(crate) const WRITER_DKEY_PREFIX: &[u8] = b"w";
 /// The dkeys of schemas start with this, and their akeys with the digest. So each group keeps a distinct schema once.
 pub(crate) const SCHEMA_DKEY_PREFIX: &[u8] = b"s";
-/// The dkeys of the flush records of streams that are placed by tile start with this.
-pub(crate) const TILE_DKEY_PREFIX: &[u8] = b"t";
 /// The akey of the [`ManifestHead`], among the attempt's values in the run's object.
 pub(crate) const MANIFEST_AKEY: &[u8] = b"manifest";
 /// An attempt's object has this id plus its serial number.
@@ -127,7 +125,6 @@ pub(crate) struct Manifest {
     pub(crate) replicated: Vec<u32>,
     /// For each distinct schema, the index in `variables` of each of its variables.
     pub(crate) schemas: Vec<Vec<u32>>,
-    pub(crate) schema_digests: Vec<[u8; 32]>,
     pub(crate) directories: Vec<Directory>,
     /// The length of each [`ManifestStream::Pages`].
     pub(crate) page_stream_lengths: Vec<u64>,

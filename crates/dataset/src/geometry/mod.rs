@@ -15,7 +15,6 @@ mod memory;
 mod pattern;
 #[cfg(test)]
 mod tests;
-mod tiles;
 mod transfer;
 mod union;
 
@@ -30,6 +29,5 @@ pub(crate) use hyperslab::{
 pub use memory::MemoryLayout;
 pub(crate) use memory::{ByteCursor, Strides};
 pub(crate) use pattern::Pattern;
-pub(crate) use tiles::TilePlacement;
 pub(crate) use transfer::{Transfer, plan_transfers};
 pub(crate) use union::{Union, measure_union};

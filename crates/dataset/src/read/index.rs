@@ -10,7 +10,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::tiles::TileIndex;
 use crate::format::{
     Directory, DirectoryEntry, Manifest, ManifestHead, ManifestStream, ManifestVariable, Page, PieceTable, Tiling,
     decompress_record, get_stored_item,
@@ -29,7 +28,6 @@ pub(crate) struct CheckpointIndex {
     pub(crate) manifest: Arc<Manifest>,
     /// The manifest's copy, with one piece for each replicated variable.
     replicas: Option<Arc<LoadedTable>>,
-    pub(super) tiles: Option<TileIndex>,
     variable_indexes: HashMap<Arc<str>, u32>,
     /// By stream index and offset.
     pages: LoadCache<(u32, u64), Arc<[DirectoryEntry]>>,
@@ -110,7 +108,6 @@ impl CheckpointIndex {
         let variable_indexes = manifest.variables.iter().map(|variable| variable.name.clone()).zip(0..).collect();
         let (pages, tables) = (LoadCache(Mutex::default()), LoadCache(Mutex::default()));
         Ok(Self {
-            tiles: TileIndex::from_environment(&object, &position, &manifest),
             object,
             position,
             manifest,
@@ -135,7 +132,7 @@ impl CheckpointIndex {
     }
 
     pub(crate) fn get_tiling(&self, variable: u32) -> Tiling {
-        if self.tiles.is_some() { Tiling::Exact } else { self.get_directory(variable).tiling }
+        self.get_directory(variable).tiling
     }
 
     pub(crate) async fn load_attributes(&self) -> Result<Vec<Attribute>> {

@@ -15,7 +15,6 @@ mod fetch;
 mod index;
 mod plan;
 mod queue;
-mod tiles;
 
 pub(crate) use ahead::StreamedCheckpoint;
 pub(crate) use array::ArrayReader;

@@ -69,10 +69,7 @@ impl Planner {
             return Ok(vec![Source { target, table: table.clone(), region: 0, transfers: HashMap::default() }]);
         }
         let (bounds, fingerprint) = self.decomposition.get_targets()[target].summarize(self.decomposition.get_shape());
-        let mut entries = match &self.index.tiles {
-            Some(tiles) => tiles.find_entries(variable, &self.decomposition.get_targets()[target]).await?,
-            None => self.index.find_entries(variable, &bounds).await?,
-        };
+        let mut entries = self.index.find_entries(variable, &bounds).await?;
         // In a tiling, a region with exactly the target's elements is the only one that has any. So a restart on the
         // same irregular decomposition reads one stream, although all hulls overlap.
         if self.index.get_tiling(variable) == Tiling::Exact

@@ -91,7 +91,6 @@ pub(crate) async fn merge_records(object: &Object, records: &[FlushRecord]) -> R
         profiles.entry((schema, &record.footprint_runs)).or_default().push(record);
     }
     let (mut variables, mut attributes) = (IndexMap::<Arc<str>, MergedVariable>::new(), AttributeSet::default());
-    let schema_digests = schemas.keys().copied().collect();
     let mut schema_variables = Vec::new();
     for schema in schemas.into_values() {
         let mut indexes = Vec::new();
@@ -132,7 +131,6 @@ pub(crate) async fn merge_records(object: &Object, records: &[FlushRecord]) -> R
         variables: listed,
         replicated: Vec::new(),
         schemas: schema_variables,
-        schema_digests,
         directories: directories.into_values().collect(),
         page_stream_lengths: pages.iter().map(|stream| stream.len() as u64).collect(),
         attribute_bytes: attributes.len() as u64,

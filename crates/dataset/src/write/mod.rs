@@ -20,7 +20,6 @@ mod queue;
 mod replication;
 mod table;
 mod tickets;
-mod tiles;
 mod units;
 mod writers;
 

@@ -14,7 +14,6 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use super::queue::{FailureGuard, WriteQueue};
 use super::table::{TableBuilder, TableSummary};
 use super::tickets::TicketLog;
-use super::tiles::TileStreams;
 use super::units::UnitWriter;
 use super::writers::store_state;
 use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
@@ -48,8 +47,6 @@ pub(crate) struct OpenStream {
     units: UnitWriter,
     table: TableBuilder,
     tickets: TicketLog,
-    /// If present, these streams have all the bytes, and `units` only locates the flush record.
-    tiles: Option<TileStreams>,
 }
 
 /// A call that adds to the stream. Dropping it without [`Self::finish`] fails the attempt.
@@ -142,33 +139,22 @@ impl Output {
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone());
-        let tiles = TileStreams::from_environment(&self.object, &self.queue);
-        match slot.replace(OpenStream { units, tiles, table: TableBuilder::default(), tickets }) {
+        match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets }) {
             Some(old_stream) => self.finish_stream(old_stream).await,
             None => Ok(()),
         }
     }
 
     /// Queues the end of the stream, and its record, which is written once all earlier writes are durable.
-    async fn finish_stream(&self, OpenStream { mut units, tiles, table, tickets }: OpenStream) -> Result<()> {
+    async fn finish_stream(&self, OpenStream { mut units, table, tickets }: OpenStream) -> Result<()> {
         self.queue.check_failure()?;
         let schema = compress_record(table.get_schema());
-        let is_tiled = tiles.is_some();
-        if let Some(tiles) = tiles {
-            tiles.finish_streams(&table, compute_digest(&schema)).await?;
-        }
-        let (table, TableSummary { mut footprints, footprint_runs }) = table.finish(tickets.finish());
+        let (table, TableSummary { footprints, footprint_runs }) = table.finish(tickets.finish());
         let table_offset = units.get_length();
-        if is_tiled {
-            // The manifest then tells only which variables are decomposed alike.
-            footprints.iter_mut().for_each(Vec::clear);
-        } else {
-            units.append_copy(&compress_record(&table)).await?;
-            units.queue_unit().await?;
-        }
+        units.append_copy(&compress_record(&table)).await?;
+        units.queue_unit().await?;
         let last_ticket = match table.tickets.last() {
             Some(&(piece_count, ticket)) if piece_count as usize == table.pieces.len() => ticket,
-            _ if is_tiled => Default::default(),
             _ => self.object.get_container().get_pool().draw_ticket().await?,
         };
         let record = WriterState::Flushed(FlushRecord {
@@ -217,41 +203,30 @@ impl OpenStream {
         (name, definition): (&Arc<str>, &Arc<VariableDefinition>),
         target: &Target,
         strides: &Strides,
-        data: PutData<'_>,
+        (buffer, shared): PutData<'_>,
     ) -> Result<()> {
-        self.table.add_piece(name, definition, target.get_pattern());
-        if let Some(tiles) = &mut self.tiles {
-            return tiles.append_piece((name, definition), target, strides, data).await;
-        }
+        let (pattern, element_bytes) = (target.get_pattern(), definition.get_element_bytes());
+        let byte_count = pattern.get_element_count() as usize * element_bytes;
+        self.table.add_piece(name, definition, pattern);
         self.tickets.add_piece();
-        append_target(&mut self.units, target, (strides, definition.get_element_bytes()), data).await
-    }
-}
-
-pub(super) async fn append_target(
-    units: &mut UnitWriter,
-    target: &Target,
-    (strides, element_bytes): (&Strides, usize),
-    (buffer, shared): PutData<'_>,
-) -> Result<()> {
-    let byte_count = target.get_pattern().get_element_count() as usize * element_bytes;
-    let slab = match target {
-        Target::Slab(slab) => slab,
-        Target::Runs(runs) => {
-            return units.append_with(byte_count, |output| runs.gather(buffer, element_bytes, output)).await;
-        }
-    };
-    match (strides.find_contiguous_range(&slab.count), shared) {
-        (Some(range), Some(shared)) => units.append_shared(shared.slice(range)).await,
-        (Some(range), None) => units.append_copy(&buffer[range]).await,
-        (None, _) => {
-            let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(element_bytes as u64);
-            for slab in slab.iter_slabs(|part| count_bytes(part) <= GATHER_BYTES_MAX) {
-                let strides = strides.move_to(&slab.origin);
-                let gather = |mut output: &mut [u8]| strides.gather(&slab.part.count, buffer, &mut output);
-                units.append_with(count_bytes(&slab.part) as usize, gather).await?;
+        let slab = match target {
+            Target::Slab(slab) => slab,
+            Target::Runs(runs) => {
+                return self.units.append_with(byte_count, |output| runs.gather(buffer, element_bytes, output)).await;
             }
-            Ok(())
+        };
+        match (strides.find_contiguous_range(&slab.count), shared) {
+            (Some(range), Some(shared)) => self.units.append_shared(shared.slice(range)).await,
+            (Some(range), None) => self.units.append_copy(&buffer[range]).await,
+            (None, _) => {
+                let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(element_bytes as u64);
+                for slab in slab.iter_slabs(|part| count_bytes(part) <= GATHER_BYTES_MAX) {
+                    let strides = strides.move_to(&slab.origin);
+                    let gather = |mut output: &mut [u8]| strides.gather(&slab.part.count, buffer, &mut output);
+                    self.units.append_with(count_bytes(&slab.part) as usize, gather).await?;
+                }
+                Ok(())
+            }
         }
     }
 }

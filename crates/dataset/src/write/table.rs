@@ -44,12 +44,6 @@ impl TableBuilder {
         &self.schema
     }
 
-    /// Returns a builder with the same variables and no pieces.
-    pub(super) fn clone_variables(&self) -> Self {
-        let schema = Schema { variables: self.schema.variables.clone(), attributes: Vec::new() };
-        Self { schema, variable_indexes: self.variable_indexes.clone(), shapes: self.shapes.clone(), ..Self::default() }
-    }
-
     pub(super) fn get_piece_count(&self) -> usize {
         self.pieces.len()
     }

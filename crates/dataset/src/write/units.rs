@@ -18,10 +18,6 @@ const SHORT_STREAM_BYTES_MAX: u64 = 256 << 10;
 
 pub(super) struct UnitWriter {
     pub(super) stream: Stream,
-    /// The dkey and the bytes of a value that is committed with the next unit.
-    pub(super) record: Option<(Bytes, Bytes)>,
-    /// This many bytes at the start of the stream are copied to the heap.
-    pub(super) heap_bytes_max: u64,
     queue: Arc<WriteQueue>,
     length: u64,
     /// The unfinished unit.
@@ -43,15 +39,7 @@ struct CopyBuffer {
 
 impl UnitWriter {
     pub(super) fn new(stream: Stream, queue: Arc<WriteQueue>) -> Self {
-        Self {
-            stream,
-            record: None,
-            heap_bytes_max: SHORT_STREAM_BYTES_MAX,
-            queue,
-            length: 0,
-            parts: Vec::new(),
-            copies: None,
-        }
+        Self { stream, queue, length: 0, parts: Vec::new(), copies: None }
     }
 
     pub(super) fn get_length(&self) -> u64 {
@@ -100,7 +88,6 @@ impl UnitWriter {
             None => (Bytes::new(), self.queue.reserve_bytes(0).await),
         };
         let (stream, parts) = (self.stream.clone(), std::mem::take(&mut self.parts));
-        let record = self.record.take();
         let index = (self.length - 1) / STREAM_UNIT_BYTES as u64;
         self.queue.start_write(None, async move |tracker| {
             let _permit = permit;
@@ -110,7 +97,7 @@ impl UnitWriter {
                 Part::Shared(data) => tracker.track_data(data),
             });
             let parts = Vec::from_iter(parts);
-            stream.write_unit_with_record(index, parts, record).await
+            stream.write_unit(index, parts).await
         })
     }
 
@@ -119,7 +106,7 @@ impl UnitWriter {
     }
 
     async fn append_within_unit(&mut self, byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Result<()> {
-        if self.length + byte_count as u64 <= self.heap_bytes_max {
+        if self.length + byte_count as u64 <= SHORT_STREAM_BYTES_MAX {
             if !matches!(self.parts.last(), Some(Part::Short(_))) {
                 self.parts.push(Part::Short(Vec::new()));
             }
