@@ -17,6 +17,9 @@ from audit.variables import FIELD_NAMES, INCREMENTAL_VARIABLE, build_whole_box, 
 from audit.workload import Client, draw_tag
 
 _PIN_PROBABILITY = 0.05
+_RESTART_PROBABILITY = 0.9
+_REWIND_PROBABILITY = 0.1
+"""How often a running job goes back to an earlier checkpoint."""
 _FAILURE_PROBABILITY = 0.4
 _LARGE_ATTEMPT_INTERVAL = 25
 _FIELD_COUNT_WEIGHTS = {1: 8, 4: 8, 16: 8, len(FIELD_NAMES): 1}
@@ -47,19 +50,18 @@ def _has_incremental_variable(step: int) -> bool:
 def _run_job(client: Client, attempt_indexes: Iterator[int]) -> None:
     run, generator, log = client.open_container("checkpoints"), client.create_generator(), client.log
     job_id, base = generator.randrange(_JOB_ID_LIMIT), None
-    candidates = [info for info in list_checkpoints(log, run) if _has_incremental_variable(info.step)]
-    if candidates and generator.random() < 0.9:
-        highest = max(candidates, key=lambda info: info.step)
-        base = open_checkpoint(log, run, generator.choice([*candidates[-3:], highest, generator.choice(candidates)]).id)
-        read_rank_parts(log, base, generator)
-        base_id, base_index = base.id, base.step // _JOB_ID_LIMIT
-    else:
-        # The run starts again, below every earlier step.
-        base_id, base_index = 0, 2 * (2**40 - int(time.monotonic() * 1000))
-    increments, is_explicit = [2, 4, 8], generator.random() < 0.5
+    if generator.random() < _RESTART_PROBABILITY:
+        base = _restart_from_checkpoint(log, run, generator)
+    # Without a base the run starts again, below every earlier step.
+    base_id, base_index = 0, 2 * (2**40 - int(time.monotonic() * 1000))
+    increments, is_explicit = [2], generator.random() < 0.5
     for _ in range(generator.randint(3, 12)):
         if not client.is_running():
             break
+        if base_id and base is None and generator.random() < _REWIND_PROBABILITY:
+            base = _restart_from_checkpoint(log, run, generator)
+        if base is not None:
+            base_id, base_index, increments = base.id, base.step // _JOB_ID_LIMIT, [2, 4, 8]
         step = (base_index + generator.choice(increments)) * _JOB_ID_LIMIT + job_id
         with log.record_call("begin", step=step, base_id=base_id, is_explicit=is_explicit) as result:
             writer = run.begin_checkpoint(step, base_id=base_id if base_id and is_explicit else None)
@@ -79,6 +81,19 @@ def _run_job(client: Client, attempt_indexes: Iterator[int]) -> None:
                 run.pin_checkpoint(id=attempt_id)
     if base is not None:
         close_checkpoint(log, base)
+
+
+def _restart_from_checkpoint(
+    log: CallLog, run: epochstore.Run, generator: random.Random
+) -> epochstore.Checkpoint | None:
+    """Open and read a recent checkpoint, the one with the highest step, or any."""
+    candidates = [info for info in list_checkpoints(log, run) if _has_incremental_variable(info.step)]
+    if not candidates:
+        return None
+    highest = max(candidates, key=lambda info: info.step)
+    base = open_checkpoint(log, run, generator.choice([*candidates[-3:], highest, generator.choice(candidates)]).id)
+    read_rank_parts(log, base, generator)
+    return base
 
 
 def _find_attempt_id(run: epochstore.Run, step: int) -> int:
