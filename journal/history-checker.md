@@ -74,7 +74,25 @@ with a single fragment missing is found only if that stripe survives until the a
 
 ## Time until calls resume
 
-The figures are in `docs/guarantees.md`. The death of the pool service's leader missed 0.5 s in two of five runs, so two
+The longest call of any client under the load of `epochstore check`, in seconds, in five runs each. The test profile ran on
+12 shared cores of a host with a load average of 25 to 190, so these are upper bounds.
+
+| fault | target | an ordinary server | the pool service's leader | servers |
+|---|---|---|---|---|
+| crash | 0.5 | 0.13 to 0.18 | 0.16 to 0.23 | 20 |
+| pause | 3 | 1.70 to 2.05 | 1.77 to 1.93 | 20 |
+| partition | 3 | 1.66 to 1.98 | 1.61 to 1.93 | 10 |
+| the victim receives nothing | 3 | 1.65 to 1.99 | 1.66 to 1.79 | 10 |
+| the victim's packets are dropped | 3 | 1.69 to 2.30 | 1.77 to 1.80 | 10 |
+| two servers reach only each other and the clients | 3 | | 1.69 to 2.32 | 10 |
+| one link fails in one direction | 3 | 2.21 to 2.68 | | 10 |
+| hung disk (one run, at a load average of 100 to 220) | | up to 3.32 | up to 3.32 | 8 |
+
+The calls include snapshots, which use the pool service. After the crash of a leader whose group has a million extents, a
+single client's longest write took 13 to 21 ms in three runs. [protocol.md](../docs/protocol.md#limits) names the failovers that
+take longer with a large index.
+
+The death of the pool service's leader missed 0.5 s in two of five runs, so two
 more runs were traced, at a load average of 190. The new map was committed 62 and 164 ms after SIGKILL, election
 included. The last affected call returned after 0.26 and 0.82 s, while calls before the kill had taken up to 0.31 and
 0.59 s. The machine's load dominates, and no timer was changed on this evidence. The measurement needs an idle machine.

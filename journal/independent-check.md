@@ -5,6 +5,7 @@ assumptions. `audit/` was written from the documents and the public interfaces, 
 
 ## The promises, and how each is checked
 
+This is the first version's list; [a later section](#rollback-commit-rules-and-streams) extends it.
 Names in the last column are those under which `python -m audit` reports a violation.
 
 | promise | how | reported as |
@@ -178,9 +179,59 @@ as outages, as above. One `connect` failed in them, while every server was down.
 Commit `304ca4a` releases an idle target's last staging page. On it, the local audit with seed 901 (93,584 calls, release build of
 the servers) and `epochstore check` with seeds 901 and 902 (109,196 operations) found no violation.
 
+## Rollback, commit rules and streams
+
+The runs above found no wrong byte, yet ordinary programs lost checkpoints. The audit had one kind of failed rank, slabs of
+three variables, random steps with explicit bases, and no rollback. [guarantees.md](../docs/guarantees.md) lists what it
+checks now. The author of this extension wrote none of the product, but read parts of `crates/dataset`.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Where do rollbacks of objects run? | In a container of their own, with the same clients. | The existing container, where they would hide the loss of a write that is never overwritten. |
+| A rollback of unknown outcome | It is repeated until acknowledged. Contents read in between are not judged. | A search for its epoch, which multiplies with that for undecided writes. |
+| The order of different ranks' puts | Puts are disjoint between barriers, so start times give the order. | Accepting any order of racing puts, which needs more than a digest. |
+| A rank dies at a random time in a synchronous put. | The commit fails, or has all of the put or nothing. 9 of 12 failed in the last four runs. | Requiring failure: the pool cannot see a death before the first request or after the last. |
+| How is a check shown to work? | 26 short constructed histories, each accepted as it is and rejected after one change, and 17 alterations of a recording. | Alterations alone: a recording of seconds lacks most preconditions. The checks of fencing and of the latest checkpoint moved for that reason. |
+
+Against the previous release, `101a3bc`, 100 s without faults gave 41 violations: a commit after a rank's exception, two
+listings without a checkpoint, and 38 reads of a restored retention setting.
+
+### Findings
+
+The audit found the first one. The others came from short programs written as users would, after which the audit's jobs
+were also made to go back while running.
+
+| finding | change |
+|---|---|
+| Opening another rank's variable during a rollback reported corrupt data, in 18 of 60 tries of a directed test. | It is reported as not found: 0 of 60. |
+| An incremental variable silently got another base: after a running job opened an older step, after the job's base was deleted, and after a restart with a lower step counter. | The definition is refused. |
+| After retention deleted the only checkpoint with an omitted incremental variable, a partial put committed zeros. | The commit fails, unless the variable has a fill value. |
+| A variable that was incremental, plain, and incremental again showed the first checkpoint's data. | A plain definition ends the inheritance. |
+| While an older attempt was open, a put after the commit succeeded and was in no checkpoint. | It fails with `Fenced`. |
+| A Python worker that dies in its `with` block directly after a flush does not fail the commit. | Only the document changed, because MPI ranks flush and commit inside their blocks. The coverage rule still applies. |
+
+These showed nothing: 330 random layouts compared with NumPy (up to 8 dimensions and 90 attached handles), Fortran sections,
+components and pointers under floating-point traps, C zero-copy buffers made unreadable after each call that releases them,
+conversions, replacing `put`, truncated NetCDF and unusual HDF5 files, concurrent Zarr writes, checkpoints in signal handlers,
+server lists, concurrent exclusions, and a revoked credential across a restart.
+
+### Runs
+
+The dev profile ran on a memory file system, at load averages of 50 to 100. All 15 violations were the false report of
+corruption. The first runs of seeds 301 to 303 had no jobs that go back while running.
+
+| seed | servers | faults | code | calls | violations | calls at `e68a82d` | violations |
+|---|---|---|---|---|---|---|---|
+| 301 | 8 | all 19 | `9892ae0` | 82,320 | 5 | 94,615 | 0 |
+| 302 | 20 | the service's leader, jobs, kills, empty disks, `split`; 240 s | `ca47ad8` | 79,321 | 4 | 45,216 | 0 |
+| 303 | 6, with `3x` | the service's leader, jobs, clients, pauses; 300 s | `168ffa3` | 99,463 | 5 | 52,268 | 0 |
+| 304 | 10 | all 19 | `e6535ce` | 137,449 | 1 | 114,252 | 0 |
+
+The stream layout has not been audited with `--large-index`, or with power loss on separate machines.
+
 ## Limits of the audit
 
-- The load is light: about 300 calls per second, and writes of at most 1 MiB per extent. It looks for wrong orderings, not
+- The load is light: about 300 calls per second, and at most five ranks per attempt. It looks for wrong orderings, not
   for faults that need thousands of clients.
 - Links and witnesses have no model check.
 - It has not been run against the deliberate bugs of the `fault-injection` feature, only against altered histories.
