@@ -14,11 +14,18 @@ from ranks_hosts import HostGroup, Report
 from suite_systems import BENCH_DIRECTORY, run_command
 
 
-def build_program(path: Path) -> Path:
-    """Compile against the library that pkg-config finds."""
+def query_library_variable(name: str) -> str:
+    return run_command(["pkg-config", f"--variable={name}", "epochstore"]).strip()
+
+
+def list_library_flags() -> list[str]:
+    """Return the flags that compile and link against the library that pkg-config finds."""
     flags = run_command(["pkg-config", "--cflags", "--libs", "epochstore"]).split()
-    library_directory = run_command(["pkg-config", "--variable=libdir", "epochstore"]).strip()
-    flags += ["-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-lm", f"-Wl,-rpath,{library_directory}"]
+    return [*flags, f"-Wl,-rpath,{query_library_variable('libdir')}"]
+
+
+def build_program(path: Path) -> Path:
+    flags = [*list_library_flags(), "-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-lm"]
     run_command(["cc", *sorted(BENCH_DIRECTORY.glob("ranks/*.c")), *flags, "-o", path])
     return path
 
