@@ -116,11 +116,22 @@ async fn trim_until_empty(pool: Weak<BufferPool>) {
         let is_empty = state.free_bytes == 0;
         state.is_trim_scheduled = !is_empty;
         // Freeing large buffers is slow, so it happens outside the lock.
-        drop((state, removed));
+        drop(state);
+        removed.into_iter().for_each(release_pages);
         if is_empty {
             return;
         }
     }
+}
+
+/// Frees `bytes` and returns its whole pages to the kernel. The allocator, whose settings belong to the host program, would
+/// keep them resident.
+fn release_pages(mut bytes: Box<[u8]>) {
+    let page_bytes = rustix::param::page_size();
+    let offset = bytes.as_ptr().align_offset(page_bytes).min(bytes.len());
+    let aligned = &mut bytes[offset..];
+    // SAFETY: the pages lie inside `bytes`, and the call only zeroes them. A refusal leaves them resident.
+    unsafe { libc::madvise(aligned.as_mut_ptr().cast(), aligned.len() / page_bytes * page_bytes, libc::MADV_DONTNEED) };
 }
 
 impl From<Vec<u8>> for Buffer {
