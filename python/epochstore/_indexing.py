@@ -5,6 +5,7 @@ No elements are copied here. A selection maps the array that the user sees to a 
 
 from __future__ import annotations
 
+import functools
 import itertools
 import math
 import operator
@@ -18,6 +19,7 @@ from epochstore._conversion import has_masked_elements
 from epochstore.errors import InvalidArgumentError, InvalidIndexError
 
 _BASIC_TYPES = frozenset([int, slice])
+_CACHED_SELECTION_COUNT_MAX = 256
 
 Hyperslab: TypeAlias = tuple[Sequence[int], Sequence[int], Sequence[int]]
 """In each dimension, the first index, the count of indexes, and the positive distance between them."""
@@ -49,7 +51,7 @@ class SlabSelection:
             counts.append(count)
             steps.append(step)
         self.shape = tuple(shape)
-        self.hyperslab: Hyperslab = (starts, counts, steps)
+        self.hyperslab: Hyperslab = (tuple(starts), tuple(counts), tuple(steps))
 
     def view_hyperslab(self, array: NDArray[Any]) -> NDArray[Any]:
         """Return a view of `array`, which has `self.shape`, in the hyperslab's order and with at least 1 dimension."""
@@ -110,10 +112,21 @@ class BoxSelection:
 def parse_key(key: Any, shape: tuple[int, ...]) -> SlabSelection | BoxSelection:
     """Check `key` against `shape`, with NumPy's rules."""
     parts = key if isinstance(key, tuple) else (key,)
+    if len(parts) <= len(shape) and {slice}.issuperset(map(type, parts)):
+        try:
+            return _select_slices(shape, *map(slice.indices, parts, shape))
+        except (TypeError, ValueError):
+            pass  # The code below names the invalid slice.
     if len(parts) > len(shape) or not _BASIC_TYPES.issuperset(map(type, parts)):
         return _parse_general_key([_convert_part(part) for part in parts], shape)
     # Most keys need none of the general rules. See journal/python-binding.md.
     return SlabSelection([*map(_resolve_basic_part, parts, itertools.count(), shape), *map(range, shape[len(parts) :])])
+
+
+@functools.lru_cache(_CACHED_SELECTION_COUNT_MAX)
+def _select_slices(shape: tuple[int, ...], *bounds: tuple[int, int, int]) -> SlabSelection:
+    """A rank repeats the slices of its block for every variable."""
+    return SlabSelection([*itertools.starmap(range, bounds), *map(range, shape[len(bounds) :])])
 
 
 def _parse_general_key(parts: list[Any], shape: tuple[int, ...]) -> SlabSelection | BoxSelection:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeAlias
 
@@ -25,6 +26,12 @@ def format_type_name(dtype: DTypeLike) -> str:
         parsed = np.dtype(dtype)
     except TypeError as error:
         raise InvalidArgumentError(f"dtype={dtype!r} is not a NumPy data type") from error
+    return _format_parsed_type(parsed)
+
+
+@functools.lru_cache
+def _format_parsed_type(parsed: np.dtype[Any]) -> str:
+    """NumPy computes `name` in Python on each access, which is a large part of a define."""
     if parsed.kind in "OT" or (parsed.kind == "U" and parsed.itemsize == 0):
         return STRING_TYPE_NAME
     if parsed.kind in "SU":

@@ -157,6 +157,7 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
     def __init__(self, checkpoint: Checkpoint, native: _native.VariableReader) -> None:
         super().__init__(native.get_name(), Definition(*native.get_definition()))
         self.checkpoint = checkpoint
+        self._is_copy = False
         self.chunks = tuple(native.get_chunk_shape())
         self._set_native(native)
 
@@ -209,6 +210,7 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
         return self.checkpoint.__dask_tokenize__(), self.name
 
     def _attach_native(self) -> _native.VariableReader:
+        self._is_copy = True
         return _attach_variable(self.checkpoint.pool._get_native(), self.checkpoint._handle, self.name)
 
     def _read_into(self, key: Any, output: NDArray[Any], is_blocking: bool) -> None:
@@ -219,9 +221,10 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
                 f"output must be writable with shape={shape} and dtype={self.dtype}, "
                 f"but has shape={output.shape}, dtype={output.dtype} and writeable={output.flags.writeable}"
             )
-        # An unpickled variable is attached apart from its checkpoint, whose wait would miss its gets.
-        native = self._get_native() if is_blocking else self.checkpoint._get_native().open_variable(self.name)
-        array = np.asarray(output)
+        native, array = self._get_native(), np.asarray(output)
+        if self._is_copy and not is_blocking:
+            # A copy is attached apart from its checkpoint, whose wait would miss its gets.
+            native = self.checkpoint._get_native().open_variable(self.name)
         if isinstance(selection, BoxSelection):
             array[...] = self._read_box_selection(selection)
         elif isinstance(selection, Decomposition):
@@ -234,7 +237,7 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
             self._read_hyperslab(selection.hyperslab, selection.view_hyperslab(array))
         else:
             native.start_get(selection.hyperslab, selection.view_hyperslab(array))
-        if isinstance(mask := np.ma.getmask(output), np.ndarray):
+        if array is not output and isinstance(mask := np.ma.getmask(output), np.ndarray):
             mask[...] = False
 
     def _read_hyperslab(self, hyperslab: Hyperslab, output: NDArray[Any]) -> None:
