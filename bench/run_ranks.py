@@ -55,7 +55,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--zero-copy", action="store_true", help="put with EPOCHSTORE_ZERO_COPY")
     add("--checkpoints", type=int, default=1)
     add("--keep", type=int, default=0, help="count of checkpoints that retention keeps (default: all)")
-    add("--idle-seconds", type=float, default=1, help="pause after each commit and restart, before memory is sampled")
+    add("--idle-seconds", type=float, default=3, help="pause after each commit and restart, before memory is sampled")
     add("--readers", type=int, default=0, help="ranks that read a quarter of the previous checkpoint during each one")
     add("--kill-at", type=float, metavar="FRACTION", help="kill a server at this fraction of the last checkpoint")
     add("--restart-ranks", type=int, help="ranks of the restart, or 0 for no restart (default: --ranks)")
