@@ -16,7 +16,8 @@ use clap::{Parser, Subcommand};
 use epochstore_bench::{BenchArguments, run_bench};
 
 use crate::commands::{
-    array, check, checkpoint, cluster, container, credential, demo, get, pool, put, server, snapshot, status, wait,
+    array, check, checkpoint, cluster, container, credential, demo, get, mount, pool, put, server, snapshot, status,
+    wait,
 };
 use crate::context::Context;
 
@@ -65,6 +66,8 @@ enum Command {
     /// List, describe and retain the checkpoints of a run
     #[command(subcommand)]
     Checkpoint(checkpoint::Command),
+    /// Serve a container's files at a directory, in the foreground, until SIGTERM
+    Mount(mount::Arguments),
     /// Create or revoke credentials
     #[command(subcommand)]
     Credential(credential::Command),
@@ -103,6 +106,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
         Command::Array(command) => run_on_runtime(array::run_command(context, command)),
         Command::Snapshot(command) => run_on_runtime(snapshot::run_command(context, command)),
         Command::Checkpoint(command) => run_on_runtime(checkpoint::run_command(context, command)),
+        Command::Mount(arguments) => run_on_runtime(mount::run_command(context, arguments)),
         Command::Credential(command) => run_on_runtime(credential::run_command(context, command)),
     }
 }

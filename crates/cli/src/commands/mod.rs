@@ -8,6 +8,7 @@ pub mod container;
 pub mod credential;
 pub mod demo;
 pub mod get;
+pub mod mount;
 pub mod pool;
 pub mod put;
 pub mod server;
