@@ -2,7 +2,7 @@
 //!
 //! The unsafe functions require the crate's contract: a pointer is NULL or valid for the stated length and lifetime.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 
 use epochstore_client::{Coordinates, DIMENSION_COUNT_MAX};
@@ -80,6 +80,22 @@ pub(crate) unsafe fn borrow_output<'a, T>(parameter: &str, pointer: *mut T, leng
     check_slice(parameter, pointer, length)?;
     // SAFETY: the module's contract, and the check above.
     Ok(unsafe { std::slice::from_raw_parts_mut(pointer, length) })
+}
+
+/// Copies an exported handle to `buffer`. `length` gets its size, also if that exceeds `capacity`.
+pub(crate) unsafe fn store_export(
+    bytes: &[u8],
+    buffer: *mut c_void,
+    capacity: usize,
+    length: &mut usize,
+) -> Result<()> {
+    *length = bytes.len();
+    // SAFETY: the module's contract.
+    let buffer = unsafe { borrow_output("buffer", buffer.cast::<u8>(), capacity) }?.get_mut(..bytes.len());
+    buffer
+        .ok_or_else(|| reject_argument(format!("capacity={capacity} is below length={length}")))?
+        .copy_from_slice(bytes);
+    Ok(())
 }
 
 fn check_slice<T>(parameter: &str, pointer: *const T, length: usize) -> Result<()> {

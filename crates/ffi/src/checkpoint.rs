@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 
 use epochstore_dataset::{CheckpointReader, CheckpointWriter, ReaderHandle, WriterHandle};
 
-use crate::arguments::{borrow_output, read_slice, reset_output};
+use crate::arguments::{read_slice, reset_output, store_export};
 use crate::handles::{Entry, Handle, Reader, get_entry, get_run, get_writer, insert_entry, reject_kind};
 use crate::run::{Selector, convert_selector};
 use crate::status::{reject_argument, run_call};
@@ -81,13 +81,8 @@ pub unsafe extern "C" fn epochstore_export_checkpoint(
             Entry::Reader(reader) => [vec![READER_TAG], reader.checkpoint.export_handle().encode()].concat(),
             _ => return Err(reject_kind(checkpoint, "a checkpoint")),
         };
-        *length = bytes.len();
         // SAFETY: the crate's contract.
-        let buffer = unsafe { borrow_output("buffer", buffer.cast::<u8>(), capacity) }?.get_mut(..bytes.len());
-        buffer
-            .ok_or_else(|| reject_argument(format!("capacity={capacity} is below length={length}")))?
-            .copy_from_slice(&bytes);
-        Ok(())
+        unsafe { store_export(&bytes, buffer, capacity, length) }
     })
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
 
 use epochstore_client::Blocking;
 use epochstore_dataset::{CheckpointReader, CheckpointWriter, Decomposition, Run, VariableReader};
+use epochstore_files::{File, FileSystem};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arena::CachedList;
@@ -28,6 +29,8 @@ pub(crate) enum Entry {
     Writer(Blocking<CheckpointWriter>),
     Reader(Arc<Reader>),
     Decomposition(Decomposition),
+    FileSystem(Blocking<FileSystem>),
+    File(Blocking<File>),
 }
 
 /// A checkpoint that is open for reading, with the results whose addresses the caller may keep.
@@ -135,7 +138,8 @@ pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
                 reader.checkpoint.close().await;
                 reader.checkpoint.wait_for_gets().await
             })?,
-            Entry::Decomposition(_) => {}
+            Entry::File(file) => file.block_on(file.sync_writes())?,
+            Entry::Decomposition(_) | Entry::FileSystem(_) => {}
         }
         Ok(())
     })

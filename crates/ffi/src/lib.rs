@@ -27,5 +27,8 @@ pub mod transfer;
 
 pub mod attributes;
 
+/// cbindgen:ignore
+pub mod files;
+
 mod arena;
 mod arguments;

@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use epochstore_client::{Blocking, PoolFile, SessionOptions};
+use epochstore_client::{Blocking, Pool, PoolFile, SessionOptions};
 use epochstore_dataset::{CheckpointSelector, Run};
 
 use crate::arguments::{borrow_output, has_flag, read_optional_text, read_text, require_pointer, reset_output};
@@ -80,6 +80,15 @@ fn convert_options(options: Options) -> Result<(SessionOptions, usize)> {
     Ok((session, thread_count))
 }
 
+/// Connects to the pool of the pool file at `path`, by default that of EPOCHSTORE_POOL.
+pub(crate) fn connect_pool(path: Option<&str>, options: Options) -> Result<Blocking<Pool>> {
+    let path = path.map(PathBuf::from).or_else(|| std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from));
+    let path = path.ok_or_else(|| reject_argument("no pool_file is given, and EPOCHSTORE_POOL is not set"))?;
+    let (pool_file, (options, thread_count)) = (PoolFile::load(&path)?, convert_options(options)?);
+    claim_process();
+    Ok(Blocking::connect_with_threads(pool_file, options, thread_count)?)
+}
+
 /// Connects to a pool, starts one background thread, and opens the run in the container `name`. A NULL `pool_file`
 /// stands for the environment variable EPOCHSTORE_POOL. `flags` is 0 or EPOCHSTORE_CREATE.
 #[unsafe(no_mangle)]
@@ -106,12 +115,8 @@ pub unsafe extern "C" fn epochstore_open_run_with_options(
         let run = reset_output("run", run, 0)?;
         // SAFETY: the crate's contract.
         let (path, name) = unsafe { (read_optional_text("pool_file", pool_file)?, read_text("name", name)?) };
-        let path = path.map(PathBuf::from).or_else(|| std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from));
-        let path = path.ok_or_else(|| reject_argument("no pool_file is given, and EPOCHSTORE_POOL is not set"))?;
-        let (pool_file, may_create) = (PoolFile::load(&path)?, has_flag(flags, EPOCHSTORE_CREATE)?);
-        let (options, thread_count) = convert_options(options.copied().unwrap_or_default())?;
-        claim_process();
-        let pool = Blocking::connect_with_threads(pool_file, options, thread_count)?;
+        let may_create = has_flag(flags, EPOCHSTORE_CREATE)?;
+        let pool = connect_pool(path, options.copied().unwrap_or_default())?;
         let opened = pool.open(async |pool| match may_create {
             true => pool.open_or_create_container(name, Default::default()).await.map(Run::new),
             false => pool.open_container(name).await.map(Run::new),
