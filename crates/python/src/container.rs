@@ -47,7 +47,7 @@ impl NativeContainer {
         Self(Run::new_on_static_runtime(container).into())
     }
 
-    fn get_container(&self) -> &Container {
+    pub(crate) fn get_container(&self) -> &Container {
         self.0.get_container()
     }
 }

@@ -11,6 +11,7 @@ mod buffer;
 mod container;
 mod convert;
 mod decomposition;
+mod files;
 mod object;
 mod pool;
 mod reader;
@@ -25,6 +26,7 @@ mod _native {
         blob::NativeBlobStore,
         container::NativeContainer,
         decomposition::NativeDecomposition,
+        files::{NativeFile, NativeFileSystem},
         object::NativeObject,
         pool::NativePool,
         reader::{NativeReader, NativeVariableReader},

@@ -1,0 +1,117 @@
+//! Directories and files.
+
+use std::time::UNIX_EPOCH;
+
+use epochstore_files::{BufferLimits, Creation, File, FileError, FileSystem, Metadata, Node, NodeKind, OpenOptions};
+use pyo3::exceptions::PyOSError;
+use pyo3::prelude::*;
+
+use crate::buffer::Memory;
+use crate::container::NativeContainer;
+use crate::convert::convert_error;
+use crate::runtime::{ProcessLocal, block_on};
+
+/// The kind, size, permission bits and modification time in seconds.
+type MetadataTuple = (&'static str, u64, u16, f64);
+
+/// Like [`block_on`]. An error about a name becomes an `OSError`, and a failure of the pool never does.
+fn run_file_call<T: Send>(
+    py: Python<'_>,
+    call: impl Future<Output = epochstore_files::Result<T>> + Send,
+) -> PyResult<T> {
+    block_on(py, async || Ok(call.await))?.map_err(|error| match error {
+        FileError::Store(cause) => convert_error(py, cause),
+        _ => PyOSError::new_err((error.get_errno(), error.to_string())),
+    })
+}
+
+fn export_kind(node: Node) -> &'static str {
+    match node.get_kind() {
+        NodeKind::File => "file",
+        NodeKind::Directory => "directory",
+        NodeKind::SymbolicLink => "link",
+    }
+}
+
+fn export_metadata(Metadata { node, size, mode, modification_time, .. }: Metadata) -> MetadataTuple {
+    (export_kind(node), size, mode, modification_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64())
+}
+
+#[pyclass(frozen, name = "FileSystem")]
+pub(crate) struct NativeFileSystem(ProcessLocal<FileSystem>);
+
+#[pymethods]
+impl NativeFileSystem {
+    #[new]
+    fn new(py: Python<'_>, container: &NativeContainer, snapshot: Option<&str>) -> PyResult<Self> {
+        let opening = FileSystem::open(container.get_container().clone(), snapshot, BufferLimits::default());
+        Ok(Self(run_file_call(py, opening)?.into()))
+    }
+
+    fn open_file(&self, py: Python<'_>, path: &[u8], flags: (bool, bool, bool, bool)) -> PyResult<NativeFile> {
+        let (is_writable, may_create, is_exclusive, is_truncated) = flags;
+        let creation = match (may_create, is_exclusive) {
+            (false, _) => Creation::Never,
+            (true, false) => Creation::IfMissing,
+            (true, true) => Creation::Exclusive,
+        };
+        let options = OpenOptions { is_writable, creation, is_truncated, ..OpenOptions::READ };
+        Ok(NativeFile(run_file_call(py, self.0.open_path(path, options))?.into()))
+    }
+
+    fn get_kind(&self, py: Python<'_>, path: &[u8]) -> PyResult<&'static str> {
+        run_file_call(py, self.0.resolve_path(path)).map(export_kind)
+    }
+
+    fn get_metadata(&self, py: Python<'_>, path: &[u8]) -> PyResult<MetadataTuple> {
+        run_file_call(py, self.0.get_path_metadata(path)).map(export_metadata)
+    }
+
+    fn list_names(&self, py: Python<'_>, path: &[u8]) -> PyResult<Vec<Vec<u8>>> {
+        Ok(run_file_call(py, self.0.list_path(path))?.into_iter().map(|entry| entry.name.into()).collect())
+    }
+
+    fn create_directory(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {
+        run_file_call(py, self.0.create_directory(path)).map(drop)
+    }
+
+    fn create_directories(&self, py: Python<'_>, path: &[u8]) -> PyResult<()> {
+        run_file_call(py, self.0.create_directories(path)).map(drop)
+    }
+
+    fn remove_path(&self, py: Python<'_>, path: &[u8], is_directory: bool) -> PyResult<()> {
+        run_file_call(py, self.0.remove_path(path, is_directory))
+    }
+
+    fn rename_path(&self, py: Python<'_>, source: &[u8], target: &[u8]) -> PyResult<()> {
+        run_file_call(py, self.0.rename_path(source, target))
+    }
+}
+
+#[pyclass(frozen, name = "File")]
+pub(crate) struct NativeFile(ProcessLocal<File>);
+
+#[pymethods]
+impl NativeFile {
+    fn write_at(&self, py: Python<'_>, offset: u64, data: &Bound<'_, PyAny>) -> PyResult<usize> {
+        let memory = Memory::export_contiguous(data)?;
+        run_file_call(py, self.0.write_at(offset, memory.as_ref())).and(Ok(memory.as_ref().len()))
+    }
+
+    fn read_at(&self, py: Python<'_>, offset: u64, buffer: &Bound<'_, PyAny>) -> PyResult<usize> {
+        let mut memory = Memory::export_contiguous(buffer)?.require_writable()?;
+        run_file_call(py, self.0.read_at(offset, memory.as_mut()))
+    }
+
+    fn get_size(&self, py: Python<'_>) -> PyResult<u64> {
+        run_file_call(py, self.0.get_size())
+    }
+
+    fn set_size(&self, py: Python<'_>, size: u64) -> PyResult<()> {
+        run_file_call(py, self.0.set_size(size))
+    }
+
+    fn sync_writes(&self, py: Python<'_>) -> PyResult<()> {
+        run_file_call(py, self.0.sync_writes())
+    }
+}
