@@ -31,9 +31,13 @@ compiled: `texts(3:6)` of an array with deferred length. No declaration can corr
   temporary for a vector subscript. Any other dummy gets a temporary that looks like the caller's array. So an array of 16 MiB
   or more is sent and flushed within the call, and a smaller one is copied. The threshold is an estimate, not a measurement. The
   cost is that a large zero-copy put does not overlap with computation; `epochstore_put` does.
+- **Non-blocking gets** must outlive the call, so their dummy is `allocatable`: the compiler refuses every expression for which
+  it might make a temporary. The module still compares the caller's address with the one that reaches C, and blocks if they differ.
 
 ## Wrong guesses
 
+- A `pointer, intent(inout)` dummy seemed as safe as an allocatable one. For a pointer to `cells%number`, `is_contiguous` is true
+  inside the procedure, and passing it on yields the neighbouring components, at `-O0` and `-O2`. `tests/layouts.F90` caught it.
 - `type(*), optional :: start(:)` crashes at run time when an absent one is passed on. Assumed rank works.
 - Inside `select rank`, gfortran takes the array for contiguous, even as `values(:)`. A section with a variable stride of 1 makes it
   check. `tests/layouts.F90` caught this at once.
