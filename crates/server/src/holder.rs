@@ -5,13 +5,20 @@ use std::time::Instant;
 use epochstore_placement::locate_target;
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, StripeScope, check_generation_limit,
+    compute_crc32c,
 };
 use epochstore_storage::{Priority, Target};
 use epochstore_stripe::{HolderGather, verify_fragment};
-use epochstore_transport::{PayloadQueue, Responder};
+use epochstore_transport::{PayloadQueue, Responder, UnreadPayload};
 
 use crate::data_plane::DataPlane;
 use crate::holder_reads::{Fetch, Gather, ReadContext};
+
+/// Where the bytes of a fragment to store are.
+pub(crate) enum FragmentBytes<'a, 'b> {
+    Received(&'a [u8]),
+    Unread(&'a mut UnreadPayload<'b>),
+}
 
 impl DataPlane {
     /// Returns once `payload` is no longer needed. The reply follows when the disk has done its part.
@@ -25,7 +32,9 @@ impl DataPlane {
     ) {
         let is_client = role != Role::Server;
         match request {
-            FragmentRequest::Store(copy) => self.store_fragment(is_client, scope, copy, payload, responder).await,
+            FragmentRequest::Store(copy) => {
+                self.store_fragment(is_client, scope, copy, FragmentBytes::Received(payload), responder).await
+            }
             FragmentRequest::Fetch { fragment, ranges } => {
                 Fetch { context: self.begin_read(is_client, scope, fragment, responder), fragment, ranges }
                     .submit_read();
@@ -49,16 +58,16 @@ impl DataPlane {
         }
     }
 
-    async fn store_fragment(
+    pub(crate) async fn store_fragment(
         &self,
         is_client: bool,
         scope: StripeScope,
         copy: CopyId,
-        bytes: &[u8],
+        bytes: FragmentBytes<'_, '_>,
         responder: Responder,
     ) {
         let admission = check_generation_limit("a fragment", copy.generation, self.view.node.get_clock().get_time());
-        if let Err(error) = admission.and_then(|()| verify_fragment(copy.fragment, bytes)) {
+        if let Err(error) = admission {
             return responder.send(Err(error));
         }
         self.maintenance.handle_store(scope, copy, is_client);
@@ -73,7 +82,22 @@ impl DataPlane {
             let window_bytes = grants.lock().get_window_bytes();
             responder.send(result.map(|()| Response::Receipt { holder, window_bytes, target_count }));
         };
-        self.get_target(copy.fragment).store_fragment(scope, copy, bytes, priority, on_durable).await;
+        let target = self.get_target(copy.fragment);
+        match bytes {
+            FragmentBytes::Received(bytes) => match verify_fragment(copy.fragment, bytes) {
+                Ok(_) => target.store_fragment(scope, copy, bytes, priority, on_durable).await,
+                Err(error) => on_durable(Err(error)),
+            },
+            FragmentBytes::Unread(payload) => {
+                let length = payload.get_length();
+                let fill = |output: &mut [u8]| {
+                    payload.read_into(output)?;
+                    verify_fragment(copy.fragment, output)?;
+                    Ok(compute_crc32c(output))
+                };
+                target.fill_fragment(scope, copy, length, priority, fill, on_durable).await;
+            }
+        }
     }
 
     fn begin_read(

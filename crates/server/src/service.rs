@@ -9,14 +9,15 @@ use std::time::Duration;
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
     Catalog, Claims, CredentialId, Epoch, Error, FragmentRequest, GroupId, GroupRequest, MapVersion, Request, Response,
-    Result,
+    Result, Role,
 };
-use epochstore_transport::{Credential, PayloadQueue, Responder, Service};
+use epochstore_transport::{Credential, PayloadQueue, Responder, Service, UnreadPayload};
 use tokio::sync::{SetOnce, watch};
 
 use self::pool_gateway::PoolGateway;
 use crate::data_plane::DataPlane;
 use crate::group_driver::Input;
+use crate::holder::FragmentBytes;
 
 /// Peers can learn of this process's registration before it does. Their first messages wait this long for it.
 const REGISTRATION_WAIT: Duration = Duration::from_secs(1);
@@ -138,6 +139,24 @@ impl Service for ServerService {
                 let node = self.node.clone();
                 respond_later(responder, async move { node.handle_peer(message).await.map(Response::PoolPeer) });
             }
+        }
+    }
+
+    async fn handle_unread_request(
+        &self,
+        claims: &Claims,
+        request: Request,
+        payload: &mut UnreadPayload<'_>,
+        responder: Responder,
+    ) {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let Request::Fragment { map_version, scope, request: FragmentRequest::Store(copy) } = request else {
+            unreachable!("only a store has a payload queue");
+        };
+        let is_client = claims.role != Role::Server;
+        match self.admit_request(map_version, scope.group).await {
+            Ok(plane) => plane.store_fragment(is_client, scope, copy, FragmentBytes::Unread(payload), responder).await,
+            Err(error) => responder.send(Err(error)),
         }
     }
 

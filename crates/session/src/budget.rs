@@ -72,10 +72,6 @@ impl ByteBudget {
         self.semaphore.add_permits(capacity.saturating_sub(old_capacity) as usize);
     }
 
-    pub fn is_in_use(&self) -> bool {
-        self.semaphore.available_permits() < self.capacity.load(Ordering::Relaxed) as usize
-    }
-
     /// Waits without a timeout. The current holders have timeouts of their own.
     pub async fn acquire_bytes(&self, byte_count: u32) -> SemaphorePermit<'_> {
         let permit_count = byte_count.min(self.capacity.load(Ordering::Relaxed));

@@ -42,14 +42,14 @@ impl StagingBuffer {
         self.fragments[0].1.start..self.fragments[count - 1].1.end
     }
 
-    fn get_end(&self) -> usize {
+    pub fn get_end(&self) -> usize {
         self.fragments.back().map_or(0, |(_, range)| range.end)
     }
 }
 
 /// The huge pages that callers fill. The budget for their contents follows the transfer rate.
 pub struct Staging {
-    /// In submission order. Only the last one gets more fragments, and only it can be empty.
+    /// In the order of their last fragments. Only the last one can be empty.
     buffers: VecDeque<StagingBuffer>,
     pub pool: BufferPool,
     /// The size of the staging budget, used or not.
@@ -69,19 +69,27 @@ impl Default for Staging {
 }
 
 impl Staging {
-    /// Copies a fragment whose charge the caller has taken from the budget.
-    pub fn add_fragment(&mut self, write: FragmentWrite, bytes: &[u8]) {
-        if self.buffers.back().is_none_or(|last| last.get_end() + bytes.len() > last.buffer.len()) {
-            if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty()) {
-                self.release_part(unused.buffer);
-            }
-            let buffer = BufferPart::new(self.pool.take_buffer());
-            self.buffers.push_back(StagingBuffer { buffer, fragments: VecDeque::new() });
+    /// Removes a buffer with room for `length` bytes, so that the caller can fill it without a lock. Concurrent callers
+    /// get different pages.
+    pub fn borrow_buffer(&mut self, length: usize) -> StagingBuffer {
+        let index = self.buffers.iter().rposition(|staged| staged.get_end() + length <= staged.buffer.len());
+        index.and_then(|index| self.buffers.remove(index)).unwrap_or_else(|| {
+            self.release_empty_buffer();
+            StagingBuffer { buffer: BufferPart::new(self.pool.take_buffer()), fragments: VecDeque::new() }
+        })
+    }
+
+    /// Queues a buffer from [`Self::borrow_buffer`].
+    pub fn return_buffer(&mut self, staged: StagingBuffer) {
+        self.release_empty_buffer();
+        self.buffers.push_back(staged);
+        self.release_empty_buffer();
+    }
+
+    fn release_empty_buffer(&mut self) {
+        if let Some(unused) = self.buffers.pop_back_if(|last| last.fragments.is_empty()) {
+            self.release_part(unused.buffer);
         }
-        let last = self.buffers.back_mut().expect("a buffer was just added");
-        let range = last.get_end()..last.get_end() + bytes.len();
-        copy_uncached(&mut last.buffer[range.clone()], bytes);
-        last.fragments.push_back((write, range));
     }
 
     /// Removes the oldest fragments. Callers keep filling the rest of the last page.
@@ -121,7 +129,7 @@ impl Staging {
 /// Copies with non-temporal stores. Only the device reads `destination` next, and an ordinary store would first load each
 /// of its cache lines from memory.
 #[cfg(target_arch = "x86_64")]
-fn copy_uncached(destination: &mut [u8], source: &[u8]) {
+pub fn copy_uncached(destination: &mut [u8], source: &[u8]) {
     use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 
     /// Whole cache lines, because a partial one defeats write combining.
@@ -147,7 +155,7 @@ fn copy_uncached(destination: &mut [u8], source: &[u8]) {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn copy_uncached(destination: &mut [u8], source: &[u8]) {
+pub fn copy_uncached(destination: &mut [u8], source: &[u8]) {
     destination.copy_from_slice(source);
 }
 
@@ -159,7 +167,11 @@ mod tests {
     fn add_fragment(staging: &mut Staging, bytes: &[u8]) {
         let write =
             FragmentWrite { scope: get_scope(0), copy: get_copy(0, 1), checksum: 0, on_durable: Box::new(drop) };
-        staging.add_fragment(write, bytes);
+        let mut staged = staging.borrow_buffer(bytes.len());
+        let range = staged.get_end()..staged.get_end() + bytes.len();
+        staged.buffer[range.clone()].copy_from_slice(bytes);
+        staged.fragments.push_back((write, range));
+        staging.return_buffer(staged);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use epochstore_protocol::{
     StorageStatus, StripeScope, UsageLevel, compute_crc32c,
 };
 use smallvec::SmallVec;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::disk::Disk;
 use crate::format::{Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
@@ -28,7 +28,7 @@ use crate::scrub;
 use crate::segments::SegmentPin;
 use crate::shared::Shared;
 use crate::space::CAPACITY_BYTES_MIN;
-use crate::staging::{FragmentWrite, get_staging_charge};
+use crate::staging::{FragmentWrite, copy_uncached, get_staging_charge};
 use crate::writer::Writer;
 
 /// Upper bound of the queued fragment reads. They take no buffer until they start, and a longer queue merges better.
@@ -121,20 +121,53 @@ impl Target {
         priority: Priority,
         on_durable: impl FnOnce(Result<()>) + Send + 'static,
     ) {
-        if let Err(error) = self.admit_fragment(bytes.len(), priority).await {
-            return on_durable(Err(error));
+        let fill = |output: &mut [u8]| {
+            copy_uncached(output, bytes);
+            Ok(compute_crc32c(bytes))
+        };
+        self.fill_fragment(scope, copy, bytes.len(), priority, fill, on_durable).await;
+    }
+
+    /// Like [`Self::store_fragment`], but `fill` writes the `length` bytes into the buffer that the device reads, and
+    /// returns their CRC-32C. It must not block. If it fails, nothing is stored and `on_durable` gets its error.
+    pub async fn fill_fragment(
+        &self,
+        scope: StripeScope,
+        copy: CopyId,
+        length: usize,
+        priority: Priority,
+        fill: impl FnOnce(&mut [u8]) -> Result<u32>,
+        on_durable: impl FnOnce(Result<()>) + Send + 'static,
+    ) {
+        let permit = match self.admit_fragment(length, priority).await {
+            Ok(permit) => permit,
+            Err(error) => return on_durable(Err(error)),
+        };
+        self.shared.staged_bytes.fetch_add(length as u64, Ordering::Relaxed);
+        let mut staged = self.shared.queues.lock().staging.borrow_buffer(length);
+        let range = staged.get_end()..staged.get_end() + length;
+        match fill(&mut staged.buffer[range.clone()]) {
+            Ok(checksum) => {
+                // The writer returns the charge to the budget.
+                permit.forget();
+                staged
+                    .fragments
+                    .push_back((FragmentWrite { scope, copy, checksum, on_durable: Box::new(on_durable) }, range));
+            }
+            Err(error) => {
+                self.shared.staged_bytes.fetch_sub(length as u64, Ordering::Relaxed);
+                on_durable(Err(error));
+            }
         }
-        let write = FragmentWrite { scope, copy, checksum: compute_crc32c(bytes), on_durable: Box::new(on_durable) };
         let refusal = self.shared.signal_writer(|queues| match &queues.stop_reason {
-            Some(reason) => Some((write, reason.clone())),
+            Some(reason) => Some((staged, reason.clone())),
             None => {
-                self.shared.staged_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-                queues.staging.add_fragment(write, bytes);
+                queues.staging.return_buffer(staged);
                 None
             }
         });
-        if let Some((write, reason)) = refusal {
-            (write.on_durable)(Err(reason));
+        if let Some((staged, reason)) = refusal {
+            staged.fragments.into_iter().for_each(|(write, _)| (write.on_durable)(Err(reason.clone())));
         }
     }
 
@@ -142,8 +175,8 @@ impl Target {
         self.shared.queues.lock().stop_reason.clone().expect("the writer sets it before it closes the budget")
     }
 
-    /// Waits for buffer and disk space. After `Ok`, the writer returns the fragment's charge to the staging budget.
-    async fn admit_fragment(&self, length: usize, priority: Priority) -> Result<()> {
+    /// Waits for buffer and disk space.
+    async fn admit_fragment(&self, length: usize, priority: Priority) -> Result<SemaphorePermit<'_>> {
         if !(1..=STORED_FRAGMENT_BYTES_MAX).contains(&length) {
             return Err(Error::InvalidArgument(format!(
                 "a fragment must have 1 to {STORED_FRAGMENT_BYTES_MAX} bytes, got {length}"
@@ -160,8 +193,7 @@ impl Target {
                 return Err(failure);
             }
             if available_bytes > length as u64 {
-                permit.forget();
-                return Ok(());
+                return Ok(permit);
             }
             drop(permit);
             let is_settled = self.shared.inventory.lock().segments.settled_pressure >= Some(space.get_pressure());

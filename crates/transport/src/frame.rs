@@ -104,7 +104,7 @@ impl Header {
         HEADER_BYTES + self.message_bytes + self.payload_bytes
     }
 
-    /// Verifies `body`, which is exactly the frame's bytes after the header.
+    /// Verifies `body`, the frame's bytes after the header. It must contain the whole message.
     pub(crate) fn parse_body(self, body: &[u8]) -> Result<Frame<'_>> {
         let (message, payload) = body.split_at(self.message_bytes);
         if compute_crc32c(message) != self.message_checksum {

@@ -24,6 +24,7 @@ mod server;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod unread_payload;
 
 pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_response};
 pub use connector::{Connector, Reply, ReplyFuture};
@@ -35,3 +36,4 @@ pub use resolver::{refresh_address, resolve_address};
 pub use responder::Responder;
 pub use server::{Service, serve};
 pub use socket::{bind_listener, configure_stream, raise_open_file_limit};
+pub use unread_payload::UnreadPayload;

@@ -22,7 +22,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::budget::Budget;
 use crate::buffer_pool::{Buffer, BufferPool};
 use crate::frame::{Frame, HEADER_BYTES, Header};
-use crate::socket::{convert_io_error, wait_for_received_bytes};
+use crate::socket::{convert_io_error, count_received_bytes, wait_for_received_bytes};
+use crate::unread_payload::UnreadPayload;
 
 /// The size of one read. The data is still in the L2 cache when its frames are handled.
 const BATCH_BYTES: usize = 192 << 10;
@@ -98,6 +99,19 @@ impl<'a> FrameReader<'a> {
         let frame_bytes = self.header.map_or(HEADER_BYTES, |header| header.get_frame_bytes());
         let missing_bytes = (frame_bytes - self.end).min(PAYLOAD_BYTES_MAX);
         wait_for_received_bytes(self.stream.as_ref(), missing_bytes).await.map_err(convert_io_error)
+    }
+
+    /// Returns the frame of [`Self::peek_bulk_message`], if the kernel has all of it. The frame's own payload is empty.
+    pub(crate) fn take_unread_frame(&mut self) -> Result<Option<(Frame<'_>, UnreadPayload<'_>)>> {
+        let (stream, received) = (self.stream.as_ref(), &self.buffer[self.start..self.end]);
+        let arrived_bytes = received.len() + count_received_bytes(stream) as usize;
+        let Some(header) = self.header.take_if(|header| header.get_frame_bytes() <= arrived_bytes) else {
+            return Ok(None);
+        };
+        (self.start, self.small_frame_bytes) = (self.end, 0);
+        self.unyielded_bytes += header.payload_bytes;
+        let frame = header.parse_body(&received[HEADER_BYTES..])?;
+        Ok(Some((Frame { payload: &[], ..frame }, UnreadPayload::new(stream, frame.payload, header.payload_bytes))))
     }
 
     /// Receives more bytes. Call it after [`FrameReader::take_frame`] has returned `None`.

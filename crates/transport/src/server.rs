@@ -30,6 +30,7 @@ use crate::payload_queue::PayloadQueue;
 use crate::reader::FrameReader;
 use crate::responder::{ReplyChannel, Responder};
 use crate::socket::{count_received_bytes, get_open_file_limit};
+use crate::unread_payload::UnreadPayload;
 
 /// Bound of the receive buffers of all clients. Peer servers have the same again.
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
@@ -60,6 +61,23 @@ pub trait Service: Send + Sync + 'static {
         payload: &[u8],
         responder: Responder,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Like [`Self::handle_request`], for a large payload that its queue has admitted and that is still in the kernel.
+    fn handle_unread_request(
+        &self,
+        claims: &Claims,
+        request: Request,
+        payload: &mut UnreadPayload<'_>,
+        responder: Responder,
+    ) -> impl Future<Output = ()> + Send {
+        async move {
+            let mut bytes = vec![0; payload.get_length()];
+            match payload.read_into(&mut bytes) {
+                Ok(()) => self.handle_request(claims, request, &bytes, responder).await,
+                Err(error) => responder.send(Err(error)),
+            }
+        }
+    }
 
     /// Returns the queue of the destination of a client's payload. `request` is not verified or authorized yet.
     fn get_payload_queue(&self, _request: &Request) -> Option<&PayloadQueue> {
@@ -231,6 +249,7 @@ impl<S: Service> Connection<'_, S> {
         })?;
         loop {
             while let Some(frame) = reader.take_frame()? {
+                self.channel.wait_for_window().await;
                 self.dispatch_frame(frame).await?;
             }
             self.channel.wait_for_window().await;
@@ -260,6 +279,15 @@ impl<S: Service> Connection<'_, S> {
             Some(queue) => Some(self.report_progress(pin!(queue.acquire_permit()), || queue.get_handled_count()).await),
             None => None,
         };
+        if queue.is_some()
+            && let Some((frame, mut payload)) = reader.take_unread_frame()?
+        {
+            if let Some((request, responder)) = self.accept_request(&frame).await? {
+                let work = self.service.handle_unread_request(&self.identity.claims, request, &mut payload, responder);
+                self.run_handler(pin!(work), queue).await;
+            }
+            return payload.discard_rest();
+        }
         reader.receive_available_bytes().await?;
         match reader.take_frame()? {
             Some(frame) => self.dispatch_frame(frame).await,
@@ -290,7 +318,22 @@ impl<S: Service> Connection<'_, S> {
     }
 
     async fn dispatch_frame(&self, frame: Frame<'_>) -> Result<()> {
-        self.channel.wait_for_window().await;
+        if let Some((request, responder)) = self.accept_request(&frame).await? {
+            let queue = self.get_payload_queue(&request);
+            let work = self.service.handle_request(&self.identity.claims, request, frame.payload, responder);
+            self.run_handler(pin!(work), queue).await;
+        }
+        Ok(())
+    }
+
+    async fn run_handler(&self, work: Pin<&mut impl Future<Output = ()>>, queue: Option<&PayloadQueue>) {
+        let Some(queue) = queue else { return work.await };
+        self.report_progress(work, || queue.get_handled_count()).await;
+        queue.record_handled_payload();
+    }
+
+    /// Returns `None` if it has answered the request with an error.
+    async fn accept_request(&self, frame: &Frame<'_>) -> Result<Option<(Request, Responder)>> {
         let request = self.decode_request(frame.message);
         let mut responder = match frame.kind {
             FrameKind::Request => {
@@ -309,15 +352,10 @@ impl<S: Service> Connection<'_, S> {
         };
         responder.issuer = self.identity.issuer.map(|issuer| issuer.id);
         match request {
-            Ok(request) => {
-                let queue = self.get_payload_queue(&request);
-                let work = pin!(self.service.handle_request(&self.identity.claims, request, frame.payload, responder));
-                self.report_progress(work, || queue.map_or(0, PayloadQueue::get_handled_count)).await;
-                queue.inspect(|queue| queue.record_handled_payload());
-            }
+            Ok(request) => return Ok(Some((request, responder))),
             Err(error) => responder.send(Err(error)),
         }
-        Ok(())
+        Ok(None)
     }
 
     fn decode_request(&self, message: &[u8]) -> Result<Request> {
