@@ -5,10 +5,9 @@ use std::time::Instant;
 use epochstore_placement::locate_target;
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, StripeScope, check_generation_limit,
-    compute_crc32c,
 };
 use epochstore_storage::{Priority, Target};
-use epochstore_stripe::{HolderGather, verify_fragment};
+use epochstore_stripe::{HolderGather, compute_verified_crc, verify_fragment};
 use epochstore_transport::{PayloadQueue, Responder, UnreadPayload};
 
 use crate::data_plane::DataPlane;
@@ -92,8 +91,7 @@ impl DataPlane {
                 let length = payload.get_length();
                 let fill = |output: &mut [u8]| {
                     payload.read_into(output)?;
-                    verify_fragment(copy.fragment, output)?;
-                    Ok(compute_crc32c(output))
+                    compute_verified_crc(copy.fragment, output)
                 };
                 target.fill_fragment(scope, copy, length, priority, fill, on_durable).await;
             }

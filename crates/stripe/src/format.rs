@@ -14,6 +14,8 @@ use std::ops::Range;
 
 use epochstore_protocol::{Error, FRAGMENT_BYTES_MAX, FragmentId, Result, StripeId, StripeShape, compute_crc32c};
 
+use crate::crc_concatenation::concatenate_crcs;
+
 /// The unit of verification and decoding. A range fetch is rounded out to it.
 pub const BLOCK_BYTES: usize = 16 << 10;
 pub(crate) const HEADER_BYTES: usize = 6;
@@ -89,13 +91,14 @@ impl Geometry {
         compute_crc32c(&descriptor).to_le_bytes()
     }
 
-    /// Verifies a block that has the length of [`Geometry::get_stored_range`].
-    pub(crate) fn verify_block(&self, id: FragmentId, block: usize, stored: &[u8]) -> Result<()> {
+    /// Verifies a block that has the length of [`Geometry::get_stored_range`], and returns the CRC-32C of its body.
+    pub(crate) fn verify_block(&self, id: FragmentId, block: usize, stored: &[u8]) -> Result<u32> {
         let index = usize::from(id.index);
         let (prefix, body) = stored.split_at(self.get_prefix_bytes(index));
         let (checksum, data_checksums) = prefix.split_at(CHECKSUM_BYTES);
-        if self.compute_checksum(id.stripe, (index, block), compute_crc32c(body), data_checksums) == checksum {
-            return Ok(());
+        let body_crc = compute_crc32c(body);
+        if self.compute_checksum(id.stripe, (index, block), body_crc, data_checksums) == checksum {
+            return Ok(body_crc);
         }
         Err(create_corrupt_error(id, format_args!("checksum mismatch in block {block}")))
     }
@@ -112,6 +115,20 @@ pub fn get_stored_bytes(shape: StripeShape, index: u8) -> u32 {
 
 /// Verifies that `stored` is the whole, intact fragment `id`, and returns the shape of its stripe.
 pub fn verify_fragment(id: FragmentId, stored: &[u8]) -> Result<StripeShape> {
+    verify_blocks(id, stored, |_, _, _| ())
+}
+
+/// Like [`verify_fragment`], but returns the CRC-32C of `stored`, without a second pass over it.
+pub fn compute_verified_crc(id: FragmentId, stored: &[u8]) -> Result<u32> {
+    let mut crc = compute_crc32c(&stored[..HEADER_BYTES.min(stored.len())]);
+    verify_blocks(id, stored, |prefix, body_crc, body_bytes| {
+        crc = concatenate_crcs(concatenate_crcs(crc, compute_crc32c(prefix), prefix.len()), body_crc, body_bytes);
+    })?;
+    Ok(crc)
+}
+
+/// Calls `visit_block` with each block's checksums, and the CRC-32C and length of its body.
+fn verify_blocks(id: FragmentId, stored: &[u8], mut visit_block: impl FnMut(&[u8], u32, usize)) -> Result<StripeShape> {
     let Some(&[FORMAT_VERSION, data_count, a, b, c, d]) = stored.first_chunk() else {
         return Err(create_corrupt_error(id, format_args!("no header of format version {FORMAT_VERSION}")));
     };
@@ -123,7 +140,9 @@ pub fn verify_fragment(id: FragmentId, stored: &[u8]) -> Result<StripeShape> {
     }
     let geometry = Geometry::new(shape);
     for block in 0..geometry.get_block_count() {
-        geometry.verify_block(id, block, &stored[geometry.get_stored_range(index, block)])?;
+        let bytes = &stored[geometry.get_stored_range(index, block)];
+        let body_crc = geometry.verify_block(id, block, bytes)?;
+        visit_block(&bytes[..geometry.get_prefix_bytes(index)], body_crc, geometry.get_body_bytes(block));
     }
     Ok(shape)
 }

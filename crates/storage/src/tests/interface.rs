@@ -322,3 +322,31 @@ fn fragment_index_matches_a_map() {
         }
     }
 }
+
+#[test]
+fn concurrent_fills_keep_their_bytes_and_a_failed_one_leaves_nothing() {
+    const LENGTH: usize = 300_001;
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let fill_fragment = |number: u32| {
+        let (sender, receiver) = mpsc::channel();
+        let expected = if number.is_multiple_of(2) { Ok(()) } else { Err(Error::Corrupt("damaged".into())) };
+        let fill = |output: &mut [u8]| {
+            output.copy_from_slice(&generate_bytes(number.into(), LENGTH));
+            expected.clone().map(|()| epochstore_protocol::compute_crc32c(output))
+        };
+        let (scope, copy, on_durable) =
+            (get_scope(number), get_copy(number, 1), move |result| drop(sender.send(result)));
+        block_on(target.fill_fragment(scope, copy, LENGTH, Priority::Client, fill, on_durable));
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(expected));
+    };
+    std::thread::scope(|scope| {
+        for start in (0..160).step_by(20) {
+            scope.spawn(move || (start..start + 20).for_each(fill_fragment));
+        }
+    });
+    drop(target);
+    let (target, _) = fixture.open_target();
+    assert_eq!(target.get_status().fragment_count, 80);
+    verify_fragments(&target, (0..160).step_by(2), LENGTH);
+}

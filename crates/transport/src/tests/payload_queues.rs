@@ -104,3 +104,13 @@ async fn progress_is_reported_only_in_a_queue_that_advances() {
     .await;
     assert!(!has_report(&hung));
 }
+
+#[tokio::test]
+async fn the_payload_of_a_refused_request_is_skipped() {
+    let fixture = Fixture::start();
+    let connector = Connector::new(fixture.server.credential.derive(Role::ReadOnly(CONTAINER), None).unwrap());
+    for _ in 0..5 {
+        let reply = fixture.server.send_request(&connector, &create_store(), &PAYLOAD[..40_000]).await;
+        assert!(matches!(reply, Err(Error::PermissionDenied(_))), "{reply:?}");
+    }
+}
