@@ -16,7 +16,7 @@ from audit.history import Call, load_calls, select_calls
 from audit.payload import encode_runs, generate_bytes, matches_tag
 from audit.recorder import Settings, record_history
 from audit.variables import Box, build_whole_box, compute_digest, generate_elements
-from audit.workload import KEEP_COUNT
+from audit.workload import KEEP_COUNT, get_object_container
 from local_pool import BINARY_PATH
 
 FAULTS = ["kill-job", "empty-disk", "kill-client"]
@@ -30,6 +30,8 @@ def expect_violation(prefix: str) -> Callable[[Alteration], None]:
 
 
 def find_last_call(calls: list[Call], kind: str, **arguments: object) -> Call:
+    """Skip the container with rollbacks, because appended calls belong to the other one."""
+    calls = [call for call in calls if get_object_container(call.client) == "objects"]
     matching = [call for call in select_calls(calls, kind) if arguments.items() <= call.arguments.items()]
     return [call for call in matching if call.is_acknowledged][-1]
 
@@ -102,8 +104,7 @@ def ignore_condition(calls: list[Call]) -> None:
 @expect_violation("P1")
 def lose_snapshot(calls: list[Call]) -> None:
     append_call(calls, "create_snapshot", {"snapshot": "lost"}, epoch=2**63)
-    listing = find_last_call([call for call in calls if call.client.startswith("final_objects")], "list_snapshots")
-    append_call(calls, "list_snapshots", {}, **listing.result)
+    append_call(calls, "list_snapshots", {}, **find_last_call(calls, "list_snapshots").result)
 
 
 @expect_violation("I6")
@@ -126,7 +127,7 @@ def commit_without_flush(calls: list[Call]) -> None:
 
 @expect_violation("retention")
 def lose_checkpoint(calls: list[Call]) -> None:
-    find_last_call(calls, "list_checkpoints").result["ids"].pop()
+    find_last_call(calls, "list_checkpoints").result["ids"].remove(find_last_call(calls, "commit").arguments["id"])
 
 
 @expect_violation("availability")
