@@ -44,9 +44,12 @@ async fn put_element(variable: &VariableWriter, index: u64, value: u8) -> Result
     variable.put(&Selection::from(index..index + 1).into(), &[value], &Dense).await
 }
 
+/// Checks that a blocking and a non-blocking get return the same row.
 async fn get_row(checkpoint: &CheckpointReader, name: &str) -> [u8; 4] {
-    let mut row = [0; 4];
-    checkpoint.open_variable(name).await.unwrap().get(&Selection::from(0..4).into(), &mut row, &Dense).await.unwrap();
+    let (variable, hyperslab) = (checkpoint.open_variable(name).await.unwrap(), Selection::from(0..4).into());
+    let (mut row, pending) = ([0; 4], variable.start_get(&hyperslab, [u8::MAX; 4], &Dense).unwrap());
+    variable.get(&hyperslab, &mut row, &Dense).await.unwrap();
+    assert_eq!(pending.wait_for_buffer().await.unwrap(), row);
     row
 }
 
