@@ -117,16 +117,16 @@ async fn trim_until_empty(pool: Weak<BufferPool>) {
         state.is_trim_scheduled = !is_empty;
         // Freeing large buffers is slow, so it happens outside the lock.
         drop(state);
-        removed.into_iter().for_each(release_pages);
+        removed.into_iter().for_each(|mut bytes| release_pages(&mut bytes));
         if is_empty {
             return;
         }
     }
 }
 
-/// Frees `bytes` and returns its whole pages to the kernel. The allocator, whose settings belong to the host program, would
-/// keep them resident.
-fn release_pages(mut bytes: Box<[u8]>) {
+/// Returns the whole pages of `bytes` to the kernel. The allocator, whose settings belong to the host program, would keep
+/// them resident after they are freed.
+fn release_pages(bytes: &mut [u8]) {
     let page_bytes = rustix::param::page_size();
     let offset = bytes.as_ptr().align_offset(page_bytes).min(bytes.len());
     let aligned = &mut bytes[offset..];
