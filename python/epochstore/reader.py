@@ -29,8 +29,7 @@ if TYPE_CHECKING:
     from epochstore.pool import Pool
 
 # An index array reads its bounding box if that has at most this many bytes per box, and no more than the limit.
-_BOUNDING_BYTES_PER_ARRAY_BOX = 4096
-_BOUNDING_BYTES_PER_STREAM_BOX = 64
+_BOUNDING_BYTES_PER_BOX = 4096
 _BOUNDING_BYTES_MAX = 256 << 20
 # Upper bound of the variables that stay open for unpickled handles, of which Dask makes one per task.
 _ATTACHED_VARIABLE_COUNT_MAX = 1024
@@ -254,9 +253,7 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
         bounds_start = starts.min(axis=0)
         bounds_count = (starts.max(axis=0) + count - bounds_start).tolist()
         bounds_bytes = math.prod(bounds_count) * self.dtype.itemsize
-        is_array = self.dtype.kind == "O" or self._get_native().is_stored_as_array()
-        bytes_per_box = _BOUNDING_BYTES_PER_ARRAY_BOX if is_array else _BOUNDING_BYTES_PER_STREAM_BOX
-        if bounds_bytes > min(len(starts) * bytes_per_box, _BOUNDING_BYTES_MAX):
+        if bounds_bytes > min(len(starts) * _BOUNDING_BYTES_PER_BOX, _BOUNDING_BYTES_MAX):
             return selection.view_result(self._read_boxes(boxes))
         bounds = np.empty(bounds_count, self.dtype)
         self._read_hyperslab((bounds_start.tolist(), bounds_count, [1] * self.ndim), bounds)

@@ -51,11 +51,6 @@ impl VariableReader {
         &self.chunk_shape[..self.definition.shape.len()]
     }
 
-    /// Returns whether the variable is stored as an array, where each box of a get costs an index lookup in a server.
-    pub fn is_stored_as_array(&self) -> bool {
-        matches!(self.storage, Storage::Array(_))
-    }
-
     /// Reads a hyperslab into `buffer`. Unwritten elements get the fill value, and other bytes stay as they are.
     pub async fn get(&self, hyperslab: &Hyperslab, buffer: &mut [u8], layout: &MemoryLayout) -> Result<()> {
         self.definition.check_call(&self.name, false)?;

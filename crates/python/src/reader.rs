@@ -78,10 +78,6 @@ impl NativeVariableReader {
         self.0.get_chunk_shape().to_vec()
     }
 
-    fn is_stored_as_array(&self) -> bool {
-        self.0.is_stored_as_array()
-    }
-
     fn get(&self, hyperslab: HyperslabTuple, output: &Bound<'_, PyAny>) -> PyResult<()> {
         let (hyperslab, memory) = (import_hyperslab(hyperslab), Memory::export_strided(output)?);
         let (layout, mut memory) = (memory.get_layout(hyperslab.count.len()), memory.require_writable()?);
