@@ -5,6 +5,7 @@ from __future__ import annotations
 import errno
 import os
 import pickle
+from pathlib import Path
 
 import fsspec
 import h5py
@@ -14,6 +15,7 @@ from fsspec.tests import abstract
 
 import epochstore
 from epochstore.files import FileSystem
+from local_pool import LocalPool
 
 
 class TestAbstractSuite(
@@ -67,6 +69,16 @@ def test_url_opens_hdf5_file_of_snapshot(run: epochstore.Run) -> None:
         np.testing.assert_array_equal(h5py.File(pickle.loads(pickle.dumps(file)))["values"], expected)
     with pytest.raises(OSError, match="read-only"):
         FileSystem(run, "first").touch("new")
+
+
+def test_read_only_credential_fails_at_open(run: epochstore.Run, local_pool: LocalPool, tmp_path: Path) -> None:
+    FileSystem(run).pipe_file("file", b"data")
+    pool_path = str(tmp_path / "reader.toml")
+    local_pool.run_command("credential", "create", "--container", run.name, "--read-only", "--output", pool_path)
+    file_system = FileSystem(run.name, pool=pool_path)
+    assert file_system.cat_file("file") == b"data"
+    with pytest.raises(OSError, match=r"credential .* is read-only"):
+        file_system.open("file", "ab")
 
 
 def test_transaction_publishes_files_only_at_its_commit(run: epochstore.Run) -> None:

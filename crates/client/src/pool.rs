@@ -84,6 +84,11 @@ impl Pool {
         self.shared.credential.claims.pool
     }
 
+    /// Returns whether the credential permits only reads.
+    pub fn is_read_only(&self) -> bool {
+        matches!(self.shared.credential.claims.role, epochstore_protocol::Role::ReadOnly(_))
+    }
+
     /// Returns the underlying session, for tools that need the pool map or raw requests.
     pub fn get_session(&self) -> &Session {
         &self.shared.session

@@ -31,7 +31,7 @@ pub enum FileError {
     /// A name exceeds [`NAME_BYTES_MAX`](crate::NAME_BYTES_MAX).
     #[error("name {0} is longer than 255 bytes")]
     NameTooLong(String),
-    /// The file system is a snapshot.
+    /// The file system is a snapshot, or the credential permits only reads.
     #[error("{0} is read-only")]
     ReadOnly(String),
     /// An open file or a directory has been removed or replaced.

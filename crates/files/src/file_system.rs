@@ -66,13 +66,18 @@ impl FileSystem {
         self.snapshot_epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch)
     }
 
+    /// Returns `false` for a snapshot, and for a read-only credential.
+    pub fn is_writable(&self) -> bool {
+        self.snapshot_epoch.is_none() && !self.get_container().get_pool().is_read_only()
+    }
+
+    /// Refuses at once what the servers would refuse only at a sync, whose result many programs ignore.
     pub(crate) fn check_writable(&self) -> Result<()> {
-        match self.snapshot_epoch {
-            None => Ok(()),
-            Some(_) => {
-                Err(FileError::ReadOnly(format!("a snapshot of container {:?}", self.get_container().get_name())))
-            }
+        if self.is_writable() {
+            return Ok(());
         }
+        let subject = if self.snapshot_epoch.is_some() { "a snapshot of" } else { "the credential for" };
+        Err(FileError::ReadOnly(format!("{subject} container {:?}", self.get_container().get_name())))
     }
 
     /// Reads values at one epoch.

@@ -4,6 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use epochstore_client::{Array, ArrayDefinition, Epoch, Error, OwnedArray, ValueKey, Versioned};
+use futures::future::try_join_all;
 
 use crate::error::reject_argument;
 use crate::format::{CHANGE_AKEY, FILE_BYTES_MAX, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_value};
@@ -49,11 +50,14 @@ pub struct AttributeChanges {
 impl FileSystem {
     /// Returns the stored properties of a node. The size of a file costs a request to each group that may hold its data.
     pub async fn get_metadata(&self, node: Node) -> Result<Metadata> {
-        let mut keys = vec![node.build_record_key(), node.build_time_key()];
-        if node.kind == NodeKind::Directory {
-            keys.extend(node.build_shard_keys(CHANGE_AKEY));
-        }
-        let Versioned { epoch, value: values } = self.read_values(&keys).await?;
+        let keys = [node.build_record_key(), node.build_time_key()];
+        let change_keys =
+            if node.kind == NodeKind::Directory { node.build_shard_keys(CHANGE_AKEY) } else { Vec::new() };
+        // A maximum of epochs needs no common read epoch, which would cost a second round of requests.
+        let change_reads = try_join_all(change_keys.chunks(1).map(|key| self.read_values(key)));
+        let (Versioned { epoch, value: mut values }, changes) =
+            tokio::try_join!(self.read_values(&keys), change_reads)?;
+        values.extend(changes.into_iter().flat_map(|change| change.value));
         let record = decode_record(node, values[0].as_ref())?;
         let size = match node.kind {
             NodeKind::File => self.find_size(node, Versioned { epoch, value: record.clone() }).await?,

@@ -38,10 +38,12 @@ pub async fn serve_mount(
     options: &MountOptions,
     termination: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let config = build_config(&MountSource::new(&container, options.snapshot.as_deref()), options);
-    let file_system = FileSystem::open(container, options.snapshot.as_deref(), BUFFER_LIMITS).await;
+    let snapshot = options.snapshot.as_deref();
+    let source = MountSource::new(&container, snapshot);
+    let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
+    let config = build_config(&source, file_system.is_writable(), options);
     let open_files = Arc::new(OpenFiles::default());
-    let state = MountState::new(file_system.map_err(io::Error::other)?, options.snapshot.is_none(), open_files.clone());
+    let state = MountState::new(file_system, open_files.clone());
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
@@ -58,7 +60,7 @@ pub async fn serve_mount(
     open_files.shut_down().await.map_err(io::Error::other).and(result)
 }
 
-fn build_config(source: &MountSource, options: &MountOptions) -> Config {
+fn build_config(source: &MountSource, is_writable: bool, options: &MountOptions) -> Config {
     let mut config = Config::default();
     config.n_threads = Some(THREAD_COUNT);
     config.mount_options = vec![
@@ -67,7 +69,7 @@ fn build_config(source: &MountSource, options: &MountOptions) -> Config {
         MountOption::NoDev,
         MountOption::NoSuid,
         MountOption::NoAtime,
-        if options.snapshot.is_some() { MountOption::RO } else { MountOption::RW },
+        if is_writable { MountOption::RW } else { MountOption::RO },
     ];
     if options.allows_other_users {
         config.acl = SessionACL::All;

@@ -80,7 +80,8 @@ impl MountState {
     }
 
     fn open_file(&self, number: INodeNo) -> Result<()> {
-        self.open_files.add_open(self.block_on(self.file_system.open_node(self.get_node(number)?, self.is_writable))?);
+        let opening = self.file_system.open_node(self.get_node(number)?, self.file_system.is_writable());
+        self.open_files.add_open(self.block_on(opening)?);
         Ok(())
     }
 

@@ -23,7 +23,6 @@ pub(crate) type Result<T> = std::result::Result<T, Errno>;
 
 pub(crate) struct MountState {
     pub(crate) file_system: FileSystem,
-    pub(crate) is_writable: bool,
     pub(crate) open_files: Arc<OpenFiles>,
     /// The listing of each open directory handle that has been read.
     pub(crate) listings: Mutex<HashMap<u64, Arc<[DirectoryEntry]>>>,
@@ -52,11 +51,10 @@ pub(crate) struct Space {
 }
 
 impl MountState {
-    pub(crate) fn new(file_system: FileSystem, is_writable: bool, open_files: Arc<OpenFiles>) -> Self {
+    pub(crate) fn new(file_system: FileSystem, open_files: Arc<OpenFiles>) -> Self {
         let root = Inode { node: Node::ROOT, parent: Node::ROOT, lookup_count: 1 };
         Self {
             file_system,
-            is_writable,
             open_files,
             listings: Mutex::default(),
             next_directory_handle: AtomicU64::new(0),
