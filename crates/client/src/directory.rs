@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochstore_placement::{get_array_spread, make_array_object};
 use epochstore_protocol::{
     ContainerId, Epoch, Error, GroupId, Mutation, ObjectId, Result, ValueKey, compute_crc32c, decode,
     draw_random_bytes, encode_into,
@@ -193,11 +194,13 @@ impl Container {
         self.build_array_mutations(record, &Mutation::DestroyObject(record.object))
     }
 
+    pub(crate) fn draw_array_object(&self) -> Result<ObjectId> {
+        Ok(make_array_object(self.get_session().get_placement().get_map(), u128::from_le_bytes(draw_random_bytes()?)))
+    }
+
     pub(crate) fn list_array_groups(&self, record: &ArrayRecord) -> Vec<GroupId> {
         let (pool, chunk_count) = (self.get_pool(), record.definition.get_chunk_count());
-        if chunk_count >= pool.shared.group_count.into() {
-            return pool.list_groups();
-        }
+        let chunk_count = chunk_count.min(get_array_spread(pool.shared.group_count, record.object).into());
         let groups: BTreeSet<_> = (0..chunk_count).map(|chunk| self.locate_chunk(record.object, chunk)).collect();
         groups.into_iter().collect()
     }
@@ -221,7 +224,7 @@ impl Container {
             if let Versioned { epoch, value: Some(entry) } = self.find_entry(name, &ReadPosition::Latest).await? {
                 return Ok(Versioned { epoch, value: entry });
             }
-            let record = Arc::new(ArrayRecord { object: draw_array_object()?, definition: definition.clone() });
+            let record = Arc::new(ArrayRecord { object: self.draw_array_object()?, definition: definition.clone() });
             let operations = vec![self.build_name_condition(name, None), record.build_put_operation(name)];
             match self.commit_operations(operations).await {
                 Ok(epoch) => return Ok(Versioned { epoch, value: Versioned { epoch, value: record } }),
@@ -308,11 +311,6 @@ async fn read_entries(view: &mut View<'_>, names: &[&str]) -> Result<Vec<Option<
         Ok(Versioned { epoch: stored.epoch, value: Arc::new(ArrayRecord::decode(name, &stored.value)?) })
     };
     names.iter().zip(values).map(|(name, stored)| stored.map(|stored| decode_entry(name, stored)).transpose()).collect()
-}
-
-pub(crate) fn draw_array_object() -> Result<ObjectId> {
-    // Bit 126 keeps the id apart from the directory's.
-    Ok(ObjectId(u128::from_le_bytes(draw_random_bytes()?) | RESERVED_OBJECT_MIN.0 | 1 << 126))
 }
 
 fn compute_dkey(name: &str) -> u8 {

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::directory::{ArrayRecord, DirectoryEntry, STAGING_PREFIX, draw_array_object};
+use crate::directory::{ArrayRecord, DirectoryEntry, STAGING_PREFIX};
 use crate::support::validate_name;
 use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};
 
@@ -38,7 +38,7 @@ impl Container {
     pub async fn begin_replacement(&self, name: &str) -> Result<ArrayReplacement> {
         validate_name("array", name)?;
         self.delete_abandoned_replacements(name).await?;
-        let (definition, mut object) = (ArrayDefinition::new_byte_array(), draw_array_object()?);
+        let (definition, mut object) = (ArrayDefinition::new_byte_array(), self.draw_array_object()?);
         let current = self.find_entry(name, &ReadPosition::Latest).await?.value;
         if let Some(current) = current.filter(|entry| entry.value.definition == definition) {
             object = ObjectId(current.value.object.0 & LINEAGE_MASK | object.0 & !LINEAGE_MASK);

@@ -23,6 +23,10 @@ use crate::table::PreferenceTable;
 
 /// A new pool has at least this many groups, so that it can grow to this many servers with a leader on each.
 const GROUP_COUNT_MIN: usize = 64;
+/// The highest byte of an object id whose next byte is its spread. Releases 1 and 2 created no such id.
+const SPREAD_TAG: u8 = 0b1010_0000;
+/// An array uses at least this many groups, so that in a tiny pool every target of a server has some.
+const SPREAD_MIN: usize = 16;
 
 /// Returns the group count of a new pool: a multiple of `server_count`, which makes the balance exact, and otherwise
 /// small, because a snapshot logs an entry in every group.
@@ -30,10 +34,34 @@ pub fn choose_group_count(server_count: usize) -> u16 {
     GROUP_COUNT_MIN.next_multiple_of(server_count.max(1)).min(GROUP_COUNT_MAX) as u16
 }
 
+/// Returns the id of a new array's object, given a random number.
+///
+/// In a pool with several groups per server, the id confines the array to one group per server, the same ones for all
+/// arrays of a container. That is as balanced as all groups, and more of a client's small writes share a stripe.
+pub fn make_array_object(map: &PoolMap, random_number: u128) -> ObjectId {
+    let spread = SPREAD_MIN.next_multiple_of(map.servers.len().max(1));
+    let is_extended = map.servers.len() != map.parameters.initial_server_count as usize;
+    match u8::try_from(spread) {
+        Ok(spread) if !is_extended && 2 * u16::from(spread) <= map.parameters.group_count => {
+            ObjectId(u128::from(u16::from_be_bytes([SPREAD_TAG, spread])) << 112 | random_number >> 16)
+        }
+        _ => ObjectId(0b11 << 126 | random_number),
+    }
+}
+
+/// Returns the count of groups over which the chunks of `object` rotate.
+pub fn get_array_spread(group_count: u16, object: ObjectId) -> u16 {
+    match object.0.to_be_bytes() {
+        [SPREAD_TAG, spread, ..] => group_count.min(spread.into()).max(1),
+        _ => group_count.max(1),
+    }
+}
+
 /// Returns the group of an array's chunk. Consecutive chunks go to consecutive groups.
 pub fn locate_chunk(group_count: u16, container: ContainerId, object: ObjectId, chunk: u64) -> GroupId {
-    let group_count = u64::from(group_count.max(1));
-    GroupId(((hash_object(container, object) % group_count + chunk % group_count) % group_count) as u16)
+    let spread = u64::from(get_array_spread(group_count, object));
+    let first_group = u64::from(container.0) % (u64::from(group_count.max(1)) / spread) * spread;
+    GroupId((first_group + (hash_object(container, object) % spread + chunk % spread) % spread) as u16)
 }
 
 /// Returns the group of all values under `dkey`.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use common::{compute_layouts, create_map};
-use epochstore_placement::{GroupLayout, Placement, locate_chunk};
+use epochstore_placement::{GroupLayout, Placement, get_array_spread, locate_chunk, make_array_object};
 use epochstore_protocol::{ContainerId, Generation, GroupId, ObjectId, ServerId, ServerState, StripeId};
 
 const SERVER_COUNTS: [usize; 7] = [5, 18, 20, 36, 64, 512, 1000];
@@ -210,4 +210,29 @@ fn a_group_outside_the_map_has_no_layout() {
     let last_group = GroupId(group_count - 1);
     assert_eq!(placement.find_layout(last_group), Some(placement.get_layout(last_group)));
     assert_eq!(placement.find_layout(GroupId(group_count)), None);
+}
+
+#[test]
+fn the_arrays_of_a_container_share_few_groups_that_load_all_servers_equally() {
+    for (server_count, expected_spread) in [(5, 20), (18, 18), (36, 36), (63, 63), (512, 512)] {
+        let map = create_map(server_count, server_count, 0);
+        let (group_count, layouts) = (map.parameters.group_count, compute_layouts(&map));
+        for container in (1..5).map(ContainerId) {
+            let mut groups = std::collections::BTreeSet::new();
+            for object in [0, 1 << 70, u128::MAX].map(|number| make_array_object(&map, number)) {
+                groups.extend((0..1000).map(|chunk| locate_chunk(group_count, container, object, chunk)));
+            }
+            assert_eq!(groups.len(), expected_spread);
+            for slot in 0..server_count.min(18) {
+                let mut loads = vec![0; server_count];
+                groups.iter().for_each(|group| loads[layouts[usize::from(group.0)].members[slot].0 as usize] += 1);
+                assert_eq!(loads, vec![expected_spread / server_count; server_count]);
+            }
+        }
+    }
+    assert_eq!(
+        get_array_spread(80, make_array_object(&create_map(20, 25, 0), 1)),
+        80,
+        "an extended pool uses all groups"
+    );
 }
