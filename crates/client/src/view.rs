@@ -94,6 +94,11 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Returns the epoch that the caller chose, or `None` for a read of the latest state.
+    pub(crate) fn get_fixed_epoch(&self) -> Option<Epoch> {
+        (!self.is_latest).then(|| self.get_epoch())
+    }
+
     /// Chooses the epoch of a latest read that is going to query `groups`, unless it has one.
     pub(crate) async fn fix_epoch(&mut self, mut groups: Vec<GroupId>) -> Result<()> {
         if let ReadEpoch::Latest { minimum } = self.epoch {

@@ -42,6 +42,7 @@ impl HostedGroup {
         let memory = &context.options.memory;
         let current = MemoryCharge {
             replica_bytes: self.group.estimate_memory_bytes(),
+            inline_bytes: self.group.get_inline_bytes(),
             pending_bytes: self.group.get_leader().map_or(0, |leader| leader.estimate_pending_bytes()),
         };
         if current != self.charge {

@@ -8,6 +8,12 @@ use crate::state::GroupState;
 
 /// The reserve above the limit is this fraction of it.
 const RESERVE_DIVISOR: u64 = 4;
+/// Inline stripes may take the lowest of these shares of the memory limit and of a target's available space, and this size.
+const INLINE_MEMORY_DIVISOR: u64 = 16;
+const INLINE_SPACE_DIVISOR: u64 = 128;
+const INLINE_BYTES_MAX: u64 = 64 << 20;
+/// Applies until the available space is known.
+const INLINE_BYTES_INITIAL: u64 = 256 << 10;
 /// The memory of one entry in a target's fragment index.
 const FRAGMENT_ENTRY_BYTES: u64 = 48;
 /// The memory of one client record or result in a deduplication table.
@@ -28,6 +34,9 @@ pub struct MemoryBudget {
     replica_bytes: AtomicU64,
     pending_bytes: AtomicU64,
     fragment_count: AtomicU64,
+    /// The part of `replica_bytes` that the payloads of inline stripes take.
+    inline_bytes: AtomicU64,
+    inline_space_bytes: AtomicU64,
 }
 
 impl MemoryBudget {
@@ -38,6 +47,8 @@ impl MemoryBudget {
             replica_bytes: AtomicU64::new(0),
             pending_bytes: AtomicU64::new(0),
             fragment_count: AtomicU64::new(0),
+            inline_bytes: AtomicU64::new(0),
+            inline_space_bytes: AtomicU64::new(INLINE_BYTES_INITIAL),
         }
     }
 
@@ -54,6 +65,21 @@ impl MemoryBudget {
     /// Records how many fragments the server's targets store.
     pub fn set_fragment_count(&self, fragment_count: u64) {
         self.fragment_count.store(fragment_count, Ordering::Relaxed);
+    }
+
+    /// Records the available bytes of the server's fullest target.
+    pub fn set_available_space(&self, available_bytes: u64) {
+        self.inline_space_bytes.store(available_bytes / INLINE_SPACE_DIVISOR, Ordering::Relaxed);
+    }
+
+    /// Returns whether another inline stripe is admitted. The bound is far below every limit, so that inline stripes
+    /// never cause the refusal of a write that stores fragments.
+    pub(crate) fn has_inline_capacity(&self) -> bool {
+        let bytes_max = (self.limit_bytes / INLINE_MEMORY_DIVISOR)
+            .min(INLINE_BYTES_MAX)
+            .min(self.inline_space_bytes.load(Ordering::Relaxed));
+        self.inline_bytes.load(Ordering::Relaxed) + self.get_pending_bytes() < bytes_max
+            && self.get_shortage() == Shortage::None
     }
 
     /// Returns which history windows must end early, so that overwritten versions do not cause refusals.
@@ -90,6 +116,7 @@ impl MemoryBudget {
         let previous = std::mem::replace(charge, current);
         // A wrapping addition subtracts if the share has shrunk.
         self.replica_bytes.fetch_add(current.replica_bytes.wrapping_sub(previous.replica_bytes), Ordering::Relaxed);
+        self.inline_bytes.fetch_add(current.inline_bytes.wrapping_sub(previous.inline_bytes), Ordering::Relaxed);
         self.pending_bytes.fetch_add(current.pending_bytes.wrapping_sub(previous.pending_bytes), Ordering::Relaxed);
     }
 }
@@ -98,5 +125,6 @@ impl MemoryBudget {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct MemoryCharge {
     pub replica_bytes: u64,
+    pub inline_bytes: u64,
     pub pending_bytes: u64,
 }

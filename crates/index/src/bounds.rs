@@ -49,14 +49,16 @@ impl Bounds {
         }
     }
 
-    /// Returns whether `next` continues `self` along the first dimension, so that their payloads concatenate.
-    pub fn is_continued_by(&self, next: &Self) -> bool {
-        self[0].get_end() == next[0].start && self[1..] == next[1..]
+    /// Returns whether `next` continues `self` along `dimension`, so that their union is a box.
+    pub fn is_continued_by(&self, next: &Self, dimension: usize) -> bool {
+        let ((cross_section, span), (next_cross_section, next_span)) =
+            (self.get_order_along(dimension), next.get_order_along(dimension));
+        span.get_end() == next_span.start && cross_section == next_cross_section
     }
 
-    /// Returns a sort key under which a box directly precedes the box that continues it.
-    pub fn get_row_order(&self) -> (&[Span], Span) {
-        (&self[1..], self[0])
+    /// Returns a sort key under which a box directly precedes the box that continues it along `dimension`.
+    pub fn get_order_along(&self, dimension: usize) -> ([&[Span]; 2], Span) {
+        ([&self[..dimension], &self[dimension + 1..]], self[dimension])
     }
 
     /// Cuts a box of at least two bytes across its slowest dimension that is longer than 1.

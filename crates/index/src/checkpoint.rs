@@ -3,7 +3,7 @@
 //! A checkpoint holds the primary state with its slot numbers, and omits every lookup table and counter. Decoding
 //! derives those again, and on the way checks each reference that later calls follow without a check.
 
-use epochstore_protocol::{Error, Result, decode, encode_into};
+use epochstore_protocol::{Error, InlineStripe, Result, decode, encode_into};
 
 use crate::GroupIndex;
 use crate::bounds::Bounds;
@@ -13,25 +13,30 @@ use crate::piece::{Filter, LAST_EPOCH};
 use crate::retention::{Subject, make_piece_expiry};
 use crate::values::make_version_expiry;
 
-/// The first byte of a checkpoint.
-const FORMAT_VERSION: u8 = 1;
+/// The first byte of a checkpoint. Version 1 lacks the last section, which has the inline stripes of each container.
+const FORMAT_VERSION: u8 = 2;
 
 pub fn ensure_consistent(is_consistent: bool, violation: &str) -> Result<()> {
     if is_consistent { Ok(()) } else { Err(Error::Malformed(format!("inconsistent index checkpoint: {violation}"))) }
 }
 
 pub fn encode_index(index: &GroupIndex) -> Vec<u8> {
-    encode_into(&(&index.containers, &index.intents), vec![FORMAT_VERSION])
+    let inline_stripes: Vec<_> =
+        index.containers.values().map(|container| container.stripes.inline.list_stripes()).collect();
+    encode_into(&(&index.containers, &index.intents, inline_stripes), vec![FORMAT_VERSION])
 }
 
 pub fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
-    let Some(body) = bytes.strip_prefix(&[FORMAT_VERSION]) else {
-        let actual = bytes.first();
-        return Err(Error::Malformed(format!(
-            "index checkpoint has format version {actual:?}, expected {FORMAT_VERSION}"
-        )));
+    let (containers, intents, inline_stripes): (_, _, Vec<Vec<InlineStripe>>) = match bytes {
+        [1, body @ ..] => decode(body).map(|(containers, intents)| (containers, intents, Vec::new()))?,
+        [FORMAT_VERSION, body @ ..] => decode(body)?,
+        _ => {
+            let actual = bytes.first();
+            return Err(Error::Malformed(format!(
+                "index checkpoint has format version {actual:?}, expected 1 to {FORMAT_VERSION}"
+            )));
+        }
     };
-    let (containers, intents) = decode(body)?;
     let mut index = GroupIndex { containers, intents, ..GroupIndex::default() };
     index.guard_intents.extend(index.intents.iter().filter(|(_, intent)| intent.is_guard()).map(|(id, _)| *id));
     for intent in index.intents.values() {
@@ -41,24 +46,26 @@ pub fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
             slot.map_or(Ok(()), |slot| container.stripes.restore_hold(slot, location))?;
         }
     }
+    let mut inline_stripes = inline_stripes.into_iter();
     for container in index.containers.values_mut() {
-        restore_container(container).map_err(|error| match error {
+        restore_container(container, inline_stripes.next().unwrap_or_default()).map_err(|error| match error {
             Error::InvalidArgument(message) => Error::Malformed(format!("index checkpoint has an {message}")),
             other => other,
         })?;
     }
     index.memory_bytes = index.containers.values().map(Container::estimate_memory_bytes).sum::<usize>()
         + index.intents.values().map(Intent::estimate_memory_bytes).sum::<usize>();
+    index.inline_bytes = index.containers.values().map(|container| container.stripes.inline.get_memory_bytes()).sum();
     Ok(index)
 }
 
-fn restore_container(container: &mut Container) -> Result<()> {
+fn restore_container(container: &mut Container, inline_stripes: Vec<InlineStripe>) -> Result<()> {
     let retention = &container.retention;
     let is_ascending = retention.pins.iter().chain([&retention.horizon]).is_sorted_by(|left, right| left < right);
     ensure_consistent(is_ascending && retention.horizon <= LAST_EPOCH, "the pins and the horizon are not ascending")?;
     restore_chunks(container)?;
     restore_values(container)?;
-    container.stripes.finish_restore()?;
+    container.stripes.finish_restore(inline_stripes)?;
     for &extent in &container.unmeasured_extents {
         let is_valid =
             container.stripes.find_extent(extent).is_some_and(|stored| !stored.is_value && stored.reference_count > 0);

@@ -7,11 +7,11 @@
 use epochstore_protocol::Epoch;
 
 use crate::container::Container;
-use crate::piece::{Footprint, Piece, sort_in_row_order};
+use crate::piece::{Footprint, Piece, sort_along_dimension};
 
 impl Container {
-    /// `pieces` must reference one extent, and be visible at some readable epoch.
-    pub fn coalesce_pieces(&self, pieces: Vec<Piece>) -> Vec<Piece> {
+    /// `pieces` must reference one extent, and be visible at some readable epoch. They merge along `dimension`.
+    pub fn coalesce_pieces(&self, pieces: Vec<Piece>, dimension: usize) -> Vec<Piece> {
         if pieces.len() == 1 {
             return pieces;
         }
@@ -27,7 +27,7 @@ impl Container {
             }
             parts.push(piece);
         }
-        self.merge_in_space(&mut parts);
+        self.merge_in_space(&mut parts, dimension);
         self.join_in_time(&mut parts);
         parts
     }
@@ -49,10 +49,10 @@ impl Container {
     }
 
     /// A merged piece is visible while all of its parts were.
-    fn merge_in_space(&self, pieces: &mut Vec<Piece>) {
-        sort_in_row_order(pieces, |piece| self.get_lifetime_class(piece));
+    fn merge_in_space(&self, pieces: &mut Vec<Piece>, dimension: usize) {
+        sort_along_dimension(pieces, dimension, |piece| self.get_lifetime_class(piece));
         pieces.dedup_by(|next, merged| {
-            let can_merge = merged.footprint.bounds.is_continued_by(&next.footprint.bounds)
+            let can_merge = merged.footprint.bounds.is_continued_by(&next.footprint.bounds, dimension)
                 && merged.footprint.start <= self.retention.horizon
                 && self.get_lifetime_class(merged) == self.get_lifetime_class(next);
             if can_merge {

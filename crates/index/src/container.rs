@@ -73,8 +73,10 @@ impl Container {
     }
 
     pub fn check_new_stripes(&self, update: &IndexUpdate) -> Result<()> {
-        match update.stripes.iter().find(|stripe| self.stripes.find_slot(stripe.id).is_some()) {
-            Some(stripe) => Err(Error::InvalidArgument(format!("another commit has introduced stripe {}", stripe.id))),
+        let inline_ids = update.iter_inline_stripes().map(|stripe| stripe.id);
+        let mut ids = update.stripes.iter().map(|stripe| stripe.id).chain(inline_ids);
+        match ids.find(|&id| self.stripes.find_slot(id).is_some()) {
+            Some(id) => Err(Error::InvalidArgument(format!("another commit has introduced stripe {id}"))),
             None => Ok(()),
         }
     }
@@ -139,12 +141,18 @@ impl Container {
 
     /// `slots` is the result of [`Self::hold_stripes`]. Extents and values in a stripe that it refused are skipped.
     pub fn apply_writes(&mut self, update: &IndexUpdate, slots: &[Option<u32>], first_epoch: Epoch) {
-        let slots = update.stripes.iter().zip(slots).filter_map(|(stripe, slot)| Some((stripe.id, (*slot)?))).collect();
+        // An intent need not hold its inline stripes, because it contains their payloads.
+        let inline_slots: Vec<_> = (update.iter_inline_stripes())
+            .filter_map(|stripe| Some((stripe.id, self.stripes.hold_inline_stripe(stripe)?)))
+            .collect();
+        let slots = update.stripes.iter().zip(slots).filter_map(|(stripe, slot)| Some((stripe.id, (*slot)?)));
+        let slots = slots.chain(inline_slots.iter().copied()).collect();
         for (tick_count, mutations) in (0..).zip(&update.writes) {
             let epoch = first_epoch.add_ticks(tick_count).min(LAST_EPOCH);
             self.last_epoch = self.last_epoch.max(epoch);
             mutations.iter().for_each(|mutation| self.apply_mutation(mutation, &slots, epoch));
         }
+        inline_slots.into_iter().for_each(|(_, slot)| self.stripes.release_stripe(slot));
     }
 
     /// Returns the lowest epoch above `epoch` at which one of `scopes` was punched.
@@ -174,7 +182,7 @@ impl Container {
             Mutation::PunchDkey { object, dkey } => self.punch_scope(PunchScope::Dkey(*object, dkey.clone()), epoch),
             Mutation::PunchObject(object) => self.punch_scope(PunchScope::Object(*object), epoch),
             Mutation::DestroyObject(object) => self.destroy_object(*object, epoch),
-            Mutation::Require { .. } => {}
+            Mutation::Require { .. } | Mutation::AddInlineStripe(_) => {}
             Mutation::RaiseWriteFence(token) => self.write_fence = self.write_fence.max(*token),
             Mutation::LegacyRollback { epoch: restored_epoch, .. }
             | Mutation::Rollback { epoch: restored_epoch, .. }

@@ -24,6 +24,8 @@ pub struct GroupIndex {
     pub(crate) guard_intents: BTreeSet<CommitId>,
     /// The sum of the estimates of `containers` and `intents`.
     pub(crate) memory_bytes: usize,
+    /// The part of `memory_bytes` that the payloads of inline stripes take.
+    pub(crate) inline_bytes: usize,
 }
 
 /// Commits and intents.
@@ -110,6 +112,7 @@ impl GroupIndex {
         self.guard_intents.retain(|id| self.intents.contains_key(id));
         let Some(container) = self.containers.remove(&container) else { return Vec::new() };
         self.memory_bytes -= container.estimate_memory_bytes();
+        self.inline_bytes -= container.stripes.inline.get_memory_bytes();
         container.stripes.list_locations()
     }
 }
@@ -133,6 +136,11 @@ impl GroupIndex {
     /// Returns an estimate of the index's heap usage, in constant time. Replicas agree on it.
     pub fn get_memory_bytes(&self) -> usize {
         self.memory_bytes
+    }
+
+    /// Returns the part of [`Self::get_memory_bytes`] that the payloads of inline stripes take.
+    pub fn get_inline_bytes(&self) -> usize {
+        self.inline_bytes
     }
 
     /// Returns whether splitting the extents that `update` overlaps would take more than `bytes_max` of memory.
@@ -216,12 +224,12 @@ impl GroupIndex {
     }
 }
 
-/// Stripes and their holders. Stripes of pending intents are included.
+/// Stripes and their holders. Stripes of pending intents are included, and inline stripes are not.
 impl GroupIndex {
     /// Returns where a stripe's fragments are.
     pub fn get_stripe(&self, container: ContainerId, stripe: StripeId) -> Option<StripeLocation> {
         let stripes = &self.containers.get(&container)?.stripes;
-        stripes.find_slot(stripe).map(|slot| stripes.get_location(slot))
+        stripes.get_locations(vec![stripes.find_slot(stripe)?]).pop()
     }
 
     /// Returns whether the index records `holder` as the holder of `fragment`.
@@ -279,7 +287,9 @@ impl GroupIndex {
     fn modify_container<T>(&mut self, container: ContainerId, modify: impl FnOnce(&mut Container) -> T) -> T {
         let entry = self.containers.entry(container);
         let container = entry.and_modify(|existing| self.memory_bytes -= existing.estimate_memory_bytes()).or_default();
+        self.inline_bytes -= container.stripes.inline.get_memory_bytes();
         let result = modify(container);
+        self.inline_bytes += container.stripes.inline.get_memory_bytes();
         self.memory_bytes += container.estimate_memory_bytes();
         result
     }

@@ -49,9 +49,13 @@ impl HolderLists {
         &self.slab[slot].holders
     }
 
-    /// Returns the slot, holders and stripe count of each list, in ascending slot order.
+    /// Returns the slot, holders and stripe count of each list, in ascending slot order. It omits the empty list,
+    /// which is that of inline stripes.
     pub fn iter_lists(&self) -> impl Iterator<Item = (u32, &[ServerId], u64)> {
-        self.slab.iter_from(0).map(|(slot, list)| (slot, &list.holders[..], list.stripe_count))
+        self.slab
+            .iter_from(0)
+            .filter(|(_, list)| !list.holders.is_empty())
+            .map(|(slot, list)| (slot, &list.holders[..], list.stripe_count))
     }
 
     /// Rebuilds what a checkpoint omits, from the list slot of each stripe.

@@ -84,7 +84,7 @@ impl<'a> QueryScope<'a> {
             | Mutation::LegacyRollback { object: Some(object), .. }
             | Mutation::Rollback { object: Some(object), .. } => self.overlaps_object(*object),
             Mutation::Rollback { object: None, .. } | Mutation::LegacyRollback { object: None, .. } => true,
-            Mutation::Require { .. } | Mutation::RaiseWriteFence(_) => false,
+            Mutation::Require { .. } | Mutation::RaiseWriteFence(_) | Mutation::AddInlineStripe(_) => false,
         }
     }
 

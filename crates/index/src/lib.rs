@@ -20,6 +20,7 @@ mod container;
 mod coverage;
 mod group_index;
 mod holder_lists;
+mod inline;
 mod intent;
 mod memory;
 mod merge;

@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use epochstore_protocol::{ChunkRegion, Extent, Mutation, StripeLocation, ValueData, ValueKey};
+use epochstore_protocol::{ChunkRegion, Extent, InlineStripe, Mutation, StripeLocation, ValueData, ValueKey};
 
 use crate::IndexUpdate;
 use crate::bounds::Bounds;
@@ -20,6 +20,7 @@ const CONTAINER_BYTES: usize = 4096;
 const CHUNK_BYTES: usize = 352;
 const PIECE_BYTES: usize = 64;
 const STRIPE_BYTES: usize = 112;
+const INLINE_STRIPE_BYTES: usize = 176;
 const EXPIRY_BYTES: usize = 96;
 const KEY_BYTES: usize = 176;
 const VERSION_BYTES: usize = 336;
@@ -36,10 +37,16 @@ impl Container {
             + self.punch_memory_bytes
             + self.stripes.get_stripe_count() * STRIPE_BYTES
             + self.stripes.extent_memory_bytes
+            + self.stripes.inline.get_memory_bytes()
             + self.expiries.len() * EXPIRY_BYTES
             + (self.values.versions.len() + self.values.extent_keys.len()) * KEY_BYTES
             + self.values.version_memory_bytes
     }
+}
+
+/// Returns what `stripe` takes in addition to a stripe with fragments.
+pub fn estimate_inline_memory_bytes(stripe: &InlineStripe) -> usize {
+    INLINE_STRIPE_BYTES + stripe.payload.len()
 }
 
 impl Bounds {
@@ -101,6 +108,7 @@ impl IndexUpdate {
             },
             Mutation::PunchValue(key) | Mutation::Require { key, .. } => count_key_bytes(key),
             Mutation::PunchDkey { dkey, .. } => dkey.len(),
+            Mutation::AddInlineStripe(stripe) => estimate_inline_memory_bytes(stripe),
             _ => 0,
         };
         let mutation_bytes = self

@@ -4,7 +4,8 @@
 //! the scan costs a constant per write. It copies only small pieces. Once the writes stop, *final* passes also combine
 //! the results of earlier rewrites, until one finds nothing or the copy budget that the small writes earned is spent.
 //! No pass copies a large piece as its client wrote it. A pass moves through the chunk's rows in windows, one per plan,
-//! and always advances.
+//! and always advances. Each plan merges along one dimension, so pieces that are interleaved in several take several
+//! passes.
 
 use std::ops::ControlFlow;
 
@@ -15,10 +16,9 @@ use crate::bounds::get_rows_from;
 use crate::chunk::Chunk;
 use crate::container::Container;
 use crate::coverage::sum_bytes;
-use crate::piece::{Filter, Piece, sort_in_row_order};
+use crate::piece::{Filter, Piece, sort_along_dimension};
 use crate::records::MergeProgress;
 use crate::rewrite::PART_COUNT_MAX;
-use crate::stripes::Origin;
 
 /// A smaller piece is always worth copying to be merged. It is half of the smallest piece of a normal checkpoint.
 const SMALL_PIECE_BYTES: u64 = 32 << 10;
@@ -63,15 +63,24 @@ impl Chunk {
 
 /// The layout of a rewrite.
 impl Container {
-    /// Sorts `pieces` of one chunk so that those for which [`Self::can_share_extent`] holds are consecutive.
-    pub fn sort_for_layout(&self, pieces: &mut [Piece]) {
-        sort_in_row_order(pieces, |piece| self.round_up_to_readable(piece.footprint.write_epoch));
+    /// Sorts `pieces` of one chunk so that those for which [`Self::can_share_extent`] holds are consecutive. Returns
+    /// the dimension for which it holds most often. Among equals that is the slowest, whose payloads concatenate.
+    pub fn sort_for_layout(&self, pieces: &mut [Piece]) -> usize {
+        let get_class = |piece: &Piece| self.round_up_to_readable(piece.footprint.write_epoch);
+        let dimension_count = pieces.first().map_or(1, |piece| piece.footprint.bounds.len());
+        let count_merges = |&dimension: &usize| {
+            sort_along_dimension(pieces, dimension, get_class);
+            pieces.windows(2).filter(|pair| self.can_share_extent(&pair[0], &pair[1], dimension)).count()
+        };
+        let dimension = (0..dimension_count).rev().max_by_key(count_merges).unwrap_or(0);
+        sort_along_dimension(pieces, dimension, get_class);
+        dimension
     }
 
-    /// Returns whether `second` continues `first`, and no readable epoch lies between their writes.
-    pub fn can_share_extent(&self, first: &Piece, second: &Piece) -> bool {
+    /// Returns whether `second` continues `first` along `dimension`, and no readable epoch lies between their writes.
+    pub fn can_share_extent(&self, first: &Piece, second: &Piece, dimension: usize) -> bool {
         let (first, second) = (&first.footprint, &second.footprint);
-        first.bounds.is_continued_by(&second.bounds)
+        first.bounds.is_continued_by(&second.bounds, dimension)
             && first.write_epoch <= self.retention.horizon
             && self.round_up_to_readable(first.write_epoch) == self.round_up_to_readable(second.write_epoch)
     }
@@ -169,8 +178,8 @@ impl Container {
         let mut pieces = chunk.copy_pieces(&self.select_settled(&rows), |piece| {
             piece.footprint.bounds[0].start >= first_row && self.is_worth_merging(piece, pass)
         });
-        self.sort_for_layout(&mut pieces);
-        let mut runs = self.split_into_runs(&pieces, payload_bytes_max);
+        let dimension = self.sort_for_layout(&mut pieces);
+        let mut runs = self.split_into_runs(&pieces, dimension, payload_bytes_max);
         runs.sort_unstable_by_key(|run| &run[0]);
         let (mut selected, mut payload_bytes) = (Vec::new(), 0);
         for run in runs {
@@ -188,18 +197,18 @@ impl Container {
         let footprint = &piece.footprint;
         // Otherwise it is the remainder of a piece that a pin retains, and a copy would store its bytes twice.
         let owns_bytes = !piece.is_tombstone() && footprint.start <= self.round_up_to_readable(footprint.write_epoch);
-        let is_rewritten = || self.stripes.get_stripe(piece.extent.slot).origin != Origin::Commit;
+        let is_rewritten = || self.stripes.get_stripe(piece.extent.slot).origin.is_rewrite();
         owns_bytes && (footprint.bounds.get_byte_count() < SMALL_PIECE_BYTES || (pass.is_final && is_rewritten()))
     }
 
     /// Returns the runs of at least two of the sorted `pieces` that can share an extent, each within a plan's limits.
-    fn split_into_runs<'a>(&self, mut pieces: &'a [Piece], run_bytes_max: u64) -> Vec<&'a [Piece]> {
+    fn split_into_runs<'a>(&self, mut pieces: &'a [Piece], dimension: usize, run_bytes_max: u64) -> Vec<&'a [Piece]> {
         let mut runs = Vec::new();
         while let Some(first) = pieces.first() {
             let mut run_bytes = first.footprint.bounds.get_byte_count();
             let extensions = pieces.windows(2).take(PART_COUNT_MAX - 1).take_while(|pair| {
                 run_bytes += pair[1].footprint.bounds.get_byte_count();
-                run_bytes <= run_bytes_max && self.can_share_extent(&pair[0], &pair[1])
+                run_bytes <= run_bytes_max && self.can_share_extent(&pair[0], &pair[1], dimension)
             });
             let (run, rest) = pieces.split_at(extensions.count() + 1);
             runs.extend((run.len() > 1).then_some(run));

@@ -124,10 +124,11 @@ impl<'a> Filter<'a> {
     }
 }
 
-/// Sorts `pieces` by class, and within a class so that a piece directly precedes the one that continues it.
-pub fn sort_in_row_order<Class: Ord>(pieces: &mut [Piece], get_class: impl Fn(&Piece) -> Class) {
+/// Sorts `pieces` by class, and within a class so that a piece directly precedes the one that continues it along
+/// `dimension`.
+pub fn sort_along_dimension<Class: Ord>(pieces: &mut [Piece], dimension: usize, get_class: impl Fn(&Piece) -> Class) {
     pieces.sort_unstable_by(|left, right| {
-        let left_key = (get_class(left), left.footprint.bounds.get_row_order(), left);
-        left_key.cmp(&(get_class(right), right.footprint.bounds.get_row_order(), right))
+        let left_key = (get_class(left), left.footprint.bounds.get_order_along(dimension), left);
+        left_key.cmp(&(get_class(right), right.footprint.bounds.get_order_along(dimension), right))
     });
 }

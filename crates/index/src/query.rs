@@ -65,7 +65,11 @@ impl Container {
                 })
             }));
         }
-        Ok(QueryResult::Extents { extents, stripes: self.stripes.get_locations(slots) })
+        let inline_stripes = self.stripes.inline.select_stripes(&slots);
+        if inline_stripes.iter().map(|stripe| stripe.payload.len()).sum::<usize>() > RESULT_BYTES_MAX {
+            return Err(Error::ResultTooLarge);
+        }
+        Ok(QueryResult::Extents { extents, stripes: self.stripes.get_locations(slots), inline_stripes })
     }
 
     fn find_values(&self, keys: &[ValueKey], epoch: Epoch) -> Result<QueryResult> {

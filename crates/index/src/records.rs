@@ -1,5 +1,6 @@
 //! The records of background work: what a leader plans, and what its log then stores.
 
+use bytes::Bytes;
 use epochstore_protocol::{
     ChunkRegion, ContainerId, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId, StripeId,
     StripeLocation, StripeSlice,
@@ -33,9 +34,10 @@ pub struct Relocation {
     pub new_holder: ServerId,
 }
 
-/// Describes the payload of one new stripe. Read `slices`, store their concatenation, then log [`Self::into_swap`].
+/// Describes the payload of one new stripe. Read `slices`, store the result of [`Self::build_payload`], then log
+/// [`Self::into_swap`].
 ///
-/// A plan with no slices stores nothing. Its swap must still be logged, because it advances the planner's cursor.
+/// A plan with an empty payload stores nothing. Its swap must still be logged, because it advances the planner's cursor.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RewritePlan {
     /// The container.
@@ -44,6 +46,8 @@ pub struct RewritePlan {
     pub slices: Vec<StripeSlice>,
     /// Each stripe that `slices` names, once, in ascending id order.
     pub sources: Vec<StripeLocation>,
+    /// The bytes from inline stripes, each with the count of slices that precede it.
+    pub(crate) inline_runs: Vec<(usize, Bytes)>,
     pub(crate) targets: Vec<SwapTarget>,
     pub(crate) progress: Option<MergeProgress>,
 }
@@ -51,10 +55,39 @@ pub struct RewritePlan {
 impl RewritePlan {
     /// Returns the length of the new payload.
     pub fn get_payload_bytes(&self) -> u32 {
-        self.slices.iter().map(|slice| slice.range.length).sum()
+        self.targets.iter().map(|target| target.bounds.get_byte_count() as u32).sum()
     }
 
-    /// Binds the plan to the stripe that stores its payload. `stripe` is `None` exactly if there are no slices.
+    /// Returns the new payload, given the concatenation of `slices`.
+    pub fn build_payload(&self, slice_bytes: Vec<u8>) -> Vec<u8> {
+        let mut payload = self.insert_inline_runs(slice_bytes);
+        assert_eq!(payload.len(), self.get_payload_bytes() as usize, "slice_bytes has the length of the slices");
+        let mut offset = 0;
+        for target in &self.targets {
+            let byte_count = target.bounds.get_byte_count() as usize;
+            target.interleave_parts(&mut payload[offset..][..byte_count]);
+            offset += byte_count;
+        }
+        payload
+    }
+
+    fn insert_inline_runs(&self, slice_bytes: Vec<u8>) -> Vec<u8> {
+        if self.inline_runs.is_empty() {
+            return slice_bytes;
+        }
+        let (mut payload, mut offset, mut copied_count) = (Vec::with_capacity(self.get_payload_bytes() as usize), 0, 0);
+        for (slice_count, run) in &self.inline_runs {
+            let slices = &self.slices[copied_count..*slice_count];
+            let byte_count: usize = slices.iter().map(|slice| slice.range.length as usize).sum();
+            payload.extend_from_slice(&slice_bytes[offset..][..byte_count]);
+            payload.extend_from_slice(run);
+            (offset, copied_count) = (offset + byte_count, *slice_count);
+        }
+        payload.extend_from_slice(&slice_bytes[offset..]);
+        payload
+    }
+
+    /// Binds the plan to the stripe that stores its payload. `stripe` is `None` exactly if that is empty.
     pub fn into_swap(mut self, stripe: Option<&NewStripe>) -> Result<Swap> {
         let (expected, actual) = (self.get_payload_bytes(), stripe.map_or(0, |stripe| stripe.shape.payload_bytes));
         if actual != expected {
@@ -107,6 +140,30 @@ pub(crate) struct SwapTarget {
     pub checksum: u32,
     /// The parts of old extents that tile `bounds`.
     pub parts: Vec<SwapPart>,
+}
+
+impl SwapTarget {
+    /// Returns the dimension along which the parts adjoin.
+    pub fn get_merge_dimension(&self) -> usize {
+        let find_difference =
+            |part: &SwapPart| part.bounds.iter().zip(self.bounds.iter()).position(|(inner, outer)| inner != outer);
+        self.parts.first().and_then(find_difference).unwrap_or(0)
+    }
+
+    /// Rearranges the concatenation of the parts' dense bytes into the dense bytes of `bounds`.
+    fn interleave_parts(&self, bytes: &mut [u8]) {
+        if self.get_merge_dimension() == 0 {
+            return;
+        }
+        let (source, bounds, mut offset) = (bytes.to_vec(), self.bounds.to_box(), 0);
+        for part in &self.parts {
+            part.bounds.to_box().visit_runs(&bounds, |run| {
+                let length = run.length as usize;
+                bytes[run.start as usize..][..length].copy_from_slice(&source[offset..][..length]);
+                offset += length;
+            });
+        }
+    }
 }
 
 /// A box inside an old extent.

@@ -14,7 +14,7 @@ use crate::container::Container;
 use crate::coverage::{compute_cover, sum_bytes};
 use crate::piece::Piece;
 use crate::records::{MergeProgress, SwapPart, SwapTarget};
-use crate::stripes::{ExtentRef, Origin};
+use crate::stripes::ExtentRef;
 use crate::update::verify_extent;
 use crate::waste::clamp_data_count;
 
@@ -69,7 +69,7 @@ impl Container {
         let slots = self.stripes.waste.iter_candidates(horizon, self.is_at_rest(horizon));
         let mut candidates = slots.map(|slot| self.stripes.get_stripe(slot));
         candidates.next().is_some_and(|first| {
-            first.origin == Origin::Commit || first.live_bytes < first.payload_bytes || candidates.next().is_some()
+            !first.origin.is_rewrite() || first.live_bytes < first.payload_bytes || candidates.next().is_some()
         })
     }
 
@@ -131,8 +131,17 @@ impl Container {
         parts: Vec<Piece>,
         progress: Option<MergeProgress>,
     ) -> Result<RewritePlan> {
-        let sources = self.stripes.get_locations(parts.iter().map(|part| part.extent.slot).collect());
-        let mut plan = RewritePlan { container, slices: Vec::new(), sources, targets: Vec::new(), progress };
+        let slots: Vec<_> = parts.iter().map(|part| part.extent.slot).collect();
+        self.stripes.inline.select_stripes(&slots).iter().try_for_each(|stripe| stripe.verify_payload().map(drop))?;
+        let sources = self.stripes.get_locations(slots);
+        let mut plan = RewritePlan {
+            container,
+            slices: Vec::new(),
+            sources,
+            inline_runs: Vec::new(),
+            targets: Vec::new(),
+            progress,
+        };
         let mut parts_by_chunk = BTreeMap::<_, Vec<Piece>>::new();
         for part in parts {
             let stored = self.stripes.get_extent(part.extent);
@@ -144,11 +153,12 @@ impl Container {
             parts_by_chunk.entry(key).or_default().push(part);
         }
         for (key, mut parts) in parts_by_chunk {
-            self.sort_for_layout(&mut parts);
-            for run in parts.chunk_by(|first, second| key.is_some() && self.can_share_extent(first, second)) {
+            let dimension = self.sort_for_layout(&mut parts);
+            for run in parts.chunk_by(|first, second| key.is_some() && self.can_share_extent(first, second, dimension))
+            {
                 let mut bounds = run[0].footprint.bounds.clone();
                 run.iter().for_each(|part| bounds.include(&part.footprint.bounds));
-                let parts = run.iter().map(|part| self.append_slices(part, &mut plan.slices)).collect();
+                let parts = run.iter().map(|part| self.append_slices(part, &mut plan)).collect();
                 plan.targets.push(SwapTarget {
                     chunk: key.map(|key| (key.object, key.chunk)),
                     bounds,
@@ -160,13 +170,20 @@ impl Container {
         Ok(plan)
     }
 
-    /// Appends the payload ranges of `part` to `slices`, and returns its description for the swap.
-    fn append_slices(&self, part: &Piece, slices: &mut Vec<StripeSlice>) -> SwapPart {
+    /// Appends the payload ranges of `part` to `plan`, and returns its description for the swap.
+    fn append_slices(&self, part: &Piece, plan: &mut RewritePlan) -> SwapPart {
+        let RewritePlan { slices, inline_runs, .. } = plan;
+        let inline = self.stripes.inline.find_stripe(part.extent.slot);
         let (stripe, stored) = (self.stripes.get_stripe(part.extent.slot).id, self.stripes.get_extent(part.extent));
         part.footprint.bounds.to_box().visit_runs(&stored.bounds.to_box(), |run| {
             let range = Span { start: stored.offset + run.start, ..run };
+            if let Some(inline) = inline {
+                return inline_runs
+                    .push((slices.len(), inline.payload.slice(range.start as usize..range.get_end() as usize)));
+            }
+            let follows_inline_run = inline_runs.last().is_some_and(|(slice_count, _)| *slice_count == slices.len());
             match slices.last_mut() {
-                Some(last) if last.stripe == stripe && last.range.get_end() == range.start => {
+                Some(last) if !follows_inline_run && last.stripe == stripe && last.range.get_end() == range.start => {
                     last.range.length += range.length
                 }
                 _ => slices.push(StripeSlice { stripe, range }),

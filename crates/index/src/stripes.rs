@@ -4,8 +4,8 @@ use std::hash::BuildHasher;
 use std::ops::{Deref, DerefMut};
 
 use epochstore_protocol::{
-    ChunkRegion, Epoch, Extent, FragmentId, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeId, StripeLocation,
-    StripeShape,
+    ChunkRegion, Epoch, Extent, FragmentId, InlineStripe, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeId,
+    StripeLocation, StripeShape,
 };
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::bounds::Bounds;
 use crate::checkpoint::ensure_consistent;
 use crate::holder_lists::HolderLists;
+use crate::inline::InlinePayloads;
 use crate::slab::Slab;
 use crate::update::validate_location;
 use crate::waste::WasteTracker;
@@ -118,6 +119,14 @@ pub enum Origin {
     PartialRewrite,
     /// A rewrite that reached half of a plan's limits. Nothing helps.
     FullRewrite,
+    /// A commit that contained the payload. It is always rewritten.
+    InlineCommit,
+}
+
+impl Origin {
+    pub fn is_rewrite(self) -> bool {
+        matches!(self, Self::PartialRewrite | Self::FullRewrite)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,7 +158,11 @@ impl Stripe {
         self.extents.iter().map(StoredExtent::estimate_memory_bytes).sum()
     }
 
+    /// Returns the bytes of all fragments.
     pub fn get_stored_bytes(&self) -> u64 {
+        if self.origin == Origin::InlineCommit {
+            return 0;
+        }
         u64::from(self.get_shape().get_fragment_bytes()) * (u64::from(self.data_count) + PARITY_FRAGMENT_COUNT as u64)
     }
 }
@@ -169,6 +182,9 @@ pub struct StripeTable {
     freed: Vec<StripeLocation>,
     #[serde(skip)]
     pub extent_memory_bytes: usize,
+    /// A checkpoint stores these in a section of their own.
+    #[serde(skip)]
+    pub inline: InlinePayloads,
 }
 
 /// Lookups.
@@ -206,10 +222,11 @@ impl StripeTable {
         StripeLocation { id: stripe.id, shape: stripe.get_shape(), holders }
     }
 
-    /// Returns the location of each stripe in `slots`, once, in ascending id order.
+    /// Returns the location of each stripe in `slots` that has fragments, once, in ascending id order.
     pub fn get_locations(&self, mut slots: Vec<u32>) -> Vec<StripeLocation> {
         slots.sort_unstable();
         slots.dedup();
+        slots.retain(|&slot| self.slab[slot].origin != Origin::InlineCommit);
         let mut locations: Vec<_> = slots.into_iter().map(|slot| self.get_location(slot)).collect();
         locations.sort_unstable_by_key(|location| location.id);
         locations
@@ -272,6 +289,13 @@ impl StripeTable {
             origin,
         });
         self.register_stripe(slot);
+        Some(slot)
+    }
+
+    /// Like [`Self::hold_stripe`].
+    pub fn hold_inline_stripe(&mut self, stripe: &InlineStripe) -> Option<u32> {
+        let slot = self.hold_stripe(&stripe.get_location(), Origin::InlineCommit)?;
+        self.inline.insert_stripe(slot, stripe.clone());
         Some(slot)
     }
 
@@ -376,7 +400,9 @@ impl StripeTable {
         }
         let (hash, holder_list) = (self.hasher.hash_one(stripe.id), stripe.holder_list);
         self.extent_memory_bytes -= stripe.estimate_extent_memory_bytes();
-        self.freed.push(self.get_location(slot));
+        if !self.inline.remove_stripe(slot) {
+            self.freed.push(self.get_location(slot));
+        }
         if let Ok(entry) = self.slots.find_entry(hash, |&other| other == slot) {
             entry.remove();
         }
@@ -415,7 +441,9 @@ impl StripeTable {
         Ok(())
     }
 
-    pub fn finish_restore(&mut self) -> Result<()> {
+    /// `inline_stripes` are in ascending slot order.
+    pub fn finish_restore(&mut self, inline_stripes: Vec<InlineStripe>) -> Result<()> {
+        let mut inline_stripes = inline_stripes.into_iter();
         self.waste = WasteTracker::new(self.waste.get_data_count_max());
         self.holder_lists.restore(self.slab.iter_from(0).map(|(_, stripe)| stripe.holder_list))?;
         self.slots = HashTable::with_capacity(self.get_stripe_count());
@@ -423,7 +451,12 @@ impl StripeTable {
         for slot in self.slab.list_slots() {
             let stripe = &self.slab[slot];
             stripe.get_shape().validate()?;
-            if checked_lists.insert((stripe.holder_list, stripe.data_count)) {
+            if stripe.origin == Origin::InlineCommit {
+                let inline = inline_stripes.next().filter(|inline| inline.get_location() == self.get_location(slot));
+                let inline = inline.filter(|inline| inline.verify_payload().is_ok());
+                ensure_consistent(inline.is_some(), "the payload of an inline stripe is missing or corrupt")?;
+                inline.into_iter().for_each(|inline| self.inline.insert_stripe(slot, inline));
+            } else if checked_lists.insert((stripe.holder_list, stripe.data_count)) {
                 validate_location(&self.get_location(slot))?;
             }
             ensure_consistent(self.find_slot(stripe.id).is_none(), "a stripe id is repeated")?;
@@ -431,7 +464,7 @@ impl StripeTable {
             self.slab[slot].live_bytes = sum_live_bytes(stripe)?;
             self.register_stripe(slot);
         }
-        Ok(())
+        ensure_consistent(inline_stripes.len() == 0, "an inline payload has no stripe")
     }
 }
 

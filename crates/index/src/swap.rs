@@ -51,7 +51,12 @@ impl Container {
                 Some((object, chunk)) => {
                     let key = ChunkKey { object, chunk, dimension_count: target.bounds.len() as u8 };
                     if let Some(&chunk_slot) = self.chunks.slots.get(&key) {
-                        self.swap_pieces(&target.parts, slot, make_extent(Some(chunk_slot)));
+                        self.swap_pieces(
+                            &target.parts,
+                            target.get_merge_dimension(),
+                            slot,
+                            make_extent(Some(chunk_slot)),
+                        );
                     }
                 }
             }
@@ -67,7 +72,7 @@ impl Container {
         (is_same_owner && source.reference_count > 0 && !self.stripes.get_stripe(extent.slot).is_held).then_some(extent)
     }
 
-    fn swap_pieces(&mut self, parts: &[SwapPart], slot: u32, target: StoredExtent) {
+    fn swap_pieces(&mut self, parts: &[SwapPart], dimension: usize, slot: u32, target: StoredExtent) {
         let (chunk_slot, mut moved, mut live_bytes) = (target.chunk_slot, Vec::new(), 0);
         self.chunks.slab[chunk_slot].views.invalidate_views(|_| true);
         for part in parts {
@@ -83,7 +88,7 @@ impl Container {
         }
         let extent = self.stripes.add_extent(slot, target);
         moved.iter_mut().for_each(|piece| piece.extent = extent);
-        for piece in self.coalesce_pieces(moved) {
+        for piece in self.coalesce_pieces(moved, dimension) {
             self.insert_piece(chunk_slot, piece);
         }
         self.stripes.set_live_bytes(extent, live_bytes);

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use epochstore_protocol::{
-    ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, INLINE_VALUE_BYTES_MAX, KEY_BYTES_MAX, Mutation,
-    NewStripe, ObjectId, Result, Span, StripeId, StripeLocation, Value, ValueData, ValueKey,
+    ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, INLINE_STRIPE_BYTES_MAX, INLINE_VALUE_BYTES_MAX,
+    InlineStripe, KEY_BYTES_MAX, Mutation, NewStripe, ObjectId, Result, Span, StripeId, StripeLocation, Value,
+    ValueData, ValueKey,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -35,9 +36,17 @@ impl IndexUpdate {
         self.container
     }
 
-    /// Returns the stripes that the update introduces.
+    /// Returns the stripes with fragments that the update introduces.
     pub fn get_stripes(&self) -> &[StripeLocation] {
         &self.stripes
+    }
+
+    /// Returns the inline stripes that the update introduces.
+    pub fn iter_inline_stripes(&self) -> impl Iterator<Item = &InlineStripe> {
+        self.iter_mutations().filter_map(|mutation| match mutation {
+            Mutation::AddInlineStripe(stripe) => Some(stripe),
+            _ => None,
+        })
     }
 
     /// Returns the count of writes, at least 1. The last write's epoch is this count minus 1 ticks after the first's.
@@ -86,7 +95,9 @@ impl IndexUpdate {
         }
         let mut validator =
             Validator { container: self.container, payloads: BTreeMap::new(), dimension_counts: BTreeMap::new() };
-        self.stripes.iter().try_for_each(|stripe| validator.add_stripe(stripe))?;
+        self.stripes
+            .iter()
+            .try_for_each(|stripe| validate_location(stripe).and_then(|()| validator.add_stripe(stripe)))?;
         self.iter_mutations().try_for_each(|mutation| validator.validate_mutation(mutation))
     }
 }
@@ -134,6 +145,7 @@ pub(crate) fn verify_extent(container: ContainerId, object: ObjectId, extent: &E
 struct PayloadUse {
     payload_bytes: u64,
     referenced_bytes: u64,
+    is_inline: bool,
 }
 
 struct Validator {
@@ -144,8 +156,11 @@ struct Validator {
 
 impl Validator {
     fn add_stripe(&mut self, stripe: &StripeLocation) -> Result<()> {
-        validate_location(stripe)?;
-        let payload = PayloadUse { payload_bytes: stripe.shape.payload_bytes.into(), referenced_bytes: 0 };
+        let payload = PayloadUse {
+            payload_bytes: stripe.shape.payload_bytes.into(),
+            referenced_bytes: 0,
+            is_inline: stripe.holders.is_empty(),
+        };
         match self.payloads.insert(stripe.id, payload) {
             Some(_) => Err(Error::InvalidArgument(format!("stripe {} is introduced twice", stripe.id))),
             None => Ok(()),
@@ -165,6 +180,12 @@ impl Validator {
             Mutation::PutValue { key, value } => validate_key(key).and_then(|()| self.validate_value(value)),
             Mutation::PunchValue(key) | Mutation::Require { key, .. } => validate_key(key),
             Mutation::PunchDkey { dkey, .. } => validate_length("dkey", dkey, KEY_BYTES_MAX),
+            Mutation::AddInlineStripe(stripe) => {
+                validate_length("inline stripe", &stripe.payload, INLINE_STRIPE_BYTES_MAX)?;
+                stripe.verify_payload()?;
+                let location = stripe.get_location();
+                location.shape.validate().and_then(|()| self.add_stripe(&location))
+            }
             Mutation::PunchObject(_)
             | Mutation::DestroyObject(_)
             | Mutation::RaiseWriteFence(_)
@@ -183,6 +204,9 @@ impl Validator {
         match &value.data {
             ValueData::Inline(bytes) => validate_length("inline value", bytes, INLINE_VALUE_BYTES_MAX),
             ValueData::Striped(slices) => slices.iter().try_for_each(|slice| {
+                if self.payloads.get(&slice.stripe).is_some_and(|payload| payload.is_inline) {
+                    return Err(Error::InvalidArgument(format!("a value references inline stripe {}", slice.stripe)));
+                }
                 let Span { start, length } = slice.range;
                 self.add_reference(slice.stripe, start, length.into())
             }),
@@ -190,7 +214,7 @@ impl Validator {
     }
 
     fn add_reference(&mut self, stripe: StripeId, offset: u32, length: u64) -> Result<()> {
-        let Some(PayloadUse { payload_bytes, referenced_bytes }) = self.payloads.get_mut(&stripe) else {
+        let Some(PayloadUse { payload_bytes, referenced_bytes, .. }) = self.payloads.get_mut(&stripe) else {
             return Err(Error::InvalidArgument(format!(
                 "stripe {stripe} is referenced but not introduced by its part"
             )));

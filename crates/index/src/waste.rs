@@ -6,6 +6,8 @@
 //! better tier only if rewriting all worse ones would not be enough. While the container is being written, only the
 //! worst tier is rewritten, because the next writes would make part of any other copy useless.
 //!
+//! Inline stripes are rewritten before all others and whatever the budget, because they take index memory.
+//!
 //! At rest a 16+2 container therefore stores at most 1.125 * (1 + 1/32 + 1/20) = 1.22 bytes per live byte.
 
 use std::collections::BTreeSet;
@@ -36,6 +38,8 @@ pub struct WasteTracker {
     #[serde(skip)]
     tiers: [Tier; TIER_DIVISORS.len()],
     #[serde(skip)]
+    inline_tier: Tier,
+    #[serde(skip)]
     pub live_bytes: u64,
     #[serde(skip)]
     pub stored_bytes: u64,
@@ -56,6 +60,7 @@ impl WasteTracker {
         Self {
             data_count_max: clamp_data_count(data_count_max),
             tiers: Default::default(),
+            inline_tier: Tier::default(),
             live_bytes: 0,
             stored_bytes: 0,
         }
@@ -102,7 +107,8 @@ impl WasteTracker {
         let budget_bytes = (self.get_ideal_bytes(self.live_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN);
         let sum_excess = |first: usize| self.tiers[first..].iter().map(|tier| tier.excess_bytes).sum::<u64>();
         let tier_count = if is_at_rest { self.tiers.len() } else { 1 };
-        (0..tier_count).take_while(move |&index| sum_excess(index) > budget_bytes).map(|index| &self.tiers[index])
+        let indexes = (0..tier_count).take_while(move |&index| sum_excess(index) > budget_bytes);
+        std::iter::once(&self.inline_tier).chain(indexes.map(|index| &self.tiers[index]))
     }
 
     fn get_ideal_bytes(&self, live_bytes: u64) -> u64 {
@@ -113,6 +119,9 @@ impl WasteTracker {
     fn classify_stripe(&mut self, stripe: &Stripe) -> Option<(&mut Tier, u64)> {
         if stripe.is_held || (stripe.origin == Origin::FullRewrite && stripe.live_bytes == stripe.payload_bytes) {
             return None;
+        }
+        if stripe.origin == Origin::InlineCommit {
+            return Some((&mut self.inline_tier, 0));
         }
         let ideal_bytes = self.get_ideal_bytes(stripe.live_bytes.into());
         let overhead_bytes = FRAGMENT_OVERHEAD_BYTES * stripe.get_shape().get_width() as u64;

@@ -39,7 +39,9 @@ pub(crate) async fn monitor_pressure(context: Arc<Context>) {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let memory = context.hosts.get_memory_budget();
-        memory.set_fragment_count(context.targets.iter().map(|target| target.get_status().fragment_count).sum());
+        let statuses: Vec<_> = context.targets.iter().map(Target::get_status).collect();
+        memory.set_fragment_count(statuses.iter().map(|status| status.fragment_count).sum());
+        memory.set_available_space(statuses.iter().map(|status| status.available_bytes).min().unwrap_or(0));
         let is_memory_short = count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.targets.len() as u64;
         let memory_shortage = if is_memory_short { Shortage::Severe } else { memory.get_shortage() };
         let shortage = context.targets.iter().map(Target::get_shortage).fold(memory_shortage, Shortage::max);

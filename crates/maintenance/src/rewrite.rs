@@ -97,7 +97,7 @@ async fn execute_plan(
     redundancy: Redundancy,
 ) -> Result<()> {
     let mut stripe = None;
-    if !plan.slices.is_empty() {
+    if plan.get_payload_bytes() > 0 {
         let _permit = context.throttle.admit_work(class, plan.get_payload_bytes() as usize).await;
         let payload = read_payload(context, scope, &plan).await?;
         context.synchronize_clock(scope.group)?;
@@ -108,7 +108,7 @@ async fn execute_plan(
     context.log_command(scope.group, MaintenanceCommand::Swap { container: scope.container, swaps }).await
 }
 
-/// Returns the concatenation of the plan's slices, with one read per source stripe.
+/// Returns the payload of the plan's new stripe, with one read per source stripe.
 async fn read_payload(context: &Context, scope: StripeScope, plan: &RewritePlan) -> Result<Vec<Bytes>> {
     // Per source, the payload offset and the range of each of its slices.
     let mut slices = vec![(Vec::new(), Vec::<Span>::new()); plan.sources.len()];
@@ -136,5 +136,5 @@ async fn read_payload(context: &Context, scope: StripeScope, plan: &RewritePlan)
             }
         }
     }
-    Ok(vec![payload.into()])
+    Ok(vec![plan.build_payload(payload).into()])
 }

@@ -3,12 +3,53 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkRegion, CommitId, ContainerId, Epoch, GroupId, NewStripe, ObjectId, Span, StripeId, compute_crc32c};
+use crate::{
+    ChunkRegion, CommitId, ContainerId, Epoch, Error, GroupId, NewStripe, ObjectId, Result, Span, StripeId,
+    StripeLocation, StripeShape, compute_crc32c, encode,
+};
 
 /// Upper bound of the length of a dkey or an akey.
 pub const KEY_BYTES_MAX: usize = 4096;
 /// Upper bound of the length of a value that is stored in the index.
 pub const INLINE_VALUE_BYTES_MAX: usize = 2048;
+/// Upper bound of the payload of an [`InlineStripe`].
+pub const INLINE_STRIPE_BYTES_MAX: usize = 8 << 10;
+
+/// A stripe without fragments. Its payload is stored in the group's log and index, until aggregation rewrites it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InlineStripe {
+    /// The stripe.
+    pub id: StripeId,
+    /// Its bytes.
+    pub payload: Bytes,
+    /// Binds `payload` to `id`. The writer computes it; leaders and readers verify it.
+    pub checksum: u32,
+}
+
+impl InlineStripe {
+    /// Returns a stripe with its checksum.
+    pub fn new(id: StripeId, payload: Bytes) -> Self {
+        Self { id, checksum: Self::compute_checksum(id, &payload), payload }
+    }
+
+    /// Returns the payload, or `Error::Corrupt` if it does not match the checksum.
+    pub fn verify_payload(&self) -> Result<&Bytes> {
+        if self.checksum == Self::compute_checksum(self.id, &self.payload) {
+            return Ok(&self.payload);
+        }
+        Err(Error::Corrupt(format!("the payload of inline stripe {} does not match its checksum", self.id)))
+    }
+
+    /// Returns a location with no holders.
+    pub fn get_location(&self) -> StripeLocation {
+        let shape = StripeShape { payload_bytes: self.payload.len() as u32, data_count: 1 };
+        StripeLocation { id: self.id, shape, holders: Vec::new() }
+    }
+
+    fn compute_checksum(id: StripeId, payload: &[u8]) -> u32 {
+        compute_crc32c(&encode(&(id, compute_crc32c(payload))))
+    }
+}
 
 /// A box of an array, stored dense and row-major in one stripe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +185,9 @@ pub enum Mutation {
         /// The epoch to restore.
         epoch: Epoch,
     },
+    /// Introduces a stripe that the later extents of this part can reference. A leader that lacks the memory or log
+    /// space for it answers `Error::NoSpace`, and the client then stores fragments instead.
+    AddInlineStripe(InlineStripe),
 }
 
 /// The share of a commit that belongs to one group.
@@ -151,9 +195,9 @@ pub enum Mutation {
 pub struct CommitPart {
     /// The group.
     pub group: GroupId,
-    /// The stripes that this part introduces. Its mutations reference no others.
+    /// The stripes with fragments that this part introduces. Its mutations reference only these and its inline ones.
     pub stripes: Vec<NewStripe>,
-    /// The writes; write `i` gets the commit's epoch plus `i` ticks. A commit with several parts has exactly one.
+    /// The writes; write `i` gets the commit's epoch plus `i` ticks. All parts of a commit have equally many.
     pub writes: Vec<Vec<Mutation>>,
 }
 

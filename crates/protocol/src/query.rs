@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkBox, ChunkRegion, Epoch, Extent, ObjectId, StripeLocation, Value, ValueKey};
+use crate::{ChunkBox, ChunkRegion, Epoch, Extent, InlineStripe, ObjectId, StripeLocation, Value, ValueKey};
 
 /// Upper bound of the entries in one query result. A larger lookup gets `Error::ResultTooLarge` and is split.
 pub const RESULT_ENTRY_COUNT_MAX: usize = 65_536;
@@ -98,8 +98,10 @@ pub enum QueryResult {
     Extents {
         /// The visible parts.
         extents: Vec<VisibleExtent>,
-        /// Each referenced stripe, once.
+        /// Each referenced stripe that has fragments, once.
         stripes: Vec<StripeLocation>,
+        /// Each other referenced stripe, once.
+        inline_stripes: Vec<InlineStripe>,
     },
     /// One entry per queried key.
     Values {

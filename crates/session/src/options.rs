@@ -31,8 +31,11 @@ pub struct SessionOptions {
     /// A stripe is narrower than the container's redundancy if its fragments would otherwise be smaller than this.
     /// Values above 256 KiB act as 256 KiB.
     pub fragment_bytes_min: u32,
-    /// Queued writes to one group share a stripe and a commit, up to this many bytes. Zero disables packing.
+    /// Queued writes to the same groups share stripes and a commit, up to this many bytes. Zero disables packing.
     pub pack_bytes_max: u32,
+    /// Whether a write of up to 8 KiB of extents to one group is sent inside its commit, which saves a round trip and a
+    /// disk flush. See `journal/inline-writes.md`.
+    pub is_inlining_enabled: bool,
     /// A read decodes around a holder that has been silent for this long, and for much longer than recent reads took.
     /// `None` disables hedging. See `journal/hedged-reads.md`.
     pub hedge_delay: Option<Duration>,
@@ -51,7 +54,8 @@ impl Default for SessionOptions {
             in_flight_bytes_max: 256 << 20,
             in_flight_bytes_per_server: 2 << 20,
             fragment_bytes_min: 4 << 10,
-            pack_bytes_max: 1 << 20,
+            pack_bytes_max: 4 << 20,
+            is_inlining_enabled: true,
             hedge_delay: Some(Duration::from_millis(50)),
             is_slow_member_avoided: true,
         }

@@ -1,7 +1,7 @@
 //! Atomic, exactly-once writes.
 //!
 //! A write is cut into stripes (`plan`), whose fragments are stored (`store`, `receipts`) before one commit makes them
-//! visible (`commit`). Small writes that are queued for the same group go through these steps together (`pack`).
+//! visible (`commit`). Small writes that are queued for the same groups go through these steps together (`pack`).
 
 mod commit;
 mod grants;

@@ -49,8 +49,10 @@ async fn ids_epochs_and_names_do_not_cross_containers() {
     let request =
         GroupRequest::Read { container: storm.get_id(), epoch: ReadEpoch::Latest { minimum: Epoch::ZERO }, query };
     let reply = reader.get_session().call_group(group, request).await.unwrap();
-    let GroupReply::Read { result: QueryResult::Extents { stripes, .. }, .. } = reply else { panic!("{reply:?}") };
-    let StripeId { generation, client, .. } = stripes[0].id;
+    let GroupReply::Read { result: QueryResult::Extents { inline_stripes, .. }, .. } = reply else {
+        panic!("{reply:?}")
+    };
+    let StripeId { generation, client, .. } = inline_stripes[0].id;
 
     let other_writer = connect_with_role(&pool_file, Role::ReadWrite(other.get_id())).await;
     for offset in 0..4 {

@@ -6,8 +6,10 @@ pub mod common;
 mod credentials;
 mod model;
 mod quorum_loss;
+mod read_ahead;
 mod replay;
 mod rollback;
+mod small_writes;
 mod streams;
 
 use epochstore_local_cluster::TemporaryCluster;

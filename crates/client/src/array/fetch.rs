@@ -1,14 +1,18 @@
 //! Fetches what a read needs from one stripe, and hands it to a sink without an intermediate copy.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_protocol::{Result, Span, StripeLocation, StripeScope};
+use epochstore_protocol::{Result, Span, StridedSpan, StripeLocation, StripeScope};
 use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 
 use super::lookup::{StoredPiece, StripeRead};
 use super::pieces::visit_runs;
+use super::sharing::{round_to_blocks, subtract_ranges};
 use crate::Container;
 use crate::support::reject_reply;
 
@@ -27,15 +31,67 @@ pub(super) trait Sink {
 #[derive(Clone)]
 pub(super) struct Fetched(Vec<(u64, Bytes)>);
 
+/// Ranges of a stripe that were requested before a read needed them, or that arrived with a lookup.
+pub(super) struct Prefetch {
+    /// Ascending and disjoint.
+    ranges: Vec<Span>,
+    /// `None` after a failure, which the read's own fetch then reports.
+    result: Shared<BoxFuture<'static, Option<Arc<Fetched>>>>,
+}
+
+impl Prefetch {
+    /// Returns the whole, verified payload of a stripe.
+    pub(super) fn from_payload(payload: Bytes) -> Arc<Self> {
+        let ranges = vec![Span { start: 0, length: payload.len() as u32 }];
+        let result = std::future::ready(Some(Arc::new(Fetched(vec![(0, payload)]))));
+        Arc::new(Self { ranges, result: result.boxed().shared() })
+    }
+
+    /// Returns a fetch of the parts of `read`, which starts when it is first awaited, and the memory that it will take.
+    pub(super) fn plan_fetch(container: &Container, read: &StripeRead) -> Result<(Arc<Self>, u64)> {
+        read.location.shape.validate()?;
+        let ranges = plan_ranges(&read.parts);
+        let memory_bytes =
+            round_to_blocks(read.location.shape, &ranges).iter().map(|range| u64::from(range.length)).sum();
+        let (session, scope) = (container.get_session().clone(), container.get_scope(read.group));
+        let (location, loaded_ranges) = (read.location.clone(), ranges.clone());
+        let result = async move { Fetched::load(&session, scope, &location, &loaded_ranges).await.ok().map(Arc::new) };
+        Ok((Arc::new(Self { ranges, result: result.boxed().shared() }), memory_bytes))
+    }
+
+    pub(super) async fn wait_for_result(&self) -> Option<Arc<Fetched>> {
+        self.result.clone().await
+    }
+}
+
 impl StripeRead {
     pub(super) async fn fetch_parts(&self, container: &Container) -> Result<Fetched> {
         let ranges = plan_ranges(&self.parts);
+        if let Some(fetched) = self.collect_prefetched(&ranges).await {
+            return Ok(fetched);
+        }
         let (session, scope) = (container.get_session(), container.get_scope(self.group));
         // Neighbours in one dimension share at most one block, which is not worth the bookkeeping.
         if self.parts[0].piece.region.bounds.0.len() == 1 {
             return Fetched::load(session, scope, &self.location, &ranges).await;
         }
         container.get_pool().shared.fetches.fetch_ranges(session, scope, &self.location, &ranges).await
+    }
+
+    /// Returns `None` unless the prefetches deliver all of `ranges`.
+    async fn collect_prefetched(&self, ranges: &[Span]) -> Option<Fetched> {
+        if self.prefetches.is_empty() {
+            return None;
+        }
+        let (mut missing_ranges, mut parts) = (ranges.to_vec(), Vec::new());
+        for prefetch in &self.prefetches {
+            let mut found_ranges = missing_ranges.clone();
+            if subtract_ranges(&mut missing_ranges, &prefetch.ranges) {
+                subtract_ranges(&mut found_ranges, &missing_ranges);
+                parts.push(prefetch.wait_for_result().await?.select_ranges(&found_ranges));
+            }
+        }
+        missing_ranges.is_empty().then(|| Fetched::merge(parts))
     }
 }
 
@@ -70,7 +126,14 @@ impl Fetched {
         location: &StripeLocation,
         ranges: &[Span],
     ) -> Result<Self> {
-        Self::new(ranges, session.read_stripe(scope, location, ranges).await?)
+        // The holders cache what a gather reads for the stripe's other readers. Most of a stripe leaves little for those.
+        if ranges.iter().map(|range| range.length).sum::<u32>() > location.shape.payload_bytes / 2 {
+            return Self::new(ranges, session.read_stripe(scope, location, ranges).await?.into_iter().flatten());
+        }
+        let spans = Vec::from_iter(
+            ranges.iter().map(|range| StridedSpan::new_contiguous(range.start.into(), range.length.into())),
+        );
+        Self::new(ranges, session.gather_stripe(scope, location, &spans).await?)
     }
 
     /// Combines fetches of disjoint ranges of one stripe.
@@ -80,18 +143,32 @@ impl Fetched {
         Self(located)
     }
 
-    fn new(ranges: &[Span], results: Vec<Vec<Bytes>>) -> Result<Self> {
-        let lengths = results.iter().map(|buffers| buffers.iter().map(Bytes::len).sum::<usize>());
-        if !lengths.eq(ranges.iter().map(|range| range.length as usize)) {
-            return Err(reject_reply(("fetched lengths differ from the ranges", ranges)));
-        }
+    /// Returns the bytes of ascending, disjoint `ranges`, which this must contain.
+    fn select_ranges(&self, ranges: &[Span]) -> Self {
         let mut located = Vec::new();
-        for (range, buffers) in ranges.iter().zip(results) {
-            let mut offset = u64::from(range.start);
-            for buffer in buffers.into_iter().filter(|buffer| !buffer.is_empty()) {
-                let length = buffer.len() as u64;
-                located.push((offset, buffer));
-                offset += length;
+        for range in ranges {
+            let (start, end) = (u64::from(range.start), u64::from(range.get_end()));
+            let first_index = self.0.partition_point(|(offset, buffer)| offset + buffer.len() as u64 <= start);
+            for (offset, buffer) in self.0[first_index..].iter().take_while(|(offset, _)| *offset < end) {
+                let selected = start.saturating_sub(*offset) as usize..buffer.len().min((end - offset) as usize);
+                located.push((start.max(*offset), buffer.slice(selected)));
+            }
+        }
+        Self(located)
+    }
+
+    /// `buffers` are the concatenation of `ranges`.
+    fn new(ranges: &[Span], buffers: impl IntoIterator<Item = Bytes>) -> Result<Self> {
+        let (mut buffers, mut buffer, mut located) = (buffers.into_iter(), Bytes::new(), Vec::new());
+        for range in ranges {
+            let mut offset = range.start;
+            while offset < range.get_end() {
+                while buffer.is_empty() {
+                    buffer = buffers.next().ok_or_else(|| reject_reply(("fewer bytes than the ranges", ranges)))?;
+                }
+                let length = buffer.len().min((range.get_end() - offset) as usize);
+                located.push((offset.into(), buffer.split_to(length)));
+                offset += length as u32;
             }
         }
         Ok(Self(located))
@@ -146,12 +223,12 @@ mod tests {
 
         let get_payload_byte = |offset: u32| (offset % 251) as u8;
         let ranges = plan_ranges(&parts);
-        let results = ranges.iter().map(|range| {
+        let results = ranges.iter().flat_map(|range| {
             let bytes: Vec<u8> = (range.start..range.get_end()).map(get_payload_byte).collect();
-            bytes.chunks(3).map(Bytes::copy_from_slice).collect()
+            bytes.chunks(3).map(Bytes::copy_from_slice).collect::<Vec<_>>()
         });
         let mut actual = vec![0; 12];
-        Fetched::new(&ranges, results.collect()).unwrap().deliver_parts(&parts, &mut actual);
+        Fetched::new(&ranges, results).unwrap().deliver_parts(&parts, &mut actual);
         let expected = (1..4).flat_map(|row| (3..7).map(move |column| get_payload_byte(10 + row * row_bytes + column)));
         assert_eq!(actual, Vec::from_iter(expected));
         ranges.len()

@@ -1,11 +1,15 @@
 //! Asks group leaders which stored extents are visible in the pieces of a read.
 
+use std::sync::Arc;
+
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, Error, GroupId, Query, QueryResult, Result, StripeId, StripeLocation, VisibleExtent,
+    ChunkBox, ChunkRegion, Error, GroupId, InlineStripe, Query, QueryResult, Result, StripeId, StripeLocation,
+    VisibleExtent,
 };
 use foldhash::HashMap;
 
 use super::Array;
+use super::fetch::Prefetch;
 use super::pieces::{Layout, Piece};
 use crate::support::reject_reply;
 use crate::view::View;
@@ -20,6 +24,8 @@ pub(super) struct StripeRead {
     pub(super) group: GroupId,
     pub(super) location: StripeLocation,
     pub(super) parts: Vec<StoredPiece>,
+    /// Bytes of the stripe that need no further request.
+    pub(super) prefetches: Vec<Arc<Prefetch>>,
 }
 
 /// A visible part of an extent.
@@ -50,8 +56,8 @@ impl Array {
             let results = view.run_splittable_queries(queries).await?;
             for ((group, pieces), result) in std::mem::take(&mut batches).into_iter().zip(results) {
                 match result {
-                    Some(QueryResult::Extents { extents, stripes }) => {
-                        reads.extend(self.sort_by_stripe(group, &pieces, extents, stripes)?);
+                    Some(QueryResult::Extents { extents, stripes, inline_stripes }) => {
+                        reads.extend(self.sort_by_stripe(group, &pieces, extents, stripes, &inline_stripes)?);
                     }
                     Some(other) => return Err(reject_reply(other)),
                     None => batches.extend(bisect_batch(pieces)?.map(|half| (group, half))),
@@ -68,10 +74,17 @@ impl Array {
         pieces: &[Piece],
         extents: Vec<VisibleExtent>,
         stripes: Vec<StripeLocation>,
+        inline_stripes: &[InlineStripe],
     ) -> Result<Vec<StripeRead>> {
-        let indexes: HashMap<StripeId, usize> = stripes.iter().map(|location| location.id).zip(0..).collect();
-        let mut reads: Vec<_> =
-            stripes.into_iter().map(|location| StripeRead { group, location, parts: Vec::new() }).collect();
+        let create_read = |location, prefetches| StripeRead { group, location, parts: Vec::new(), prefetches };
+        let mut reads: Vec<_> = stripes.into_iter().map(|location| create_read(location, Vec::new())).collect();
+        for stripe in inline_stripes {
+            reads.push(create_read(
+                stripe.get_location(),
+                vec![Prefetch::from_payload(stripe.verify_payload()?.clone())],
+            ));
+        }
+        let indexes: HashMap<StripeId, usize> = reads.iter().map(|read| read.location.id).zip(0..).collect();
         for VisibleExtent { region_index, extent, visible } in extents {
             if extent.checksum != extent.compute_checksum(self.get_container().get_id(), self.get_object()) {
                 return Err(Error::Corrupt(format!("{extent:?} from group {group} does not match its checksum")));

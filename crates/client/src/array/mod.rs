@@ -8,7 +8,9 @@ mod fetch;
 mod lookup;
 mod owned;
 mod pieces;
+mod prediction;
 mod read;
+mod read_ahead;
 mod selection;
 mod sharing;
 mod write;
@@ -24,6 +26,7 @@ pub use self::definition::{ArrayDefinition, DEFAULT_CHUNK_BYTES};
 pub use self::owned::OwnedArray;
 use self::pieces::{Piece, cut_selections};
 pub use self::read::{ReadSummary, Segment};
+use self::read_ahead::ReadAhead;
 pub use self::selection::{Coordinates, Selection};
 pub(crate) use self::sharing::SharedFetches;
 pub(crate) use self::write::ArrayWrite;
@@ -47,6 +50,7 @@ struct SharedArray {
     creation_epoch: Epoch,
     /// The highest epoch at which the array is known to exist.
     validated_epoch: AtomicU64,
+    read_ahead: ReadAhead,
 }
 
 /// What another process needs to use an array through [`Container::attach_array`]. It contains no secret.
@@ -87,6 +91,7 @@ impl Array {
             owner: None,
             creation_epoch: entry.epoch,
             validated_epoch: AtomicU64::new(validated_epoch.0),
+            read_ahead: ReadAhead::default(),
         };
         Self { shared: Arc::new(shared) }
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 
 use epochstore_protocol::{Epoch, ObjectId, Result, ValueKey};
 
-use super::{Array, ArrayDefinition, SharedArray};
+use super::{Array, ArrayDefinition, ReadAhead, SharedArray};
 use crate::directory::ArrayRecord;
 use crate::object::RESERVED_OBJECT_MIN;
 use crate::{Container, Object, ReadPosition, Versioned};
@@ -48,6 +48,7 @@ impl Container {
             owner: Some(owner),
             creation_epoch: Epoch::ZERO,
             validated_epoch: AtomicU64::new(validated_epoch.0),
+            read_ahead: ReadAhead::default(),
         };
         Array { shared: Arc::new(shared) }
     }

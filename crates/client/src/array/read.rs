@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use super::fetch::Sink;
 use super::lookup::StripeRead;
 use super::pieces::Piece;
+use super::read_ahead::Windows;
 use super::{Array, Selection};
 use crate::support::{add_context, reject_reply};
 use crate::view::{View, retry_read};
@@ -117,7 +118,7 @@ impl Array {
         Ok(size)
     }
 
-    async fn open_view(&self, position: &ReadPosition) -> Result<View<'_>> {
+    pub(super) async fn open_view(&self, position: &ReadPosition) -> Result<View<'_>> {
         // The minimum ensures that the name resolves at the epoch that a latest read returns.
         View::open(self.get_container(), position, self.shared.creation_epoch).await
     }
@@ -155,8 +156,12 @@ impl Array {
         mut sink: Option<&mut impl Sink>,
     ) -> Result<ReadSummary> {
         let mut view = self.open_view(position).await?;
+        let windows = match selections {
+            [selection] if sink.is_some() => self.advance_read_ahead(selection, view.get_fixed_epoch()),
+            _ => Windows::default(),
+        };
         let Versioned { epoch, value: (written, written_bytes) } =
-            retry_read!(view, self.try_read_pieces(&mut view, pieces, sink.as_deref_mut()).await)
+            retry_read!(view, self.try_read_pieces(&mut view, pieces, &windows, sink.as_deref_mut()).await)
                 .map_err(|error| add_context(error, &self.describe_read(selections)))?;
         if written_bytes == 0 && !pieces.is_empty() {
             self.validate_existence(position, epoch).await?;
@@ -169,9 +174,13 @@ impl Array {
         &self,
         view: &mut View<'_>,
         pieces: &[Piece],
+        windows: &Windows,
         sink: Option<&mut impl Sink>,
     ) -> Result<(Vec<Selection>, u64)> {
-        let reads = self.look_up_pieces(view, pieces.to_vec()).await?;
+        let reads = match windows.reuse_lookups(pieces).await {
+            Some(reads) => reads,
+            None => windows.attach_prefetches(self.look_up_pieces(view, pieces.to_vec()).await?).await,
+        };
         let written_bytes = count_bytes(iter_pieces(&reads));
         let mut written = Vec::new();
         for Piece { region, .. } in iter_pieces(&reads) {

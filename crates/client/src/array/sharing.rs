@@ -15,12 +15,16 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 
 use super::fetch::Fetched;
+use super::read_ahead::ReadAheadBudget;
 
 /// The table is cleared of ended fetches when it has doubled, and has at least this many stripes.
 const SWEEP_STRIPE_COUNT_MIN: usize = 1024;
 
 #[derive(Default)]
-pub(crate) struct SharedFetches(Mutex<Table>);
+pub(crate) struct SharedFetches {
+    table: Mutex<Table>,
+    pub(super) read_ahead_budget: ReadAheadBudget,
+}
 
 #[derive(Default)]
 struct Table {
@@ -57,7 +61,7 @@ impl SharedFetches {
         location: &StripeLocation,
         mut missing_ranges: Vec<Span>,
     ) -> Vec<Arc<Fetch>> {
-        let mut table = self.0.lock();
+        let mut table = self.table.lock();
         table.sweep_if_grown();
         let listed = table.stripes.entry((scope, location.id)).or_default();
         // A failed fetch is left out, so that a repeated read asks the servers again.
@@ -85,7 +89,7 @@ impl Table {
 }
 
 /// Extends ascending, non-empty `ranges` to the checksum blocks that are transferred for them anyway.
-fn round_to_blocks(shape: StripeShape, ranges: &[Span]) -> Vec<Span> {
+pub(super) fn round_to_blocks(shape: StripeShape, ranges: &[Span]) -> Vec<Span> {
     let (fragment_bytes, block_bytes) = (shape.get_fragment_bytes(), BLOCK_BYTES as u32);
     let find_block = |offset: u32| {
         let fragment_start = offset - offset % fragment_bytes;
@@ -104,7 +108,7 @@ fn round_to_blocks(shape: StripeShape, ranges: &[Span]) -> Vec<Span> {
 }
 
 /// Removes `holes` from `ranges`, and returns whether they overlapped.
-fn subtract_ranges(ranges: &mut Vec<Span>, holes: &[Span]) -> bool {
+pub(super) fn subtract_ranges(ranges: &mut Vec<Span>, holes: &[Span]) -> bool {
     let (mut remainders, mut has_overlap) = (Vec::new(), false);
     for range in ranges.iter() {
         let mut start = range.start;

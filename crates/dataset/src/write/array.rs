@@ -10,7 +10,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::queue::WriteQueue;
 use super::{Output, PutData};
 use crate::Hyperslab;
-use crate::geometry::{PIECE_COUNT_MAX, SLAB_BYTES_MAX, Slab, Strides, count_chunks};
+use crate::geometry::{SLAB_BYTES_MAX, Slab, Strides, count_chunks};
+
+/// Upper bound of the extents of one write, which a server applies in about 10 ms without serving other requests.
+const EXTENT_COUNT_MAX: u64 = 4096;
 
 /// Consecutive boxes of a put that are written together.
 #[derive(Default)]
@@ -132,7 +135,7 @@ fn compute_bounds(selections: &[Selection]) -> Selection {
 }
 
 fn is_bounded((byte_count, piece_count): (u64, u64)) -> bool {
-    byte_count <= SLAB_BYTES_MAX && piece_count <= PIECE_COUNT_MAX
+    byte_count <= SLAB_BYTES_MAX && piece_count <= EXTENT_COUNT_MAX
 }
 
 /// Returns `byte_count` bytes that `fill` has written. The buffer is pooled, since page faults cost more than the copy.

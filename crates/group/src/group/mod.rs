@@ -107,6 +107,12 @@ impl Group {
         self.replicas.values().map(|replica| replica.state.estimate_memory_bytes()).fold(leader_bytes, u64::max)
     }
 
+    pub fn get_inline_bytes(&self) -> u64 {
+        let leader_bytes = self.get_leader().map_or(0, Leader::get_inline_bytes);
+        self.replicas.values().map(|replica| replica.state.index.get_inline_bytes()).fold(leader_bytes, usize::max)
+            as u64
+    }
+
     pub fn handle_map(&mut self, context: &mut Context) {
         self.update_role(context);
         match &mut self.role {

@@ -65,6 +65,10 @@ impl Leader {
         self.replica.state.estimate_memory_bytes()
     }
 
+    pub fn get_inline_bytes(&self) -> usize {
+        self.replica.state.index.get_inline_bytes()
+    }
+
     /// Returns the memory that the entries in flight will take once they are applied.
     pub fn estimate_pending_bytes(&self) -> u64 {
         (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR) as u64
@@ -73,6 +77,9 @@ impl Leader {
     fn check_memory_growth(&self, update: &IndexUpdate, context: &Context) -> Result<()> {
         let (state, memory, own_server) =
             (&self.replica.state, &context.options.memory, context.options.instance.server);
+        if update.iter_inline_stripes().next().is_some() && !memory.has_inline_capacity() {
+            return Err(Error::NoSpace(format!("server {own_server} has reached its bound of inline stripes")));
+        }
         if state.index.exceeds_split_memory(update, memory.get_unused_bytes().try_into().unwrap_or(usize::MAX)) {
             return Err(Error::NoSpace(format!(
                 "server {own_server} lacks the index memory to split the extents that the write overlaps in group {}",
@@ -143,6 +150,7 @@ fn classify_update(update: &IndexUpdate, index: &GroupIndex) -> Growth {
         Mutation::PunchExtents { .. } | Mutation::Rollback { .. } | Mutation::LegacyRollback { .. } => {
             Growth::Restructuring
         }
+        Mutation::AddInlineStripe(_) => Growth::Data,
         // Without a stripe, `WriteExtents` has no extents and only checks an array handle.
         Mutation::WriteExtents { .. }
         | Mutation::PunchValue(_)

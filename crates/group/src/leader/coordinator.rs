@@ -108,11 +108,12 @@ impl Leader {
     ) -> Result<()> {
         let id = header.id;
         let participants: Vec<_> = other_parts.iter().map(|part| part.group).collect();
-        let is_single_write = own_part.writes.len() == 1 && other_parts.iter().all(|part| part.writes.len() == 1);
+        let write_count = own_part.writes.len();
+        let are_counts_equal = write_count > 0 && other_parts.iter().all(|part| part.writes.len() == write_count);
         let awaited_parts: BTreeMap<_, _> = other_parts.into_iter().map(|part| (part.group, part)).collect();
         let is_valid_group = |group: &GroupId| *group != self.group && context.is_group_known(*group);
-        if !is_single_write || awaited_parts.len() != participants.len() || !participants.iter().all(is_valid_group) {
-            let message = format!("the parts of commit {id} need distinct, existing groups and one write each");
+        if !are_counts_equal || awaited_parts.len() != participants.len() || !participants.iter().all(is_valid_group) {
+            let message = format!("the parts of commit {id} need distinct, existing groups and equally many writes");
             return Err(Error::InvalidArgument(message));
         }
         // Participants may have dropped the result of a finished commit, so they must not be asked again.

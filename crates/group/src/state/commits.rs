@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochstore_index::IndexUpdate;
 use epochstore_protocol::{CommitId, ContainerId, Epoch, Error, GroupId, Mutation, Result};
 
 use super::{Decision, FreedStripes, GroupState, Intent, Outcome, build_deleted_error};
@@ -155,7 +156,9 @@ impl GroupState {
         self.pending_write_fences.remove(&id);
         let stripes = match decision {
             Some(epoch) => {
-                self.close_epoch(epoch);
+                // The coordinator has closed the same epochs, because all parts have equally many writes.
+                let write_count = self.index.get_intent(id).map_or(1, IndexUpdate::get_write_count);
+                self.close_epoch(epoch.add_ticks(write_count - 1));
                 self.index.commit_intent(id, epoch)
             }
             None => self.index.abort_intent(id),

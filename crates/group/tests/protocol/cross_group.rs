@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{Commit, Epoch, Error, GroupId, Mutation, ReadEpoch};
+use epochstore_protocol::{Commit, Epoch, Error, GroupId, Mutation, ReadEpoch, Value, ValueData};
 use epochstore_simulator::Cluster;
 
 use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, get_epoch, invalidate_receipt};
@@ -188,4 +188,20 @@ fn a_participant_that_its_coordinator_cannot_reach_is_reported() {
     cluster.submit_commit(&commit);
     cluster.run_for(Duration::from_millis(1200));
     assert_eq!(cluster.reported_servers, [participant].into());
+}
+
+#[test]
+fn every_group_closes_the_epochs_of_all_writes_of_a_commit() {
+    let mut cluster = Cluster::start(1);
+    let put =
+        Mutation::PutValue { key: KEY, value: Value { data: ValueData::Inline(vec![2, 0, 0, 0].into()), checksum: 0 } };
+    let mut commit = cluster.build_commit(&[FIRST, SECOND], 1);
+    commit.parts[1].writes.push(vec![put.clone()]);
+    assert!(matches!(cluster.commit(&commit), Err(Error::InvalidArgument(_))));
+    commit.parts[0].writes.push(vec![put]);
+    let epoch = cluster.commit(&commit).unwrap();
+    for group in [FIRST, SECOND] {
+        assert_eq!(cluster.read(group, LATEST), Ok(Some((epoch.add_ticks(1), 2))));
+        assert_eq!(cluster.read(group, ReadEpoch::Issued(epoch)), Ok(Some((epoch, 1))));
+    }
 }

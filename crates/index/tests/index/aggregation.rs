@@ -158,3 +158,26 @@ fn merging_copies_a_bounded_amount_per_small_write_and_no_large_write() {
     // Each write earns 16 KiB for final passes, and a regular pass copies up to 32 KiB on either side of it.
     assert!(copied_bytes <= (1024 + 1000) * (16 << 10) + 1000 * (64 << 10), "copied_bytes={copied_bytes}");
 }
+
+#[test]
+fn extents_that_are_interleaved_in_any_dimensions_merge_into_one() {
+    for lengths in [[1, 24, 24], [24, 1, 24], [24, 24, 1], [24, 1, 1], [1, 24, 1], [1, 1, 1]] {
+        let mut regions = vec![make_region(0, &[])];
+        for length in lengths {
+            let append_span = |region: ChunkRegion| {
+                (0..24).step_by(length as usize).map(move |start| {
+                    let mut region = region.clone();
+                    region.bounds.0.push(Span { start, length });
+                    region
+                })
+            };
+            regions = regions.into_iter().flat_map(append_span).collect();
+        }
+        let mut driver = Driver::default();
+        for rank in 0..5 {
+            driver.write(&Vec::from_iter(regions.iter().skip(rank).step_by(5).cloned()));
+        }
+        driver.aggregate(&[]);
+        assert_eq!(driver.get_usage().index_entry_count, 1, "lengths={lengths:?}");
+    }
+}

@@ -95,7 +95,7 @@ impl Driver {
 
     pub fn make_swap(&mut self, plan: RewritePlan) -> Swap {
         self.last_sequence += 1;
-        let stripe = (!plan.slices.is_empty()).then(|| make_stripe(self.last_sequence, plan.get_payload_bytes()));
+        let stripe = (plan.get_payload_bytes() > 0).then(|| make_stripe(self.last_sequence, plan.get_payload_bytes()));
         plan.into_swap(stripe.as_ref()).unwrap()
     }
 

@@ -152,7 +152,7 @@ impl Simulation {
             None => index.plan_rewrite(CONTAINER),
         });
         let Some(plan): Option<RewritePlan> = plan.unwrap() else { return false };
-        let payload = self.read_slices(&plan.slices, &plan.sources);
+        let payload = plan.build_payload(self.read_slices(&plan.slices, &plan.sources));
         self.rewritten_bytes += payload.len();
         let stripe = (!payload.is_empty()).then(|| self.make_wide_stripe(payload.len()));
         self.swaps.push((decode(&encode(&plan.into_swap(stripe.as_ref()).unwrap())).unwrap(), payload));
@@ -173,7 +173,7 @@ impl Simulation {
 
     fn restore_checkpoint(&mut self) {
         self.indexes[1] = GroupIndex::decode(&self.call_both(|index| index.encode())).unwrap();
-        self.call_both(|index| index.get_memory_bytes());
+        self.call_both(|index| (index.get_memory_bytes(), index.get_inline_bytes()));
         self.call_both(|index| index.get_usage(CONTAINER, None));
     }
 
@@ -188,6 +188,7 @@ impl Simulation {
             if !self.plan_swap(false) {
                 let usage = self.call_both(|index| index.get_usage(CONTAINER, None));
                 assert_eq!((usage.pending_aggregation_epoch, usage.stripe_count), (None, self.payloads.len() as u64));
+                assert_eq!(self.call_both(|index| index.get_inline_bytes()), 0);
                 return usage;
             }
             let (swap, payload) = self.swaps.pop().unwrap();
@@ -217,6 +218,21 @@ impl Simulation {
         ChunkRegion { chunk: *CHUNKS.choose(&mut self.rng).unwrap(), bounds }
     }
 
+    /// Sometimes cuts `region` into slices across a random dimension, which aggregation can merge again.
+    fn draw_slices(&mut self, region: ChunkRegion) -> Vec<ChunkRegion> {
+        if self.rng.random_bool(0.8) {
+            return vec![region];
+        }
+        let dimension = self.rng.random_range(0..region.bounds.0.len());
+        let span = region.bounds.0[dimension];
+        let make_slice = |start| {
+            let mut slice = region.clone();
+            slice.bounds.0[dimension] = Span { start, length: 1 };
+            slice
+        };
+        (span.start..span.get_end()).map(make_slice).collect()
+    }
+
     fn draw_key(&mut self, object: ObjectId) -> ValueKey {
         let [dkey, akey] = [&DKEYS[..], &AKEYS].map(|names| Bytes::from(*names.choose(&mut self.rng).unwrap()));
         ValueKey { object, dkey, akey }
@@ -234,10 +250,16 @@ impl Simulation {
         let (mut payload, mut operations) = (vec![0], Vec::new());
         let mutations =
             (0..self.rng.random_range(1..=3)).map(|_| self.draw_mutation(stripe.id, &mut payload, &mut operations));
-        let writes = vec![mutations.collect()];
-        stripe.shape.payload_bytes = payload.len() as u32;
-        self.payloads.insert(stripe.id, payload);
-        let update = make_update(CommitPart { group: GroupId(0), stripes: vec![stripe], writes });
+        let (mut mutations, mut stripes) = (mutations.collect::<Vec<_>>(), Vec::new());
+        if self.rng.random_bool(0.3) && !mutations.iter().any(|mutation| matches!(mutation, Mutation::PutValue { .. }))
+        {
+            mutations.insert(0, Mutation::AddInlineStripe(InlineStripe::new(stripe.id, payload.into())));
+        } else {
+            stripe.shape.payload_bytes = payload.len() as u32;
+            self.payloads.insert(stripe.id, payload);
+            stripes.push(stripe);
+        }
+        let update = make_update(CommitPart { group: GroupId(0), stripes, writes: vec![mutations] });
         (decode(&encode(&update)).unwrap(), operations)
     }
 
@@ -283,7 +305,8 @@ impl Simulation {
                 Mutation::Rollback { object, epoch }
             }
             _ => {
-                let extents = [region, self.draw_region(object)].map(|region| {
+                let regions = [self.draw_slices(region), vec![self.draw_region(object)]].concat();
+                let extents = regions.into_iter().map(|region| {
                     let offset = payload.len() as u32;
                     for address in list_addresses(object, &region) {
                         payload.push(self.rng.random());
@@ -291,7 +314,7 @@ impl Simulation {
                     }
                     Extent::new(CONTAINER, object, region, stripe, offset)
                 });
-                Mutation::WriteExtents { object, validated_epoch: self.last_epoch, extents: extents.into() }
+                Mutation::WriteExtents { object, validated_epoch: self.last_epoch, extents: extents.collect() }
             }
         }
     }
@@ -331,7 +354,9 @@ impl Simulation {
 
     fn verify_extents(&mut self, object: ObjectId, regions: Vec<ChunkRegion>, epoch: Epoch, state: &State) {
         let result = self.run_query(&Query::Extents { object, regions: regions.clone() }, epoch);
-        let QueryResult::Extents { extents, stripes } = result else { panic!("unexpected result {result:?}") };
+        let QueryResult::Extents { extents, stripes, inline_stripes } = result else {
+            panic!("unexpected result {result:?}")
+        };
         let (mut actual, mut bounding_boxes) = (vec![BTreeMap::new(); regions.len()], BTreeMap::<u64, ChunkBox>::new());
         for VisibleExtent { region_index, extent, visible } in extents {
             assert_eq!(extent.checksum, extent.compute_checksum(CONTAINER, object));
@@ -340,7 +365,11 @@ impl Simulation {
             for (address, offset) in addresses.into_iter().zip(list_offsets(&visible, &extent.region.bounds)) {
                 let slice =
                     StripeSlice { stripe: extent.stripe, range: Span { start: extent.offset + offset, length: 1 } };
-                assert_eq!(actual[region_index as usize].insert(address, self.read_slices(&[slice], &stripes)), None);
+                let bytes = match inline_stripes.iter().find(|stripe| stripe.id == slice.stripe) {
+                    Some(stripe) => vec![stripe.payload[slice.range.start as usize]],
+                    None => self.read_slices(&[slice], &stripes),
+                };
+                assert_eq!(actual[region_index as usize].insert(address, bytes), None);
             }
             let bounding_box = bounding_boxes.entry(extent.region.chunk).or_insert(visible.clone());
             for (outer, inner) in bounding_box.0.iter_mut().zip(visible.0) {

@@ -7,10 +7,13 @@
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, Redundancy, Request, Result,
+    Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, Mutation, Redundancy, Request, Result,
 };
+use tokio::sync::MutexGuard;
+use tokio::time::Instant;
 
 use super::WriteOperation;
+use super::pack::PACK_EXTENT_COUNT_MAX;
 use super::plan::Plan;
 use super::store::{Admission, StoreError};
 use crate::Session;
@@ -20,8 +23,10 @@ use crate::retry::{Retrier, is_ambiguous};
 
 /// Upper bound of how far a slow write dates its stripes ahead. Their garbage is collected later by as much.
 const LEAD_TIME_MAX: Duration = Duration::from_secs(3600);
+/// After a leader has refused an inline stripe, the session sends none for this long.
+const INLINE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// The writes of one commit. If there are several, each has at least one extent, and all are in one group.
+/// The writes of one commit. If there are several, each has extents in the same groups.
 pub(super) struct Batch {
     pub container: ContainerId,
     pub redundancy: Redundancy,
@@ -95,10 +100,14 @@ impl Session {
     /// Returns the epoch of the batch's first write. The caller keeps the watchdog ticking.
     pub(super) async fn commit_batch(&self, batch: &Batch, queue_head: Option<QueueHead<'_>>) -> Result<Epoch> {
         let shared = &*self.shared;
-        let mut plan = Plan::new(batch, &self.get_placement())?;
+        let _extent_permit = self.admit_extents(batch).await?;
+        let mut plan = Plan::new(batch, &self.get_placement(), None)?;
         let Some(group) = plan.get_coordinator() else { return Ok(self.get_seen_epoch()) };
         self.refresh_stale_clock().await?;
-        let mut admission = Admission::Queued(queue_head);
+        if self.may_inline() && batch.fits_inline(&self.get_placement()) {
+            plan = Plan::new(batch, &self.get_placement(), Some(shared.ids.allocate_stripe_id(self.get_generation())))?;
+        }
+        let mut admission = Admission::Queued(queue_head.filter(|_| !plan.is_inline()));
         let mut retrier = Retrier::new(self, "a commit");
         let mut history = AttemptHistory::default();
         let mut ticket = None;
@@ -147,6 +156,11 @@ impl Session {
             if let Error::Expired { fence } = error {
                 shared.clock.observe_fence(fence);
             }
+            if plan.is_inline() && matches!(error, Error::NoSpace(_)) {
+                *shared.open_packs.inline_refusal_time.lock() = Some(Instant::now());
+                (plan, admission) = self.plan_again(batch, start_time, &history)?;
+                continue;
+            }
             let next_step = history.handle_error(current_ticket.id.generation, &error);
             match next_step {
                 NextStep::Fail(error) => return Err(error),
@@ -160,6 +174,28 @@ impl Session {
         }
     }
 
+    /// Runs the commits with many extents one at a time. A server applies a commit without interruption, at a few
+    /// microseconds per extent, so a queue of them would delay every other client. A pack never waits here.
+    async fn admit_extents(&self, batch: &Batch) -> Result<Option<MutexGuard<'_, ()>>> {
+        let count_extents = |operation: &WriteOperation| match operation {
+            WriteOperation::Extents { extents, .. } => extents.len(),
+            WriteOperation::Metadata { mutation: Mutation::PunchExtents { regions, .. }, .. } => regions.len(),
+            WriteOperation::Metadata { .. } | WriteOperation::Value { .. } => 0,
+        };
+        if batch.writes.iter().flatten().map(count_extents).sum::<usize>() <= PACK_EXTENT_COUNT_MAX {
+            return Ok(None);
+        }
+        let enqueue_time = self.shared.watchdog.get_active_time();
+        let guard = self.shared.open_packs.fragmented_queue.lock().await;
+        self.check_queued_timeout(enqueue_time)?;
+        Ok(Some(guard))
+    }
+
+    fn may_inline(&self) -> bool {
+        let refusal_time = *self.shared.open_packs.inline_refusal_time.lock();
+        self.shared.options.is_inlining_enabled && refusal_time.is_none_or(|time| time.elapsed() > INLINE_RETRY_DELAY)
+    }
+
     /// Returns a plan with no stripe stored. Its generations lead by the time that the write has taken so far, so that
     /// a write which takes longer than the expiry window does not expire on every attempt.
     fn plan_again(
@@ -168,7 +204,7 @@ impl Session {
         start_time: Duration,
         history: &AttemptHistory,
     ) -> Result<(Plan, Admission<'_>)> {
-        let mut plan = Plan::new(batch, &self.get_placement()).map_err(|error| history.explain_failure(error))?;
+        let mut plan = Plan::new(batch, &self.get_placement(), None).map_err(|error| history.explain_failure(error))?;
         let lead_time = (self.shared.watchdog.get_active_time() - start_time).min(LEAD_TIME_MAX);
         plan.stripes.iter_mut().for_each(|stripe| stripe.lead_time = lead_time);
         Ok((plan, Admission::Queued(None)))

@@ -1,69 +1,82 @@
-//! Lets small writes that are queued for the same group share a stripe and a commit.
+//! Lets small writes that are queued for the same groups share stripes and a commit.
 //!
-//! The first write opens a *pack*, which waits in the write queue like any stripe. Later writes join it until it reaches
-//! the head of the queue, so no write waits for a pack to fill. A pack runs as its own task, because any of its writers
-//! may be dropped.
+//! The first write opens a *pack*, which later writes join until it reaches the head of the write queue. A stripe costs
+//! up to 18 messages however small it is, so a session has only a few small packs in flight, and the others grow
+//! meanwhile. No write waits for a pack to fill, and a session with few writes delays none. A pack runs as its own task,
+//! because any of its writers may be dropped. `journal/deep-packing.md` has the measurements.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use epochstore_placement::locate_chunk;
-use epochstore_protocol::{Epoch, Error, Result, StripeScope};
+use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, Result};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use smallvec::SmallVec;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::WriteOperation;
 use super::commit::Batch;
+use super::plan::ExtentTotals;
 use crate::Session;
 use crate::budget::QueueHead;
 
 /// Bounds the size of a pack's commit, and the work to repeat if the commit is refused.
-const PACK_EXTENT_COUNT_MAX: usize = 1024;
+pub(super) const PACK_EXTENT_COUNT_MAX: usize = 1024;
+/// A box at a corner of three-dimensional chunks has this many groups.
+const PACK_GROUP_COUNT_MAX: usize = 8;
+/// A pack of this size has fragments of 64 KiB, whose bytes cost more than their messages. It needs no slot.
+const LARGE_PACK_BYTES: usize = 1 << 20;
+/// A session has one slot for a small pack per this many servers, and at least [`SLOT_COUNT_MIN`].
+const SERVERS_PER_SLOT: usize = 4;
+const SLOT_COUNT_MIN: usize = 24;
+/// No pack holds a slot, or waits for one, for longer. So an unavailable group delays the others by at most this.
+const SLOT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Writes can share a commit if they agree in these.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct PackKey {
-    scope: StripeScope,
+    container: ContainerId,
+    groups: SmallVec<[GroupId; PACK_GROUP_COUNT_MAX]>,
     data_count: u8,
     fence_token: Option<u64>,
 }
 
-/// The key and the size of a write that can join a pack, or of a pack.
-#[derive(Clone, Copy)]
-pub(super) struct PackMeasure {
-    key: PackKey,
+type ResultSender = oneshot::Sender<Result<Epoch>>;
+
+#[derive(Default)]
+struct Pack {
+    writes: Mutex<Vec<(Vec<WriteOperation>, ResultSender)>>,
+    /// Notified when the pack is large, or when a write did not fit.
+    filled: Notify,
+}
+
+struct OpenPack {
+    pack: Arc<Pack>,
     byte_count: usize,
     extent_count: usize,
 }
 
-type ResultSender = oneshot::Sender<Result<Epoch>>;
-type PackedWrites = Arc<Mutex<Vec<(Vec<WriteOperation>, ResultSender)>>>;
-
-/// The latest pack of each key, for as long as it is queued.
+/// The state that a session's writes of small extents share.
 #[derive(Default)]
-pub(crate) struct OpenPacks(Mutex<HashMap<PackKey, (PackMeasure, PackedWrites)>>);
+pub(crate) struct OpenPacks {
+    /// The latest pack of each key, for as long as it is queued.
+    packs: Mutex<HashMap<PackKey, OpenPack>>,
+    slots: OnceLock<Semaphore>,
+    /// Held by the commit in flight that has more extents than a pack.
+    pub(super) fragmented_queue: tokio::sync::Mutex<()>,
+    /// When a leader last refused an inline stripe.
+    pub(super) inline_refusal_time: Mutex<Option<Instant>>,
+}
 
 impl Session {
-    /// Returns `None` unless the batch's only write is small, has only extents, and has them all in one group.
-    pub(super) fn measure_packable(&self, batch: &Batch) -> Option<PackMeasure> {
-        let group_count = self.get_placement().get_map().parameters.group_count;
-        let (mut common_group, mut byte_count, mut extent_count) = (None, 0, 0);
-        for operation in batch.writes.iter().flatten() {
-            let WriteOperation::Extents { object, extents, .. } = operation else { return None };
-            for (region, data) in extents {
-                let group = locate_chunk(group_count, batch.container, *object, region.chunk);
-                byte_count += data.len();
-                extent_count += 1;
-                if *common_group.get_or_insert(group) != group || !self.is_within_pack_limits(byte_count, extent_count)
-                {
-                    return None;
-                }
-            }
-        }
-        let scope = StripeScope { container: batch.container, group: common_group? };
-        let key = PackKey { scope, data_count: batch.redundancy.data_count, fence_token: batch.fence_token };
-        Some(PackMeasure { key, byte_count, extent_count })
+    /// Returns `None` unless the batch's only write is small, has only extents, and has them in few groups.
+    pub(super) fn measure_packable(&self, batch: &Batch) -> Option<ExtentTotals> {
+        batch.measure_extents(&self.get_placement(), |totals| {
+            totals.groups.len() <= PACK_GROUP_COUNT_MAX
+                && self.is_within_pack_limits(totals.byte_count, totals.extent_count)
+        })
     }
 
     fn is_within_pack_limits(&self, byte_count: usize, extent_count: usize) -> bool {
@@ -71,45 +84,71 @@ impl Session {
     }
 
     /// Adds the batch's only write to an open pack or to a new one, and waits for its result.
-    pub(super) async fn write_packed(&self, measure: PackMeasure, mut batch: Batch) -> Result<Epoch> {
+    pub(super) async fn write_packed(&self, totals: ExtentTotals, batch: Batch) -> Result<Epoch> {
         let (sender, receiver) = oneshot::channel();
-        let write = (batch.writes.remove(0), sender);
-        {
-            let mut open_packs = self.shared.open_packs.0.lock();
-            match open_packs.get_mut(&measure.key) {
-                Some((total, writes))
-                    if self.is_within_pack_limits(
-                        total.byte_count + measure.byte_count,
-                        total.extent_count + measure.extent_count,
-                    ) =>
-                {
-                    total.byte_count += measure.byte_count;
-                    total.extent_count += measure.extent_count;
-                    writes.lock().push(write);
-                }
-                _ => {
-                    let writes = Arc::new(Mutex::new(vec![write]));
-                    open_packs.insert(measure.key, (measure, writes.clone()));
-                    drop(open_packs);
-                    self.shared.runtime.spawn(self.clone().run_pack(measure.key, writes, batch));
-                }
-            }
-        }
+        self.join_pack(totals, batch, sender);
         receiver.await.unwrap_or_else(|_| Err(Error::OutcomeUnknown("the runtime shut down during the write".into())))
     }
 
-    /// `batch` has no writes yet.
-    async fn run_pack(self, key: PackKey, writes: PackedWrites, mut batch: Batch) {
-        let _activity = self.begin_activity();
-        let queue_head = QueueHead::wait_in_queue(&self, &self.shared.budgets.write_queue).await;
+    fn join_pack(&self, totals: ExtentTotals, mut batch: Batch, sender: ResultSender) {
+        let ExtentTotals { groups, byte_count, extent_count } = totals;
+        let Batch { container, redundancy, fence_token, .. } = batch;
+        let key = PackKey { container, groups, data_count: redundancy.data_count, fence_token };
+        let write = (batch.writes.remove(0), sender);
+        let mut packs = self.shared.open_packs.packs.lock();
+        if let Some(open) = packs.get(&key)
+            && !self.is_within_pack_limits(open.byte_count + byte_count, open.extent_count + extent_count)
         {
-            let mut open_packs = self.shared.open_packs.0.lock();
-            if open_packs.get(&key).is_some_and(|(_, open_writes)| Arc::ptr_eq(open_writes, &writes)) {
-                open_packs.remove(&key);
+            open.pack.filled.notify_one();
+            packs.remove(&key);
+        }
+        let open = packs.entry(key).or_insert_with_key(|key| {
+            let pack = Arc::<Pack>::default();
+            // The task takes the writes only after it has locked `packs`, so it finds the first one.
+            self.shared.runtime.spawn(self.clone().run_pack(key.clone(), pack.clone(), batch));
+            OpenPack { pack, byte_count: 0, extent_count: 0 }
+        });
+        open.pack.writes.lock().push(write);
+        open.byte_count += byte_count;
+        open.extent_count += extent_count;
+        if open.byte_count >= LARGE_PACK_BYTES {
+            open.pack.filled.notify_one();
+        }
+    }
+
+    /// `batch` has no writes yet.
+    async fn run_pack(self, key: PackKey, pack: Arc<Pack>, batch: Batch) {
+        let _activity = self.begin_activity();
+        let slot = self.wait_for_slot(&pack).await;
+        let mut commit = std::pin::pin!(self.commit_pack(key, pack, batch));
+        if timeout(SLOT_TIMEOUT, &mut commit).await.is_err() {
+            drop(slot);
+            commit.await;
+        }
+    }
+
+    async fn wait_for_slot(&self, pack: &Pack) -> Option<SemaphorePermit<'_>> {
+        let slots = self.shared.open_packs.slots.get_or_init(|| {
+            Semaphore::new(SLOT_COUNT_MIN.max(self.get_placement().get_map().servers.len() / SERVERS_PER_SLOT))
+        });
+        tokio::select! {
+            biased;
+            () = pack.filled.notified() => None,
+            slot = slots.acquire() => slot.ok(),
+            () = sleep(SLOT_TIMEOUT) => None,
+        }
+    }
+
+    async fn commit_pack(&self, key: PackKey, pack: Arc<Pack>, mut batch: Batch) {
+        let queue_head = QueueHead::wait_in_queue(self, &self.shared.budgets.write_queue).await;
+        {
+            let mut packs = self.shared.open_packs.packs.lock();
+            if packs.get(&key).is_some_and(|open| Arc::ptr_eq(&open.pack, &pack)) {
+                packs.remove(&key);
             }
         }
         let mut senders: Vec<ResultSender>;
-        (batch.writes, senders) = writes.lock().drain(..).filter(|(_, sender)| !sender.is_closed()).unzip();
+        (batch.writes, senders) = pack.writes.lock().drain(..).filter(|(_, sender)| !sender.is_closed()).unzip();
         let Some(result) = self.commit_unless_dropped(&batch, Some(queue_head), &mut senders).await else { return };
         match result {
             Ok(first_epoch) => {

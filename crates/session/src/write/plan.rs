@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use epochstore_placement::{Placement, locate_chunk, locate_dkey};
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, GroupId, INLINE_VALUE_BYTES_MAX,
-    LOG_ENTRY_BYTES_MAX, Mutation, NewStripe, ObjectId, Result, Span, StripeScope, StripeSlice, Value, ValueData,
-    ValueKey,
+    ChunkBox, ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, GroupId, INLINE_STRIPE_BYTES_MAX,
+    INLINE_VALUE_BYTES_MAX, InlineStripe, LOG_ENTRY_BYTES_MAX, Mutation, ObjectId, Result, Span, StripeId, StripeScope,
+    StripeSlice, Value, ValueData, ValueKey,
 };
 use foldhash::HashMap;
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use super::WriteOperation;
 use super::commit::Batch;
@@ -50,12 +51,16 @@ pub(super) struct Plan {
     pub stripes: Vec<PendingStripe>,
     container: ContainerId,
     parts: Vec<PlannedPart>,
+    /// The id and payload of the inline stripe. With one, there is a single part and no other stripe.
+    inline_stripe: Option<(StripeId, Vec<u8>)>,
 }
 
 impl Plan {
-    /// Fails if the commit would be too large, before any data is sent.
-    pub fn new(batch: &Batch, placement: &Placement) -> Result<Self> {
-        let plan = Self { stripes: Vec::new(), container: batch.container, parts: Vec::new() };
+    /// Fails if the commit would be too large, before any data is sent. With `inline_id`, for which
+    /// [`Batch::fits_inline`] must hold, the data becomes an inline stripe.
+    pub fn new(batch: &Batch, placement: &Placement, inline_id: Option<StripeId>) -> Result<Self> {
+        let inline_stripe = inline_id.map(|id| (id, Vec::new()));
+        let plan = Self { stripes: Vec::new(), container: batch.container, parts: Vec::new(), inline_stripe };
         let mut planner = Planner { batch, placement, plan, part_indexes: HashMap::default(), commit_bytes: 0 };
         for (write_index, operations) in batch.writes.iter().enumerate() {
             for operation in operations {
@@ -70,34 +75,84 @@ impl Plan {
         self.parts.first().map(|part| part.group)
     }
 
+    pub fn is_inline(&self) -> bool {
+        self.inline_stripe.is_some()
+    }
+
     /// # Panics
     /// Unless all stripes are stored.
     pub fn build_parts(&self) -> Vec<CommitPart> {
         let build_part = |part: &PlannedPart| {
             let stripes: Vec<_> = part.stripe_indexes.iter().map(|&index| self.stripes[index].get_stored()).collect();
+            let inline_id = self.inline_stripe.iter().map(|(id, _)| *id);
+            let ids: Vec<_> = inline_id.chain(stripes.iter().map(|stripe| stripe.id)).collect();
             let writes = part.mutations.chunk_by(|left, right| left.0 == right.0).map(|mutations| {
-                mutations.iter().map(|(_, mutation)| mutation.build_mutation(self.container, &stripes)).collect()
+                mutations.iter().map(|(_, mutation)| mutation.build_mutation(self.container, &ids)).collect()
             });
-            CommitPart { group: part.group, writes: writes.collect(), stripes }
+            let mut writes: Vec<Vec<_>> = writes.collect();
+            if let Some((id, payload)) = &self.inline_stripe {
+                writes[0].insert(0, Mutation::AddInlineStripe(InlineStripe::new(*id, payload.clone().into())));
+            }
+            CommitPart { group: part.group, writes, stripes }
         };
         self.parts.iter().map(build_part).collect()
     }
 }
 
+/// The size of a batch that has only extents.
+pub(super) struct ExtentTotals {
+    /// Ascending.
+    pub groups: SmallVec<[GroupId; 8]>,
+    pub byte_count: usize,
+    pub extent_count: usize,
+}
+
+impl Batch {
+    /// Returns `None` unless the batch has extents and no other operation, and `is_allowed` holds for their totals.
+    pub fn measure_extents(
+        &self,
+        placement: &Placement,
+        is_allowed: impl Fn(&ExtentTotals) -> bool,
+    ) -> Option<ExtentTotals> {
+        let group_count = placement.get_map().parameters.group_count;
+        let mut totals = ExtentTotals { groups: SmallVec::new(), byte_count: 0, extent_count: 0 };
+        for operation in self.writes.iter().flatten() {
+            let WriteOperation::Extents { object, extents, .. } = operation else { return None };
+            for (region, data) in extents {
+                let group = locate_chunk(group_count, self.container, *object, region.chunk);
+                if let Err(index) = totals.groups.binary_search(&group) {
+                    totals.groups.insert(index, group);
+                }
+                totals.byte_count += data.len();
+                totals.extent_count += 1;
+                if !is_allowed(&totals) {
+                    return None;
+                }
+            }
+        }
+        (totals.extent_count > 0).then_some(totals)
+    }
+
+    /// Returns whether the batch's data can be one inline stripe.
+    pub fn fits_inline(&self, placement: &Placement) -> bool {
+        let is_allowed =
+            |totals: &ExtentTotals| totals.groups.len() == 1 && totals.byte_count <= INLINE_STRIPE_BYTES_MAX;
+        self.measure_extents(placement, is_allowed).is_some()
+    }
+}
+
 impl PlannedMutation {
-    fn build_mutation(&self, container: ContainerId, stripes: &[NewStripe]) -> Mutation {
+    fn build_mutation(&self, container: ContainerId, stripes: &[StripeId]) -> Mutation {
         match self {
             &Self::Extents { object, validated_epoch, ref extents } => {
                 let build_extent = |(region, slice): &(ChunkRegion, PlannedSlice)| {
-                    Extent::new(container, object, region.clone(), stripes[slice.stripe_position].id, slice.range.start)
+                    Extent::new(container, object, region.clone(), stripes[slice.stripe_position], slice.range.start)
                 };
                 Mutation::WriteExtents { object, validated_epoch, extents: extents.iter().map(build_extent).collect() }
             }
             Self::StripedValue { key, checksum, slices } => {
-                let build_slice = |slice: &PlannedSlice| StripeSlice {
-                    stripe: stripes[slice.stripe_position].id,
-                    range: slice.range,
-                };
+                let build_slice =
+                    |slice: &PlannedSlice| StripeSlice { stripe: stripes[slice.stripe_position], range: slice.range };
                 let data = ValueData::Striped(slices.iter().map(build_slice).collect());
                 Mutation::PutValue { key: key.clone(), value: Value { data, checksum: *checksum } }
             }
@@ -192,9 +247,14 @@ impl Planner<'_> {
 
     /// Appends `buffers` to the part's last stripe, or to a new one if they do not fit.
     fn append_buffers(&mut self, part_index: usize, buffers: &[Bytes]) -> PlannedSlice {
-        let Plan { stripes, container, parts } = &mut self.plan;
+        let Plan { stripes, container, parts, inline_stripe } = &mut self.plan;
         let part = &mut parts[part_index];
         let length = buffers.iter().map(Bytes::len).sum::<usize>() as u32;
+        if let Some((_, payload)) = inline_stripe {
+            let start = payload.len() as u32;
+            buffers.iter().for_each(|buffer| payload.extend_from_slice(buffer));
+            return PlannedSlice { stripe_position: 0, range: Span { start, length } };
+        }
         let stripe_index = match part.stripe_indexes.last() {
             Some(&index) if stripes[index].get_payload_bytes() + length <= part.stripe_bytes_max => index,
             _ => {

@@ -9,6 +9,11 @@ use futures::future::join_all;
 
 use crate::mock_pool::*;
 
+/// Returns options with a short timeout, under which even tiny writes store fragments.
+fn make_store_timeout_options() -> SessionOptions {
+    SessionOptions { is_inlining_enabled: false, ..make_timeout_options() }
+}
+
 #[tokio::test]
 async fn a_dead_member_is_reported_and_only_its_fragment_is_sent_again() {
     let mut pool = MockPool::start(20);
@@ -61,7 +66,7 @@ async fn a_group_without_spares_gets_narrower_stripes() {
 async fn two_members_are_too_few_to_write() {
     let pool = MockPool::start(5);
     (0..3).for_each(|server| pool.lock_state().mark_down(ServerId(server)));
-    let session = pool.connect(make_timeout_options()).await;
+    let session = pool.connect(make_store_timeout_options()).await;
     let result = write_chunk(&session, 0, &make_data(1, 10)).await;
     assert!(matches!(&result, Err(Error::Unavailable(message)) if message.contains("too few members")), "{result:?}");
     assert_eq!(pool.lock_state().store_count, 0);
@@ -101,7 +106,7 @@ async fn stripes_that_wait_for_a_failed_server_do_not_block_other_groups() {
 async fn a_stalled_pool_fails_queued_writes_without_trying_each() {
     let pool = MockPool::start(5);
     let session =
-        pool.connect(SessionOptions { memory_bytes_max: 1, pack_bytes_max: 0, ..make_timeout_options() }).await;
+        pool.connect(SessionOptions { memory_bytes_max: 1, pack_bytes_max: 0, ..make_store_timeout_options() }).await;
     (0..5).for_each(|server| pool.pause_server(ServerId(server)));
     let data = make_data(1, 10);
     let results = join_all((0..1000).map(|chunk| write_chunk(&session, chunk, &data))).await;
@@ -111,7 +116,7 @@ async fn a_stalled_pool_fails_queued_writes_without_trying_each() {
 #[tokio::test]
 async fn no_space_is_retried_and_then_returned() {
     let pool = MockPool::start(5);
-    let session = pool.connect(make_timeout_options()).await;
+    let session = pool.connect(make_store_timeout_options()).await;
     pool.lock_state().store_error = Some(Error::NoSpace("full".into()));
     let data = make_data(1, 10);
     assert_eq!(write_chunk(&session, 0, &data).await, Err(Error::NoSpace("full".into())));
@@ -128,8 +133,9 @@ async fn no_space_is_retried_and_then_returned() {
 async fn suspending_the_client_does_not_expire_its_timeouts() {
     let pool = MockPool::start(5);
     pool.lock_state().store_delay = Duration::from_millis(50);
-    let session =
-        pool.connect(SessionOptions { in_flight_bytes_max: 1, pack_bytes_max: 0, ..make_timeout_options() }).await;
+    let session = pool
+        .connect(SessionOptions { in_flight_bytes_max: 1, pack_bytes_max: 0, ..make_store_timeout_options() })
+        .await;
     let data = make_data(1, 10);
     let suspend_runtime = async {
         pool.wait_until(|state| state.store_count > 0).await;
@@ -145,7 +151,9 @@ async fn concurrent_writers_survive_a_crash_a_pause_and_restarts() {
     const WRITER_COUNT: u64 = 40;
     const WRITE_COUNT: u64 = 8;
     let mut pool = MockPool::start(20);
-    let session = pool.connect(SessionOptions { in_flight_bytes_max: 2 << 20, ..Default::default() }).await;
+    let session = pool
+        .connect(SessionOptions { in_flight_bytes_max: 2 << 20, is_inlining_enabled: false, ..Default::default() })
+        .await;
     let run_writer = |writer| {
         let session = session.clone();
         tokio::spawn(async move {

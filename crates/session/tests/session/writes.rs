@@ -96,7 +96,7 @@ async fn queued_writes_share_a_commit_and_get_their_own_epochs() {
 async fn one_refused_write_does_not_fail_its_pack() {
     let pool = MockPool::start(5);
     let session = pool.connect(SessionOptions::default()).await;
-    let data = make_data(1, 100);
+    let data = make_data(1, 10_000);
     // One of these chunks is in the group of the valid write.
     let refused_writes = (0..GROUP_COUNT.into())
         .map(|chunk| session.write(make_write(vec![make_extents(DESTROYED_OBJECT, [(chunk, 0, data.clone())])])));

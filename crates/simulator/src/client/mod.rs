@@ -76,8 +76,8 @@ impl Client {
         match (self.world.draw_number(0..200), snapshot) {
             (0..70, _) => self.write_batch(vec![self.draw_updates(&groups)], groups, fence_token).await,
             (70..90, _) => {
-                let writes = (0..self.world.draw_number(2..5)).map(|_| self.draw_updates(&groups[..1])).collect();
-                self.write_batch(writes, groups[..1].to_vec(), fence_token).await
+                let writes = (0..self.world.draw_number(2..5)).map(|_| self.draw_updates(&groups)).collect();
+                self.write_batch(writes, groups, fence_token).await
             }
             (90..100, _) => self.write_conditionally(groups).await,
             (100..106, _) => self.create_snapshot(&all_groups).await,

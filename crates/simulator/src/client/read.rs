@@ -86,7 +86,7 @@ impl Client {
         };
         let (mut cells, mut version) = ([0; CELL_COUNT], None);
         match result {
-            QueryResult::Extents { extents, stripes } => {
+            QueryResult::Extents { extents, stripes, .. } => {
                 let reads = extents.iter().map(|part| {
                     let mut ranges = Vec::new();
                     part.visible.visit_runs(&part.extent.region.bounds, |run| {

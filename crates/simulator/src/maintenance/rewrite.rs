@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 
 use super::{Maintenance, RETRY_DELAY};
 use crate::CONTAINER;
+use crate::data::CELL_BYTES;
 
 impl Maintenance {
     pub(super) async fn run_aggregation(self: Rc<Self>, group: GroupId) {
@@ -43,7 +44,13 @@ impl Maintenance {
             let source = plan.sources.iter().find(|source| source.id == slice.stripe);
             self.session.read_stripe(group, source.expect("a plan lists each source"), &[slice.range]).await
         });
-        let payload = try_join_all(reads).await?.concat();
+        let cells = try_join_all(reads).await?.concat();
+        let bytes =
+            Vec::from_iter(cells.iter().map(|cell| cell.to_le_bytes().repeat(CELL_BYTES as usize / 4))).concat();
+        let bytes = plan.build_payload(bytes);
+        let payload = Vec::from_iter(
+            bytes.chunks(CELL_BYTES as usize).map(|cell| u32::from_le_bytes(*cell.first_chunk().unwrap())),
+        );
         let mut stripe = None;
         if !payload.is_empty() {
             self.synchronize_clock(group)?;

@@ -1,0 +1,68 @@
+//! Sequential and strided reads, which the client reads ahead of.
+
+use epochstore_client::{Array, ArrayDefinition, Pool, ReadPosition, Selection};
+use epochstore_local_cluster::LocalCluster;
+
+use crate::common::generate_bytes;
+use crate::start_cluster;
+
+const ROW_COUNT: u64 = 60;
+const ROW_BYTES: u64 = 10_000;
+
+async fn open_array(cluster: &LocalCluster, name: &str, definition: &ArrayDefinition) -> Array {
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let container = pool.open_or_create_container("c", Default::default()).await.unwrap();
+    container.create_array(name, definition.clone()).await.unwrap()
+}
+
+/// Returns the offsets of a selection's bytes in the byte array or the matrix.
+fn list_offsets(Selection { start, count }: &Selection) -> Vec<usize> {
+    let rows = if start.len() == 1 { 0..1 } else { start[0]..start[0] + count[0] };
+    let (first, length) = (start[start.len() - 1], count[count.len() - 1]);
+    rows.flat_map(|row| (first..first + length).map(move |column| (row * ROW_BYTES + column) as usize)).collect()
+}
+
+/// Before most `reads`, another connection overwrites or punches their bytes, which the reader has fetched already.
+async fn check_reads(cluster: &LocalCluster, name: &str, definition: &ArrayDefinition, reads: Vec<Selection>) {
+    let (writer, reader) = (open_array(cluster, name, definition).await, open_array(cluster, name, definition).await);
+    let original = generate_bytes(1, (ROW_COUNT * ROW_BYTES) as usize);
+    writer.write(definition.select_all(), original.clone()).await.unwrap();
+    let snapshot = ReadPosition::Epoch(writer.get_container().create_snapshot(name).await.unwrap().epoch);
+    let mut latest = original.clone();
+    for (index, selection) in (0..).zip(reads) {
+        let offsets = list_offsets(&selection);
+        if index % 3 == 0 {
+            let bytes = generate_bytes(index + 2, offsets.len());
+            offsets.iter().zip(&bytes).for_each(|(&offset, &byte)| latest[offset] = byte);
+            writer.write(selection.clone(), bytes).await.unwrap();
+        } else if index % 3 == 1 {
+            latest[offsets[0]] = 0;
+            writer.punch(Selection::new(&selection.start, &vec![1; selection.start.len()])).await.unwrap();
+        }
+        for (position, contents) in [(&ReadPosition::Latest, &latest), (&snapshot, &original)] {
+            let actual = reader.read(selection.clone(), position).await.unwrap().value;
+            let expected = Vec::from_iter(offsets.iter().map(|&offset| contents[offset]));
+            assert!(actual == expected, "{selection} of {name} at {position:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn predicted_reads_see_every_acknowledged_write_and_unchanged_snapshots() {
+    let cluster = start_cluster(5);
+    let bytes = ArrayDefinition::new(&[ROW_COUNT * ROW_BYTES], 1).unwrap().with_chunk_shape(&[70_000]).unwrap();
+    let matrix = ArrayDefinition::new(&[ROW_COUNT, ROW_BYTES], 1).unwrap().with_chunk_shape(&[25, 3000]).unwrap();
+    let list_reads = |select: fn(u64) -> Selection| (0..ROW_COUNT).map(select).collect();
+    tokio::join!(
+        check_reads(&cluster, "sequential", &bytes, list_reads(|index| Selection::new(&[index * 9999], &[9999]))),
+        check_reads(
+            &cluster,
+            "growing",
+            &bytes,
+            list_reads(|index| (index.pow(2) * 150..(index + 1).pow(2) * 150).into())
+        ),
+        check_reads(&cluster, "backward", &bytes, list_reads(|index| Selection::new(&[(59 - index) * 9000], &[500]))),
+        check_reads(&cluster, "rows", &matrix, list_reads(|index| Selection::new(&[index, 5], &[1, 9000]))),
+        check_reads(&cluster, "columns", &matrix, list_reads(|index| Selection::new(&[3, index * 160], &[50, 150]))),
+    );
+}
