@@ -5,7 +5,7 @@
         checkpoint.define("temperature", shape=(64, 128, 128), dtype="f4")[0:8] = block
     run.open_checkpoint()["temperature"][3, ::2]
 
-The modules `files`, `netcdf`, `xarray_backend` and `zarr_store` need optional dependencies, and are imported separately.
+The modules `files`, `netcdf`, `xarray_backend` and `zarr_store` need optional dependencies and a separate import.
 """
 
 from epochstore import _native
