@@ -151,7 +151,7 @@ pub struct GatherRequest {
     pub spans: Vec<StridedSpan>,
     /// The holder multiplies each byte by this, in GF(256).
     pub factor: u8,
-    /// How many of the fragment's bytes are in the reader's result, which is none for a source of a decoding. The holder
+    /// How many of the fragment's bytes are in the reader's result, or replace lost ones if it is a parity. The holder
     /// expects further readers until these add up to the bytes that it has cached.
     pub consumed_bytes: u32,
 }

@@ -10,14 +10,16 @@ use bytes::Bytes;
 use epochstore_protocol::{
     FragmentRequest, GatherRequest, PARITY_FRAGMENT_COUNT, Result, StridedSpan, StripeId, StripeLocation, StripeScope,
 };
-use epochstore_stripe::{BLOCK_BYTES, FragmentGather};
-use smallvec::SmallVec;
+use epochstore_stripe::{BLOCK_BYTES, FragmentGather, GatherReplies};
 use tokio::time::{Instant, sleep};
 
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::fetches::{Fetches, HolderRequest};
 use crate::read::StripeRead;
+
+/// Hedging reads up to 16 times the bytes from the devices, so a gather waits one hedge delay per this much of a fragment.
+const HEDGE_DELAY_UNIT_BYTES: u64 = 32 << 10;
 
 impl Session {
     /// Returns the verified concatenation of ascending, disjoint `spans` of a stripe's payload, in parts. It fails like
@@ -45,14 +47,13 @@ impl Session {
 /// The selected bytes of one data fragment.
 struct Part {
     gather: FragmentGather,
-    /// The replies so far, with their fragment indexes.
-    replies: SmallVec<[(u8, Bytes); 1]>,
+    replies: GatherReplies,
     result: Option<Vec<Bytes>>,
 }
 
 impl Part {
     fn new(gather: FragmentGather) -> Self {
-        Self { gather, replies: SmallVec::new(), result: None }
+        Self { gather, replies: GatherReplies::default(), result: None }
     }
 }
 
@@ -84,11 +85,19 @@ impl StripeRead<'_> {
             queue_head.acquire_bytes(&shared.budgets.fetch, reply_bytes.max(BLOCK_BYTES as u64) as u32).await?;
         drop(queue_head);
 
+        let is_decoding = requests.len() > parts.len();
         let mut fetches = Fetches::start(session, self.scope, self.location, requests);
+        if is_decoding {
+            // Each source's memory is free as soon as it has been added.
+            fetches.await_all_replies();
+        }
         let mut event = pin!(shared.events.notified());
         let start_time = Instant::now();
         let (hedge_delay, mut last_reply_time) = (shared.options.hedge_delay, start_time);
         let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
+        let block_bytes_max = parts.iter().map(|part| part.gather.count_block_bytes()).max().unwrap_or(0);
+        let threshold_min =
+            hedge_delay.unwrap_or_default().saturating_mul((block_bytes_max / HEDGE_DELAY_UNIT_BYTES) as u32);
         let mut abandoned_indexes = 0;
         while fetches.iter_pending_indexes().any(|index| abandoned_indexes & 1 << index == 0) {
             tokio::select! {
@@ -100,18 +109,22 @@ impl StripeRead<'_> {
                 }
                 () = &mut event => {
                     event.set(shared.events.notified());
-                    fetches.await_all_replies();
                     fetches.check_timeouts();
                 }
                 () = &mut hedge_timer, if hedge_delay.is_some() => {
-                    fetches.await_all_replies();
                     // Some holder is always the last. It is slow only if it takes much longer than the others did.
-                    let threshold = self.compute_hedge_threshold().max((last_reply_time - start_time) * 2);
-                    abandoned_indexes = self.find_silent_indexes(threshold);
+                    let threshold = self.compute_hedge_threshold().max(threshold_min).max((last_reply_time - start_time) * 2);
+                    let placement = session.get_placement();
+                    if fetches.iter_awaited_holders().any(|holder| session.get_silence(&placement, holder) >= threshold) {
+                        fetches.await_all_replies();
+                        abandoned_indexes = self.find_silent_indexes(threshold);
+                    } else {
+                        abandoned_indexes = 0;
+                    }
                     hedge_timer.set(sleep(threshold / 4));
                 }
             }
-            if shared.maps.get_version() > map_version {
+            if shared.maps.get_version() > map_version || self.has_failures() {
                 fetches.await_all_replies();
                 abandoned_indexes |= self.find_down_indexes();
             }
@@ -140,14 +153,12 @@ impl StripeRead<'_> {
     }
 
     fn handle_reply(&mut self, part: &mut Part, index: u8, reply: Result<Bytes>) -> Result<()> {
-        match reply {
-            Ok(payload) => part.replies.push((index, payload)),
+        let result = match reply {
+            Ok(payload) => part.gather.handle_reply(&mut part.replies, index, payload),
             Err(error) => return self.record_failure(index, error),
-        }
-        if index == part.gather.get_index() || part.replies.len() == usize::from(self.location.shape.data_count) {
-            // A mismatch is not recorded: the read of whole blocks finds out which fragment is corrupt on its disk, if any.
-            part.result = part.gather.verify_replies(&mut std::mem::take(&mut part.replies)).ok();
-        }
+        };
+        // A mismatch is not recorded: the read of whole blocks finds out which fragment is corrupt on its disk, if any.
+        part.result = result.and_then(Result::ok);
         Ok(())
     }
 

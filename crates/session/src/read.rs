@@ -130,7 +130,7 @@ impl<'a> StripeRead<'a> {
         let hedge_delay = shared.options.hedge_delay;
         let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
         loop {
-            if slow_indexes != 0 || !self.failures.is_empty() || down_holders == DownHolders::Try {
+            if slow_indexes != 0 || self.has_failures() || down_holders == DownHolders::Try {
                 fetches.await_all_replies();
             }
             tokio::select! {
@@ -213,6 +213,10 @@ impl<'a> StripeRead<'a> {
         let silent_indexes = silences.rev().fold(0, |mask: u32, silence| mask << 1 | u32::from(silence >= threshold));
         // More silent holders than parities cannot be decoded around, and indicate saturation.
         if silent_indexes.count_ones() as usize <= PARITY_FRAGMENT_COUNT { silent_indexes } else { 0 }
+    }
+
+    pub fn has_failures(&self) -> bool {
+        !self.failures.is_empty()
     }
 
     /// Fails if no other holder can do better.

@@ -17,9 +17,9 @@ use crate::buffer::{BUFFER_RETENTION, HUGE_PAGE_BYTES, IoBuffer};
 
 /// Upper bound of the pages that are kept for their entries.
 const PAGE_COUNT_MAX: usize = 64;
-const PAGE_COUNT_MIN: usize = 4;
-/// While more pages than this are in use, replies are copies, so that slow clients cannot hold many pages.
-const BUSY_PAGE_COUNT_MAX: usize = 16;
+const PAGE_COUNT_MIN: usize = 16;
+/// While this fraction of the allowed pages is in use, replies are copies, so that slow clients cannot hold many pages.
+const BUSY_PAGE_DIVISOR: usize = 4;
 
 /// Names a stored fragment for good: each use of a segment file has a new salt, and stored bytes never change.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -107,7 +107,7 @@ impl ReadCache {
 
     /// Returns whether a reply may keep a lease until it has been sent.
     pub fn may_retain_lease(&self) -> bool {
-        self.pages.iter().filter(|page| page.is_busy()).count() < BUSY_PAGE_COUNT_MAX.min(self.page_count_limit)
+        self.pages.iter().filter(|page| page.is_busy()).count() < self.page_count_limit / BUSY_PAGE_DIVISOR
     }
 
     /// Returns a range that no other lease or entry covers. `length` is block-aligned and fits in a page.

@@ -84,7 +84,7 @@ impl ReadScheduler {
         }
         let tag = self.client_tags.entry(request.client_id).or_default();
         // Each request costs the device about as much as the longest gap that is merged.
-        *tag = self.virtual_time.max(*tag) + u64::from(request.bounds.length + MERGE_GAP_BYTES_MAX);
+        *tag = self.virtual_time.max(*tag) + u64::from(request.get_required_bounds().length + MERGE_GAP_BYTES_MAX);
         // The readers of one fragment must be adjacent, so that all of them join its read.
         let start = request.cache_use.map_or(request.bounds, |cache_use| cache_use.key.fragment).start;
         let key = RequestKey { slot: request.pin.get_slot(), start, order: (*tag, self.next_sequence) };

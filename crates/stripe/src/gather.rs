@@ -156,9 +156,14 @@ impl FragmentGather {
         self.fragment.index
     }
 
+    /// Returns the size of the touched blocks, without their checksums.
+    pub fn count_block_bytes(&self) -> u64 {
+        count_body_bytes(self.geometry, self.blocks)
+    }
+
     /// Returns the size of one reply, without its checksums.
     pub fn count_reply_bytes(&self) -> u64 {
-        if self.is_trimmed { count_span_bytes(&self.spans) } else { count_body_bytes(self.geometry, self.blocks) }
+        if self.is_trimmed { count_span_bytes(&self.spans) } else { self.count_block_bytes() }
     }
 
     /// Returns the requests whose replies give the result: one to this fragment's holder, or one to each source for decoding
@@ -173,20 +178,41 @@ impl FragmentGather {
                 StridedSpan::new_contiguous((block * BLOCK_BYTES) as u64, length).append_to(&mut spans);
             }
         }
+        let consumed_bytes = count_span_bytes(&self.spans) as u32;
         if avoided_indexes & 1 << self.fragment.index == 0 {
-            let consumed_bytes = count_span_bytes(&self.spans) as u32;
             return vec![GatherRequest { fragment: self.fragment, shape, spans, factor: 1, consumed_bytes }];
         }
         let sources = compute_decoding_factors(self.geometry.data_count, avoided_indexes, self.fragment.index.into());
+        // The last sources are parities, and each stands in for one lost fragment.
+        let lost_ordinal = (avoided_indexes & ((1 << self.fragment.index) - 1)).count_ones() as usize;
+        let (parity_index, _) = sources[sources.len() - 1 - lost_ordinal];
         let create_request = |(index, factor)| {
+            let consumed_bytes = if index == parity_index { consumed_bytes } else { 0 };
             let fragment = FragmentId { index, ..self.fragment };
-            GatherRequest { fragment, shape, spans: spans.clone(), factor, consumed_bytes: 0 }
+            GatherRequest { fragment, shape, spans: spans.clone(), factor, consumed_bytes }
         };
         sources.into_iter().map(create_request).collect()
     }
 
-    /// Returns the selected bytes in parts, given the fragment index and the reply of each of [`Self::list_requests`].
-    pub fn verify_replies(&self, replies: &mut [(u8, Bytes)]) -> Result<Vec<Bytes>> {
+    /// Adds the reply of fragment `index` to `received`. After the last reply, returns the selected bytes in parts.
+    pub fn handle_reply(&self, received: &mut GatherReplies, index: u8, reply: Bytes) -> Option<Result<Vec<Bytes>>> {
+        received.count += 1;
+        if index == self.fragment.index || usize::from(index) >= self.geometry.data_count {
+            received.replies.push((index, reply));
+        } else if let Some((_, sum)) = &mut received.data_sum {
+            add_bytes(sum, &reply);
+        } else {
+            received.data_sum = Some((index, reply.to_vec()));
+        }
+        if index != self.fragment.index && received.count < self.geometry.data_count {
+            return None;
+        }
+        let GatherReplies { mut replies, data_sum, .. } = std::mem::take(received);
+        replies.extend(data_sum.map(|(index, sum)| (index, sum.into())));
+        Some(self.verify_replies(&mut replies))
+    }
+
+    fn verify_replies(&self, replies: &mut [(u8, Bytes)]) -> Result<Vec<Bytes>> {
         let mut parts = Vec::with_capacity(self.blocks.count_ones() as usize);
         for block in iter_blocks(self.blocks) {
             let (spans, body_bytes) = (clip_to_block(&self.spans, block), self.geometry.get_body_bytes(block));
@@ -249,19 +275,32 @@ impl FragmentGather {
         let mut bytes = terms.pop().expect("a gather has at least one request");
         if !terms.is_empty() {
             let mut sum = bytes.to_vec();
-            for term in terms {
-                sum.iter_mut().zip(&term[..]).for_each(|(sum, byte)| *sum ^= byte);
-            }
+            terms.iter().for_each(|term| add_bytes(&mut sum, term));
             bytes = sum.into();
         }
         Ok(BlockReply { checksum, remainder_crc, bytes })
     }
 }
 
+/// The replies to the requests of one [`FragmentGather`].
+#[derive(Default)]
+pub struct GatherReplies {
+    count: usize,
+    /// The fragment's own reply or those of the parities, with their fragment indexes.
+    replies: SmallVec<[(u8, Bytes); 1]>,
+    /// One index of another data fragment, and the XOR of the replies of all, which takes a fraction of their memory.
+    data_sum: Option<(u8, Vec<u8>)>,
+}
+
 struct BlockReply {
     checksum: u32,
     remainder_crc: u32,
     bytes: Bytes,
+}
+
+/// Adds in GF(256). If the lengths differ, verification rejects a wrong sum.
+fn add_bytes(sum: &mut [u8], term: &[u8]) {
+    sum.iter_mut().zip(term).for_each(|(sum, byte)| *sum ^= byte);
 }
 
 fn is_within_limits(spans: &[StridedSpan]) -> bool {

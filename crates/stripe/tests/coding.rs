@@ -88,7 +88,10 @@ impl Stripe {
             let requests = gather.list_requests(avoided_indexes).into_iter().rev();
             let mut replies = Vec::from_iter(requests.map(|request| self.answer_gather(request)));
             alter_reply(&mut replies[0].1);
-            parts.extend(gather.verify_replies(&mut replies)?);
+            let mut received = Default::default();
+            let result =
+                replies.into_iter().find_map(|(index, reply)| gather.handle_reply(&mut received, index, reply));
+            parts.extend(result.unwrap()?);
         }
         Ok(parts.concat())
     }

@@ -19,7 +19,7 @@ use crate::Decomposition;
 
 /// A track's window starts at this size, and grows by this factor with each get that it has served.
 const FIRST_WINDOW_BYTES: u64 = 512 << 10;
-const WINDOW_GROWTH: u64 = 4;
+const WINDOW_GROWTH: u64 = 32;
 /// Each get counts as at least this much, since it may cost a device read.
 const GET_BYTES_MIN: u64 = 16 << 10;
 const TRACK_COUNT_MAX: usize = 256;
