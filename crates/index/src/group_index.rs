@@ -26,6 +26,8 @@ pub struct GroupIndex {
     pub(crate) memory_bytes: usize,
     /// The part of `memory_bytes` that the payloads of inline stripes take.
     pub(crate) inline_bytes: usize,
+    /// Affects no result, and is not in a checkpoint.
+    pub(crate) write_count: u64,
 }
 
 /// Commits and intents.
@@ -67,6 +69,7 @@ impl GroupIndex {
 
     /// Applies write `i` of `update` at `epoch` plus `i` ticks. `epoch` must be above every applied horizon.
     pub fn apply_update(&mut self, update: &IndexUpdate, epoch: Epoch) -> Vec<StripeLocation> {
+        self.write_count += u64::from(update.get_write_count());
         self.modify_container(update.container, |container| {
             let slots = container.hold_stripes(update);
             container.apply_writes(update, &slots, epoch);
@@ -141,6 +144,11 @@ impl GroupIndex {
     /// Returns the part of [`Self::get_memory_bytes`] that the payloads of inline stripes take.
     pub fn get_inline_bytes(&self) -> usize {
         self.inline_bytes
+    }
+
+    /// Returns the count of writes that [`Self::apply_update`] has applied since the index was created or decoded.
+    pub fn get_write_count(&self) -> u64 {
+        self.write_count
     }
 
     /// Returns whether splitting the extents that `update` overlaps would take more than `bytes_max` of memory.

@@ -1,5 +1,7 @@
 //! Executes the index's rewrite plans: for aggregation, and for stripes that are wider than their group.
 
+mod burst;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,7 +9,9 @@ use epochstore_group::{MaintenanceCommand, StripeSwap};
 use epochstore_index::RewritePlan;
 use epochstore_protocol::{Error, GroupId, Redundancy, Result, Span, StripeId, StripeScope};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 
+use self::burst::{BurstDetector, SAMPLE_INTERVAL};
 use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::led_group::LedGroup;
@@ -16,12 +20,18 @@ use crate::throttle::WorkClass;
 /// Upper bound of the source stripes that one rewrite reads concurrently. A plan over small writes has thousands, and
 /// each read takes a round trip through servers that those writes keep busy.
 const CONCURRENT_SOURCE_COUNT_MAX: usize = 512;
+/// A burst postpones aggregation only while the index memory is below its limit divided by this.
+const BURST_MEMORY_DIVISOR: u64 = 4;
 
 /// Runs for the life of the process, and is idle while `group` has no rewrite work on this server.
 pub(crate) async fn run_aggregation(context: Arc<Context>, group: Arc<LedGroup>) {
     let mut changes = group.watch_changes();
     let mut backoff = Backoff::default();
+    let mut detector = BurstDetector::new(Instant::now());
     loop {
+        while is_postponed(&context, group.id, &mut detector) {
+            sleep(SAMPLE_INTERVAL).await;
+        }
         changes.mark_unchanged();
         match aggregate_containers(&context, group.id).await {
             Ok(true) => backoff = Backoff::default(),
@@ -36,6 +46,14 @@ pub(crate) async fn run_aggregation(context: Arc<Context>, group: Arc<LedGroup>)
             }
         }
     }
+}
+
+fn is_postponed(context: &Context, group: GroupId, detector: &mut BurstDetector) -> bool {
+    let Ok(write_count) = context.read_group(group, |view| view.index.get_write_count()) else { return false };
+    let memory = context.hosts.get_memory_budget();
+    detector.detect_burst(Instant::now(), write_count)
+        && !context.pressure.is_under_pressure()
+        && memory.get_used_bytes() < memory.get_limit_bytes() / BURST_MEMORY_DIVISOR
 }
 
 /// Executes one plan per container, so that none starves another. Returns whether any made progress, and fails only if
