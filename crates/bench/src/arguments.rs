@@ -71,7 +71,7 @@ pub struct ReplayOptions {
     /// Count of client processes on each host, at most one per rank [default: half the cores, from 2 to 16]
     #[arg(long, value_name = "N")]
     pub processes: Option<NonZeroU32>,
-    /// Threads per process that send and receive beside the ranks' thread [default: up to 2 if there are spare cores]
+    /// Threads per process that send and receive beside the ranks' thread [default: up to 2 for concurrent rows]
     #[arg(long, value_name = "N")]
     pub io_threads: Option<u8>,
     /// Upper bound of one rank's outstanding rows [default: 1]
@@ -124,8 +124,11 @@ impl ReplayOptions {
         self.processes.map_or(default_count, NonZeroU32::get).min(rank_count.max(1) as u32)
     }
 
-    pub(crate) fn choose_io_thread_count(&self, process_count: u32) -> usize {
-        let spare_core_count = (count_client_cores() / process_count as usize).saturating_sub(1);
+    /// A process with one outstanding row has nothing to do while it waits, so other threads would only add wakeups.
+    pub(crate) fn choose_io_thread_count(&self, process_count: u32, has_one_rank: bool) -> usize {
+        let is_serial = has_one_rank && self.get_queue_depth() == 1;
+        let spare_core_count =
+            if is_serial { 0 } else { (count_client_cores() / process_count as usize).saturating_sub(1) };
         self.io_threads.map_or(spare_core_count.min(DEFAULT_IO_THREAD_COUNT_MAX), usize::from)
     }
 

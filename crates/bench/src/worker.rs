@@ -40,7 +40,9 @@ pub(crate) fn run_worker(process_index: u32) -> Result<()> {
     ensure!(Pid::as_raw(getppid()) as u32 == memory.job.coordinator_pid, "the coordinator has exited");
     // Payloads borrow from the mapping for as long as the process lives.
     let memory: &'static SharedMemory = Box::leak(Box::new(memory));
-    let runtime = match memory.job.options.choose_io_thread_count(memory.job.host_process_count) {
+    let mut ranks = iter_own_rows(memory, process_index).map(|index| memory.get_rows()[index].rank);
+    let has_one_rank = ranks.next().is_some_and(|first| ranks.all(|rank| rank == first));
+    let runtime = match memory.job.options.choose_io_thread_count(memory.job.host_process_count, has_one_rank) {
         0 => Builder::new_current_thread().enable_all().build()?,
         thread_count => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
     };
@@ -85,6 +87,10 @@ fn find_own_rows(memory: &SharedMemory, phase_index: usize, process_index: u32) 
     memory.find_process_rows(phase_index, process_index..process_index + 1)
 }
 
+fn iter_own_rows(memory: &SharedMemory, process_index: u32) -> impl Iterator<Item = usize> {
+    (0..memory.job.phase_rows.len()).flat_map(move |phase| find_own_rows(memory, phase, process_index))
+}
+
 fn locate_payload(memory: &SharedMemory, row_index: usize) -> Range<usize> {
     let position = compute_position(memory.job.first_row_number + row_index as u64) as usize;
     position..position + memory.get_rows()[row_index].length as usize
@@ -93,7 +99,7 @@ fn locate_payload(memory: &SharedMemory, row_index: usize) -> Range<usize> {
 /// Maps the pages of this worker's payloads: one by one if they are few, which keeps page tables small.
 fn populate_payloads(memory: &SharedMemory, process_index: u32) {
     const ROW_COUNT_MAX: usize = 64;
-    let own_rows = (0..memory.job.phase_rows.len()).flat_map(|phase| find_own_rows(memory, phase, process_index));
+    let own_rows = iter_own_rows(memory, process_index);
     let writes: Vec<_> = own_rows.filter(|&index| memory.get_rows()[index].is_write()).take(ROW_COUNT_MAX).collect();
     if writes.len() == ROW_COUNT_MAX {
         return memory.populate_sequence(0..memory.job.sequence_bytes);
