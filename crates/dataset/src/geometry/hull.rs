@@ -27,7 +27,8 @@ impl Interval {
 
     /// Returns false only if none of the indexes from `first` to `last`, `step` apart, is in the interval.
     fn may_contain_any(self, first: u64, last: u64, step: u64) -> bool {
-        let (low, high) = (first.max(self.start), (last + 1).min(self.get_end()));
+        let skipped_count = self.start.saturating_sub(first).div_ceil(step);
+        let (low, high) = (first.saturating_add(skipped_count.saturating_mul(step)), (last + 1).min(self.get_end()));
         if low >= high || self.block >= self.period {
             return low < high;
         }
@@ -92,5 +93,27 @@ impl Hull {
 
     pub(crate) fn get_length(&self, dimension: usize) -> u64 {
         self.0[dimension].length
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stepped_selection_matches_dense_intervals_exactly_and_misses_no_periodic_one() {
+        for (start, length, period, block) in [(5, 1, 1, 1), (5, 3, 1, 1), (3, 14, 6, 2), (2, 17, 4, 1)] {
+            let interval = Interval { start, length, period, block };
+            let is_member = |index| (start..start + length).contains(&index) && (index - start) % period < block;
+            for (first, step) in (0..24).flat_map(|first| (1..12).map(move |step| (first, step))) {
+                for count in 1..6 {
+                    let expected = (0..count).any(|ordinal| is_member(first + ordinal * step));
+                    if expected || period == 1 {
+                        let actual = interval.may_contain_any(first, first + (count - 1) * step, step);
+                        assert_eq!(actual, expected, "{interval:?} first={first} step={step} count={count}");
+                    }
+                }
+            }
+        }
     }
 }
