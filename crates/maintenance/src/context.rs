@@ -18,7 +18,7 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::delete::DeleteQueue;
 use crate::led_group::LedGroup;
@@ -27,7 +27,7 @@ use crate::scrub::ScrubState;
 use crate::status::Counters;
 use crate::sweep::SweepSchedule;
 use crate::throttle::Throttle;
-use crate::{GroupHosts, MaintenanceOptions, rebuild, rewrite};
+use crate::{FragmentStore, GroupHosts, MaintenanceOptions, rebuild, rewrite};
 
 /// Upper bound of the stripes that are read from the index under one acquisition of a host's lock.
 pub(crate) const PAGE_STRIPE_COUNT_MAX: usize = 1024;
@@ -36,8 +36,11 @@ pub(crate) struct Context {
     pub instance: ServerInstance,
     pub hosts: Arc<dyn GroupHosts>,
     pub session: Session,
+    pub stores: Vec<Box<dyn FragmentStore>>,
     pub targets: Vec<Target>,
     pub placements: watch::Receiver<Arc<Placement>>,
+    /// Wakes its waiters in their order, whereas `placements` would wake them in a random one.
+    pub new_placement: Notify,
     pub catalogs: watch::Receiver<Arc<Catalog>>,
     pub throttle: Throttle,
     pub counters: Counters,
@@ -56,9 +59,11 @@ impl Context {
             instance: options.instance,
             hosts: options.hosts,
             session: options.session,
-            throttle: Throttle::new(options.targets.len()),
+            throttle: Throttle::new(options.stores.len()),
+            stores: options.stores,
             targets: options.targets,
             placements: options.placements,
+            new_placement: Notify::new(),
             catalogs: options.catalogs,
             counters: Counters::default(),
             deletes: DeleteQueue::default(),
@@ -72,6 +77,16 @@ impl Context {
 
     pub fn get_placement(&self) -> Arc<Placement> {
         self.placements.borrow().clone()
+    }
+
+    pub async fn wait_for_placement(&self, is_expected: impl Fn(&Placement) -> bool) {
+        loop {
+            let new_placement = self.new_placement.notified();
+            if is_expected(&self.get_placement()) {
+                return;
+            }
+            new_placement.await;
+        }
     }
 
     pub fn get_catalog(&self) -> Arc<Catalog> {

@@ -75,6 +75,7 @@ pub(crate) async fn push_deletes(context: Arc<Context>) {
                 .map(|holder| push_to_holder(&context, holder)),
         );
         tokio::select! {
+            biased;
             () = queue.new_work.notified() => {}
             Some(holder) = pushes.next() => {
                 busy_holders.remove(&holder);

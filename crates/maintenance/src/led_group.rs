@@ -18,20 +18,23 @@ pub(crate) struct LedGroup {
     pub findings: Mutex<Findings>,
     /// Wakes rebuild for a new report or finding.
     pub new_findings: Notify,
-    changes: watch::Sender<()>,
+    /// One channel per task, because a channel wakes its receivers in a random order.
+    changes: Mutex<Vec<watch::Sender<()>>>,
 }
 
 impl LedGroup {
     pub fn new(id: GroupId) -> Self {
-        Self { id, findings: Mutex::default(), new_findings: Notify::new(), changes: watch::Sender::new(()) }
+        Self { id, findings: Mutex::default(), new_findings: Notify::new(), changes: Mutex::default() }
     }
 
     pub fn notify_change(&self) {
-        self.changes.send_replace(());
+        self.changes.lock().iter().for_each(|sender| sender.send_replace(()));
     }
 
     pub fn watch_changes(&self) -> watch::Receiver<()> {
-        self.changes.subscribe()
+        let (sender, receiver) = watch::channel(());
+        self.changes.lock().push(sender);
+        receiver
     }
 
     /// Queues an unchecked claim that a fragment is missing or corrupt.

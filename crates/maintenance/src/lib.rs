@@ -19,6 +19,7 @@ mod backoff;
 mod context;
 mod delete;
 mod findings;
+mod fragment_store;
 mod led_group;
 mod plan;
 mod pressure;
@@ -46,6 +47,7 @@ use futures::future::BoxFuture;
 use tokio::sync::watch;
 
 use crate::context::Context;
+pub use crate::fragment_store::FragmentStore;
 pub use crate::plan::{FragmentMove, RepairPlan, count_unreadable_fragments, plan_repair};
 
 /// The default time between the starts of two background scrubs.
@@ -84,14 +86,16 @@ pub struct MaintenanceOptions {
     pub hosts: Arc<dyn GroupHosts>,
     /// A session with the server credential.
     pub session: Session,
-    /// Its targets.
+    /// The fragments of each of its targets.
+    pub stores: Vec<Box<dyn FragmentStore>>,
+    /// Its targets, whose files the scrub verifies.
     pub targets: Vec<Target>,
     /// The placement under its newest map.
     pub placements: watch::Receiver<Arc<Placement>>,
     /// Its newest catalog.
     pub catalogs: watch::Receiver<Arc<Catalog>>,
-    /// The time between the starts of two background scrubs. Each spreads its reads over this time.
-    pub scrub_interval: Duration,
+    /// The time between the starts of two background scrubs. Each spreads its reads over this time. `None` disables them.
+    pub scrub_interval: Option<Duration>,
     /// Writes the pool service's files again from memory. Every scrub calls it.
     pub rewrite_pool_files: FileRewriter,
 }

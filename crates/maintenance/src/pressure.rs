@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::Shortage;
-use epochstore_storage::Target;
 use tokio::sync::Notify;
 
 use crate::context::Context;
@@ -39,12 +38,12 @@ pub(crate) async fn monitor_pressure(context: Arc<Context>) {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let memory = context.hosts.get_memory_budget();
-        let statuses: Vec<_> = context.targets.iter().map(Target::get_status).collect();
+        let statuses: Vec<_> = context.stores.iter().map(|store| store.get_status()).collect();
         memory.set_fragment_count(statuses.iter().map(|status| status.fragment_count).sum());
         memory.set_available_space(statuses.iter().map(|status| status.available_bytes).min().unwrap_or(0));
-        let is_memory_short = count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.targets.len() as u64;
+        let is_memory_short = count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.stores.len() as u64;
         let memory_shortage = if is_memory_short { Shortage::Severe } else { memory.get_shortage() };
-        let shortage = context.targets.iter().map(Target::get_shortage).fold(memory_shortage, Shortage::max);
+        let shortage = context.stores.iter().map(|store| store.get_shortage()).fold(memory_shortage, Shortage::max);
         let is_under_pressure = shortage > Shortage::None;
         monitor.is_under_pressure.store(is_under_pressure, Ordering::Relaxed);
         if std::mem::replace(&mut last_shortage, shortage) != shortage {

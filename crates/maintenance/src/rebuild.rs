@@ -38,32 +38,32 @@ const PASS_FAILURE_COUNT_MAX: usize = 1024;
 
 /// Runs for the life of the process, and is idle while this server does not lead `group`.
 pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
-    let (mut changes, mut placements) = (group.watch_changes(), context.placements.clone());
+    let mut changes = group.watch_changes();
     // A further change does not extend a running grace period, so an unstable server cannot postpone rebuild forever.
     let mut grace_deadline = None;
     loop {
         changes.mark_unchanged();
-        let placement = placements.borrow_and_update().clone();
+        let placement = context.get_placement();
+        let map_version = placement.get_map().version;
         if placement.get_layout(group.id).get_leader() != Some(context.instance.server) {
             *group.findings.lock() = Findings::default();
             grace_deadline = None;
         }
-        let is_open = match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
+        match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
             Ok(Some(servers)) => {
                 let rebuild = Rebuild { context: &context, group: &group, servers: &servers };
                 tokio::select! {
-                    () = rebuild.run_rounds(&mut grace_deadline) => true,
-                    result = placements.wait_for(|placement| !servers.is_valid_under(placement)) => result.is_ok(),
-                    () = rebuild.wait_for_new_holder(&mut changes) => true,
+                    biased;
+                    () = context.wait_for_placement(|placement| !servers.is_valid_under(placement)) => {}
+                    () = rebuild.wait_for_new_holder(&mut changes) => {}
+                    () = rebuild.run_rounds(&mut grace_deadline) => {}
                 }
             }
             _ => tokio::select! {
-                result = changes.changed() => result.is_ok(),
-                result = placements.changed() => result.is_ok(),
+                biased;
+                _ = changes.changed() => {}
+                () = context.wait_for_placement(|placement| placement.get_map().version != map_version) => {}
             },
-        };
-        if !is_open {
-            return;
         }
     }
 }
@@ -121,6 +121,7 @@ impl<'a> Rebuild<'a> {
                 (has_former_members, *grace_deadline) = (false, None);
             }
             tokio::select! {
+                biased;
                 () = self.group.new_findings.notified() => {}
                 () = sleep_until(grace_deadline.unwrap_or_else(Instant::now)), if grace_deadline.is_some() => {
                     self.group.findings.lock().rebuild_obstacle = None;
@@ -213,6 +214,7 @@ impl<'a> Rebuild<'a> {
             }
         };
         tokio::select! {
+            biased;
             () = store_all.then(|()| future::pending()) => {}
             () = log_all => {}
         }

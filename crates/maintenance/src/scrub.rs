@@ -33,20 +33,20 @@ const EVACUATION_TIMEOUT: Duration = Duration::from_secs(60);
 const EVACUATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct ScrubState {
-    interval: Duration,
+    interval: Option<Duration>,
     rewrite_pool_files: FileRewriter,
     /// Requested scrubs run one after another.
     requested: tokio::sync::Mutex<()>,
 }
 
 impl ScrubState {
-    pub fn new(interval: Duration, rewrite_pool_files: FileRewriter) -> Self {
+    pub fn new(interval: Option<Duration>, rewrite_pool_files: FileRewriter) -> Self {
         Self { interval, rewrite_pool_files, requested: tokio::sync::Mutex::new(()) }
     }
 }
 
 pub(crate) async fn run_background_scrubs(context: Arc<Context>) {
-    let interval = context.scrub.interval;
+    let Some(interval) = context.scrub.interval else { return };
     sleep(START_DELAY.min(interval)).await;
     loop {
         let start = Instant::now();

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope};
-use epochstore_storage::Target;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -89,24 +88,26 @@ impl SweepSchedule {
 
 /// Schedules a sweep of all copies in the groups that satisfy `is_selected`.
 fn schedule_groups(context: &Context, is_selected: impl Fn(GroupId) -> bool) {
-    for scope in context.targets.iter().flat_map(Target::list_scopes).filter(|scope| is_selected(scope.group)) {
+    for scope in context.stores.iter().flat_map(|store| store.list_scopes()).filter(|scope| is_selected(scope.group)) {
         context.sweeps.schedule_sweep(scope, ALL_GENERATIONS, MAP_CHANGE_DELAY);
     }
 }
 
-/// Schedules the sweeps that the start, map changes and the passage of time call for.
+/// Schedules the sweeps that the start, map changes and the passage of time call for, and wakes the rebuilds.
 pub(crate) async fn follow_placements(context: Arc<Context>) {
     let mut placements = context.placements.clone();
     let mut previous = placements.borrow_and_update().clone();
     let mut full_sweeps = tokio::time::interval(FULL_SWEEP_INTERVAL);
     loop {
         tokio::select! {
+            biased;
             _ = full_sweeps.tick() => schedule_groups(&context, |_| true),
             result = placements.changed() => {
                 let Ok(()) = result else { return };
                 let current = placements.borrow_and_update().clone();
                 schedule_groups(&context, |group| is_group_affected(&context, &previous, &current, group));
                 previous = current;
+                context.new_placement.notify_waiters();
             }
         }
     }
@@ -130,11 +131,11 @@ pub(crate) async fn follow_catalogs(context: Arc<Context>) {
         // Most catalog versions only move a horizon.
         let new_deleted_count = (catalog.last_container.0 as usize).saturating_sub(catalog.containers.len());
         if std::mem::replace(&mut deleted_count, new_deleted_count) != new_deleted_count {
-            for target in &context.targets {
-                let mut containers: Vec<_> = target.list_scopes().into_iter().map(|scope| scope.container).collect();
+            for store in &context.stores {
+                let mut containers: Vec<_> = store.list_scopes().into_iter().map(|scope| scope.container).collect();
                 containers.sort_unstable();
                 containers.dedup();
-                containers.into_iter().filter(|&id| catalog.is_deleted(id)).for_each(|id| target.delete_container(id));
+                containers.into_iter().filter(|&id| catalog.is_deleted(id)).for_each(|id| store.delete_container(id));
             }
         }
         if catalogs.changed().await.is_err() {
@@ -168,6 +169,7 @@ pub(crate) async fn run_sweeps(context: Arc<Context>) {
         stream::iter(due).for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, sweep_due_scope).await;
         let deadline = schedule.sweeps.lock().values().map(|sweep| sweep.deadline).min();
         tokio::select! {
+            biased;
             () = schedule.new_deadline.notified() => {}
             () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
         }
@@ -177,7 +179,7 @@ pub(crate) async fn run_sweeps(context: Arc<Context>) {
 /// Sweeps every scope now. The copies that it leaves undecided are those of writes that started meanwhile, or that have
 /// a generation from a faster clock, and the scheduled sweeps cover them.
 pub(crate) async fn run_requested_sweep(context: &Context) -> Result<()> {
-    let scopes: Vec<_> = context.targets.iter().flat_map(Target::list_scopes).collect();
+    let scopes: Vec<_> = context.stores.iter().flat_map(|store| store.list_scopes()).collect();
     let sweeps = stream::iter(scopes).map(Ok);
     sweeps
         .try_for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, |scope| {
@@ -227,18 +229,18 @@ struct Remainder {
 async fn sweep_scope(context: &Context, scope: StripeScope, first_generation: Generation) -> Result<Remainder> {
     let mut remainder = Remainder::default();
     if context.get_catalog().is_deleted(scope.container) {
-        context.targets.iter().for_each(|target| target.delete_container(scope.container));
+        context.stores.iter().for_each(|store| store.delete_container(scope.container));
         return Ok(remainder);
     }
     let placement = context.get_placement();
     let Some(layout) = placement.find_layout(scope.group) else { return Ok(remainder) };
     let is_member = layout.members.contains(&context.instance.server);
-    for target in &context.targets {
-        let mut copies = target.list_copies(scope);
+    for store in &context.stores {
+        let mut copies = store.list_copies(scope);
         copies.retain(|copy| copy.generation >= first_generation);
         for batch in copies.chunks(BATCH_COUNT_MAX) {
             let (garbage, undecided) = classify_copies(context, scope, batch).await?;
-            target.delete_copies(scope, &garbage);
+            store.delete_copies(scope, &garbage);
             let generations = || undecided.iter().map(|copy| copy.generation);
             remainder.first_undecided = generations().chain(remainder.first_undecided).min();
             remainder.last_undecided = generations().chain(remainder.last_undecided).max();

@@ -1,5 +1,6 @@
 //! The operating system's clocks and random source. Deterministic state machines take them as parameters instead.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -8,6 +9,24 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Error, LocalTime, PoolClock, Result};
 
+/// Replacements for [`get_monotonic_time`] and [`draw_random_bytes`].
+#[derive(Clone, Copy)]
+pub struct SimulatedSystem {
+    /// Returns the virtual time.
+    pub get_monotonic_time: fn() -> Duration,
+    /// Fills its argument from a seeded generator.
+    pub fill_random_bytes: fn(&mut [u8]),
+}
+
+thread_local! {
+    static SIMULATED_SYSTEM: Cell<Option<SimulatedSystem>> = const { Cell::new(None) };
+}
+
+/// Replaces the monotonic clock and the random source of this thread. Only the simulator calls it.
+pub fn set_simulated_system(system: Option<SimulatedSystem>) {
+    SIMULATED_SYSTEM.set(system);
+}
+
 /// Returns this host's time since 1970, or zero if it is set to an earlier time. Servers use [`SharedClock`] instead.
 pub fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -15,7 +34,10 @@ pub fn get_unix_time() -> Duration {
 
 /// Returns the time since this host started. Unlike `Instant`, it includes the time for which the host was suspended.
 pub fn get_monotonic_time() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+    match SIMULATED_SYSTEM.get() {
+        Some(system) => (system.get_monotonic_time)(),
+        None => clock_gettime(ClockId::Boottime).try_into().unwrap_or_default(),
+    }
 }
 
 /// A [`PoolClock`] on this host's clocks. Clones share it.
@@ -57,7 +79,10 @@ impl SharedClock {
 /// Returns bytes from the operating system. A generator in user space would repeat its parent's output after a `fork`.
 pub fn draw_random_bytes<const LENGTH: usize>() -> Result<[u8; LENGTH]> {
     let mut bytes = [0; LENGTH];
-    getrandom::fill(&mut bytes).map_err(|error| Error::Io(format!("cannot draw random bytes: {error}")))?;
+    match SIMULATED_SYSTEM.get() {
+        Some(system) => (system.fill_random_bytes)(&mut bytes),
+        None => getrandom::fill(&mut bytes).map_err(|error| Error::Io(format!("cannot draw random bytes: {error}")))?,
+    }
     Ok(bytes)
 }
 

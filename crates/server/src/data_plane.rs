@@ -78,10 +78,11 @@ impl DataPlane {
                 node.watch_map(),
                 node.get_clock().clone(),
             ),
+            stores: targets.iter().map(|target| Box::new(target.clone()) as _).collect(),
             targets: targets.clone(),
             placements: view.watch_placement(),
             catalogs: node.watch_catalog(),
-            scrub_interval,
+            scrub_interval: Some(scrub_interval),
             rewrite_pool_files: Box::new(move || {
                 let node = node.clone();
                 Box::pin(async move { node.rewrite_files().await })

@@ -1,9 +1,10 @@
 //! Best-effort reports of unreachable servers and bad fragments. The receivers verify them before they act.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochstore_protocol::{FragmentId, MapVersion, PoolRequest, Request, ServerInstance, StripeScope};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::Session;
 

@@ -89,6 +89,7 @@ impl SlowMembers {
                 slow_servers.push(server);
             }
         }
+        slow_servers.sort_unstable();
         slow_servers
     }
 

@@ -3,6 +3,8 @@
 //! Queueing a request never waits. Each connection dials, authenticates, sends and receives in its own task, so a host
 //! that never answers delays only the requests that are addressed to it.
 
+mod simulated;
+
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -19,6 +21,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
+use self::simulated::SIMULATED_NETWORK;
+pub use self::simulated::{SimulatedConnection, SimulatedNetwork, set_simulated_network};
 use crate::buffer_pool::BufferPool;
 use crate::credential::Credential;
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
@@ -258,11 +262,13 @@ impl Connection {
             return;
         }
         let unsent_ids: HashSet<u64> = self.outbox.close_queue().into_iter().collect();
-        let outstanding = std::mem::take(&mut requests.outstanding);
         requests.payload_ids.clear();
+        let mut outstanding = Vec::from_iter(std::mem::take(&mut requests.outstanding));
         requests.failure = Some(failure.clone());
         drop(requests);
         self.closed.notify_one();
+        // The oldest request is retried first, and a simulated run does not depend on the hasher.
+        outstanding.sort_unstable_by_key(|(request_id, _)| *request_id);
         for (request_id, sender) in outstanding {
             // The receiver is gone if the request was cancelled.
             let _ = sender.send(Err(self.create_error(&failure, !unsent_ids.contains(&request_id))));
@@ -302,6 +308,9 @@ impl ConnectionTask {
     }
 
     async fn exchange_frames(&self) -> Result<()> {
+        if let Some(open_connection) = SIMULATED_NETWORK.get() {
+            return Box::pin(open_connection(&self.connection.address)?.exchange_frames(&self.connection)).await;
+        }
         // Boxed, so that an idle connection does not keep the handshake's state.
         let mut stream = Box::pin(self.open_stream()).await?;
         let (read_half, write_half) = stream.split();

@@ -27,7 +27,7 @@ mod tests;
 mod unread_payload;
 
 pub use authorization::{READ_ONLY_SNAPSHOT_LIFETIME_MAX, authorize, authorize_response};
-pub use connector::{Connector, Reply, ReplyFuture};
+pub use connector::{Connector, Reply, ReplyFuture, SimulatedConnection, SimulatedNetwork, set_simulated_network};
 pub use credential::Credential;
 pub use frame::Payload;
 pub use payload_queue::PayloadQueue;

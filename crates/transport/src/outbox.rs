@@ -163,7 +163,7 @@ impl<T> Outbox<T> {
         .await
     }
 
-    fn poll_batch(&self, context: &mut Context<'_>) -> Poll<Option<Vec<Entry<T>>>> {
+    pub(crate) fn poll_batch(&self, context: &mut Context<'_>) -> Poll<Option<Vec<Entry<T>>>> {
         let state = &mut *self.state.lock();
         let frame_count = (state.control.len() + state.bulk.len()).min(BATCH_FRAME_COUNT_MAX);
         if state.is_closed {

@@ -1,0 +1,51 @@
+//! The part of a target that sweeps and the pressure monitor use. The simulator implements it in memory.
+
+use epochstore_protocol::{ContainerId, CopyId, Shortage, StorageStatus, StripeScope};
+use epochstore_storage::Target;
+
+/// The stored fragments of one target.
+pub trait FragmentStore: Send + Sync {
+    /// Returns the scopes that have fragments.
+    fn list_scopes(&self) -> Vec<StripeScope>;
+
+    /// Returns the durable copies of `scope`.
+    fn list_copies(&self, scope: StripeScope) -> Vec<CopyId>;
+
+    /// Deletes each of `copies` unless its stored generation is higher.
+    fn delete_copies(&self, scope: StripeScope, copies: &[CopyId]);
+
+    /// Deletes all fragments of `container`.
+    fn delete_container(&self, container: ContainerId);
+
+    /// Returns the usage.
+    fn get_status(&self) -> StorageStatus;
+
+    /// Returns how urgently old versions should be dropped.
+    fn get_shortage(&self) -> Shortage;
+}
+
+impl FragmentStore for Target {
+    fn list_scopes(&self) -> Vec<StripeScope> {
+        Target::list_scopes(self)
+    }
+
+    fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
+        Target::list_copies(self, scope)
+    }
+
+    fn delete_copies(&self, scope: StripeScope, copies: &[CopyId]) {
+        Target::delete_copies(self, scope, copies);
+    }
+
+    fn delete_container(&self, container: ContainerId) {
+        Target::delete_container(self, container);
+    }
+
+    fn get_status(&self) -> StorageStatus {
+        Target::get_status(self)
+    }
+
+    fn get_shortage(&self) -> Shortage {
+        Target::get_shortage(self)
+    }
+}
