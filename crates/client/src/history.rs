@@ -7,24 +7,13 @@ use epochstore_protocol::{Change, Epoch, Error, Mutation, ObjectId, Query, Query
 use epochstore_session::WriteOperation;
 
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
+use crate::run_settings::{
+    ATTEMPTS_DKEY, KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY, RUN_OBJECT, SETTINGS_DKEY, unlist_record,
+};
 use crate::support::{reject_reply, validate_name};
 use crate::values::build_put_operation;
 use crate::view::{View, retry_read};
-use crate::{Array, Container, ReadPosition, Selection, Versioned};
-
-/// The keys of a run's settings. They control the run and are not part of its data, so a rollback keeps their values.
-pub mod run_settings {
-    use epochstore_protocol::ObjectId;
-
-    /// The object that holds a run's records: the highest id that applications may use.
-    pub const RUN_OBJECT: ObjectId = ObjectId((1 << 127) - 1);
-    /// The dkey of the settings.
-    pub const SETTINGS_DKEY: &[u8] = b"settings";
-    /// Holds the count of checkpoints that retention keeps.
-    pub const KEEP_COUNT_AKEY: &[u8] = b"keep_count";
-    /// Holds the id of the job that began an attempt last.
-    pub const LAST_BEGIN_AKEY: &[u8] = b"last_begin";
-}
+use crate::{Array, Container, KeyRange, Object, ReadPosition, Selection, Versioned};
 
 /// A difference between two states of a container. Data that was written again with equal bytes may be reported too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +36,7 @@ pub enum Difference {
 impl Container {
     /// Makes a snapshot's state the latest state again, in one atomic write. All snapshots stay as they are. Writes
     /// through the handles of arrays that the snapshot lacks then fail with [`Error::NotFound`]. A run's
-    /// [settings](run_settings) keep their values, and its open attempts can no longer commit.
+    /// [settings](crate::run_settings) keep their values, and its open attempts can no longer commit.
     pub async fn roll_back(&self, snapshot: &str) -> Result<Epoch> {
         let epoch = self.get_snapshot(snapshot).await?.epoch;
         let mut timer = self.get_pool().start_retry_timer();
@@ -61,10 +50,9 @@ impl Container {
 
     /// Restores `epoch` and writes the current settings on top of it, unless they change meanwhile.
     async fn try_roll_back(&self, epoch: Epoch) -> Result<Epoch> {
-        use run_settings::{KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, RUN_OBJECT, SETTINGS_DKEY};
         let (object, group) = (self.open_object(RUN_OBJECT)?, self.locate_dkey(RUN_OBJECT, SETTINGS_DKEY));
         let build_operation = |mutation| WriteOperation::Metadata { group, mutation };
-        let keys = [(SETTINGS_DKEY, KEEP_COUNT_AKEY), (SETTINGS_DKEY, LAST_BEGIN_AKEY)];
+        let keys = [KEEP_COUNT_AKEY, LAST_BEGIN_AKEY, LAST_RECORD_AKEY].map(|akey| (SETTINGS_DKEY, akey));
         let settings = object.get_many(&keys, &ReadPosition::Latest).await?.value;
         let (mut operations, mut updates) = (Vec::new(), Vec::new());
         for ((dkey, akey), stored) in keys.into_iter().zip(settings) {
@@ -75,6 +63,8 @@ impl Container {
                 None => build_operation(Mutation::PunchValue(key)),
             });
         }
+        // An attempt that begins after the settings were read fails their condition, so none is missed.
+        updates.extend(build_record_puts(&object, epoch).await?);
         operations.extend(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).chain(updates));
         self.commit_operations(operations).await
     }
@@ -126,6 +116,21 @@ impl Container {
         let mut view = View::open(self, target, base).await?;
         retry_read!(view, compute_differences(&mut view, base, &base_arrays).await)
     }
+}
+
+/// Returns the puts that keep the records of the attempts that the state at `epoch` lacks.
+async fn build_record_puts(object: &Object, epoch: Epoch) -> Result<Vec<WriteOperation>> {
+    let (dkey, range) = (ATTEMPTS_DKEY.as_bytes(), KeyRange { limit: usize::MAX, ..KeyRange::default() });
+    let restored = object.list_akeys(dkey, &range, &ReadPosition::Epoch(epoch)).await?.keys;
+    let latest = object.list_akeys(dkey, &range, &ReadPosition::Latest).await?.keys;
+    let keys: Vec<_> = latest.iter().filter(|akey| !restored.contains(akey)).map(|akey| (dkey, akey)).collect();
+    let mut puts = Vec::new();
+    for ((dkey, akey), stored) in keys.iter().zip(object.get_many(&keys, &ReadPosition::Latest).await?.value) {
+        if let Some(record) = stored.and_then(|stored| unlist_record(&stored.value)) {
+            puts.push(build_put_operation(object.build_key(dkey, akey)?, record.into()));
+        }
+    }
+    Ok(puts)
 }
 
 async fn compute_differences(view: &mut View<'_>, base: Epoch, base_arrays: &[Array]) -> Result<Vec<Difference>> {

@@ -32,6 +32,7 @@ mod host;
 mod object;
 mod pool;
 mod replacement;
+pub mod run_settings;
 mod snapshot;
 mod status;
 mod stream;
@@ -53,7 +54,7 @@ pub use epochstore_protocol::{
 };
 pub use epochstore_session::SessionOptions;
 pub use epochstore_transport::PoolFile;
-pub use history::{Difference, run_settings};
+pub use history::Difference;
 pub use host::{HostStateGuard, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;

@@ -1,5 +1,7 @@
 //! The stored state of attempts, and the removal of their data.
 
+pub(crate) use epochstore_client::run_settings::AttemptStatus;
+use epochstore_client::run_settings::{LAST_RECORD_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
 use serde::{Deserialize, Serialize};
 
@@ -18,19 +20,6 @@ pub(crate) struct AttemptRecord {
     pub(crate) status: AttemptStatus,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum AttemptStatus {
-    Open,
-    /// Incomplete, and late writes may have to be removed.
-    Abandoned,
-    /// Incomplete, and without data.
-    Reclaimed,
-    /// Open, and begun while another attempt was open. The incremental arrays in its snapshot belong to that one.
-    OpenOverlapping,
-    /// Committed or deleted, but late writes may have to be removed. Only a snapshot lists it.
-    Unlisted,
-}
-
 /// Returns the records in the order in which their attempts began.
 pub(crate) async fn load_attempt_records(object: &Object) -> Result<Vec<AttemptRecord>> {
     let records = read_records(object, ATTEMPTS_DKEY, "", &ReadPosition::Latest).await?;
@@ -42,6 +31,7 @@ pub(crate) async fn create_record(object: &Object, record: AttemptRecord) -> Res
     let (mut batch, attempt) = (object.get_container().begin_batch(), record.attempt);
     batch.put_value(object, ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), encode_record(&record))?;
     batch.put_value(object, attempt.format_values_dkey().as_bytes(), INTACT_AKEY, "")?;
+    batch.put_value(object, SETTINGS_DKEY, LAST_RECORD_AKEY, "")?;
     batch.commit().await
 }
 
@@ -73,6 +63,17 @@ pub(crate) async fn remove_attempt(
     discards_incremental: bool,
     status: Option<AttemptStatus>,
 ) -> Result<()> {
+    loop {
+        let record =
+            object.get(ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), &ReadPosition::Latest).await?;
+        remove_data(object, attempt, discards_incremental).await?;
+        if finish_record(object, attempt, record.value.map(|record| record.epoch), status).await? {
+            return Ok(());
+        }
+    }
+}
+
+async fn remove_data(object: &Object, attempt: AttemptId, discards_incremental: bool) -> Result<()> {
     let container = object.get_container();
     let mut batch = container.begin_batch();
     // Only attempts of disk formats 1 and 2 have these dkeys, and arrays of their own.
@@ -88,13 +89,22 @@ pub(crate) async fn remove_attempt(
     if discards_incremental {
         discard_arrays(container, attempt).await?;
     }
-    finish_record(object, attempt, status).await
+    Ok(())
 }
 
 /// Removes the attempt's values from the run's object, and sets its record to `status` or removes it.
-pub(crate) async fn finish_record(object: &Object, attempt: AttemptId, status: Option<AttemptStatus>) -> Result<()> {
+///
+/// Returns false, and changes nothing, unless the record still has `record_epoch`, which it had before the removal of the
+/// data. Otherwise a rollback may have restored that data, and nothing would lead to it any more.
+pub(crate) async fn finish_record(
+    object: &Object,
+    attempt: AttemptId,
+    record_epoch: Option<Epoch>,
+    status: Option<AttemptStatus>,
+) -> Result<bool> {
     let (dkey, akey) = (ATTEMPTS_DKEY.as_bytes(), attempt.format_key());
     let mut batch = object.get_container().begin_batch();
+    batch.require_value(object, dkey, akey.as_bytes(), record_epoch)?;
     batch.punch_dkey(object, attempt.format_values_dkey().as_bytes())?;
     match status {
         Some(status) => {
@@ -104,7 +114,8 @@ pub(crate) async fn finish_record(object: &Object, attempt: AttemptId, status: O
     };
     match batch.commit().await {
         // With its earlier status the attempt is a leftover, whose record the next beginning updates.
-        Ok(_) | Err(Error::NoSpace(_)) => Ok(()),
+        Ok(_) | Err(Error::NoSpace(_)) => Ok(true),
+        Err(Error::ConditionFailed(_)) => Ok(false),
         Err(error) => Err(error),
     }
 }

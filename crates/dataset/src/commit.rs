@@ -179,11 +179,14 @@ impl Ownership {
         self.run.shared.job.lock().record_commit(self.attempt, self.access);
         let (container, status) = (self.run.get_container(), self.run.choose_final_status(self.attempt, false));
         let object = open_run_object(container);
-        let results = tokio::join!(
-            finish_record(&object, self.attempt, status),
-            container.delete_snapshot(&candidate.name),
-            self.run.apply_retention()
-        );
+        let remove_record = async {
+            match finish_record(&object, self.attempt, Some(self.creation_epoch), status).await? {
+                true => Ok(()),
+                false => Box::pin(remove_attempt(&object, self.attempt, false, status)).await,
+            }
+        };
+        let results =
+            tokio::join!(remove_record, container.delete_snapshot(&candidate.name), self.run.apply_retention());
         results.0.and(results.1).and(results.2)
     }
 

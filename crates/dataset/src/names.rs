@@ -1,5 +1,6 @@
 //! The names of a run's arrays and keys. All are part of the stored format.
 
+pub(crate) use epochstore_client::run_settings::ATTEMPTS_DKEY;
 use epochstore_client::{Error, Result};
 use epochstore_protocol::CheckpointId;
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,6 @@ const NAME_BYTES_MAX: usize = 512;
 /// Ranks register under this many dkeys, so that one group does not take a commit from every rank.
 pub(crate) const WRITER_DKEY_COUNT: u64 = 16;
 
-/// The dkey of the records of attempts, by [`AttemptId::format_key`].
-pub(crate) const ATTEMPTS_DKEY: &str = "attempts";
 /// The prefix of the arrays that incremental variables keep across attempts.
 pub(crate) const INCREMENTAL_PREFIX: &str = "incremental/";
 

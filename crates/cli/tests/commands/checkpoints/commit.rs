@@ -197,3 +197,24 @@ async fn put_after_the_commit_is_refused_also_while_an_older_attempt_is_open() {
     commit_element(&run, 4, 0, false).await;
     assert_eq!(count_latest_data(&run).await, 0);
 }
+
+#[tokio::test]
+async fn attempt_that_a_rollback_undid_is_fenced_and_reclaimed_by_the_next_job() {
+    let cluster = start_cluster(5);
+    let (old_job, new_job) = (start_job(&cluster).await, start_job(&cluster).await);
+    old_job.get_container().create_snapshot("empty").await.unwrap();
+    let stale = old_job.begin_checkpoint(1, Latest).await.unwrap();
+    let serial = old_job.list_checkpoints().await.unwrap()[0].id;
+    old_job.get_container().roll_back("empty").await.unwrap();
+    assert_eq!(list_steps(&new_job).await, []);
+    put_element(&define_row(&stale, "row", false).await.make_synchronous(), 0, 1).await.unwrap();
+
+    let _checkpoint = new_job.begin_checkpoint(2, Latest).await.unwrap();
+    let stale_dkeys =
+        open_attempt_object(&new_job, serial).list_dkeys(&Default::default(), &ReadPosition::Latest).await;
+    assert!(stale_dkeys.unwrap().keys.is_empty());
+    let object = old_job.get_container().with_fence_token(serial).open_object(epochstore_client::ObjectId(1)).unwrap();
+    for dkey in 0..32 {
+        assert!(matches!(object.put(&[dkey], b"a", "stale").await, Err(Error::Fenced { .. })), "dkey={dkey}");
+    }
+}
