@@ -2,6 +2,8 @@
 //!
 //! Each case runs in its own process, so that resident memory is attributable.
 
+#![allow(clippy::disallowed_types, reason = "a benchmark measures time")]
+
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/index/fixtures.rs"]
 mod fixtures;

@@ -1,5 +1,7 @@
 //! Measures encoding, verification and decoding on one core: `cargo run --release --example coding_throughput`.
 
+#![allow(clippy::disallowed_types, reason = "a benchmark measures time")]
+
 use std::hint::black_box;
 use std::time::Instant;
 
