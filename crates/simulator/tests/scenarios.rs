@@ -5,7 +5,8 @@ use std::rc::Rc;
 use epochstore_group::{HostOptions, InjectedFault};
 use epochstore_simulator::{Counters, DeliberateBugs, run_scenario};
 
-const SEED_COUNT: u64 = 60;
+const SEED_COUNT: u64 = 90;
+const REPEATED_SEED_COUNT: u64 = 9;
 /// The search for a deliberate bug stops at the first seed that detects it, which is normally below 50.
 const DETECTION_SEED_COUNT_MAX: u64 = 500;
 
@@ -13,8 +14,13 @@ const DETECTION_SEED_COUNT_MAX: u64 = 500;
 const EXPECTED_EVENTS: &[&str] = &[
     "abort logged for an inquiry",
     "aggregation swap",
+    "attempt deleted",
     "attempt superseded while it waited for votes",
+    "checkpoint",
+    "checkpoint deleted",
+    "checkpoint read",
     "close logged for an inquiry",
+    "commit after the failure of a rank",
     "commit blocked by an intent",
     "commit repeated with a new id",
     "commit repeated with new stripes",
@@ -27,28 +33,40 @@ const EXPECTED_EVENTS: &[&str] = &[
     "error: data unreadable",
     "error: epoch reclaimed",
     "error: fenced",
+    "error: no space",
     "error: outcome unknown",
     "expiry fence moved early",
     "failover started from a replaced configuration",
     "fault: client death",
     "fault: clock step",
     "fault: drain",
+    "fault: exhausted resource",
     "fault: old disk",
     "fault: power loss with servers that never return",
+    "fault: rank death",
     "fault: wall clock step of decades",
+    "flush refused after a takeover",
     "fragment repaired in place",
+    "late flush acknowledged",
+    "late flush refused",
     "latest read restarted above the horizon",
     "log extended from another survivor",
     "log fetched from another server",
     "log of a restarted replica adopted",
+    "lookup overtaken by a delete",
     "lost record sent again",
+    "overlapping checkpoints",
     "packed write",
     "pool time raised to stored state",
     "read blocked by an intent",
-    "read completed by a repeated lookup",
+    "refusal: catalog",
+    "refusal: disk space",
+    "refusal: index memory",
+    "refusal: log space",
     "relocation",
     "repair blocked",
     "rollback",
+    "run rolled back",
     "snapshot",
     "stale receipt refused",
     "stripe encoded again for a narrower group",
@@ -72,8 +90,8 @@ fn the_fixed_seeds_pass_and_reach_the_rare_branches() {
 #[test]
 fn a_seed_determines_the_whole_run() {
     let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap();
-    let reports = [1, 2, 3].map(run);
-    assert_eq!(reports, [1, 2, 3].map(run));
+    let reports: Vec<_> = (0..REPEATED_SEED_COUNT).map(run).collect();
+    (0..).zip(&reports).for_each(|(seed, report)| assert_eq!(*report, run(seed), "seed {seed}"));
     assert_ne!(reports[0], reports[1]);
 }
 

@@ -111,7 +111,9 @@ impl Cluster {
             && server.placement.as_ref().is_none_or(|known| known.get_map().version < placement.get_map().version)
         {
             server.placement = Some(placement.clone());
-            self.notifications.push((id, Notification::MapChanged));
+            self.notifications.push((id, Notification::MapChanged(placement.clone())));
+        } else if let Event::Catalog(catalog) = &event {
+            self.notifications.push((id, Notification::CatalogReceived(catalog.clone())));
         }
         host.handle_event(now, event);
         if self.batch_duration.is_zero() {
@@ -170,7 +172,7 @@ impl Cluster {
             Action::Pool { token, request } => self.send_delivery(Delivery::PoolRequest(sender, token, request)),
             Action::StripesFreed { scope, stripes } => {
                 self.freed_stripes.extend(stripes.iter().map(|stripe| stripe.id));
-                self.notifications.push((sender.server, Notification::StripesFreed(scope.group, stripes)));
+                self.notifications.push((sender.server, Notification::StripesFreed(scope, stripes)));
             }
             Action::GroupChanged(group) => self.notifications.push((sender.server, Notification::GroupChanged(group))),
             Action::RaisePoolTime(floor) => self.raise_pool_time(floor),

@@ -14,19 +14,22 @@ use epochstore_group::{Event, GroupHost, HostOptions, LeaderView, MaintenanceCom
 use epochstore_placement::Placement;
 use epochstore_pool::{MembershipChange, PoolState};
 use epochstore_protocol::{
-    ContainerId, ContainerOptions, Error, GroupId, GroupReply, GroupRequest, NewServer, PoolId, PoolReply, PoolRequest,
-    Result, ServerId, ServerInstance, StripeId, StripeLocation,
+    Catalog, ContainerId, ContainerOptions, Error, GroupId, GroupReply, GroupRequest, NewServer, PoolId, PoolReply,
+    PoolRequest, Result, ServerId, ServerInstance, StripeId, StripeLocation, StripeScope,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::events::Delivery;
 pub use self::server::{Disk, Server};
-use crate::Counters;
 
 /// The only container of a new cluster.
 pub const CONTAINER: ContainerId = ContainerId(1);
+pub(crate) const CONTAINER_NAME: &str = "test";
 const START_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+/// How often each named event happened.
+pub type Counters = BTreeMap<&'static str, u64>;
 
 /// Adjusts the settings of each host that starts.
 pub type HostConfigurator = Rc<dyn Fn(&mut HostOptions)>;
@@ -54,11 +57,13 @@ impl Default for ClusterOptions {
 /// What a server's group host tells its background work.
 pub enum Notification {
     /// The process has received a newer map.
-    MapChanged,
+    MapChanged(Arc<Placement>),
+    /// The process has received a catalog, perhaps an old one.
+    CatalogReceived(Arc<Catalog>),
     /// See `Action::GroupChanged`.
     GroupChanged(GroupId),
     /// See `Action::StripesFreed`.
-    StripesFreed(GroupId, Vec<StripeLocation>),
+    StripesFreed(StripeScope, Vec<StripeLocation>),
 }
 
 /// A pool on a virtual clock.
@@ -125,9 +130,15 @@ impl Cluster {
     pub fn new(seed: u64, options: ClusterOptions) -> Self {
         let ClusterOptions { server_count, group_count, container, configure_host } = options;
         let mut pool = PoolState::new(PoolId(1));
-        let make_server = |index| NewServer { address: format!("server-{index}:1"), fault_domain: String::new() };
+        // A numeric address keeps sessions from asking a name server. No socket is opened.
+        let make_server = |index: u32| NewServer {
+            address: format!("127.1.{}.{}:1", index / 256, index % 256),
+            fault_domain: String::new(),
+        };
         let format = PoolRequest::Format { servers: (0..server_count).map(make_server).collect(), group_count };
-        for request in [format, PoolRequest::CreateContainer { token: 0, name: "test".into(), options: container }] {
+        for request in
+            [format, PoolRequest::CreateContainer { token: 0, name: CONTAINER_NAME.into(), options: container }]
+        {
             pool.execute_request(START_TIME, &request).expect("the cluster options are valid");
         }
         let mut cluster = Self {

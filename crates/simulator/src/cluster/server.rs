@@ -33,9 +33,9 @@ pub struct Server {
     pub disk_delay: Duration,
     /// The process handles no event and no timer before this time.
     pub resume_time: Duration,
-    pub(super) clock: PoolClock,
+    pub(crate) clock: PoolClock,
     pub(super) next_clock_round_time: Duration,
-    pub(super) unsynced: VecDeque<(u64, Vec<(ReplicaKey, ReplicaWrite)>)>,
+    pub(crate) unsynced: VecDeque<(u64, Vec<(ReplicaKey, ReplicaWrite)>)>,
     pub(super) last_sync_time: Duration,
     /// When the current batch of events ends.
     pub(super) flush_time: Option<Duration>,

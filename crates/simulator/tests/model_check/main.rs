@@ -1,10 +1,14 @@
-//! Exhaustive checks of small abstract models of the protocols in `docs/protocol.md`.
+//! Exhaustive checks of small abstract models of the protocols in `docs/protocol.md` and `docs/checkpoints.md`.
 //!
 //! The models check the design, and the simulator checks the code. Each rule of a model can be removed, and a test
 //! shows that the checker then finds a counterexample.
 
+mod checkpoint;
 mod commit;
 mod failover;
+mod links;
+mod takeover;
+mod tickets;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use epochstore_protocol::{CommitId, Epoch, GroupId};
 
-use crate::data::{CELL_COUNT, Content, Item, Region, WriteId};
+use super::data::{CELL_COUNT, Content, Item, Region, WriteId};
 
 /// One step of a write.
 #[derive(Clone, Debug)]
-pub(crate) enum Update {
+pub(super) enum Update {
     Put(Region),
     Punch(Region),
     /// The write is conditional on a value that the client has read with these contents, at this version.
@@ -18,7 +18,7 @@ pub(crate) enum Update {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Outcome {
+pub(super) enum Outcome {
     Unknown,
     Acknowledged(Epoch),
     /// The client was told that nothing was changed.
@@ -26,7 +26,7 @@ pub(crate) enum Outcome {
 }
 
 #[derive(Debug)]
-pub(crate) struct WriteRecord {
+pub(super) struct WriteRecord {
     pub updates: Vec<Update>,
     /// The coordinator first.
     pub groups: Vec<GroupId>,
@@ -45,7 +45,7 @@ struct ReadRecord {
 }
 
 #[derive(Default)]
-pub(crate) struct History {
+pub(super) struct History {
     /// The write with id `i` has index `i - 1`.
     writes: Vec<WriteRecord>,
     reads: Vec<ReadRecord>,

@@ -8,28 +8,35 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochstore_group::Event;
-use epochstore_protocol::{PoolRequest, ServerId, ServerState, Shortage};
+use epochstore_maintenance::RepairPlan;
+use epochstore_protocol::{PoolRequest, ServerId, ServerState, Shortage, UsageLevel};
 use futures::future::join_all;
 
-use crate::audit::verify_durability;
-use crate::client::Client;
-use crate::holder::FragmentImage;
-use crate::maintenance::Maintenance;
-use crate::world::World;
+use super::audit::{count_repairs, verify_durability};
+use super::checkpoints;
+use super::client::Client;
+use super::exhaustion::{Resource, set_usage_level};
+use super::holder::FragmentImage;
+use super::process::Process;
+use super::server::ServerProcess;
+use super::world::World;
 use crate::{Disk, Server};
 
 const CLOCK_SKEW_MAX: Duration = Duration::from_secs(3600);
 const WALL_CLOCK_STEP_SECONDS_MAX: i64 = 100 * 365 * 24 * 3600;
 /// The probability of a step of a wall clock, about every 50 ms.
 const WALL_CLOCK_STEP_PROBABILITY: f64 = 0.03;
+/// The same for the exhaustion of a resource.
+const EXHAUSTION_PROBABILITY: f64 = 0.01;
+/// The same for a requested sweep. Scheduled sweeps are too rare to race with the faults.
+const SWEEP_PROBABILITY: f64 = 0.1;
 const CLIENT_COUNT: usize = 3;
 /// Longer than the lifetime of a provisional pin.
 const PIN_EXPIRY_DELAY: Duration = Duration::from_secs(60);
 
-pub(crate) struct FaultInjector {
+pub(super) struct FaultInjector {
     world: Rc<World>,
-    clients: RefCell<Vec<Rc<Client>>>,
+    clients: RefCell<Vec<Rc<Process>>>,
     /// An earlier state of the first unreliable server.
     old_disk: RefCell<(Disk, FragmentImage)>,
     destroyed_servers: RefCell<BTreeSet<ServerId>>,
@@ -40,8 +47,13 @@ pub(crate) struct FaultInjector {
 impl FaultInjector {
     /// Runs the workload under faults, then ends every fault that can end.
     pub async fn run_fault_phase(world: Rc<World>) {
-        let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| Client::new(&world)).collect();
-        clients.iter().for_each(Client::start_workload);
+        world.is_fault_phase.set(true);
+        world.has_load.set(true);
+        world.get_cluster().loss_probability = world.parameters.loss_probability;
+        if world.parameters.has_checkpoints {
+            world.spawn_task(checkpoints::run_workload(world.clone()));
+        }
+        let clients = (0..CLIENT_COUNT).map(|_| Client::start_process(&world)).collect();
         let injector = Rc::new(Self {
             world: world.clone(),
             clients: RefCell::new(clients),
@@ -54,25 +66,56 @@ impl FaultInjector {
         while world.get_time() < end_time || injector.active_fault_count.get() > 0 {
             world.sleep_for(world.draw_duration(0..100)).await;
             if world.get_time() < end_time && world.draw_bool(world.parameters.fault_probability) {
-                injector.active_fault_count.update(|count| count + 1);
-                let injector = injector.clone();
-                world.spawn_task(async move {
-                    injector.inject_fault().await;
-                    injector.active_fault_count.update(|count| count - 1);
-                });
+                injector.spawn_fault(Self::inject_fault);
             }
             if world.draw_bool(WALL_CLOCK_STEP_PROBABILITY) {
                 injector.step_wall_clocks();
             }
+            if world.get_time() < end_time && world.draw_bool(EXHAUSTION_PROBABILITY) {
+                injector.spawn_fault(Self::exhaust_resource);
+            }
+            if world.draw_bool(SWEEP_PROBABILITY) {
+                world.call_maintenance(injector.draw_server(), |maintenance| {
+                    let maintenance = maintenance.clone();
+                    tokio::spawn(async move { maintenance.run_sweep().await });
+                });
+            }
             if world.draw_bool(0.3) {
                 injector.update_membership();
+                let groups = world.get_cluster().list_groups();
+                if groups.into_iter().any(|group| count_repairs(&world, group, |plan| *plan == RepairPlan::Blocked) > 0)
+                {
+                    world.count_event("repair blocked");
+                }
                 verify_durability(&world).unwrap_or_else(|message| world.report_violation(message));
             }
         }
         injector.end_faults().await;
     }
 
+    /// The fault phase lasts until `inject` returns.
+    fn spawn_fault(self: &Rc<Self>, inject: impl AsyncFnOnce(&Self) + 'static) {
+        let injector = self.clone();
+        self.active_fault_count.update(|count| count + 1);
+        self.world.spawn_task(async move {
+            inject(&injector).await;
+            injector.active_fault_count.update(|count| count - 1);
+        });
+    }
+
+    /// Some exhaustions outlast the retries of clients.
+    async fn exhaust_resource(&self) {
+        let (world, server) = (&*self.world, self.draw_server());
+        let resource = Resource::OF_SERVERS[world.draw_number(0..Resource::OF_SERVERS.len())];
+        let level = if world.draw_bool(0.5) { UsageLevel::Exhausted } else { UsageLevel::ReserveExhausted };
+        set_usage_level(world, server, resource, level).await;
+        world.sleep_for(world.draw_duration(if world.draw_bool(0.1) { 6000..8000 } else { 0..600 })).await;
+        set_usage_level(world, server, resource, UsageLevel::Available).await;
+        world.count_event("fault: exhausted resource");
+    }
+
     async fn end_faults(&self) {
+        self.world.has_load.set(false);
         self.world.is_fault_phase.set(false);
         self.world.get_cluster().loss_probability = 0.0;
         self.world.get_cluster().heal_network();
@@ -203,11 +246,8 @@ impl FaultInjector {
             }
             74..90 => {
                 let is_under_pressure = world.draw_bool(0.7);
-                world.wait_for_resumption(server).await;
-                world.get_cluster().deliver_event(
-                    server,
-                    Event::Pressure(if is_under_pressure { Shortage::Severe } else { Shortage::None }),
-                );
+                world.get_store(server).shortage = if is_under_pressure { Shortage::Severe } else { Shortage::None };
+                world.call_maintenance(server, |maintenance| maintenance.handle_replica_write());
                 "fault: space pressure"
             }
             _ => self.interrupt_client(duration),
@@ -218,12 +258,10 @@ impl FaultInjector {
     fn interrupt_client(&self, duration: Duration) -> &'static str {
         let client = &mut self.clients.borrow_mut()[self.world.draw_number(0..CLIENT_COUNT)];
         if self.world.draw_bool(0.5) {
-            client.session.resume_time.set(self.world.get_time() + 3 * duration);
+            client.resume_time.set(self.world.get_time() + 3 * duration);
             return "fault: client pause";
         }
-        client.session.resume_time.set(Duration::MAX);
-        *client = Client::new(&self.world);
-        client.start_workload();
+        std::mem::replace(client, Client::start_process(&self.world)).kill();
         "fault: client death"
     }
 
@@ -250,16 +288,35 @@ impl FaultInjector {
     }
 
     fn crash_server(&self, server: ServerId) {
+        if let Some(server) = self.world.server_processes.borrow_mut().remove(&server) {
+            server.process.kill();
+        }
         self.world.get_cluster().crash_server(server);
         self.world.get_store(server).handle_crash(self.world.draw_bool(0.3));
     }
 
-    /// Crashes all servers at once, and restarts all but `destroyed_servers` at different times.
+    /// Crashes all servers at once, and restarts all but `destroyed_servers` at different times. Half of the power
+    /// losses are the worst case, which loses all unsynced writes just after an acknowledgment.
     async fn cut_power(&self, destroyed_servers: &[ServerId]) {
+        if self.world.draw_bool(0.5) {
+            self.wait_for_acknowledgment().await;
+            self.world.get_cluster().servers.iter_mut().for_each(|server| server.unsynced.clear());
+        }
         let servers = self.world.get_cluster().list_servers();
         servers.iter().for_each(|server| self.crash_server(*server));
         self.destroyed_servers.borrow_mut().extend(destroyed_servers);
         join_all(servers.iter().map(|server| self.restart_server(*server, self.world.draw_duration(0..600)))).await;
+    }
+
+    /// Returns just after the next acknowledgment of a write, when an unsynced record would be lost, or after a second.
+    async fn wait_for_acknowledgment(&self) {
+        let (groups, deadline) =
+            (self.world.read_cluster().list_groups(), self.world.get_time() + Duration::from_secs(1));
+        let get_epoch = || self.world.history.borrow().get_acknowledged_epoch(&groups);
+        let initial_epoch = get_epoch();
+        while get_epoch() == initial_epoch && self.world.get_time() < deadline {
+            self.world.sleep_for(Duration::from_millis(1)).await;
+        }
     }
 
     async fn replace_disk(&self, server: ServerId, (disk, fragments): (Disk, FragmentImage), delay: Duration) {
@@ -277,7 +334,7 @@ impl FaultInjector {
         let is_running = self.world.get_cluster().get_server(server).instance.is_some();
         if !is_running && !self.destroyed_servers.borrow().contains(&server) {
             self.world.get_cluster().start_servers(&[server]);
-            Maintenance::start_tasks(&self.world, server);
+            ServerProcess::start(&self.world, server);
         }
     }
 }

@@ -2,26 +2,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochstore_protocol::{CopyId, FragmentId, Generation, GroupId};
+use bytes::Bytes;
+use epochstore_protocol::{CopyId, FragmentId, Generation, Shortage, StripeScope, UsageLevel};
 
-use crate::data::Payload;
+use super::exhaustion::Resource;
 
-type FragmentKey = (GroupId, FragmentId);
+type FragmentKey = (StripeScope, FragmentId);
 
-/// A copy refers to its stripe's whole payload. A reader may use that only if it could have decoded it.
 #[derive(Clone)]
 struct StoredCopy {
     generation: Generation,
-    payload: Payload,
+    bytes: Bytes,
     is_synced: bool,
 }
 
 /// The contents of a disk at one time.
 #[derive(Clone, Default)]
-pub(crate) struct FragmentImage(BTreeMap<FragmentKey, StoredCopy>);
+pub(super) struct FragmentImage(BTreeMap<FragmentKey, StoredCopy>);
 
 #[derive(Default)]
-pub(crate) struct FragmentStore {
+pub(super) struct FragmentDisk {
+    pub shortage: Shortage,
+    /// The injected usage of the server's resources.
+    pub usage_levels: BTreeMap<Resource, UsageLevel>,
     copies: BTreeMap<FragmentKey, StoredCopy>,
     /// Deletes are not durable, so a crash can undo those since the last one.
     deleted_copies: BTreeMap<FragmentKey, StoredCopy>,
@@ -29,20 +32,20 @@ pub(crate) struct FragmentStore {
     lost_fragments: BTreeSet<FragmentKey>,
 }
 
-impl FragmentStore {
+impl FragmentDisk {
     /// Returns false if the fragment is already stored with other bytes.
-    pub fn store_copy(&mut self, group: GroupId, copy: CopyId, payload: Payload, is_synced: bool) -> bool {
-        let (key, generation) = ((group, copy.fragment), copy.generation);
+    pub fn store_copy(&mut self, scope: StripeScope, copy: CopyId, bytes: Bytes, is_synced: bool) -> bool {
+        let (key, generation) = ((scope, copy.fragment), copy.generation);
         self.lost_fragments.remove(&key);
         self.deleted_copies.remove(&key);
-        let stored = self.copies.entry(key).or_insert(StoredCopy { generation, payload: payload.clone(), is_synced });
+        let stored = self.copies.entry(key).or_insert(StoredCopy { generation, bytes: bytes.clone(), is_synced });
         stored.generation = stored.generation.max(generation);
-        stored.payload == payload
+        stored.bytes == bytes
     }
 
     /// Returns whether a copy was deleted.
-    pub fn delete_copy(&mut self, group: GroupId, copy: CopyId) -> bool {
-        let key = (group, copy.fragment);
+    pub fn delete_copy(&mut self, scope: StripeScope, copy: CopyId) -> bool {
+        let key = (scope, copy.fragment);
         let is_covered = self.copies.get(&key).is_some_and(|stored| stored.generation <= copy.generation);
         if is_covered {
             self.deleted_copies.extend(self.copies.remove_entry(&key));
@@ -50,16 +53,26 @@ impl FragmentStore {
         is_covered
     }
 
-    pub fn get_payload(&self, group: GroupId, fragment: FragmentId) -> Option<&Payload> {
-        self.copies.get(&(group, fragment)).map(|stored| &stored.payload)
+    pub fn get_bytes(&self, scope: StripeScope, fragment: FragmentId) -> Option<&Bytes> {
+        self.copies.get(&(scope, fragment)).map(|stored| &stored.bytes)
     }
 
-    pub fn is_lost(&self, group: GroupId, fragment: FragmentId) -> bool {
-        self.lost_fragments.contains(&(group, fragment))
+    pub fn is_lost(&self, scope: StripeScope, fragment: FragmentId) -> bool {
+        self.lost_fragments.contains(&(scope, fragment))
     }
 
-    pub fn list_copies(&self, group: GroupId) -> Vec<CopyId> {
-        let copies = self.copies.iter().filter(|((owner, _), _)| *owner == group);
+    pub fn get_level(&self, resource: Resource) -> UsageLevel {
+        self.usage_levels.get(&resource).copied().unwrap_or_default()
+    }
+
+    pub fn list_scopes(&self) -> Vec<StripeScope> {
+        let mut scopes: Vec<_> = self.copies.keys().map(|(scope, _)| *scope).collect();
+        scopes.dedup();
+        scopes
+    }
+
+    pub fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
+        let copies = self.copies.iter().filter(|((owner, _), _)| *owner == scope);
         copies.map(|(&(_, fragment), stored)| CopyId { fragment, generation: stored.generation }).collect()
     }
 

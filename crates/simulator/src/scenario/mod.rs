@@ -1,30 +1,62 @@
 //! One run: parameters drawn from the seed, a phase with faults, convergence, and the check of the history.
+//!
+//! | module | job |
+//! |---|---|
+//! | `world` | the single-threaded executor and the state that all tasks share |
+//! | `process` | the runtime of one client or server process |
+//! | `network`, `observer` | the connections of production sessions, and the inspection of their messages |
+//! | `service`, `holder`, `server` | a server's request handler, stored fragments and production background work |
+//! | `data`, `items`, `client`, `history` | the workload on arrays and values, and its epoch-ordered model |
+//! | `checkpoints` | the workload on a run, and its model |
+//! | `faults`, `exhaustion` | fault injection and failure detection |
+//! | `audit` | the checks of stored state |
 
-use std::collections::BTreeMap;
+mod audit;
+mod checkpoints;
+mod client;
+mod data;
+mod exhaustion;
+mod faults;
+mod history;
+mod holder;
+mod items;
+mod network;
+mod observer;
+mod process;
+mod server;
+mod service;
+mod world;
+
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_group::HostOptions;
-use epochstore_protocol::{ContainerOptions, Redundancy, ServerId};
+use epochstore_client::Pool;
+use epochstore_group::{HostOptions, MemoryBudget};
+use epochstore_protocol::{ContainerOptions, Error, Redundancy, ServerId};
 use futures::executor::LocalPool;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 
-use crate::audit::{find_garbage, verify_convergence, verify_history};
-use crate::client::Client;
-use crate::faults::FaultInjector;
-use crate::maintenance::Maintenance;
-use crate::world::World;
-use crate::{Cluster, ClusterOptions, HostConfigurator};
+use self::audit::{find_garbage, verify_convergence, verify_empty, verify_history};
+use self::client::Client;
+use self::exhaustion::{INDEX_MEMORY_BYTES, verify_exhaustion};
+use self::faults::FaultInjector;
+use self::items::ItemHandles;
+use self::process::Process;
+use self::server::ServerProcess;
+use self::world::World;
+use crate::cluster::CONTAINER_NAME;
+use crate::{Cluster, ClusterOptions, Counters, HostConfigurator};
 
 /// Upper bound of the virtual time until a pool is idle. Ids from a clock that is an hour fast expire an hour late.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
-
-/// How often each named event happened.
-pub type Counters = BTreeMap<&'static str, u64>;
+/// Longer than the lifetimes of leases and of the snapshots that commits verify.
+const SNAPSHOT_EXPIRY_DELAY: Duration = Duration::from_secs(660);
+const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Bugs with which tests show that the simulator detects a broken system. The default has none.
 #[derive(Clone, Default)]
@@ -44,6 +76,8 @@ pub struct Report {
     pub end_time: Duration,
     /// The total size of its peer messages.
     pub message_bytes: usize,
+    /// A checksum of every request of every session, with its payload and time.
+    pub trace_checksum: u32,
     /// The next number of its random generator, which depends on every earlier decision.
     pub next_random_number: u64,
 }
@@ -66,8 +100,14 @@ impl fmt::Display for Violation {
 }
 
 /// The settings that the tasks of a run read.
-pub(crate) struct Parameters {
-    pub data_count: u8,
+struct Parameters {
+    pub loss_probability: f64,
+    /// The probability that a request resets its connection if it takes a few hundred milliseconds.
+    pub short_timeout_probability: f64,
+    /// The probability that a commit or the reply to a lookup is delayed by up to seconds.
+    pub stall_probability: f64,
+    pub has_checkpoints: bool,
+    pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
     /// The probability of a new fault, about every 50 ms.
     pub fault_probability: f64,
@@ -87,14 +127,15 @@ pub fn run_scenario(seed: u64, bugs: &DeliberateBugs) -> Result<Report, Violatio
         let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(format!("panic: {}", text.unwrap_or_default()))
     });
-    // Background work refers to the world, which would otherwise never be dropped.
-    world.maintenance.take();
+    drop(executor);
+    world.shut_down();
     let mut cluster = world.get_cluster();
     result.map_err(|message| Violation { seed, time: cluster.now, message })?;
     Ok(Report {
         counters: std::mem::take(&mut cluster.counters),
         end_time: cluster.now,
         message_bytes: cluster.message_bytes,
+        trace_checksum: world.observer.borrow().trace_checksum,
         next_random_number: cluster.rng.random(),
     })
 }
@@ -109,11 +150,17 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
     let server_count = choose_value(rng, &[5, 7, 7, 8, 8, 10, 20]);
     // A pool of five can shrink to three replicas, of which only one may be lost.
     let unreliable_servers = sample(rng, server_count as usize, if server_count == 5 { 1 } else { 2 });
+    // A checkpoint takes dozens of requests, so few complete unless faults are rare.
+    let is_mild = seed % 3 == 2;
     let parameters = Parameters {
-        data_count: choose_value(rng, &[1, 2, 3, 16]),
+        loss_probability: choose_value(rng, if is_mild { &[0.0, 0.001] } else { &[0.0, 0.003, 0.03] }),
+        short_timeout_probability: choose_value(rng, &[0.02, 0.8, 0.8]),
+        stall_probability: if is_mild { 0.003 } else { 0.03 },
+        has_checkpoints: is_mild || rng.random_bool(0.5),
+        has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),
-        fault_probability: choose_value(rng, &[0.05, 0.15, 0.3]),
-        think_milliseconds: choose_value(rng, &[40, 200]),
+        fault_probability: choose_value(rng, if is_mild { &[0.005, 0.02] } else { &[0.05, 0.15, 0.3] }),
+        think_milliseconds: choose_value(rng, if is_mild { &[1000] } else { &[40, 200] }),
         has_clock_skew: rng.random_bool(0.5),
         unreliable_servers: unreliable_servers.iter().map(|index| ServerId(index as u32)).collect(),
         is_fragment_sync_skipped: bugs.is_fragment_sync_skipped,
@@ -133,6 +180,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
             transfer_chunk_bytes,
             link_bytes_min,
             backfill_delay_max,
+            memory: Arc::new(MemoryBudget::new(INDEX_MEMORY_BYTES)),
             ..options.clone()
         };
         add_bug.iter().for_each(|add_bug| add_bug(options));
@@ -141,14 +189,13 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         server_count,
         group_count: choose_value(rng, &[2, 3, 4]),
         container: ContainerOptions {
-            redundancy: Redundancy { data_count: parameters.data_count },
+            redundancy: Redundancy { data_count: choose_value(rng, &[1, 2, 3, 16]) },
             history_window,
             ..ContainerOptions::default()
         },
         configure_host: Rc::new(configure_host),
     };
     let mut cluster = Cluster::new(seed, options);
-    cluster.loss_probability = choose_value(rng, &[0.0, 0.003, 0.03]);
     cluster.delay_microseconds = 50..choose_value(rng, &[500, 5000]);
     cluster.batch_duration = Duration::from_micros(choose_value(rng, &[0, 0, 2000]));
     // An acknowledgment can overtake a disk write only if disks are slower than the network.
@@ -159,27 +206,58 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
 
 fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String> {
     let servers = world.get_cluster().list_servers();
-    servers.into_iter().for_each(|server| Maintenance::start_tasks(world, server));
+    servers.into_iter().for_each(|server| ServerProcess::start(world, server));
+    run_client(world, executor, create_containers)?;
     world.spawn_task(FaultInjector::run_fault_phase(world.clone()));
     world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
     verify_convergence(world)?;
+    verify_history(world)?;
 
-    let client = Client::new(world);
-    world.spawn_task(async move {
-        if let Err(error) = client.run_final_operations().await {
-            client.session.world.report_violation(format!("I9: an operation failed after the faults ended: {error}"));
-        }
-    });
-    world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
-    // The hourly sweep of production is the last resort for deletes that were lost without a change of the map.
+    run_client(world, executor, async |world, pool| {
+        Client::new(world, pool)?.run_final_operations().await?;
+        verify_exhaustion(world, pool).await?;
+        checkpoints::run_final_operations(world, pool).await?;
+        world.sleep_for(SNAPSHOT_EXPIRY_DELAY).await;
+        world.get_cluster().update_pool(|pool, now| pool.expire_pins(now));
+        Ok(())
+    })?;
+    // The hourly sweep is the last resort for deletes that were lost without a change of the map.
     if find_garbage(world).is_some() {
         world.count_event("garbage left for the hourly sweep");
-        world.maintenance.borrow().values().for_each(|maintenance| maintenance.schedule_full_sweep());
+        world.get_cluster().run_for(FULL_SWEEP_INTERVAL);
+        world.server_processes.borrow().values().for_each(|server| server.process.record_activity());
         world.run_until_idle(executor, CONVERGENCE_TIMEOUT)?;
     }
     if let Some((holder, copy)) = find_garbage(world) {
         return Err(format!("server {holder} keeps the unreferenced {copy:?}"));
     }
     verify_convergence(world)?;
-    verify_history(world)
+    verify_history(world)?;
+    verify_empty(world, checkpoints::RUN_NAME)
+}
+
+async fn create_containers(world: &Rc<World>, pool: &Pool) -> Result<(), Error> {
+    let container = pool.open_container(CONTAINER_NAME).await?;
+    checkpoints::create_run(pool, container.get_options()).await?;
+    let group_count = world.get_cluster().list_groups().len() as u16;
+    let handles = ItemHandles::create(container, group_count).await?;
+    world.item_handles.get_or_init(|| handles);
+    Ok(())
+}
+
+/// Runs `operations`, which must succeed, in a new client process, and then runs the pool until it is idle.
+fn run_client(
+    world: &Rc<World>,
+    executor: &mut LocalPool,
+    operations: impl AsyncFnOnce(&Rc<World>, &Pool) -> Result<(), Error> + 'static,
+) -> Result<(), String> {
+    let (task_world, process) = (world.clone(), Process::new(world, None));
+    world.spawn_task(async move {
+        let pool = process.connect_pool().await.expect("the process does not die");
+        if let Err(error) = process.run_operation(operations(&task_world, &pool)).await {
+            task_world.report_violation(format!("I9: an operation failed without a fault: {error}"));
+        }
+        process.kill();
+    });
+    world.run_until_idle(executor, CONVERGENCE_TIMEOUT)
 }

@@ -1,32 +1,32 @@
 //! The data that clients write: a few small items per group, so that nearly all operations overlap.
 //!
-//! Sizes and offsets are multiples of [`CELL_BYTES`]. The simulator stores one number per cell, which names the write,
+//! Sizes and offsets are multiples of [`CELL_BYTES`]. Each cell repeats one number, which names the write,
 //! the item and the position, so a stale or misplaced cell never has the expected content.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
-use epochstore_protocol::{ChunkBox, ChunkRegion, GroupId, ObjectId, Span, ValueKey};
+use epochstore_protocol::{ChunkBox, GroupId, Mutation, ObjectId, Span, Value, ValueData, ValueKey};
 
-use crate::world::World;
+use super::world::World;
 
-/// The object of all items.
-pub(crate) const OBJECT: ObjectId = ObjectId(1);
+/// The object of the items that are single values.
+pub(super) const VALUE_OBJECT: ObjectId = ObjectId(1);
+const MARKER_OBJECT: ObjectId = ObjectId(2);
+/// A write puts its id into this object as a tag, by which the observer recognizes its commits.
+pub(super) const TAG_OBJECT: ObjectId = ObjectId(3);
+pub(super) const ELEMENT_BYTES: u32 = size_of::<Content>() as u32;
 /// Large enough for partly hidden stripes to exceed the index's budget for waste.
-pub(crate) const CELL_BYTES: u32 = 1024;
+pub(super) const CELL_BYTES: u32 = 1024;
 const ROW_COUNT: u32 = 4;
 const COLUMN_COUNT: u32 = 6;
-pub(crate) const CELL_COUNT: usize = (ROW_COUNT * COLUMN_COUNT) as usize;
+pub(super) const CELL_COUNT: usize = (ROW_COUNT * COLUMN_COUNT) as usize;
 
 /// The content of a cell. Zero is unwritten.
-pub(crate) type Content = u32;
-/// The cells of a stripe.
-pub(crate) type Payload = Rc<[Content]>;
+pub(super) type Content = u32;
 /// Names a write in the history.
-pub(crate) type WriteId = u32;
+pub(super) type WriteId = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum ItemKind {
+pub(super) enum ItemKind {
     /// A two-dimensional chunk.
     Grid,
     /// A one-dimensional chunk.
@@ -35,17 +35,17 @@ pub(crate) enum ItemKind {
     Value,
 }
 
-pub(crate) const ITEM_KINDS: [ItemKind; 3] = [ItemKind::Grid, ItemKind::Row, ItemKind::Value];
+pub(super) const ITEM_KINDS: [ItemKind; 3] = [ItemKind::Grid, ItemKind::Row, ItemKind::Value];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Item {
+pub(super) struct Item {
     pub group: GroupId,
     pub kind: ItemKind,
 }
 
 /// A box inside an item.
 #[derive(Clone, Debug)]
-pub(crate) struct Region {
+pub(super) struct Region {
     pub item: Item,
     pub bounds: ChunkBox,
 }
@@ -53,10 +53,6 @@ pub(crate) struct Region {
 impl Item {
     fn get_number(self) -> u32 {
         u32::from(self.group.0) * ITEM_KINDS.len() as u32 + self.kind as u32
-    }
-
-    pub fn get_key(self) -> ValueKey {
-        ValueKey { object: OBJECT, dkey: Bytes::from(self.get_number().to_string()), akey: Bytes::from_static(b"a") }
     }
 
     pub fn get_whole_region(self) -> Region {
@@ -81,8 +77,11 @@ impl Region {
         region
     }
 
-    pub fn to_chunk_region(&self) -> ChunkRegion {
-        ChunkRegion { chunk: self.item.get_number().into(), bounds: self.bounds.clone() }
+    /// Returns the start and the count of the region's elements within its chunk.
+    pub fn get_element_box(&self) -> (Vec<u64>, Vec<u64>) {
+        let get_unit = |axis| if axis + 1 == self.bounds.0.len() { ELEMENT_BYTES } else { 1 };
+        let spans = self.bounds.0.iter().enumerate().map(|(axis, span)| (span, get_unit(axis)));
+        spans.map(|(span, unit)| (u64::from(span.start / unit), u64::from(span.length / unit))).unzip()
     }
 
     /// Returns the indexes of the region's cells within its item, in row-major order.
@@ -100,14 +99,41 @@ impl Region {
 }
 
 /// Returns the cells of a byte range, which the index must never have cut inside a cell.
-pub(crate) fn get_cell_range(bytes: Span) -> std::ops::Range<usize> {
+fn get_cell_range(bytes: Span) -> std::ops::Range<usize> {
     assert!((bytes.start | bytes.length).is_multiple_of(CELL_BYTES), "range {bytes:?} is not aligned to cells");
     (bytes.start / CELL_BYTES) as usize..(bytes.get_end() / CELL_BYTES) as usize
 }
 
-/// Returns the key of the value that each part of a write also puts. No other operation changes it, so it shows at the
-/// end in which groups, under which commit ids and at which epoch the write was applied.
-pub(crate) fn get_marker_key(write: WriteId, commit_sequence: u32) -> ValueKey {
+/// Returns the key of the value that the observer adds to each part of a write. No other operation changes it, so it
+/// shows at the end in which groups, under which commit ids and at which epoch the write was applied.
+pub(super) fn get_marker_key(write: WriteId, commit_sequence: u32) -> ValueKey {
     let [dkey, akey] = [write, commit_sequence].map(|number| Bytes::copy_from_slice(&number.to_be_bytes()));
-    ValueKey { object: ObjectId(2), dkey, akey }
+    ValueKey { object: MARKER_OBJECT, dkey, akey }
+}
+
+pub(super) fn build_empty_put(key: ValueKey) -> Mutation {
+    Mutation::PutValue { key, value: Value { data: ValueData::Inline(Bytes::new()), checksum: 0 } }
+}
+
+/// Returns the write whose tag `mutation` puts, if it does.
+pub(super) fn parse_tag(mutation: &Mutation) -> Option<WriteId> {
+    let Mutation::PutValue { key: ValueKey { object: TAG_OBJECT, akey, .. }, .. } = mutation else { return None };
+    Some(WriteId::from_be_bytes(*akey.first_chunk()?))
+}
+
+pub(super) fn encode_cells(contents: impl Iterator<Item = Content>) -> Vec<u8> {
+    Vec::from_iter(contents.map(encode_cell)).concat()
+}
+
+/// A cell that does not repeat one number has a content that no write stores.
+pub(super) fn decode_cells(bytes: &[u8]) -> Vec<Content> {
+    let decode_cell = |cell: &[u8]| {
+        let content = cell.first_chunk().map(|bytes| Content::from_le_bytes(*bytes));
+        content.filter(|content| encode_cell(*content) == cell).unwrap_or(Content::MAX)
+    };
+    bytes.chunks(CELL_BYTES as usize).map(decode_cell).collect()
+}
+
+fn encode_cell(content: Content) -> Vec<u8> {
+    content.to_le_bytes().repeat((CELL_BYTES / ELEMENT_BYTES) as usize)
 }

@@ -1,0 +1,124 @@
+//! The connections of production sessions.
+//!
+//! Each request has a delay of its own, and can still be executed after its connection has ended. A lost message, or a
+//! reply that takes longer than a random timeout, resets the connection.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_protocol::{Error, GroupRequest, Request, Result, ServerId, ServerInstance};
+use epochstore_transport::{Reply, SimulatedConnection};
+use futures::future::{Either, select};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+use super::process::Process;
+use super::service::handle_request;
+use super::world::World;
+
+type ReplySender = UnboundedSender<Result<(u64, Result<Reply>)>>;
+
+/// Connects the process that is running now.
+pub(super) fn open_connection(address: &str) -> Result<SimulatedConnection> {
+    let world = World::get_current();
+    let placement = world.get_cluster().placement.clone();
+    let server = placement.get_map().iter_servers().find(|(_, entry)| entry.address == address);
+    let instance = server.and_then(|(server, _)| world.get_cluster().get_server(server).instance);
+    let instance = instance.ok_or_else(|| Error::Io("the connection was refused".into()))?;
+    let (sender, replies) = unbounded_channel();
+    let send_request = move |id, mut request, payload| {
+        let world = World::get_current();
+        let process = world.get_running_process();
+        world.observer.borrow_mut().observe_request(&world, process.id, &mut request, &payload);
+        let exchange = Exchange { world: world.clone(), process, instance, sender: sender.clone() };
+        exchange.process.record_activity();
+        world.spawn_task(exchange.run_with_timeout(id, request, payload));
+    };
+    Ok(SimulatedConnection { send_request: Box::new(send_request), replies })
+}
+
+/// One request and its reply.
+struct Exchange {
+    world: Rc<World>,
+    process: Rc<Process>,
+    instance: ServerInstance,
+    sender: ReplySender,
+}
+
+impl Exchange {
+    async fn run_with_timeout(self, id: u64, request: Request, payload: Bytes) {
+        let (world, stall) = (&self.world, self.draw_stall(&request));
+        let is_timeout_short = world.is_fault_phase.get()
+            && stall.is_none()
+            && world.draw_bool(world.parameters.short_timeout_probability);
+        let timeout = world.draw_duration(if is_timeout_short { 100..600 } else { 6000..12_000 });
+        match select(pin!(self.execute_request(request, payload, stall)), pin!(world.sleep_for(timeout))).await {
+            Either::Left((result, _)) => self.deliver_result(result.map(|reply| (id, reply))),
+            Either::Right(((), execution)) => {
+                self.deliver_result(Err(build_reset_error()));
+                let _ = execution.await;
+            }
+        }
+    }
+
+    /// A stalled commit has old receipts under a new map, and ids that may have expired. A stalled reply gives rewrites
+    /// and deletes time to overtake a lookup.
+    fn draw_stall(&self, request: &Request) -> Option<Duration> {
+        let milliseconds = match request {
+            Request::Group { request: GroupRequest::Commit(_), .. } => 0..3000,
+            Request::Group { request: GroupRequest::Read { .. }, .. } => 0..1500,
+            _ => return None,
+        };
+        (self.world.is_fault_phase.get() && self.world.draw_bool(self.world.parameters.stall_probability))
+            .then(|| self.world.draw_duration(milliseconds))
+    }
+
+    /// An outer error resets the connection.
+    async fn execute_request(
+        &self,
+        mut request: Request,
+        payload: Bytes,
+        mut stall: Option<Duration>,
+    ) -> Result<Result<Reply>> {
+        let (world, server) = (&self.world, self.instance.server);
+        self.transmit_message(self.process.server.map(|sender| (sender, server))).await?;
+        if let Request::Group { map_version, request: GroupRequest::Commit(_), .. } = &mut request
+            && let Some(duration) = stall.take()
+        {
+            // A session checks its receipts against its own map, which would hide a leader that does not.
+            world.sleep_for(duration).await;
+            *map_version = world.get_cluster().placement.get_map().version;
+        }
+        world.wait_for_instance(self.instance).await?;
+        let result = handle_request(world, &self.process, self.instance, request.clone(), payload).await;
+        world.observer.borrow_mut().observe_reply(world, &self.process, &request, &result);
+        if let Err(error @ Error::Io(_)) = result {
+            return Err(error);
+        }
+        if let Some(duration) = stall {
+            world.sleep_for(duration).await;
+        }
+        self.transmit_message(self.process.server.map(|sender| (server, sender))).await?;
+        Ok(result)
+    }
+
+    /// `link` is present between two servers. Clients reach every server, also one that is partitioned from its peers.
+    async fn transmit_message(&self, link: Option<(ServerId, ServerId)>) -> Result<()> {
+        let delay = self.world.get_cluster().draw_delay();
+        self.world.sleep_for(delay).await;
+        let mut cluster = self.world.get_cluster();
+        let is_lost = link.is_some_and(|link| cluster.cut_links.contains(&link)) || cluster.draw_loss();
+        if is_lost { Err(build_reset_error()) } else { Ok(()) }
+    }
+
+    fn deliver_result(&self, result: Result<(u64, Result<Reply>)>) {
+        if self.sender.send(result).is_ok() {
+            self.process.record_activity();
+        }
+    }
+}
+
+pub(super) fn build_reset_error() -> Error {
+    Error::Io("an injected fault has reset the connection".into())
+}
