@@ -19,6 +19,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers of {{ $labels.job }} are down. Repair or exclude them."
+      - alert: EpochstoreDiskFailed
+        expr: epochstore_target_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs without {{ $labels.directory }}. Replace the disk."
       - alert: EpochstoreServerNotScraped
         expr: up{job=~"epochstore.*"} == 0
         for: 5m

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::NamedTempFile;
 
-use crate::faults::{ClockLibrary, FaultKind, verify_library_loaded};
+use crate::faults::{FaultKind, FaultLibrary, verify_library_loaded};
 use crate::history::{Fault, History, INSPECTOR_CLIENT, Operation, Outcome, Promise, Timestamp, Violation, read_clock};
 use crate::worker::{Event, Job};
 
@@ -30,7 +30,7 @@ pub(crate) struct Clients {
     /// The events of every client that was started.
     event_files: BTreeMap<u32, File>,
     faults: Vec<Fault>,
-    clock_library: ClockLibrary,
+    fault_library: FaultLibrary,
 }
 
 struct Client {
@@ -43,8 +43,8 @@ impl Clients {
     /// Starts `client_count` clients, each with `job` and a number of its own.
     pub(crate) fn start(binary: &Path, job: Job, client_count: usize) -> Result<Self> {
         let (running, event_files, faults) = Default::default();
-        let clock_library = ClockLibrary::create()?;
-        let mut clients = Self { binary: binary.to_owned(), job, running, event_files, faults, clock_library };
+        let fault_library = FaultLibrary::create()?;
+        let mut clients = Self { binary: binary.to_owned(), job, running, event_files, faults, fault_library };
         (0..client_count).try_for_each(|_| clients.spawn_client(Arc::new(NamedTempFile::new()?)))?;
         Ok(clients)
     }
@@ -121,7 +121,7 @@ impl Clients {
         let event_file = tempfile::tempfile().context("cannot create a temporary file")?;
         let mut command = Command::new(&self.binary);
         command.args(["check", "--worker"]).stdin(Stdio::piped()).stdout(event_file.try_clone()?);
-        command.envs(self.clock_library.build_environment(clock_offset_file.path()));
+        command.envs(self.fault_library.build_environment(clock_offset_file.path()));
         // A paused process in this one's group would get SIGHUP when the shell that started a background check exits.
         command.process_group(0);
         let child = command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;

@@ -19,7 +19,7 @@ mod worker;
 mod workload;
 
 pub use audit::{AuditSummary, audit_container};
-pub use faults::{ClockLibrary, FaultKind, FaultSchedule, set_clock_offsets, verify_pool_time};
+pub use faults::{FaultKind, FaultLibrary, FaultSchedule, set_clock_offsets, set_failed_device, verify_pool_time};
 pub use history::{History, Promise, Violation};
 pub use inspection::{delete_container, inspect_final_state};
 pub use recording::Recording;

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CatalogUsage, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap,
-    PoolReply, PoolRequest, Request, Response, Result, ServerId, ServerState, ServerStatus, ServiceStatus,
-    StorageStatus, TargetSpace, VOTER_COUNT,
+    CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, Error, GroupId, GroupStatus,
+    PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result, ServerId, ServerState,
+    ServerStatus, ServiceStatus, StorageStatus, TargetSpace, VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -158,6 +158,8 @@ pub struct ServerSummary {
     pub led_group_count: usize,
     /// Its space and I/O counters, if it answered.
     pub storage: Option<StorageStatus>,
+    /// Its devices, if it answered.
+    pub devices: Vec<DeviceStatus>,
     /// The estimated memory of its indexes, if it answered.
     pub index_memory_bytes: Option<u64>,
     /// The index memory from which it refuses new data, if it answered.
@@ -249,6 +251,7 @@ fn aggregate_status(
             incarnation: entry.incarnation.0,
             led_group_count: report.map_or(0, |report| report.groups.len()),
             storage: report.map(|report| report.storage),
+            devices: report.map(|report| report.devices.clone()).unwrap_or_default(),
             index_memory_bytes: report.map(|report| report.index_memory_bytes),
             index_memory_limit_bytes: report.map(|report| report.index_memory_limit_bytes),
             clock_offset_seconds: report.map(|report| report.clock_offset_seconds),
@@ -383,6 +386,7 @@ mod tests {
             maintenance: MaintenanceStatus::default(),
             metrics_address: Default::default(),
             target_spaces: Vec::new(),
+            devices: Vec::new(),
             index_memory_bytes: 10,
             index_memory_limit_bytes: 100,
             clock_offset_seconds: 1,

@@ -36,3 +36,4 @@ pub use api::{Action, Event, HostOptions, LeaderView, MaintenanceCommand, Now, R
 pub use fault::InjectedFault;
 pub use host::GroupHost;
 pub use memory::MemoryBudget;
+pub use replica::find_newest_replica;

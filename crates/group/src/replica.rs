@@ -31,6 +31,22 @@ const IMAGE_FORMAT_VERSION: u8 = 1;
 /// Upper bound of the records that a backup keeps because an earlier one has not arrived.
 const REORDERED_RECORD_COUNT_MAX: usize = 32;
 
+/// Returns the index of the most advanced among `copies` of one replica, which an interrupted move between a server's
+/// targets leaves. They are decoded only if there are several.
+pub fn find_newest_replica(copies: &[RecoveredReplica]) -> usize {
+    if copies.len() < 2 {
+        return 0;
+    }
+    // The state that a log yields does not depend on who replays it.
+    let instance = ServerInstance { server: Default::default(), incarnation: Default::default() };
+    let options = HostOptions::new(instance, 0, 1);
+    let measure_progress = |&index: &usize| {
+        let replica = Replica::recover(&copies[index], &options).ok()?;
+        Some((replica.configuration.id, replica.state.position, !replica.is_witness()))
+    };
+    (0..copies.len()).max_by_key(measure_progress).unwrap_or(0)
+}
+
 pub(crate) struct Replica {
     pub configuration: GroupConfiguration,
     pub state: GroupState,

@@ -124,6 +124,12 @@ impl LocalCluster {
         ServerConfig { capacity, index_memory: limits.index_memory_bytes, ..ServerConfig::load(&path)? }.save(&path)
     }
 
+    /// Changes the data directories of server `index` from its next start on. It must have been started before.
+    pub fn set_server_directories(&self, index: usize, active: &[PathBuf], draining: &[PathBuf]) -> Result<()> {
+        let (path, directories, draining_directories) = (self.get_config_path(index), active.into(), draining.into());
+        ServerConfig { directories, draining_directories, ..ServerConfig::load(&path)? }.save(&path)
+    }
+
     /// Returns the cluster's directory.
     pub fn get_directory(&self) -> &Path {
         &self.directory

@@ -69,7 +69,7 @@ pub fn locate_dkey(group_count: u16, container: ContainerId, object: ObjectId, d
     GroupId((hash_bytes(hash_object(container, object), dkey) % u64::from(group_count.max(1))) as u16)
 }
 
-/// Returns the index of the target that stores a server's fragment of `stripe`.
+/// Returns the index of the target that a server prefers for its fragment of `stripe`, and searches first.
 pub fn locate_target(stripe: StripeId, target_count: usize) -> usize {
     // The holder rotation hashes only the first two words, so the two choices are independent.
     choose_index([stripe.client, u64::from(stripe.sequence), u64::from(stripe.generation.0)], target_count)

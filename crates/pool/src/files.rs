@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 /// The last disk format version that changed these files. The superblock has the version of the whole directory.
 const FILE_FORMAT_VERSION: u16 = 1;
+const PROBE_FILE_NAME: &str = "failure-probe";
 
 pub(crate) fn append_record(buffer: &mut Vec<u8>, value: &impl Serialize) {
     let bytes = encode(value);
@@ -63,11 +64,37 @@ pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     Ok(records)
 }
 
+/// Fails if a file in `directory` cannot be read. The directory need not exist.
+pub(crate) fn check_readability(directory: &Path) -> Result<()> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.map_err(|error| convert_io_error(directory, error))?,
+    };
+    for entry in entries {
+        let path = entry.map_err(|error| convert_io_error(directory, error))?.path();
+        fs::read(&path).map_err(|error| convert_io_error(&path, error))?;
+    }
+    Ok(())
+}
+
+/// Fails if the device under a pool node's `directory` fails reads or durable writes. A full one does not. This blocks.
+pub fn probe_directory(directory: &Path) -> Result<()> {
+    let path = directory.join(PROBE_FILE_NAME);
+    match replace_file(&path, &[0], 0) {
+        Err(error) if !is_out_of_space(&error) => Err(convert_io_error(&path, error)),
+        _ => check_readability(directory),
+    }
+}
+
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Appends zeros up to `length`, as far as the file system has space. Returns the resulting length.
 pub(crate) fn preallocate_file(file: &File, length: u64) -> io::Result<u64> {
     let old_length = file.metadata()?.len();
     match file.write_all_at(&vec![0; length.saturating_sub(old_length) as usize], old_length) {
-        Err(error) if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Err(error),
+        Err(error) if !is_out_of_space(&error) => Err(error),
         _ => Ok(file.metadata()?.len()),
     }
 }

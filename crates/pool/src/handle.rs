@@ -50,6 +50,15 @@ pub struct PoolNodeOptions {
     pub get_disk_stall: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
+impl PoolNodeOptions {
+    /// Returns the version of the map in `directory`, if it has one. Like [`PoolNode::start`], it fails if a file
+    /// cannot be read, and with `Error::InvalidArgument` if the directory is another server's. It writes nothing.
+    pub fn read_map_version(&self) -> Result<Option<MapVersion>> {
+        crate::files::check_readability(&self.directory)?;
+        Ok(registration::load_publication(self)?.map.map(|map| map.version))
+    }
+}
+
 /// One server's part of the pool service. Its methods work on any runtime. Dropping the last clone stops it.
 #[derive(Clone)]
 pub struct PoolNode {

@@ -25,5 +25,6 @@ mod state;
 mod timekeeping;
 mod view;
 
+pub use files::probe_directory;
 pub use handle::{PoolNode, PoolNodeOptions};
 pub use state::{Caller, MembershipChange, PoolState};

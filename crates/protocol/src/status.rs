@@ -35,6 +35,40 @@ pub struct StorageStatus {
     pub commit_latency_microseconds: u64,
 }
 
+/// What a server does with one of its devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DeviceState {
+    /// It stores new data.
+    Active,
+    /// Its fragments are being copied to the server's active devices.
+    Draining {
+        /// Upper bound of the fragments that are not copied yet.
+        remaining_fragment_count: u64,
+    },
+    /// It can be removed.
+    Drained {
+        /// Count of the fragments that could not be copied. They are rebuilt after the removal.
+        unreadable_fragment_count: u64,
+    },
+    /// The server runs without it.
+    Failed {
+        /// The error of the failed operation.
+        cause: String,
+    },
+}
+
+/// One of a server's devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceStatus {
+    /// The path of its data directory.
+    pub directory: String,
+    /// What the server does with it.
+    pub state: DeviceState,
+    /// Its space and I/O counters, which are zero if it has failed.
+    pub storage: StorageStatus,
+}
+
 /// The space of one target, which other targets and servers on its file system compete for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TargetSpace {
@@ -127,10 +161,12 @@ pub struct ServerStatus {
     pub metrics_address: String,
     /// Its map version.
     pub map_version: MapVersion,
-    /// The sum over its targets.
+    /// The sum over its active targets.
     pub storage: StorageStatus,
     /// The space of each target.
     pub target_spaces: Vec<TargetSpace>,
+    /// Its active, draining and failed devices.
+    pub devices: Vec<DeviceStatus>,
     /// The estimated memory of its index replicas and fragment indexes.
     pub index_memory_bytes: u64,
     /// The index memory from which it refuses new data.

@@ -23,8 +23,11 @@ const INDEX_MEMORY_BYTES_MIN: u64 = 1 << 20;
 pub struct ServerConfig {
     /// A pool file with the server credential and the seed addresses.
     pub key_file: PathBuf,
-    /// One directory per target. Their count and order are fixed once the server has started.
+    /// One directory per target. Their count and order may change between starts.
     pub directories: Vec<PathBuf>,
+    /// Directories whose contents the server copies to `directories`, so that their devices can be removed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub draining_directories: Vec<PathBuf>,
     /// The TCP and UDP address to bind.
     #[serde(default = "get_default_listen_address")]
     pub listen: SocketAddr,
@@ -82,6 +85,7 @@ impl ServerConfig {
         Self {
             key_file,
             directories,
+            draining_directories: Vec::new(),
             listen: get_default_listen_address(),
             advertise: None,
             seeds: Vec::new(),
@@ -100,7 +104,8 @@ impl ServerConfig {
         let mut config: Self = toml::from_str(&text)
             .map_err(|error| Error::InvalidArgument(format!("server configuration {}: {error}", path.display())))?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
-        for relative_path in config.directories.iter_mut().chain([&mut config.key_file]) {
+        let directories = config.directories.iter_mut().chain(&mut config.draining_directories);
+        for relative_path in directories.chain([&mut config.key_file]) {
             *relative_path = base_directory.join(&*relative_path);
         }
         Ok(config)
@@ -123,12 +128,24 @@ impl ServerConfig {
         self.scrub_interval_seconds.map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into()))
     }
 
+    /// Returns `directories`, and then `draining_directories`.
+    pub(crate) fn iter_directories(&self) -> impl Iterator<Item = &PathBuf> {
+        self.directories.iter().chain(&self.draining_directories)
+    }
+
     /// Checks the relations between the settings.
     pub fn validate(&self) -> Result<()> {
         if !(1..=TARGET_COUNT_MAX).contains(&self.directories.len()) {
             return Err(Error::InvalidArgument(format!(
                 "directories must list 1 to {TARGET_COUNT_MAX} paths, got {}",
                 self.directories.len()
+            )));
+        }
+        let mut distinct_paths = std::collections::BTreeSet::new();
+        if let Some(path) = self.iter_directories().find(|path| !distinct_paths.insert(*path)) {
+            return Err(Error::InvalidArgument(format!(
+                "{} is listed more than once in directories and draining_directories",
+                path.display()
             )));
         }
         if let Some(byte_count) = self.index_memory.filter(|byte_count| *byte_count < INDEX_MEMORY_BYTES_MIN) {

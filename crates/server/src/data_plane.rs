@@ -8,13 +8,15 @@ use epochstore_group::{GroupHost, HostOptions, MemoryBudget};
 use epochstore_maintenance::{Maintenance, MaintenanceOptions};
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    MapVersion, RecoveredReplica, Result, ServerInstance, ServerStatus, StorageStatus, TargetSpace,
+    DeviceState, MapVersion, RecoveredReplica, Result, ServerInstance, ServerStatus, StorageStatus, TargetSpace,
+    UsageLevel,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Credential, PayloadQueue};
 use parking_lot::Mutex;
 
+use crate::devices::{Devices, Drain, TargetSelector};
 use crate::file_system::FileSystem;
 use crate::grants::WindowGrants;
 use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
@@ -29,42 +31,48 @@ const CONCURRENT_PAYLOAD_COUNT: usize = 4;
 pub(crate) struct DataPlane {
     pub(crate) instance: ServerInstance,
     pub(crate) view: PoolView,
+    /// The active targets.
     pub(crate) targets: Vec<Target>,
-    /// One for each target.
+    pub(crate) selector: Arc<TargetSelector>,
+    /// One for each active target.
     pub(crate) payload_queues: Vec<PayloadQueue>,
     pub(crate) grants: Arc<Mutex<WindowGrants>>,
     pub(crate) hosts: Arc<LocalHosts>,
     pub(crate) maintenance: Maintenance,
     memory: Arc<MemoryBudget>,
+    devices: Devices,
+    drains: Vec<Arc<Drain>>,
     file_systems: Vec<FileSystem>,
     metrics_address: SocketAddr,
 }
 
 impl DataPlane {
-    /// Waits for the registration, then starts a group driver for each target with the replicas that it recovered.
+    /// Waits for the registration, then starts a group driver for each active device with its `replicas`.
     pub(crate) async fn start(
         node: PoolNode,
         credential: Credential,
-        recovered_targets: Vec<(Target, Vec<RecoveredReplica>)>,
-        file_systems: Vec<FileSystem>,
+        devices: Devices,
+        replicas: Vec<Vec<RecoveredReplica>>,
         metrics_address: SocketAddr,
         scrub_interval: Duration,
         index_memory_bytes: Option<u64>,
     ) -> Result<Self> {
+        let file_systems =
+            devices.active.iter().map(|device| FileSystem::open(&device.directory)).collect::<Result<_>>()?;
         let instance = node.wait_for_registration().await?;
         let view = PoolView::start(node.clone(), node.wait_for_map(MapVersion(1)).await?);
         let compute_default = || compute_default_index_memory(view.get_placement().get_map(), instance.server);
         let memory = Arc::new(MemoryBudget::new(index_memory_bytes.unwrap_or_else(compute_default)));
-        let target_count = recovered_targets.len() as u16;
-        let (mut targets, mut handles, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
-        for (target_index, (target, replicas)) in (0..).zip(recovered_targets) {
+        let targets = devices.list_active_targets();
+        let target_count = targets.len() as u16;
+        let (mut handles, mut receivers) = (Vec::new(), Vec::new());
+        for (target_index, replicas) in (0..).zip(replicas) {
             let options =
                 HostOptions { memory: memory.clone(), ..HostOptions::new(instance, target_index, target_count) };
             #[cfg(feature = "fault-injection")]
-            let options = crate::injection::inject_faults(options, &target)?;
+            let options = crate::injection::inject_faults(options, &targets[usize::from(target_index)])?;
             let host = GroupHost::new(options, replicas);
             let (handle, receiver) = DriverHandle::new(host);
-            targets.push(target);
             handles.push(Arc::new(handle));
             receivers.push(receiver);
         }
@@ -103,27 +111,39 @@ impl DataPlane {
         }
         let payload_queues = targets.iter().map(|_| PayloadQueue::new(CONCURRENT_PAYLOAD_COUNT)).collect();
         let grants = Arc::new(Mutex::new(WindowGrants::new(targets.len(), Instant::now())));
+        let selector = Arc::new(TargetSelector::new(&devices));
+        let start_drain = |device| Drain::start(device, targets.clone(), selector.clone(), maintenance.clone());
+        let drains = devices.draining.iter().cloned().map(start_drain).collect();
         Ok(Self {
             instance,
             view,
             targets,
+            selector,
             payload_queues,
             grants,
             hosts,
             maintenance,
             memory,
+            devices,
+            drains,
             file_systems,
             metrics_address,
         })
     }
 
     pub(crate) fn get_status(&self) -> ServerStatus {
-        let statuses: Vec<_> = self.targets.iter().map(Target::get_status).collect();
-        let target_spaces: Vec<_> = std::iter::zip(&self.file_systems, &statuses)
-            .map(|(file_system, status)| file_system.describe_space(status.available_bytes))
+        let mut devices: Vec<_> =
+            self.devices.active.iter().map(|device| device.get_status(DeviceState::Active)).collect();
+        let target_spaces: Vec<_> = std::iter::zip(&self.file_systems, &devices)
+            .map(|(file_system, device)| file_system.describe_space(device.storage.available_bytes))
             .collect();
-        let mut storage = statuses.into_iter().fold(StorageStatus::default(), combine_status);
+        let mut storage = devices.iter().map(|device| device.storage).fold(StorageStatus::default(), combine_status);
         storage.available_bytes = TargetSpace::sum_available_bytes(&target_spaces);
+        // Fragments avoid a full target while another has room. The commits of its groups cannot.
+        if storage.log_level == UsageLevel::Available && (storage.full_target_count as usize) < devices.len() {
+            storage.full_target_count = 0;
+        }
+        devices.extend(self.drains.iter().map(|drain| drain.get_status()).chain(self.devices.failed.iter().cloned()));
         ServerStatus {
             instance: self.instance,
             // Read before the groups, so that their state is at least as new as this version.
@@ -131,6 +151,7 @@ impl DataPlane {
             metrics_address: self.metrics_address.to_string(),
             storage,
             target_spaces,
+            devices,
             index_memory_bytes: self.memory.get_used_bytes(),
             index_memory_limit_bytes: self.memory.get_limit_bytes(),
             clock_offset_seconds: self.view.node.get_clock().get_wall_clock_offset_seconds().round() as i64,

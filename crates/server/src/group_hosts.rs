@@ -11,12 +11,17 @@ use tokio::sync::oneshot;
 
 use crate::group_driver::{DriverHandle, Input};
 
+/// Returns the index of the active target that hosts `group`, by the rule of `HostOptions::target_index`.
+pub(crate) fn locate_host(group: GroupId, target_count: usize) -> usize {
+    usize::from(group.0) % target_count
+}
+
 /// The group hosts of this server, one per target.
 pub(crate) struct LocalHosts(pub(crate) Vec<Arc<DriverHandle>>);
 
 impl LocalHosts {
     pub(crate) fn get_driver(&self, group: GroupId) -> &DriverHandle {
-        &self.0[usize::from(group.0) % self.0.len()]
+        &self.0[locate_host(group, self.0.len())]
     }
 
     /// Returns the latency, in microseconds, of each backup of each served group.

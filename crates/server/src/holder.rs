@@ -2,11 +2,10 @@
 
 use std::time::Instant;
 
-use epochstore_placement::locate_target;
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, StripeScope, check_generation_limit,
 };
-use epochstore_storage::{Priority, Target};
+use epochstore_storage::Priority;
 use epochstore_stripe::{HolderGather, compute_verified_crc, verify_fragment};
 use epochstore_transport::{PayloadQueue, Responder, UnreadPayload};
 
@@ -47,11 +46,12 @@ impl DataPlane {
             },
             FragmentRequest::Delete(copies) => {
                 // A target ignores the copies that it does not hold.
-                self.targets.iter().for_each(|target| target.delete_copies(scope, &copies));
+                self.selector.get_targets().iter().for_each(|target| target.delete_copies(scope, &copies));
                 responder.send(Ok(Response::Done));
             }
             FragmentRequest::FindMissing(mut fragments) => {
-                fragments.retain(|&fragment| !self.get_target(fragment).contains_fragment(scope, fragment));
+                fragments
+                    .retain(|&fragment| !self.selector.find_target(scope, fragment).contains_fragment(scope, fragment));
                 responder.send(Ok(Response::Fragments(fragments)));
             }
         }
@@ -81,7 +81,11 @@ impl DataPlane {
             let window_bytes = grants.lock().get_window_bytes();
             responder.send(result.map(|()| Response::Receipt { holder, window_bytes, target_count }));
         };
-        let target = self.get_target(copy.fragment);
+        let target = if is_client {
+            &self.targets[self.selector.choose_index(copy.fragment.stripe)]
+        } else {
+            self.selector.choose_repair_target(scope, copy.fragment)
+        };
         match bytes {
             FragmentBytes::Received(bytes) => match verify_fragment(copy.fragment, bytes) {
                 Ok(_) => target.store_fragment(scope, copy, bytes, priority, on_durable).await,
@@ -106,7 +110,7 @@ impl DataPlane {
         responder: Responder,
     ) -> ReadContext {
         ReadContext::new(
-            self.get_target(fragment).clone(),
+            self.selector.find_target(scope, fragment).clone(),
             is_client.then(|| self.maintenance.clone()),
             scope,
             responder,
@@ -114,10 +118,6 @@ impl DataPlane {
     }
 
     pub(crate) fn get_payload_queue(&self, fragment: FragmentId) -> &PayloadQueue {
-        &self.payload_queues[locate_target(fragment.stripe, self.targets.len())]
-    }
-
-    fn get_target(&self, fragment: FragmentId) -> &Target {
-        &self.targets[locate_target(fragment.stripe, self.targets.len())]
+        &self.payload_queues[self.selector.choose_index(fragment.stripe)]
     }
 }

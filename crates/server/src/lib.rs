@@ -8,6 +8,7 @@ mod allocator;
 mod coalescing;
 mod config;
 mod data_plane;
+mod devices;
 mod file_system;
 mod grants;
 mod group_driver;

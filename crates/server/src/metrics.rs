@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochstore_protocol::{GroupStatus, PoolMap, ServerState, ServerStatus};
+use epochstore_protocol::{DeviceState, DeviceStatus, GroupStatus, PoolMap, ServerState, ServerStatus};
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use prometheus::{Counter, Gauge, Registry, TextEncoder};
+use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -78,7 +78,29 @@ fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMa
             registry.register(Box::new(gauge))?;
         }
     }
+    register_device_metrics(&registry, state.map_or(&[], |(status, _)| &status.devices))?;
     TextEncoder::new().encode_to_string(&registry.gather())
+}
+
+/// Registers the gauges that have one series per data directory.
+fn register_device_metrics(registry: &Registry, devices: &[DeviceStatus]) -> prometheus::Result<()> {
+    let register_gauge = |name: &str, help: &str, get_value: fn(&DeviceStatus) -> f64| {
+        let gauges = GaugeVec::new(Opts::new(name, help), &["directory"])?;
+        devices.iter().for_each(|device| gauges.with_label_values(&[&device.directory]).set(get_value(device)));
+        registry.register(Box::new(gauges))
+    };
+    register_gauge("target_failed", "Whether the server runs without this target.", |device| {
+        matches!(device.state, DeviceState::Failed { .. }).into()
+    })?;
+    register_gauge("target_used_bytes", "Bytes of this target's segments in use.", |device| {
+        device.storage.used_bytes as f64
+    })?;
+    register_gauge("target_available_bytes", "Bytes that this target can still use.", |device| {
+        device.storage.available_bytes as f64
+    })?;
+    register_gauge("target_commit_latency_seconds", "Moving average of this target's group commits.", |device| {
+        Duration::from_micros(device.storage.commit_latency_microseconds).as_secs_f64()
+    })
 }
 
 fn compute_catalog_usage_ratio(service: &ServerService) -> f64 {

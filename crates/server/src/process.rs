@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use epochstore_pool::{PoolNode, PoolNodeOptions};
-use epochstore_protocol::{Error, PoolId, RecoveredReplica, Result, Role};
-use epochstore_storage::{Target, TargetOptions};
+use epochstore_pool::{PoolNode, PoolNodeOptions, probe_directory};
+use epochstore_protocol::{Error, Result, Role};
+use epochstore_storage::Target;
 use epochstore_transport::{PoolFile, bind_listener, serve};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -13,7 +13,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::ServerConfig;
 use crate::coalescing::coalesce_wakeups;
 use crate::data_plane::DataPlane;
-use crate::file_system::FileSystem;
+use crate::devices::{
+    Device, Devices, Failure, RecoveredDevices, read_failed_devices, restart_without_device, restore_process_name,
+};
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
 
@@ -25,6 +27,8 @@ const DATA_THREADS_PER_TARGET: usize = 2;
 ///
 /// Everything acknowledged is already durable, so there is no shutdown sequence. A panic on any thread aborts the
 /// process: peers then treat it as a crash, rather than waiting for a task that no longer exists.
+///
+/// When one of several devices fails, the process executes its program again with the same arguments.
 pub fn run_server(config: ServerConfig) -> Result<()> {
     config.validate()?;
     #[cfg(target_env = "gnu")]
@@ -42,56 +46,39 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
             key.credential.claims.role
         )));
     }
-    let recovered_targets = open_targets(&config, key.credential.claims.pool)?;
+    let failed = read_failed_devices()?;
+    if !failed.is_empty() {
+        restore_process_name();
+    }
+    let create_options = |device: &Device| create_node_options(&config, &key, device, Vec::new());
+    let recovered = Devices::open(&config, key.credential.claims.pool, &failed, create_options)
+        .map_err(|failure| restart_without_device(&config, &failed, failure))?;
     let mut builder = match config.directories.len() {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
-    let targets: Vec<Target> = recovered_targets.iter().map(|(target, _)| target.clone()).collect();
+    let targets = recovered.devices.list_active_targets();
     builder.on_thread_park(move || coalesce_wakeups(&targets));
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let thread_count = core_count.min(DATA_THREADS_PER_TARGET * config.directories.len());
     let runtime = builder.worker_threads(thread_count).max_blocking_threads(1).enable_all().build();
     let runtime = runtime.map_err(|error| Error::Io(format!("cannot start the data runtime: {error}")))?;
-    let result = runtime.block_on(serve_until_exit(config, key, recovered_targets));
+    let result = runtime.block_on(serve_until_exit(config, key, recovered));
     runtime.shutdown_background();
     result
 }
 
-/// Recovers all targets in parallel.
-fn open_targets(config: &ServerConfig, pool: PoolId) -> Result<Vec<(Target, Vec<RecoveredReplica>)>> {
-    let target_count = config.directories.len() as u16;
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..)
-            .zip(config.directories.iter().cloned())
-            .map(|(target_index, directory)| {
-                let options =
-                    TargetOptions { directory, pool, target_index, target_count, capacity_bytes: config.capacity };
-                scope.spawn(|| Target::open(options))
-            })
-            .collect();
-        threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
-    })
-}
-
-async fn serve_until_exit(
-    config: ServerConfig,
-    key: PoolFile,
-    recovered_targets: Vec<(Target, Vec<RecoveredReplica>)>,
-) -> Result<()> {
-    let describe_error = |error| Error::Io(format!("cannot set up signals or sockets: {error}"));
-    let mut terminate = signal(SignalKind::terminate()).map_err(describe_error)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(describe_error)?;
-    let listener = bind_listener(config.listen)?;
-    let metrics_listener = bind_listener(config.metrics_listen)?;
-    let metrics_address: SocketAddr = metrics_listener.local_addr().map_err(describe_error)?;
-
-    let targets: Vec<Target> = recovered_targets.iter().map(|(target, _)| target.clone()).collect();
-    let monitored_targets = targets.clone();
-    let node = PoolNode::start(PoolNodeOptions {
-        directory: config.directories[0].join("pool"),
-        directory_id: targets[0].get_directory_id(),
-        is_directory_consistent: targets[0].was_directory_consistent(),
+/// Returns the options of a pool node that has its files on `device`, and reports the stalls of `monitored_targets`.
+fn create_node_options(
+    config: &ServerConfig,
+    key: &PoolFile,
+    device: &Device,
+    monitored_targets: Vec<Target>,
+) -> PoolNodeOptions {
+    PoolNodeOptions {
+        directory: device.get_pool_directory(),
+        directory_id: device.target.get_directory_id(),
+        is_directory_consistent: device.target.was_directory_consistent(),
         credential: key.credential.clone(),
         bind_address: config.listen,
         advertised_address: config.get_advertised_address(),
@@ -99,22 +86,40 @@ async fn serve_until_exit(
         get_disk_stall: Box::new(move || {
             monitored_targets.iter().map(Target::get_stall_duration).max().unwrap_or_default()
         }),
-    })?;
+    }
+}
+
+async fn serve_until_exit(config: ServerConfig, key: PoolFile, recovered: RecoveredDevices) -> Result<()> {
+    let describe_error = |error| Error::Io(format!("cannot set up signals or sockets: {error}"));
+    let mut terminate = signal(SignalKind::terminate()).map_err(describe_error)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(describe_error)?;
+    let listener = bind_listener(config.listen)?;
+    let metrics_listener = bind_listener(config.metrics_listen)?;
+    let metrics_address: SocketAddr = metrics_listener.local_addr().map_err(describe_error)?;
+
+    let RecoveredDevices { devices, replicas, pool_device } = recovered;
+    let handle_failure = |failure| restart_without_device(&config, &devices.failed, failure);
+    // Raft reports a failed write as one of its own errors, so a probe decides whether the device is the cause.
+    let handle_node_failure = |error| match probe_directory(&pool_device.get_pool_directory()) {
+        Ok(()) => error,
+        Err(error) => handle_failure(Failure { error, directory: Some(pool_device.directory.clone()) }),
+    };
+    let node = PoolNode::start(create_node_options(&config, &key, &pool_device, devices.list_active_targets()))
+        .map_err(handle_node_failure)?;
     let service = Arc::new(ServerService::new(node.clone(), key.credential.clone(), config.get_advertised_address()));
     tokio::spawn(serve(listener, key.credential.clone(), service.clone()));
     tokio::spawn(serve_metrics(metrics_listener, service.clone()));
     #[cfg(target_env = "gnu")]
     tokio::spawn(crate::allocator::trim_memory_when_idle());
-    tracing::info!(listen = %config.listen, %metrics_address, target_count = targets.len(), "listening");
+    tracing::info!(listen = %config.listen, %metrics_address, target_count = devices.active.len(), "listening");
 
     let start_data_plane = async {
-        let file_systems = config.directories.iter().map(|path| FileSystem::open(path)).collect::<Result<_>>()?;
         let (credential, scrub_interval) = (key.credential, config.get_scrub_interval());
         let plane = DataPlane::start(
             node.clone(),
             credential,
-            recovered_targets,
-            file_systems,
+            devices.clone(),
+            replicas,
             metrics_address,
             scrub_interval,
             config.index_memory,
@@ -124,11 +129,10 @@ async fn serve_until_exit(
         service.set_data_plane(plane);
         Ok(())
     };
-    let target_failure = futures::future::select_all(targets.iter().map(|target| Box::pin(target.wait_for_failure())));
     tokio::select! {
         Err(error) = start_data_plane => Err(error),
-        (error, ..) = target_failure => Err(error),
-        error = node.wait_for_failure() => Err(error),
+        failure = devices.wait_for_failure() => Err(handle_failure(failure)),
+        error = node.wait_for_failure() => Err(handle_node_failure(error)),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     }

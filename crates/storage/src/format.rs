@@ -55,8 +55,8 @@ pub fn align_down(bytes: usize) -> usize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Identity {
     pub pool: PoolId,
-    pub target_index: u16,
-    pub target_count: u16,
+    /// Zero in a new directory. Formats 1 and 2 stored the target's index and the server's target count here.
+    pub reserved: u32,
     /// Random per directory, so that a file from another server of the pool is recognized.
     pub directory_id: u64,
 }
@@ -196,16 +196,14 @@ impl Identity {
 
     fn encode(&self, output: &mut Vec<u8>) {
         output.put_u128_le(self.pool.0);
-        output.put_u16_le(self.target_index);
-        output.put_u16_le(self.target_count);
+        output.put_u32_le(self.reserved);
         output.put_u64_le(self.directory_id);
     }
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
         Some(Self {
             pool: PoolId(input.try_get_u128_le().ok()?),
-            target_index: input.try_get_u16_le().ok()?,
-            target_count: input.try_get_u16_le().ok()?,
+            reserved: input.try_get_u32_le().ok()?,
             directory_id: input.try_get_u64_le().ok()?,
         })
     }

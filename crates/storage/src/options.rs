@@ -12,10 +12,6 @@ pub struct TargetOptions {
     pub directory: PathBuf,
     /// A directory of another pool is refused.
     pub pool: PoolId,
-    /// The index of this target in its server.
-    pub target_index: u16,
-    /// The server's target count. It decides which groups a target holds, so it cannot change.
-    pub target_count: u16,
     /// Upper bound of the segment files' total size. The file system's free space limits it in any case.
     pub capacity_bytes: Option<u64>,
 }

@@ -10,7 +10,7 @@ use std::mem;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, RecoveredReplica, ReplicaKey, Result, Span, compute_crc32c, draw_random_id};
+use epochstore_protocol::{Error, PoolId, RecoveredReplica, ReplicaKey, Result, Span, compute_crc32c, draw_random_id};
 use foldhash::{HashMap, HashSet};
 
 use crate::disk::{Disk, FileId, tolerate_damage};
@@ -126,47 +126,41 @@ async fn read_header(
 }
 
 fn check_identity(identity: Identity, options: &TargetOptions) -> Result<()> {
-    let problem = if identity.pool != options.pool {
-        format!("belongs to pool {}, not to pool {}", identity.pool, options.pool)
-    } else if (identity.target_index, identity.target_count) != (options.target_index, options.target_count) {
-        format!(
-            "has target_index={} and target_count={}, but was opened with target_index={} and target_count={}",
-            identity.target_index, identity.target_count, options.target_index, options.target_count
-        )
-    } else {
+    if identity.pool == options.pool {
         return Ok(());
-    };
-    Err(Error::InvalidArgument(format!("data directory {} {problem}", options.directory.display())))
+    }
+    let (directory, expected) = (options.directory.display(), options.pool);
+    Err(Error::InvalidArgument(format!(
+        "data directory {directory} belongs to pool {}, not to pool {expected}",
+        identity.pool
+    )))
 }
 
-/// Returns the superblock of a directory that is new or has lost its own. It takes the identity of most of its own segments.
+/// Returns the identity that most segments have. Those of `pool` take precedence, and `stored` wins a tie, at zero too.
+fn find_common_identity(headers: &[Option<SegmentHeader>], pool: PoolId, stored: Option<Identity>) -> Option<Identity> {
+    let mut counts = BTreeMap::from_iter(stored.map(|identity| (identity, 0)));
+    headers.iter().flatten().for_each(|header| *counts.entry(header.identity).or_default() += 1);
+    let get_rank = |&(identity, count): &(Identity, usize)| (identity.pool == pool, count, Some(identity) == stored);
+    counts.into_iter().max_by_key(get_rank).map(|(identity, _)| identity)
+}
+
+/// Returns the superblock of a directory that is new or has lost its own. It takes the identity of most of its segments.
 /// Without the watermark nothing proves that the newest segment is the head, so the new one is beyond all segments.
 fn create_superblock(
     options: &TargetOptions,
     headers: &[Option<SegmentHeader>],
     foreign_name: Option<String>,
 ) -> Result<Superblock> {
-    let mut counts = BTreeMap::<Identity, usize>::new();
-    headers.iter().flatten().for_each(|header| *counts.entry(header.identity).or_default() += 1);
-    let get_rank = |identity: Identity| (check_identity(identity, options).is_ok(), identity.pool != options.pool);
-    let most_common = counts.into_iter().max_by_key(|&(identity, count)| (get_rank(identity), count));
-    let identity = match (most_common, foreign_name) {
+    let identity = match (find_common_identity(headers, options.pool, None), foreign_name) {
         // The caller refuses another pool's identity.
-        (Some((identity, _)), _) if identity.pool != options.pool || check_identity(identity, options).is_ok() => {
-            identity
-        }
+        (Some(identity), _) => identity,
         (None, Some(name)) => {
             return Err(Error::InvalidArgument(format!(
                 "data directory {} is not empty and is not an epochstore directory: it contains {name:?}",
                 options.directory.display()
             )));
         }
-        _ => Identity {
-            pool: options.pool,
-            target_index: options.target_index,
-            target_count: options.target_count,
-            directory_id: draw_random_id()?,
-        },
+        (None, None) => Identity { pool: options.pool, reserved: 0, directory_id: draw_random_id()? },
     };
     let generation = headers.iter().flatten().map(|header| header.generation + 1).max().unwrap_or(0);
     Ok(Superblock { identity, watermark: LogPosition { generation, offset: 0 } })
@@ -178,9 +172,8 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
     let files: Vec<_> = listing.segments.iter().map(|&(slot, bytes)| (SegmentPin::new(slot), bytes)).collect();
     let headers = read_headers(reader, &files).await.into_iter().collect::<Result<Vec<_>>>()?;
     // Another target's superblock among segments that disagree with it is a misplaced file, not a misplaced directory.
-    let is_unanimous = |identity| headers.iter().flatten().all(|header| header.identity == identity);
     let stored_superblock = read_superblock(disk)?
-        .filter(|stored| check_identity(stored.identity, options).is_ok() || is_unanimous(stored.identity));
+        .filter(|stored| find_common_identity(&headers, options.pool, Some(stored.identity)) == Some(stored.identity));
     let superblock =
         stored_superblock.map_or_else(|| create_superblock(options, &headers, listing.foreign_name), Ok)?;
     check_identity(superblock.identity, options)?;
@@ -189,7 +182,8 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
         disk.claim_directory()?;
     }
 
-    let was_consistent = stored_superblock.is_some() && is_unanimous(superblock.identity);
+    let is_unanimous = headers.iter().flatten().all(|header| header.identity == superblock.identity);
+    let was_consistent = stored_superblock.is_some() && is_unanimous;
 
     let mut recovery = Recovery { disk, reader, inventory: Inventory::default(), parts: HashMap::default() };
     let mut segments = Vec::new();

@@ -70,7 +70,7 @@ impl Drop for WriterHandle {
 impl Target {
     /// Creates or recovers a target, and returns its intact replicas in ascending order. This blocks on the disk.
     ///
-    /// It refuses a directory that is in use, belongs to another pool or target, has a later format version, or holds
+    /// It refuses a directory that is in use, belongs to another pool, has a later format version, or holds
     /// only foreign files. Damage is never an error, but a failed read is. Deleted fragments may reappear.
     pub fn open(options: TargetOptions) -> Result<(Self, Vec<RecoveredReplica>)> {
         Self::open_with_tuning(options, Tuning::default())
@@ -433,10 +433,7 @@ impl Target {
 }
 
 fn validate_options(options: &TargetOptions, tuning: &Tuning) -> Result<()> {
-    let TargetOptions { target_index, target_count, .. } = options;
-    let problem = if target_index >= target_count {
-        format!("target_index={target_index} must be below target_count={target_count}")
-    } else if let Some(capacity_bytes) = options.capacity_bytes.filter(|&bytes| bytes < CAPACITY_BYTES_MIN) {
+    let problem = if let Some(capacity_bytes) = options.capacity_bytes.filter(|&bytes| bytes < CAPACITY_BYTES_MIN) {
         format!("capacity_bytes={capacity_bytes} is below the minimum of {CAPACITY_BYTES_MIN} per target")
     } else if !is_segment_size_valid(tuning.segment_bytes_max.into()) || tuning.batch_bytes_max < SEGMENT_BYTES_MIN {
         format!("segment_bytes_max must be a power of two, and it and batch_bytes_max at least 2 MiB: {tuning:?}")

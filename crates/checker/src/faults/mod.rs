@@ -3,6 +3,7 @@
 mod clocks;
 mod disk;
 mod exhaustion;
+mod library;
 mod servers;
 
 use std::cell::RefCell;
@@ -16,8 +17,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use self::clocks::draw_clock_offset;
-pub(crate) use self::clocks::verify_library_loaded;
-pub use self::clocks::{ClockLibrary, set_clock_offsets, verify_pool_time};
+pub use self::clocks::{set_clock_offsets, verify_pool_time};
+pub(crate) use self::library::verify_library_loaded;
+pub use self::library::{FaultLibrary, set_failed_device};
 pub(crate) use self::servers::inject_server_faults;
 use crate::clients::Clients;
 
@@ -45,6 +47,10 @@ pub enum FaultKind {
     OldDisk,
     /// A return with flipped bits, zeroed blocks, and truncated, swapped or deleted files
     CorruptFiles,
+    /// Two added devices, write errors on one of the three, and a drain. With one victim, SIGKILL of another server too
+    FailDevice,
+    /// A drain of a server's device to two added ones, and back with SIGKILL during it
+    DrainDevice,
     /// SIGSTOP of all clients but one, while four servers return with empty disks, two at a time
     StaleClients,
     /// A wall clock that is decades ahead or behind for several seconds, and a restart with it

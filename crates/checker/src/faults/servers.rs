@@ -4,6 +4,8 @@
 //! that damages disks starts from full redundancy, and the next one waits for it again: otherwise three lost fragments
 //! of one stripe would be the schedule's doing.
 
+mod devices;
+
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
@@ -16,10 +18,10 @@ use rand::rngs::SmallRng;
 use rand::seq::index;
 use tokio::time::sleep;
 
-use super::clocks::{draw_clock_offset, set_clock_offsets, verify_library_loaded, verify_pool_time};
+use super::clocks::{draw_clock_offset, set_clock_offsets, verify_pool_time};
 use super::disk::{copy_directory, corrupt_files};
 use super::exhaustion::{Consumer, Resource};
-use super::{FaultKind, FaultSchedule, KindSequence};
+use super::{FaultKind, FaultSchedule, KindSequence, verify_library_loaded};
 use crate::clients::Clients;
 use crate::history::{Fault, History, Promise, Violation, read_clock};
 
@@ -97,6 +99,7 @@ impl Injector<'_> {
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::CorruptFiles => {
                 return self.damage_disks(fault.kind, victims).await;
             }
+            FaultKind::FailDevice | FaultKind::DrainDevice => return self.change_devices(fault.kind, victims).await,
             FaultKind::StaleClients => {
                 // Their pending writes lose more fragments than a stripe tolerates, and must store them again.
                 let paused_clients = self.clients.borrow_mut().pause_clients(1)?;

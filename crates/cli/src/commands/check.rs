@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::ValueEnum;
 use epochstore_checker::{
-    ClockLibrary, FaultKind, FaultSchedule, History, Recording, Report, delete_container, inspect_final_state,
+    FaultKind, FaultLibrary, FaultSchedule, History, Recording, Report, delete_container, inspect_final_state,
     run_worker,
 };
 use epochstore_local_cluster::{ClusterOptions, DEFAULT_SERVER_COUNT, LocalCluster, StartOptions, TemporaryCluster};
@@ -100,7 +100,7 @@ async fn check_temporary_pool(arguments: &Arguments) -> Result<Report> {
     let options = ClusterOptions { server_count: arguments.server_count, ..ClusterOptions::default() };
     let cluster = TemporaryCluster::create_in(&parent_directory, &std::env::current_exe()?, &options)?;
     eprintln!("Starting {} servers in {}", arguments.server_count, cluster.get_directory().display());
-    let _clock_library = ClockLibrary::install(&cluster)?;
+    let _fault_library = FaultLibrary::install(&cluster)?;
     cluster.start(&StartOptions::default())?;
     let history = record_and_inspect(&cluster.get_pool_path(), Some(&cluster), arguments).await?;
     let report = Report::new(&history);

@@ -17,9 +17,12 @@ pub struct Arguments {
     /// The pool file with the server credential
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
-    /// A data directory. Repeat it for each target, always in the same order
+    /// A data directory. Repeat it for each target
     #[arg(long = "directory", visible_alias = "dir", value_name = "DIR")]
     directories: Vec<PathBuf>,
+    /// A data directory whose contents move to the others, so that its device can be removed
+    #[arg(long = "draining-directory", value_name = "DIR")]
+    draining_directories: Vec<PathBuf>,
     /// The TCP and UDP address to bind [default: 127.0.0.1:7400]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -72,6 +75,9 @@ fn build_config(arguments: Arguments) -> Result<ServerConfig> {
     };
     if !arguments.directories.is_empty() {
         config.directories = arguments.directories;
+    }
+    if !arguments.draining_directories.is_empty() {
+        config.draining_directories = arguments.draining_directories;
     }
     config.key_file = arguments.key_file.unwrap_or(config.key_file);
     config.listen = arguments.listen.unwrap_or(config.listen);

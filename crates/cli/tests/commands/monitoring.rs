@@ -37,7 +37,7 @@ fn metrics_are_valid_documented_and_cover_the_alert_rules() {
     let cluster = start_cluster(5);
     let metrics = scrape_metrics(&Shell(cluster.get_directory()));
     let names: Vec<_> =
-        metrics.lines().filter_map(|line| line.strip_prefix(METRIC_PREFIX)?.split(' ').next()).collect();
+        metrics.lines().filter_map(|line| line.strip_prefix(METRIC_PREFIX)?.split([' ', '{']).next()).collect();
     let words = ALERT_RULES.split(|character: char| !character.is_alphanumeric() && character != '_');
     let used_names: Vec<_> = words.filter_map(|word| word.strip_prefix(METRIC_PREFIX)).collect();
     assert!(!used_names.is_empty());

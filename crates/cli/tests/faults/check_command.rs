@@ -33,6 +33,16 @@ async fn history_is_correct_under_disk_faults() {
 }
 
 #[tokio::test]
+async fn history_is_correct_when_a_device_fails() {
+    check_temporary_pool_for(2, "fail-device").await;
+}
+
+#[tokio::test]
+async fn history_is_correct_while_devices_are_drained() {
+    check_temporary_pool_for(2, "drain-device").await;
+}
+
+#[tokio::test]
 async fn history_is_correct_under_clock_steps() {
     check_temporary_pool("step-clock,step-leader-clock,step-all-clocks,step-client-clock,kill-client").await;
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_checker::{ClockLibrary, set_clock_offsets, verify_pool_time};
+use epochstore_checker::{FaultLibrary, set_clock_offsets, verify_pool_time};
 use epochstore_client::{ContainerOptions, Pool, PoolFile, ReadPosition};
 use epochstore_local_cluster::{StartOptions, TemporaryCluster};
 use epochstore_protocol::{
@@ -31,7 +31,7 @@ async fn restart_cluster(cluster: &TemporaryCluster) -> Pool {
 async fn clock_steps_shorten_no_snapshot_lifetime_history_window_or_credential() {
     let _slot = POOL_SLOTS.acquire().await.unwrap();
     let cluster = create_cluster(&build_cluster_options(SERVERS.len()));
-    let _library = ClockLibrary::install(&cluster).unwrap();
+    let _library = FaultLibrary::install(&cluster).unwrap();
     set_clock_offsets(&cluster, &[0], AHEAD_SECONDS).unwrap();
     let pool = restart_cluster(&cluster).await;
     let options = ContainerOptions { history_window: HOUR, ..ContainerOptions::default() };
@@ -72,7 +72,7 @@ async fn clock_steps_shorten_no_snapshot_lifetime_history_window_or_credential()
 async fn a_pool_whose_state_is_decades_ahead_of_all_clocks_writes_and_frees_space() {
     let _slot = POOL_SLOTS.acquire().await.unwrap();
     let cluster = create_cluster(&build_cluster_options(SERVERS.len()));
-    let _library = ClockLibrary::install(&cluster).unwrap();
+    let _library = FaultLibrary::install(&cluster).unwrap();
     let (mut last_epoch, mut first_stored_bytes) = (None, None);
     for (round, offset_seconds) in (0..).zip([AHEAD_SECONDS, 0, BEHIND_SECONDS]) {
         set_clock_offsets(&cluster, &SERVERS, offset_seconds).unwrap();

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 pub mod common;
 mod damage;
+mod devices;
 mod harness;
 mod rebuild;
 mod reclamation;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochstore_protocol::{CatalogUsage, ServerId, ServerStatus, VOTER_COUNT};
+use epochstore_protocol::{CatalogUsage, DeviceState, ServerId, ServerStatus, VOTER_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::PoolStatus;
@@ -60,6 +60,26 @@ pub(super) fn list_problems(reports: &[ServerStatus], catalog_usage: &[CatalogUs
         (!servers.is_empty()).then(|| format!("{problem}: {}", servers.join(", ")))
     };
     let server_problems = [
+        describe_problem("failed device", |report| {
+            describe_devices(report, |state| match state {
+                DeviceState::Failed { cause } => Some(cause.clone()),
+                _ => None,
+            })
+        }),
+        describe_problem("draining device", |report| {
+            describe_devices(report, |state| match state {
+                DeviceState::Draining { remaining_fragment_count: count } => Some(format!("{count} fragments remain")),
+                _ => None,
+            })
+        }),
+        describe_problem("drained device, which can be removed", |report| {
+            describe_devices(report, |state| match state {
+                DeviceState::Drained { unreadable_fragment_count: count } => {
+                    Some(format!("{count} unreadable fragments"))
+                }
+                _ => None,
+            })
+        }),
         describe_problem("no space, so writes are refused", |ServerStatus { storage, .. }| {
             (storage.full_target_count > 0).then(|| format!("{} full targets", storage.full_target_count))
         }),
@@ -78,6 +98,14 @@ pub(super) fn list_problems(reports: &[ServerStatus], catalog_usage: &[CatalogUs
         .flatten()
         .chain(full_usages.map(|usage| format!("the catalog is full: {usage}")))
         .collect()
+}
+
+/// Lists the devices of a server for which `describe_state` returns a text, if there are any.
+fn describe_devices(report: &ServerStatus, describe_state: fn(&DeviceState) -> Option<String>) -> Option<String> {
+    let descriptions: Vec<_> = (report.devices.iter())
+        .filter_map(|device| Some(format!("{}: {}", device.directory, describe_state(&device.state)?)))
+        .collect();
+    (!descriptions.is_empty()).then(|| descriptions.join("; "))
 }
 
 /// Compares the servers by their own disk latency, and by the latency that the leaders of their groups observe.

@@ -237,13 +237,13 @@ fn a_fragment_that_compaction_cannot_read_stays_listed_until_it_is_stored_again(
 }
 
 #[test]
-fn segments_of_another_target_without_their_superblock_are_damage() {
-    let fixture = Fixture::new();
+fn the_superblock_of_another_target_costs_no_fragment() {
+    let (fixture, other_fixture) = (Fixture::new(), Fixture::new());
     store_fragments(&fixture.open_target().0, 0..1, 10);
-    fs::write(fixture.get_superblock_path(), "").unwrap();
-    let options = crate::TargetOptions { target_index: 1, target_count: 2, ..fixture.options.clone() };
-    let (target, _) = crate::Target::open(options).unwrap();
-    assert_eq!(read_fragment(&target, 0), Err(Error::FragmentNotFound));
+    drop(other_fixture.open_target());
+    fs::rename(other_fixture.get_superblock_path(), fixture.get_superblock_path()).unwrap();
+    let (target, _) = fixture.open_target();
+    verify_fragments(&target, 0..1, 10);
     assert!(!target.was_directory_consistent());
 }
 

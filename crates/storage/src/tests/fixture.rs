@@ -31,13 +31,7 @@ impl Fixture {
     /// Uses the smallest segments and short delays, so that little data reaches every path.
     pub fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        let options = TargetOptions {
-            directory: directory.path().join("data"),
-            pool: PoolId(7),
-            target_index: 0,
-            target_count: 1,
-            capacity_bytes: None,
-        };
+        let options = TargetOptions { directory: directory.path().join("data"), pool: PoolId(7), capacity_bytes: None };
         let tuning = Tuning {
             segment_bytes_max: 2 * MIB as u32,
             compaction_delay: Duration::from_millis(5),

@@ -14,7 +14,7 @@ use crate::format::{
 use crate::scan::scan_segment;
 
 const SALT: u64 = 0x0102_0304_0506_0708;
-const IDENTITY: Identity = Identity { pool: PoolId(7), target_index: 0, target_count: 1, directory_id: 5 };
+const IDENTITY: Identity = Identity { pool: PoolId(7), reserved: 1 << 16, directory_id: 5 };
 const SUPERBLOCK: Superblock =
     Superblock { identity: IDENTITY, watermark: LogPosition { generation: 1, offset: 8192 } };
 

@@ -281,7 +281,6 @@ fn unsuitable_directories_are_refused() {
     assert_refused(options(), "in use");
     drop(target);
     assert_refused(TargetOptions { pool: PoolId(8), ..options() }, "belongs to pool");
-    assert_refused(TargetOptions { target_count: 2, ..options() }, "target_count=1");
     assert_refused(TargetOptions { capacity_bytes: Some(1000), ..options() }, "capacity_bytes=1000");
     let modes = ["", "superblock", "segment-00000000"]
         .map(|name| directory.join(name).metadata().unwrap().permissions().mode() & 0o777);

@@ -1,8 +1,10 @@
-//! A library for `LD_PRELOAD` that offsets the wall clock of one process. The build script compiles it by itself.
+//! A library for `LD_PRELOAD` that offsets a process's wall clock, or fails a device. The build script compiles it.
 //!
 //! The file that `EPOCHSTORE_CLOCK_OFFSET_FILE` names has the offset in seconds, as a native `i64`.
 
 #![no_std]
+
+mod failed_device;
 
 use core::ffi::{c_char, c_int, c_void};
 use core::sync::atomic::{AtomicPtr, Ordering};

@@ -1,0 +1,43 @@
+//! Fails `fdatasync` under the directory to which the symbolic link `EPOCHSTORE_FAILED_DEVICE_LINK` points.
+
+use core::ffi::{c_char, c_int, c_void};
+
+use crate::{RTLD_NEXT, dlsym, getenv};
+
+const EIO: c_int = 5;
+const PATH_BYTES_MAX: usize = 4096;
+
+type Fdatasync = unsafe extern "C" fn(c_int) -> c_int;
+
+unsafe extern "C" {
+    fn __errno_location() -> *mut c_int;
+    fn readlink(path: *const c_char, buffer: *mut c_char, length: usize) -> isize;
+    fn snprintf(buffer: *mut c_char, length: usize, format: *const c_char, ...) -> c_int;
+    fn strncmp(left: *const c_char, right: *const c_char, length: usize) -> c_int;
+}
+
+fn is_on_failed_device(descriptor: c_int) -> bool {
+    let [mut directory, mut descriptor_link, mut path] = [[0; PATH_BYTES_MAX]; 3];
+    // SAFETY: each call gets its buffer's length, and every string that is read without one ends with a null byte.
+    unsafe {
+        let link = getenv(c"EPOCHSTORE_FAILED_DEVICE_LINK".as_ptr());
+        let length = if link.is_null() { -1 } else { readlink(link, directory.as_mut_ptr(), PATH_BYTES_MAX) };
+        snprintf(descriptor_link.as_mut_ptr(), PATH_BYTES_MAX, c"/proc/self/fd/%d".as_ptr(), descriptor);
+        length > 0
+            && readlink(descriptor_link.as_ptr(), path.as_mut_ptr(), PATH_BYTES_MAX) > length
+            && strncmp(path.as_ptr(), directory.as_ptr(), length as usize) == 0
+    }
+}
+
+/// Replaces the C library's function.
+#[unsafe(no_mangle)]
+pub extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    // SAFETY: `errno` is thread-local, and the next definition of this symbol is the C library's.
+    unsafe {
+        if is_on_failed_device(descriptor) {
+            *__errno_location() = EIO;
+            return -1;
+        }
+        core::mem::transmute::<*mut c_void, Fdatasync>(dlsym(RTLD_NEXT, c"fdatasync".as_ptr()))(descriptor)
+    }
+}

@@ -1,0 +1,75 @@
+//! The preloaded library that steps wall clocks and fails devices. The product has no code for either.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use epochstore_local_cluster::LocalCluster;
+use rustix::fs::{MemfdFlags, memfd_create};
+
+const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/injected_faults.so"));
+const LIBRARY_NAME: &str = "injected_faults.so";
+
+/// Lets the clocks and devices of child processes fail. It must outlive every start of one.
+pub struct FaultLibrary {
+    /// In memory, because a temporary directory may forbid executable files.
+    file: File,
+}
+
+impl FaultLibrary {
+    /// Preloads the library into each server that `cluster` starts from now on.
+    pub fn install(cluster: &LocalCluster) -> Result<Self> {
+        let library = Self::create()?;
+        for server in 0..cluster.get_server_count() {
+            let mut environment = library.build_environment(&get_offset_path(cluster, server));
+            environment.push(("EPOCHSTORE_FAILED_DEVICE_LINK", get_device_link_path(cluster, server).into()));
+            cluster.set_server_environment(server, environment);
+        }
+        Ok(library)
+    }
+
+    pub(crate) fn create() -> Result<Self> {
+        let descriptor = memfd_create(LIBRARY_NAME, MemfdFlags::CLOEXEC);
+        let mut file = File::from(descriptor.context("cannot create the file of the fault library")?);
+        file.write_all(LIBRARY)?;
+        Ok(Self { file })
+    }
+
+    /// Returns the environment variables of a process that reads its offset from `offset_path`.
+    pub(crate) fn build_environment(&self, offset_path: &Path) -> Vec<(&'static str, OsString)> {
+        let mut libraries = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+        libraries.push(format!(" /proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd()));
+        vec![("LD_PRELOAD", libraries), ("EPOCHSTORE_CLOCK_OFFSET_FILE", offset_path.into())]
+    }
+}
+
+/// Fails if process `pid` has not loaded the library, so that a fault would have no effect.
+pub(crate) fn verify_library_loaded(pid: u32) -> Result<()> {
+    let mappings = std::fs::read_to_string(format!("/proc/{pid}/maps"))?;
+    ensure!(mappings.contains(LIBRARY_NAME), "cannot inject a fault into process {pid}: it ignored LD_PRELOAD");
+    Ok(())
+}
+
+pub(super) fn get_offset_path(cluster: &LocalCluster, server: usize) -> PathBuf {
+    cluster.get_directory().join(format!("clock-offset-{server}"))
+}
+
+/// Fails every `fdatasync` of `server` under `directory`, until the next call. It needs a [`FaultLibrary`].
+pub fn set_failed_device(cluster: &LocalCluster, server: usize, directory: Option<&Path>) -> Result<()> {
+    let link_path = get_device_link_path(cluster, server);
+    if link_path.is_symlink() {
+        std::fs::remove_file(&link_path)?;
+    }
+    if let Some(directory) = directory {
+        // The trailing separator keeps the prefix from matching a longer name.
+        std::os::unix::fs::symlink(directory.join(""), link_path)?;
+    }
+    Ok(())
+}
+
+fn get_device_link_path(cluster: &LocalCluster, server: usize) -> PathBuf {
+    cluster.get_directory().join(format!("failed-device-{server}"))
+}

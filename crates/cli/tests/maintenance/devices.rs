@@ -1,0 +1,156 @@
+//! Servers with several devices, which fail, return, and are added and drained.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use epochstore_checker::{FaultLibrary, set_failed_device};
+use epochstore_client::{Health, PoolStatus};
+use epochstore_local_cluster::ClusterOptions;
+use epochstore_protocol::{DeviceState, DeviceStatus};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::harness::{ARRAY_BYTES, TestPool, list_files};
+
+const SERVER_COUNT: usize = 5;
+
+fn get_options(target_count: usize) -> ClusterOptions {
+    ClusterOptions { server_count: SERVER_COUNT, target_count, ..ClusterOptions::default() }
+}
+
+async fn start_filled(options: ClusterOptions) -> (TestPool, PoolStatus) {
+    let mut test = TestPool::start(options).await;
+    test.overwrite_array().await;
+    test.wait_for_status(|status| status.service_voters.len() == SERVER_COUNT).await;
+    let status = test.settle_and_audit().await;
+    (test, status)
+}
+
+fn get_directory(test: &TestPool, server: usize, target_index: usize) -> PathBuf {
+    test.cluster.get_data_directory(server).join(format!("target-{target_index}"))
+}
+
+fn find_device<'a>(status: &'a PoolStatus, directory: &Path) -> Option<&'a DeviceStatus> {
+    status.servers.iter().flat_map(|server| &server.devices).find(|device| Path::new(&device.directory) == directory)
+}
+
+fn is_failed(status: &PoolStatus, directory: &Path) -> bool {
+    find_device(status, directory).is_some_and(|device| matches!(device.state, DeviceState::Failed { .. }))
+}
+
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    list_files(directory).into_iter().map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+}
+
+/// Changes the targets of all servers at once, so that the pool cannot rebuild what a server loses by it.
+fn restart_with_targets(test: &TestPool, active_indexes: &[usize], draining_indexes: &[usize]) {
+    test.cluster.stop().unwrap();
+    for server in 0..SERVER_COUNT {
+        let [active, draining]: [Vec<_>; 2] = [active_indexes, draining_indexes]
+            .map(|indexes| indexes.iter().map(|&index| get_directory(test, server, index)).collect());
+        test.cluster.set_server_directories(server, &active, &draining).unwrap();
+    }
+    test.start_servers();
+}
+
+async fn fetch_metrics(address: &str) -> String {
+    let (mut stream, mut text) = (tokio::net::TcpStream::connect(address).await.unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    stream.read_to_string(&mut text).await.unwrap();
+    text
+}
+
+#[tokio::test]
+async fn a_server_outlives_its_devices_until_the_last() {
+    let (mut test, _) = start_filled(get_options(3)).await;
+    let _library = FaultLibrary::install(&test.cluster).unwrap();
+    restart_with_targets(&test, &[0, 1, 2], &[]);
+    test.settle_and_audit().await;
+    let pid = test.cluster.find_pid(0).unwrap().unwrap();
+    test.cluster.kill_server(1).unwrap();
+    // Each of these has the pool service's files when it fails.
+    for directory in [0, 1].map(|target_index| get_directory(&test, 0, target_index)) {
+        set_failed_device(&test.cluster, 0, Some(&directory)).unwrap();
+        test.write_ranges((0..64).map(|index| (index * ARRAY_BYTES / 64, 100_000))).await;
+        test.start_servers();
+        test.wait_for_status(|status| is_failed(status, &directory)).await;
+        test.settle_and_audit().await;
+        let status = test.wait_for_status(|status| status.health == Health::Impaired).await;
+        assert!(status.problems[0].contains(directory.to_str().unwrap()), "{:?}", status.problems);
+        let metrics = fetch_metrics(status.servers[0].metrics_address.as_ref().unwrap()).await;
+        assert!(metrics.contains(&format!("epochstore_target_failed{{directory={directory:?}}} 1")), "{metrics}");
+    }
+    assert_eq!(test.cluster.find_pid(0).unwrap(), Some(pid));
+    assert_eq!(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap(), "epochstore\n");
+
+    set_failed_device(&test.cluster, 0, Some(&get_directory(&test, 0, 2))).unwrap();
+    test.overwrite_array().await;
+    test.wait_for_status(|status| status.servers_down == 1 && test.cluster.find_pid(0).unwrap().is_none()).await;
+    // All three return, each with replicas and a voter of another age.
+    set_failed_device(&test.cluster, 0, None).unwrap();
+    test.start_servers();
+    test.settle_and_audit().await;
+    test.wait_for_status(|status| status.problems.is_empty() && status.tolerated_failure_count == 2).await;
+    assert_eq!([0, 1, 2].map(|index| get_directory(&test, 0, index).join("pool").exists()), [false, false, true]);
+}
+
+#[tokio::test]
+async fn an_unreadable_device_is_left_unchanged_and_only_its_fragments_are_rebuilt() {
+    let (test, before) = start_filled(get_options(3)).await;
+    let directory = get_directory(&test, 0, 1);
+    test.cluster.stop().unwrap();
+    // Opening or reading a directory fails, which says nothing about stored bytes.
+    std::fs::create_dir(directory.join("segment-00009999")).unwrap();
+    std::fs::write(directory.join("segment-00009999/entry"), "").unwrap();
+    let expected_files = read_files(&directory);
+    test.start_servers();
+    let after = test.settle_and_audit().await;
+    assert!(is_failed(&after, &directory), "{after:?}");
+    assert!(read_files(&directory) == expected_files, "the failed directory was changed");
+    let lost_count = find_device(&before, &directory).unwrap().storage.fragment_count;
+    assert!((1..=lost_count).contains(&after.rebuilt_stripe_count), "lost_count={lost_count} {after:?}");
+}
+
+#[tokio::test]
+async fn nothing_is_lost_while_every_server_lacks_a_device() {
+    let (test, _) = start_filled(get_options(3)).await;
+    test.cluster.stop().unwrap();
+    for server in 0..SERVER_COUNT {
+        let directories = [0, 2].map(|index| get_directory(&test, server, index));
+        test.cluster.set_server_directories(server, &directories, &[]).unwrap();
+        test.cluster.start_server(server).unwrap();
+    }
+    // Target 1 has the replicas of groups 1 and 4.
+    test.wait_for_status(|status| status.unserved_group_count == 2 && status.has_unreadable_stripes).await;
+    assert!(test.read_with_timeout(std::time::Duration::from_secs(1)).await.is_err());
+    restart_with_targets(&test, &[2, 1, 0], &[]);
+    test.settle_and_audit().await;
+}
+
+#[tokio::test]
+async fn a_drain_moves_everything_to_new_devices() {
+    let (test, _) = start_filled(get_options(2)).await;
+    restart_with_targets(&test, &[2, 3, 4], &[0, 1]);
+    test.verify_contents().await;
+    let is_drained = |device: &&DeviceStatus| device.state == DeviceState::Drained { unreadable_fragment_count: 0 };
+    test.wait_for_status(|status| {
+        status.servers.iter().all(|server| server.devices.iter().filter(is_drained).count() == 2)
+    })
+    .await;
+    restart_with_targets(&test, &[4, 2, 3], &[]);
+    test.settle_and_audit().await;
+}
+
+#[tokio::test]
+async fn a_full_pool_takes_data_again_after_devices_are_added() {
+    let (mut test, _) = start_filled(ClusterOptions { capacity_bytes: Some(20 << 20), ..get_options(2) }).await;
+    let (payload, mut offset) = (test.create_payload(ARRAY_BYTES / 8), ARRAY_BYTES as u64);
+    let is_full = |device: &DeviceStatus| device.storage.full_target_count > 0;
+    while !test.pool.get_status().await.unwrap().servers.iter().any(|server| server.devices.iter().all(is_full)) {
+        // The last write may be refused.
+        let _ = test.array.write_bytes(offset, payload.clone()).await;
+        offset += payload.len() as u64;
+    }
+    restart_with_targets(&test, &[0, 1, 2, 3], &[]);
+    test.overwrite_array().await;
+    assert_eq!(test.settle_and_audit().await.problems, [""; 0]);
+}
