@@ -39,3 +39,24 @@ column is without emptying it.
 An index array reads its bounding box if that has at most 4 KiB per index. Lowering this to 64 bytes for streams, where a box is
 cheap, failed: on a 26 MB variable from 400 writers, 100,000 random points took 1.16 s instead of 0.09 s, and 300,000 took 1.72 s
 instead of 0.15 s. The planner compares each writer's block with all runs that start before its end. The threshold stays.
+
+## Fortran and Python against C
+
+`bench/compare_languages.py` with one process, 400 variables and 20 servers; medians of seven alternating rounds. The 32-core host
+had a load average near 100, and each range spans 20% to 70% of its median, so differences below about 20% are noise.
+
+| | C, ms (range) | Fortran | Python | Python before its caches |
+|---|---|---|---|---|
+| 64 KiB: define, put and commit | 355 (278-376) | 100% | 92% | 95% |
+| blocking gets | 60 (57-104) | 87% | 83% | 67% |
+| non-blocking gets | 33 (27-46) | 97% | 92% | 92% |
+| 1 MiB: define, put and commit | 958 (786-1,060) | 101% | 103% | 107% |
+| blocking gets | 313 (272-337) | 98% | 96% | 116% |
+| non-blocking gets | 348 (244-366) | 100% | 190% | 175% |
+
+- An earlier run of three rounds, before the caches, gave Python 54% to 57% and Fortran 84% to 88% at 64 KiB.
+- Python has four background threads and C one, which probably explains the last row. The non-blocking gets run second, on warm
+  connections and buffers, so the rows do not compare the two kinds of get.
+- Fortran's own code is 3% of a profile with 8 KiB pieces, so it was left alone.
+- Python now caches parsed slices and type names, and a start no longer opens its variable again. Together they cut the calling
+  thread's CPU time from 14 to 9 µs for a get, and from 14 to 8 µs for a start. They were not measured separately.
