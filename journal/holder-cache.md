@@ -1,0 +1,63 @@
+# The holder's cache and read queue
+
+## Problem
+
+On another decomposition, 4 to 8 ranks need each fragment. They shared a device read only if they were queued together, and
+the devices read 1.65 to 1.98 bytes per byte. The queue also worked in rounds, so a small read waited for all that was queued.
+
+## Design
+
+- **The read buffers are the cache.** The device fills huge pages, an entry points into one, and so does a reply that needs no
+  trimming. While a quarter of the allowed pages is in use, replies are copies, so a paused client cannot hold many pages.
+- **A gather that spans a quarter of a fragment reads all of it**, and so does the second gather of a fragment.
+- **Readers say what they consume.** A page is reused as soon as its fragments are consumed. The first touch of a huge page took
+  about 6 ms in this virtual machine, and was 30% of all CPU samples, so a cache that simply fills up is expensive.
+  If readers overlap, as with halos, the counts exceed the fragment, and eviction becomes first in, first out.
+- **Only gathers use the cache.** Scrub, rebuild and retries are fetches, so they bypass it without a flag. Plain arrays use
+  fetches too, and share only the reads that are queued together.
+- **Fair queuing by connection** replaces the rounds, and a target keeps only about 12 ms of reads in the device's queue.
+
+## Each change
+
+`rank_checkpoint.c`, 64 to 27 ranks, 1.9 GiB, 18 restarted servers. Single runs at a load average of 80 to 110.
+
+| variant | device bytes per byte | growth of a server's memory, MiB |
+|---|---|---|
+| no cache, rounds | 1.65 | not measured |
+| 8 MiB of cache, whole fragments, the new queue | 1.38 | 11 |
+| 32 MiB | 1.16 | 41 |
+| **up to 128 MiB** | 1.02 | 101 |
+| the same, with every reply copied | 1.02 | 80 |
+
+Server CPU time varied from 2.7 to 9.8 s with the cost of first touches, which hid any gain from replies without a copy.
+
+| queue, same machine | rounds | fair, short device queue |
+|---|---|---|
+| device reads in the restart of a 2 GiB `bench replay`, which uses no cache | 17,042 | 10,898 |
+| its server CPU time, s | 4.5 | 2.4 |
+| another job's read of 1 MiB beside a looping restart (alone), one sample, s | 0.065 (0.011) | 0.013 (0.016) |
+| its checkpoint of 1 MiB (alone), median of 40, s | 0.46 (0.22) | 0.36 (0.23) |
+
+I expected the loss of the sweep by location to cost merges. The shorter device queue gains more than that.
+
+## Full size
+
+The cases of `run_ranks.py`, about 8 GiB each, on a separate 32-core machine, in single runs without link-time optimization. The
+cache then had a floor of 8 MiB, and the read-ahead window grew by a factor of 4. Times exclude 0.2 to 0.5 s for opening.
+
+| case | variant | seconds | client + server CPU, s | device bytes per byte |
+|---|---|---|---|---|
+| `large` | | 2.67, 2.72 | 25 + 20 | 1.03 |
+| | read-ahead of 16 MiB instead of 64 | 2.78 | 21 + 22 | 1.02 |
+| | at least 4 MB in flight per target instead of 768 KiB | 2.50 | 26 + 20 | 1.02 |
+| `small` | | 2.81 | 41 + 28 | 1.04 |
+| | read-ahead of 16 MiB | 2.82 | 38 + 29 | 1.04 |
+| | at least 4 MB in flight | 2.67 | 38 + 26 | 1.02 |
+| | two servers down | 4.22 | 53 + 61 | 1.63 |
+| `large-512` | | 3.67 | 40 + 49 | 1.28 |
+| | **a cache floor of 32 MiB** | 3.08 | 37 + 49 | 1.06 |
+| `small-512` | | 3.20 | 33 + 34 | 1.24 |
+| | a cache of 4 MiB | 3.80 | 38 + 44 | 1.27 |
+| `variables` | opening included | 2.35 | | |
+
+I expected 512 servers on one host to prefer the smallest cache, because of the first touches. They do not.
