@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use epochstore_client::{Error, Result};
 use epochstore_protocol::StridedSpan;
+use smallvec::SmallVec;
 
 use super::pattern::ElementRun;
 
@@ -34,7 +35,8 @@ pub enum MemoryLayout {
 #[derive(Clone, Debug)]
 pub(crate) struct Strides {
     offset: usize,
-    strides: Vec<isize>,
+    /// Inline, because each transfer of a get derives several layouts.
+    strides: SmallVec<[isize; 4]>,
     element_bytes: usize,
 }
 
@@ -53,7 +55,7 @@ impl MemoryLayout {
                 (is_inside && has_buffer_size(shape)).then(|| Strides::new_dense(shape, element_bytes).move_to(start))
             }
             Self::Strided { offset, strides } => {
-                let strides = Strides { offset: *offset, strides: strides.clone(), element_bytes };
+                let strides = Strides { offset: *offset, strides: strides[..].into(), element_bytes };
                 strides.is_inside(count, buffer_bytes).then_some(strides)
             }
         };
