@@ -57,3 +57,26 @@ dev profile, one run each on a loaded host:
 | 4 MiB | 64 KiB | 8.1 | 13.3 |
 | 64 MiB | 1 MiB | 5.0 | 7.4 |
 | 256 MiB | 4 MiB | 5.2 | 6.6 |
+
+Then 256 processes with 6.7 to 8 GiB (2.2 GiB for 16 MiB chunks), 20 servers, release profile without LTO, an idle 32-core
+VM, three rounds in turn. fio wrote 4.72, 0.68 (disturbed) and 4.19 GiB/s to new files, so the limit with 16+2 parity is
+3.7 to 4.2 GiB/s. It read 4.27 to 4.51 GiB/s.
+
+| transfers | chunk | write GiB/s | read GiB/s |
+|---|---|---|---|
+| 47,008 bytes, interleaved | 16 MiB | 1.69 to 2.20 | 1.30 to 1.43 |
+| | 256 MiB (six runs) | 2.15 to 2.79 | 2.15 to 2.62 |
+| | 256 MiB, read-ahead growing 64-fold instead of 8-fold | 2.66 to 2.76 | 2.72 to 2.75 |
+| | 1 GiB | 2.73 to 2.99 | 2.91 to 3.02 |
+| 4 MiB, 32 MiB contiguous per process | 256 MiB | 2.72 to 2.76 | 2.97 to 3.10 |
+
+The guess that 1 MiB stripes would be wide enough was wrong for reads. With 1 GiB chunks the interleaved case is as fast as
+the contiguous one, so that is the default up to 36 servers, where one group spans half the pool. Larger pools keep 256 MiB,
+so that a file of a few GiB still reaches many servers; that choice is unmeasured. The faster read-ahead is used for strided
+reads; it was not measured together with 1 GiB chunks.
+
+## Speed of the mount
+
+In the same rounds, `cp` of 2 GiB took 1.63 to 1.79 s into the mount, and 1.48 to 1.79 s out of it. `cp -r` of 762 small
+files and directories took 12 and 20 s, while the pool was reclaiming the earlier files. Every component of every path
+was reading its directory's times from 16 shards, so the mount now keeps a directory's attributes for a second. That gain is unmeasured.

@@ -386,7 +386,7 @@ fn convert_flags(flags: c_int, chunk_bytes: u64) -> Result<OpenOptions> {
         (false, true) => Creation::IfMissing,
         (false, false) => Creation::Never,
     };
-    let chunk_bytes = if chunk_bytes == 0 { OpenOptions::READ.chunk_bytes } else { chunk_bytes };
+    let chunk_bytes = (chunk_bytes != 0).then_some(chunk_bytes);
     Ok(OpenOptions { is_writable, creation, is_truncated, chunk_bytes, ..OpenOptions::READ })
 }
 

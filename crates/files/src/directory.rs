@@ -14,14 +14,20 @@ use crate::transaction::Transaction;
 use crate::{FileError, FileSystem, Result};
 
 const CHUNK_BYTES_MIN: u64 = 4096;
+/// Chunks are large so that each of many interleaving writers has a wide stripe in each. See `journal/files.md`.
+const SMALL_POOL_CHUNK_BYTES: u64 = 1 << 30;
+/// In a large pool a file needs many chunks to reach all servers.
+const LARGE_POOL_CHUNK_BYTES: u64 = 256 << 20;
+/// Up to this size, one group has at least half of the pool's servers.
+const SMALL_POOL_SERVER_COUNT_MAX: usize = 36;
 
 /// What [`FileSystem::create_entry`] creates.
 #[derive(Clone, Debug)]
 pub enum NewNode {
     /// An empty file.
     File {
-        /// See [`DEFAULT_CHUNK_BYTES`](crate::DEFAULT_CHUNK_BYTES).
-        chunk_bytes: u64,
+        /// This many consecutive bytes belong to one group. The default depends on the pool's size.
+        chunk_bytes: Option<u64>,
     },
     /// An empty directory.
     Directory,
@@ -103,13 +109,9 @@ impl FileSystem {
     pub async fn create_entry(&self, directory: Node, name: &[u8], new_node: NewNode, mode: u16) -> Result<Node> {
         let base = Record { mode: mode & MODE_MASK, ..Record::default() };
         let (kind, record) = match new_node {
-            NewNode::File { chunk_bytes: chunk_bytes @ CHUNK_BYTES_MIN..=CHUNK_BYTES_MAX } => {
-                (NodeKind::File, Record { chunk_bytes, reserved_bytes: chunk_bytes, ..base })
-            }
             NewNode::File { chunk_bytes } => {
-                return Err(reject_argument(format!(
-                    "chunk_bytes={chunk_bytes} is not in the range {CHUNK_BYTES_MIN} to {CHUNK_BYTES_MAX}"
-                )));
+                let chunk_bytes = self.choose_chunk_bytes(chunk_bytes)?;
+                (NodeKind::File, Record { chunk_bytes, reserved_bytes: chunk_bytes, ..base })
             }
             NewNode::Directory => (NodeKind::Directory, Record { parent: Some(directory), ..base }),
             NewNode::SymbolicLink(link_target) => (NodeKind::SymbolicLink, Record { link_target, ..base }),
@@ -130,6 +132,18 @@ impl FileSystem {
             transaction.commit().await.and(Ok(node))
         })
         .await
+    }
+
+    fn choose_chunk_bytes(&self, requested: Option<u64>) -> Result<u64> {
+        let server_count = self.get_container().get_pool().get_session().get_placement().get_map().servers.len();
+        match requested {
+            None if server_count <= SMALL_POOL_SERVER_COUNT_MAX => Ok(SMALL_POOL_CHUNK_BYTES),
+            None => Ok(LARGE_POOL_CHUNK_BYTES),
+            Some(chunk_bytes @ CHUNK_BYTES_MIN..=CHUNK_BYTES_MAX) => Ok(chunk_bytes),
+            Some(chunk_bytes) => Err(reject_argument(format!(
+                "chunk_bytes={chunk_bytes} is not in the range {CHUNK_BYTES_MIN} to {CHUNK_BYTES_MAX}"
+            ))),
+        }
     }
 
     /// Removes an empty directory if `is_directory`, and otherwise a file or a symbolic link. The same commit frees a

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
-use crate::format::{DEFAULT_CHUNK_BYTES, FILE_BYTES_MAX, Record, decode_value, encode_value};
+use crate::format::{FILE_BYTES_MAX, Record, decode_value, encode_value};
 use crate::read::ReadCache;
 use crate::write_queue::WriteQueue;
 use crate::{BufferLimits, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, Result};
@@ -39,19 +39,14 @@ pub struct OpenOptions {
     pub is_truncated: bool,
     /// The permission bits of a new file.
     pub mode: u16,
-    /// The chunk size of a new file; see [`DEFAULT_CHUNK_BYTES`].
-    pub chunk_bytes: u64,
+    /// The chunk size of a new file; see [`NewNode::File`].
+    pub chunk_bytes: Option<u64>,
 }
 
 impl OpenOptions {
     /// Opens an existing file for reading.
-    pub const READ: Self = Self {
-        is_writable: false,
-        creation: Creation::Never,
-        is_truncated: false,
-        mode: 0o644,
-        chunk_bytes: DEFAULT_CHUNK_BYTES,
-    };
+    pub const READ: Self =
+        Self { is_writable: false, creation: Creation::Never, is_truncated: false, mode: 0o644, chunk_bytes: None };
     /// Opens a file for reading and writing, and creates it if it does not exist.
     pub const CREATE: Self = Self { is_writable: true, creation: Creation::IfMissing, ..Self::READ };
 }

@@ -21,9 +21,6 @@ use serde::{Deserialize, Serialize};
 pub const NAME_BYTES_MAX: usize = 255;
 /// Upper bound of a file's size.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
-/// This many consecutive bytes of a file belong to one group. It is large so that each of many interleaving writers has
-/// a wide stripe's worth of bytes in a chunk. See `journal/files.md`.
-pub const DEFAULT_CHUNK_BYTES: u64 = 256 << 20;
 
 pub(crate) const SHARD_COUNT: u8 = 16;
 pub(crate) const PRESENCE_AKEY: &[u8] = b"\0p";
@@ -73,6 +70,7 @@ pub(crate) struct Record {
     pub(crate) group_id: Option<u32>,
     /// The size of a file is the maximum of this, which the last truncation set, and the end of its data.
     pub(crate) size_min: u64,
+    /// This many consecutive bytes of a file belong to one group.
     pub(crate) chunk_bytes: u64,
     /// A file has no data from this offset on, so its size and its removal involve only the groups below.
     pub(crate) reserved_bytes: u64,

@@ -33,6 +33,6 @@ pub use directory::{DirectoryEntry, NewNode};
 pub use error::{FileError, Result};
 pub use file::{Creation, File, FileHandle, OpenOptions};
 pub use file_system::{BufferLimits, FileSystem};
-pub use format::{DEFAULT_CHUNK_BYTES, FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind};
+pub use format::{FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind};
 pub use metadata::{AttributeChanges, Metadata};
 pub use mount_source::MountSource;

@@ -16,7 +16,8 @@ const WINDOW_BYTES_MAX: u64 = 4 << 20;
 const WINDOW_RANGE_COUNT_MAX: u64 = 1024;
 const WINDOW_COUNT_MAX: usize = 32;
 /// A new pattern is read ahead by this multiple of its length so far, up to the initial distance.
-const RAMP_FACTOR: u64 = 8;
+const SEQUENTIAL_RAMP_FACTOR: u64 = 8;
+const STRIDED_RAMP_FACTOR: u64 = 64;
 /// Ranks that read adjacent parts of a file each fetch this much in vain, so it is small.
 const INITIAL_SEQUENTIAL_DISTANCE: u64 = 2 << 20;
 const INITIAL_STRIDED_DISTANCE: u64 = 8 << 20;
@@ -71,8 +72,11 @@ impl ReadAhead {
 
     fn start_windows(&mut self, file: &File, range: &Range<u64>, size: u64) {
         let length = range.end - range.start;
-        let initial_distance = if self.gap == 0 { INITIAL_SEQUENTIAL_DISTANCE } else { INITIAL_STRIDED_DISTANCE };
-        let ramp_distance = self.pattern_bytes.saturating_mul(RAMP_FACTOR).min(initial_distance);
+        let (ramp_factor, initial_distance) = match self.gap {
+            0 => (SEQUENTIAL_RAMP_FACTOR, INITIAL_SEQUENTIAL_DISTANCE),
+            _ => (STRIDED_RAMP_FACTOR, INITIAL_STRIDED_DISTANCE),
+        };
+        let ramp_distance = self.pattern_bytes.saturating_mul(ramp_factor).min(initial_distance);
         let distance = ramp_distance.max(self.pattern_bytes / WASTE_DIVISOR).min(DISTANCE_MAX);
         if distance < length {
             return;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use epochstore_files::{AttributeChanges, DEFAULT_CHUNK_BYTES, DirectoryEntry, NAME_BYTES_MAX, NewNode, Node};
+use epochstore_files::{AttributeChanges, DirectoryEntry, NAME_BYTES_MAX, NewNode, Node};
 use epochstore_stripe::Buffer;
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
@@ -21,10 +21,8 @@ use fuser::{
     WriteFlags,
 };
 
-use crate::state::{MountState, Result, TRANSFER_BYTES, convert_kind};
+use crate::state::{ATTRIBUTE_LIFETIME, MountState, Result, TRANSFER_BYTES, convert_kind};
 
-/// How long `fstat` may return cached attributes. A call with a path always refreshes them.
-const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 const NAME_LIFETIME: Duration = Duration::ZERO;
 /// The state of an open file belongs to its inode, so a file handle tells only the access mode.
 const READ_ONLY_HANDLE: FileHandle = FileHandle(0);
@@ -46,6 +44,7 @@ impl MountState {
 
     fn create_node(&self, parent: Node, name: &OsStr, new_node: NewNode, mode: u16, owner: Owner) -> Result<Node> {
         let node = self.block_on(self.file_system.create_entry(parent, name.as_bytes(), new_node, mode))?;
+        self.invalidate_attributes(parent);
         if (owner.uid, owner.gid) != self.default_owner {
             let changes =
                 AttributeChanges { user_id: Some(owner.uid), group_id: Some(owner.gid), ..Default::default() };
@@ -67,7 +66,7 @@ impl MountState {
         flags: OpenFlags,
         owner: Owner,
     ) -> Result<FileAttr> {
-        let (parent, new_node) = (self.get_node(parent)?, NewNode::File { chunk_bytes: DEFAULT_CHUNK_BYTES });
+        let (parent, new_node) = (self.get_node(parent)?, NewNode::File { chunk_bytes: None });
         let node = match self.create_node(parent, name, new_node, mode.bits(), owner) {
             // Another host was first. The kernel repeats the lookup, and opens that file with its permission checks.
             Err(errno) if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => return Err(Errno::ESTALE),
@@ -114,11 +113,15 @@ impl MountState {
             }
             Ok(())
         })?;
+        self.invalidate_attributes(node);
         self.get_attributes(node)
     }
 
     fn remove_name(&self, parent: INodeNo, name: &OsStr, is_directory: bool) -> Result<()> {
-        self.block_on(self.file_system.remove_entry(self.get_node(parent)?, name.as_bytes(), is_directory))
+        let parent = self.get_node(parent)?;
+        self.block_on(self.file_system.remove_entry(parent, name.as_bytes(), is_directory))?;
+        self.invalidate_attributes(parent);
+        Ok(())
     }
 
     fn move_name(&self, source: (INodeNo, &OsStr), target: (INodeNo, &OsStr), flags: RenameFlags) -> Result<()> {
@@ -127,7 +130,10 @@ impl MountState {
         }
         let source = (self.get_node(source.0)?, source.1.as_bytes());
         let target = (self.get_node(target.0)?, target.1.as_bytes());
-        self.block_on(self.file_system.rename_entry(source, target, flags.is_empty()))
+        self.block_on(self.file_system.rename_entry(source, target, flags.is_empty()))?;
+        self.invalidate_attributes(source.0);
+        self.invalidate_attributes(target.0);
+        Ok(())
     }
 
     fn write_file(&self, number: INodeNo, offset: u64, data: &[u8], flags: OpenFlags) -> Result<()> {
@@ -209,7 +215,7 @@ impl Filesystem for MountState {
         if kind != FileType::RegularFile {
             return reply.error(Errno::EPERM);
         }
-        let new_node = NewNode::File { chunk_bytes: DEFAULT_CHUNK_BYTES };
+        let new_node = NewNode::File { chunk_bytes: None };
         send_entry(reply, self.add_entry(parent, name, new_node, mode.bits(), owner));
     }
 

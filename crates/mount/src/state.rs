@@ -16,6 +16,8 @@ use crate::open_files::OpenFiles;
 
 /// The transfer size that `stat` recommends, which is the kernel's default limit of one request.
 pub(crate) const TRANSFER_BYTES: u32 = 1 << 20;
+/// How long attributes are cached. A call with the path of a file always refreshes that file's attributes.
+pub(crate) const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// `statfs` asks every server, so its result is reused for this long.
 const SPACE_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -41,6 +43,8 @@ pub(crate) struct Inode {
     /// The directory in which it was last found.
     pub(crate) parent: Node,
     lookup_count: u64,
+    /// A directory's attributes with the time of their read. They cost a request per shard, and every path needs them.
+    cached_attributes: Option<(Instant, FileAttr)>,
 }
 
 /// The raw space of the pool.
@@ -52,7 +56,7 @@ pub(crate) struct Space {
 
 impl MountState {
     pub(crate) fn new(file_system: FileSystem, open_files: Arc<OpenFiles>) -> Self {
-        let root = Inode { node: Node::ROOT, parent: Node::ROOT, lookup_count: 1 };
+        let root = Inode { node: Node::ROOT, parent: Node::ROOT, lookup_count: 1, cached_attributes: None };
         Self {
             file_system,
             open_files,
@@ -90,15 +94,26 @@ impl MountState {
 
     /// Returns the attributes for a reply that makes the kernel reference `node`.
     pub(crate) fn add_lookup(&self, parent: Node, node: Node) -> Result<FileAttr> {
-        let attributes = self.get_attributes(node)?;
+        let cached = self.get_inode(INodeNo(node.get_inode_number())).ok().and_then(|inode| inode.cached_attributes);
+        let (read_time, attributes) = match cached.filter(|(time, _)| time.elapsed() < ATTRIBUTE_LIFETIME) {
+            Some(cached) => cached,
+            None => (Instant::now(), self.get_attributes(node)?),
+        };
+        let cached_attributes = (node.get_kind() == NodeKind::Directory).then_some((read_time, attributes));
         let mut inodes = self.inodes.lock();
-        let inode = inodes.entry(attributes.ino).or_insert(Inode { node, parent, lookup_count: 0 });
+        let inode = inodes.entry(attributes.ino).or_insert(Inode { node, parent, lookup_count: 0, cached_attributes });
         if inode.node != node {
             // Two random 63-bit inode numbers are equal.
             return Err(Errno::EOVERFLOW);
         }
-        *inode = Inode { node, parent, lookup_count: inode.lookup_count + 1 };
+        *inode = Inode { node, parent, lookup_count: inode.lookup_count + 1, cached_attributes };
         Ok(attributes)
+    }
+
+    pub(crate) fn invalidate_attributes(&self, node: Node) {
+        if let Some(inode) = self.inodes.lock().get_mut(&INodeNo(node.get_inode_number())) {
+            inode.cached_attributes = None;
+        }
     }
 
     pub(crate) fn remove_lookups(&self, number: INodeNo, count: u64) {

@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::common::{build_cluster_options, generate_bytes, poll_status, start_cluster};
 
-const SMALL_CHUNKS: OpenOptions = OpenOptions { chunk_bytes: 256 << 10, ..OpenOptions::CREATE };
+const SMALL_CHUNKS: OpenOptions = OpenOptions { chunk_bytes: Some(256 << 10), ..OpenOptions::CREATE };
 const RACE_COUNT: usize = 10;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
