@@ -87,18 +87,34 @@ impl Hyperslab {
 
     /// Returns whether no unselected element lies within the bounds.
     pub(crate) fn is_dense(&self) -> bool {
-        self.count.iter().zip(&self.step).all(|(&count, &step)| count == 1 || step == 1)
+        self.find_stepped_dimension().is_none()
+    }
+
+    fn find_stepped_dimension(&self) -> Option<usize> {
+        self.count.iter().zip(&self.step).position(|(&count, &step)| count != 1 && step != 1)
     }
 
     /// Cuts this valid hyperslab, in row-major order, into the largest slabs that are single elements or `is_accepted`.
     pub(crate) fn iter_slabs<F: Fn(&Self) -> bool>(&self, is_accepted: F) -> impl Iterator<Item = Slab> + use<F> {
+        self.bisect_repeatedly(move |part| {
+            part.count.iter().position(|&count| count > 1).filter(|_| !is_accepted(part))
+        })
+    }
+
+    /// Cuts this valid hyperslab into the fewest dense slabs.
+    pub(crate) fn iter_dense_slabs(&self) -> impl Iterator<Item = Slab> + use<> {
+        self.bisect_repeatedly(Self::find_stepped_dimension)
+    }
+
+    fn bisect_repeatedly<F: Fn(&Self) -> Option<usize>>(
+        &self,
+        choose_dimension: F,
+    ) -> impl Iterator<Item = Slab> + use<F> {
         let whole = Slab { origin: self.count.iter().map(|_| 0).collect(), part: self.clone() };
         let mut stack = Vec::from_iter((self.get_element_count() > 0).then_some(whole));
         std::iter::from_fn(move || {
             let mut slab = stack.pop()?;
-            while let Some(dimension) = slab.part.count.iter().position(|&count| count > 1)
-                && !is_accepted(&slab.part)
-            {
+            while let Some(dimension) = choose_dimension(&slab.part) {
                 stack.push(slab.split_off(dimension, slab.part.count[dimension] / 2));
             }
             Some(slab)

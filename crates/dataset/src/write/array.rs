@@ -14,6 +14,8 @@ use crate::geometry::{SLAB_BYTES_MAX, Slab, Strides, count_chunks};
 
 /// Upper bound of the extents of one write, which a server applies in about 10 ms without serving other requests.
 const EXTENT_COUNT_MAX: u64 = 4096;
+/// What the descriptors of one extent take while its write is queued.
+const EXTENT_MEMORY_BYTES: usize = 256;
 
 /// Consecutive boxes of a put that are written together.
 #[derive(Default)]
@@ -36,19 +38,22 @@ impl<'a> ArrayWriter<'a> {
 
     /// Copies the elements chunk by chunk, so that the client has nothing to copy again.
     pub(crate) async fn queue_elements(&self, hyperslab: &Hyperslab, buffer: &[u8], strides: &Strides) -> Result<()> {
-        for slab in hyperslab.iter_slabs(|part| self.fits_one_write(part)) {
-            let byte_count = slab.part.get_element_count() as usize * self.element_bytes;
-            let permit = self.queue.reserve_bytes(byte_count).await;
-            let dense_parts = slab.part.iter_slabs(Hyperslab::is_dense);
-            let pieces: Vec<Slab> =
-                dense_parts.flat_map(|dense| dense.split_at_chunks(self.get_chunk_shape())).collect();
+        let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(self.element_bytes as u64);
+        for slab in hyperslab.iter_slabs(|part| count_bytes(part) <= SLAB_BYTES_MAX) {
             let strides = strides.move_to(&slab.origin);
-            let data = create_copy(byte_count, |mut output| {
-                for Slab { origin, part } in &pieces {
-                    strides.move_to(origin).gather(&part.count, buffer, &mut output);
-                }
-            });
-            self.start_write(pieces.iter().map(|piece| piece.part.get_bounds()).collect(), data, permit)?;
+            let mut remaining =
+                slab.part.iter_dense_slabs().flat_map(|dense| dense.split_at_chunks(self.get_chunk_shape())).peekable();
+            while remaining.peek().is_some() {
+                let pieces: Vec<Slab> = remaining.by_ref().take(EXTENT_COUNT_MAX as usize).collect();
+                let byte_count = pieces.iter().map(|piece| count_bytes(&piece.part) as usize).sum();
+                let permit = self.queue.reserve_bytes(byte_count + pieces.len() * EXTENT_MEMORY_BYTES).await;
+                let data = create_copy(byte_count, |mut output| {
+                    for Slab { origin, part } in &pieces {
+                        strides.move_to(origin).gather(&part.count, buffer, &mut output);
+                    }
+                });
+                self.start_write(pieces.iter().map(|piece| piece.part.get_bounds()).collect(), data, permit)?;
+            }
         }
         Ok(())
     }
@@ -79,7 +84,7 @@ impl<'a> ArrayWriter<'a> {
     /// Groups small boxes and cuts large ones into writes of bounded size, which keeps the order of their bytes.
     fn plan_writes(&self, selections: Vec<Selection>) -> Vec<WritePlan> {
         let measure_box = |selection: &Selection| {
-            let byte_count = selection.get_element_count() * self.element_bytes as u64;
+            let byte_count = selection.get_element_count().saturating_mul(self.element_bytes as u64);
             (byte_count, count_chunks(selection, self.get_chunk_shape()))
         };
         let mut writes: Vec<WritePlan> = Vec::new();
@@ -100,20 +105,13 @@ impl<'a> ArrayWriter<'a> {
             if is_bounded(measure_box(&selection)) {
                 add_box(selection);
             } else {
-                let slabs = Hyperslab::from(selection).iter_slabs(|part| self.fits_one_write(part)).collect::<Vec<_>>();
+                let slabs = Hyperslab::from(selection)
+                    .iter_slabs(|part| is_bounded(measure_box(&part.get_bounds())))
+                    .collect::<Vec<_>>();
                 slabs.iter().for_each(|slab| add_box(slab.part.get_bounds()));
             }
         }
         writes
-    }
-
-    fn fits_one_write(&self, hyperslab: &Hyperslab) -> bool {
-        let byte_count = hyperslab.get_element_count().saturating_mul(self.element_bytes as u64);
-        let mut piece_count = 0u64;
-        hyperslab.iter_slabs(Hyperslab::is_dense).all(|dense| {
-            piece_count = piece_count.saturating_add(count_chunks(&dense.part.get_bounds(), self.get_chunk_shape()));
-            is_bounded((byte_count, piece_count))
-        })
     }
 
     fn get_chunk_shape(&self) -> &[u64] {
