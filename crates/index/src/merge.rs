@@ -174,12 +174,18 @@ impl Container {
             return (Vec::new(), MergeProgress { chunk_slot, start: first_row, end: None });
         }
         let mut end_row = self.find_window_end(chunk, first_row);
-        let rows = [Span::from_bounds(first_row, end_row.unwrap_or(u32::MAX))];
+        let mut search_end_row = end_row;
+        // If one row fills a window, the neighbours along the first dimension are in the next window that has any piece.
+        for _ in 0..if chunk.key.dimension_count > 1 { 2 } else { 0 } {
+            search_end_row = search_end_row.and_then(|row| self.find_window_end(chunk, row));
+        }
+        let rows = [Span::from_bounds(first_row, search_end_row.unwrap_or(u32::MAX))];
         let mut pieces = chunk.copy_pieces(&self.select_settled(&rows), |piece| {
             piece.footprint.bounds[0].start >= first_row && self.is_worth_merging(piece, pass)
         });
         let dimension = self.sort_for_layout(&mut pieces);
         let mut runs = self.split_into_runs(&pieces, dimension, payload_bytes_max);
+        runs.retain(|run| end_row.is_none_or(|end_row| run[0].footprint.bounds[0].start < end_row));
         runs.sort_unstable_by_key(|run| &run[0]);
         let (mut selected, mut payload_bytes) = (Vec::new(), 0);
         for run in runs {

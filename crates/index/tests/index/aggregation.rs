@@ -181,3 +181,24 @@ fn extents_that_are_interleaved_in_any_dimensions_merge_into_one() {
         assert_eq!(driver.get_usage().index_entry_count, 1, "lengths={lengths:?}");
     }
 }
+
+#[test]
+fn rows_with_more_extents_than_one_plan_are_merged() {
+    // Two ranks write alternate columns, each in extents of its own height.
+    for (row_count, column_count, heights) in
+        [(32, 4000, [1, 1]), (3, 9000, [1, 1]), (64, 9000, [64, 64]), (16, 5000, [1, 16]), (12, 5000, [3, 4])]
+    {
+        let mut driver = Driver::default();
+        for (rank, height) in (0..).zip(heights) {
+            let list_row = |row: u32| {
+                (rank..column_count)
+                    .step_by(2)
+                    .map(move |column: u32| make_region(0, &[(row, height), (column * 8, 8)]))
+            };
+            driver.write(&Vec::from_iter((0..row_count).step_by(height as usize).flat_map(list_row)));
+        }
+        let totals = driver.aggregate(&[]);
+        let entry_count = driver.get_usage().index_entry_count;
+        assert!(entry_count <= 2 * u64::from(row_count), "entry_count={entry_count} heights={heights:?} {totals:?}");
+    }
+}
