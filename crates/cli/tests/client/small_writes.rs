@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_client::{ArrayDefinition, ContainerOptions, Pool, ReadPosition};
+use epochstore_local_cluster::ClusterOptions;
 use futures::future::join_all;
 
-use crate::common::generate_bytes;
+use crate::common::{self, generate_bytes};
 use crate::start_cluster;
 
 #[tokio::test]
@@ -46,4 +47,20 @@ async fn concurrent_writes_across_chunks_each_have_an_epoch_at_which_they_are_wh
     for (byte, epoch) in (0..).zip(epochs) {
         assert_eq!(array.read(definition.select_all(), &ReadPosition::Epoch(epoch)).await.unwrap().value, [byte; 16]);
     }
+}
+
+#[tokio::test]
+async fn tiny_writes_beyond_the_inline_bound_store_fragments() {
+    let cluster =
+        common::start_cluster(&ClusterOptions { capacity_bytes: Some(32 << 20), ..common::build_cluster_options(5) });
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let options = ContainerOptions { history_window: Duration::from_secs(3600), ..Default::default() };
+    let array = pool.create_container("c", options).await.unwrap().open_or_create_byte_array("a").await.unwrap();
+    let expected = generate_bytes(1, 64 * 8000);
+    for (index, block) in (0..).zip(expected.chunks(8000)) {
+        array.write_bytes(index * 8000, block.to_vec()).await.unwrap();
+    }
+    let stored_bytes = pool.get_status().await.unwrap().stored_bytes;
+    assert!((1..3 * expected.len() as u64).contains(&stored_bytes), "stored_bytes={stored_bytes}");
+    assert!(array.read(0..expected.len() as u64, &ReadPosition::Latest).await.unwrap().value == expected);
 }

@@ -225,3 +225,30 @@ fn a_late_destruction_leaves_its_tombstone_after_the_rollback_of_another_object(
     driver.index.apply_update(&make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]), make_epoch(5));
     assert!(matches!(driver.index.check_update(&make_update(make_small_write(1)), None), Err(Error::NotFound(_))));
 }
+
+#[test]
+fn an_inline_stripe_must_be_small_intact_and_introduced_before_its_extents() {
+    let create_update = |payload_bytes: usize, modify: fn(&mut Vec<Mutation>)| {
+        let mut part = make_write(1, OBJECT, &[make_region(0, &[(0, 10)])]);
+        let stripe = InlineStripe::new(part.stripes.remove(0).id, vec![1; payload_bytes].into());
+        part.writes[0].insert(0, Mutation::AddInlineStripe(stripe));
+        modify(&mut part.writes[0]);
+        IndexUpdate::new(CONTAINER, part)
+    };
+    for result in [
+        create_update(9, |_| {}),
+        create_update(INLINE_STRIPE_BYTES_MAX + 1, |_| {}),
+        create_update(10, |write| write.reverse()),
+    ] {
+        assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
+    }
+    let result = create_update(10, |write| {
+        let Mutation::AddInlineStripe(stripe) = &mut write[0] else { unreachable!() };
+        stripe.payload = vec![2; 10].into();
+    });
+    assert!(matches!(result, Err(Error::Corrupt(_))), "{result:?}");
+
+    let (mut driver, update) = (Driver::default(), create_update(10, |_| {}).unwrap());
+    driver.commit(&update);
+    assert!(matches!(driver.index.check_update(&update, None), Err(Error::InvalidArgument(_))));
+}
