@@ -1,0 +1,79 @@
+#include "file.h"
+
+#include <pthread.h>
+
+#include "interpose.h"
+
+// The MPI libraries number their own Fortran file handles from 0.
+enum { FILE_COUNT_MAX = 16384, FIRST_FORTRAN_HANDLE = 1 << 30 };
+
+static pool_file files[FILE_COUNT_MAX];
+// The entries from this index on have never been used.
+static size_t used_count;
+static atomic_bool has_any_queued_writes;
+static pthread_mutex_t table_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+int register_file(const pool_file *contents, pool_file **file) {
+    pthread_mutex_lock(&table_mutex);
+    size_t index = 0;
+    while (index < used_count && files[index].is_open) index++;
+    if (index < FILE_COUNT_MAX) {
+        files[index] = *contents;
+        files[index].is_open = true;
+        if (index == used_count) used_count++;
+        *file = &files[index];
+    }
+    pthread_mutex_unlock(&table_mutex);
+    return index < FILE_COUNT_MAX ? MPI_SUCCESS : report_error(MPI_ERR_IO, "%d files are already open", FILE_COUNT_MAX);
+}
+
+void unregister_file(pool_file *file) {
+    pthread_mutex_lock(&table_mutex);
+    *file = (pool_file){0};
+    pthread_mutex_unlock(&table_mutex);
+}
+
+pool_file *find_pool_file(MPI_File handle) {
+    return (uintptr_t)handle - (uintptr_t)files < sizeof files ? (pool_file *)handle : NULL;
+}
+
+int check_access(const pool_file *file, bool is_write) {
+    if (!(file->access_mode & (is_write ? MPI_MODE_RDONLY : MPI_MODE_WRONLY))) return MPI_SUCCESS;
+    return is_write ? report_error(MPI_ERR_READ_ONLY, "the file is open with MPI_MODE_RDONLY")
+                    : report_error(MPI_ERR_ACCESS, "the file is open with MPI_MODE_WRONLY");
+}
+
+void mark_queued_writes(pool_file *file) {
+    pthread_mutex_lock(&table_mutex);
+    has_any_queued_writes = file->has_queued_writes = true;
+    pthread_mutex_unlock(&table_mutex);
+}
+
+void commit_queued_writes(void) {
+    if (!has_any_queued_writes) return;
+    pthread_mutex_lock(&table_mutex);
+    for (pool_file *file = files; file < files + used_count; file++) {
+        if (file->has_queued_writes) convert_error(epochstore_sync_file(file->data));
+        file->has_queued_writes = false;
+    }
+    // Cleared last, so that another thread cannot send a message during the commits.
+    has_any_queued_writes = false;
+    pthread_mutex_unlock(&table_mutex);
+}
+
+int sync_all_ranks(pool_file *file) {
+    return reduce_error(file->communicator, convert_error(epochstore_sync_file(file->data)));
+}
+
+int reject_closed_file(void) {
+    return handle_error(NULL, report_error(MPI_ERR_FILE, "the file is closed"));
+}
+
+static bool is_pool_fortran_handle(MPI_Fint handle) {
+    return handle >= FIRST_FORTRAN_HANDLE && handle < FIRST_FORTRAN_HANDLE + FILE_COUNT_MAX;
+}
+
+INTERPOSE(MPI_Fint, File_c2f, (MPI_File handle), (handle),
+          if (find_pool_file(handle)) return FIRST_FORTRAN_HANDLE + (find_pool_file(handle) - files))
+INTERPOSE(MPI_File, File_f2c, (MPI_Fint handle), (handle),
+          if (is_pool_fortran_handle(handle)) return (MPI_File)(files + (handle - FIRST_FORTRAN_HANDLE)))

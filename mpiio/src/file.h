@@ -1,0 +1,64 @@
+// The table of open pool files. The MPI_File of a pool file is the address of its entry.
+#pragma once
+
+#include <epochstore_files.h>
+
+#include "errors.h"
+#include "layout.h"
+
+typedef struct {
+    MPI_Offset displacement;
+    MPI_Datatype etype, filetype;
+    MPI_Count etype_bytes;
+    // The end of the highest byte that the filetype selects.
+    int64_t filetype_end;
+    const char *representation;
+    byte_layout layout;
+} file_view;
+
+typedef struct {
+    bool is_open;
+    // Whether writes may be queued that other ranks cannot read yet. The table's mutex guards it.
+    bool has_queued_writes;
+    // A private duplicate, whose errors are fatal.
+    MPI_Comm communicator;
+    int rank, rank_count, access_mode;
+    epochstore_handle file_system;
+    // On rank 0, the path in `file_system`. NULL elsewhere.
+    char *path;
+    // The attached handle, for all transfers.
+    epochstore_handle data;
+    // On rank 0, the handle whose syncs update the modification time. 0 elsewhere.
+    epochstore_handle exporter;
+    MPI_Errhandler error_handler;
+    file_view view;
+    // In etypes. Only collective calls move the shared pointer, so every rank has a copy.
+    _Atomic MPI_Offset individual_pointer, shared_pointer;
+    bool has_split_transfer;
+    int64_t split_transfer_bytes;
+} pool_file;
+
+// Copies `contents` into a free entry.
+int register_file(const pool_file *contents, pool_file **file);
+void unregister_file(pool_file *file);
+
+// Returns NULL for a handle of the MPI library.
+pool_file *find_pool_file(MPI_File handle);
+
+// Checks that the access mode allows a write or a read.
+int check_access(const pool_file *file, bool is_write);
+
+void mark_queued_writes(pool_file *file);
+
+// Commits the queued writes of all files. The next transfer, sync or close of a file reports its failure.
+void commit_queued_writes(void);
+
+// Collective. Afterwards every rank reads what any rank wrote before.
+int sync_all_ranks(pool_file *file);
+
+// Raises the error for the handle of a closed file.
+int reject_closed_file(void);
+
+// Calls the error handler of `file`, or of MPI_FILE_NULL if `file` is NULL, unless `error` is MPI_SUCCESS. Returns
+// `error`.
+int handle_error(pool_file *file, int error);

@@ -1,0 +1,26 @@
+// Maps file names to trees of the pool.
+#pragma once
+
+#include <epochstore_files.h>
+#include <limits.h>
+#include <stdbool.h>
+
+typedef struct {
+    enum { LOCATION_NATIVE, LOCATION_PREFIXED, LOCATION_MOUNTED } kind;
+    // The container of a prefixed name, or the source of a mount.
+    char tree[2048];
+    // The path from the root of the tree.
+    char path[PATH_MAX];
+} file_location;
+
+// Returns whether `name` starts with "epochstore:". `name` may be NULL.
+bool has_pool_prefix(const char *name);
+
+// Sets `location->kind` even after an error, which only a name in the pool can cause.
+int resolve_location(const char *name, file_location *location);
+
+// Returns this process's connection to the tree, which stays open. `flags` is 0 or EPOCHSTORE_CREATE.
+int connect_to_tree(const file_location *location, int flags, epochstore_handle *file_system);
+
+// Deletes the file that has the prefixed `name`.
+int delete_file(const char *name);

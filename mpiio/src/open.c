@@ -1,0 +1,172 @@
+// Opens, syncs, closes and deletes files.
+
+#include <stdlib.h>
+#include <string.h>
+
+#include "interpose.h"
+#include "location.h"
+#include "view.h"
+
+static const uint64_t CHUNK_BYTES_PER_RANK = 1 << 20, CHUNK_BYTES_MIN = 256 << 20, CHUNK_BYTES_MAX = 1u << 31;
+
+// What rank 0 broadcasts after it has opened a pool file.
+typedef struct {
+    int error, access_mode;
+    file_location location;
+    uint64_t initial_pointer;
+    size_t export_length;
+    char export[4096];
+} open_result;
+
+static int check_access_mode(int mode) {
+    int access = mode & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
+    bool is_valid = access == MPI_MODE_WRONLY || (access == MPI_MODE_RDWR && !(mode & MPI_MODE_SEQUENTIAL)) ||
+                    (access == MPI_MODE_RDONLY && !(mode & (MPI_MODE_CREATE | MPI_MODE_EXCL)));
+    if (!is_valid) return report_error(MPI_ERR_AMODE, "amode %#x is not a valid combination", mode);
+    if (!(mode & MPI_MODE_SEQUENTIAL)) return MPI_SUCCESS;
+    return report_error(MPI_ERR_UNSUPPORTED_OPERATION, "MPI_MODE_SEQUENTIAL is not supported");
+}
+
+static int choose_chunk_bytes(MPI_Info info, int rank_count, uint64_t *chunk_bytes) {
+    char value[MPI_MAX_INFO_VAL + 1], *end;
+    int has_hint = false;
+    if (info != MPI_INFO_NULL) {
+        RETURN_IF_ERROR(PMPI_Info_get(info, "epochstore_chunk_bytes", MPI_MAX_INFO_VAL, value, &has_hint));
+    }
+    if (has_hint) {
+        *chunk_bytes = strtoull(value, &end, 10);
+        if (end != value && !*end) return MPI_SUCCESS;
+        return report_error(MPI_ERR_INFO_VALUE, "epochstore_chunk_bytes \"%s\" is not a decimal number", value);
+    }
+    // If the ranks interleave small writes, each one's share of a chunk still makes a wide stripe.
+    *chunk_bytes = CHUNK_BYTES_MIN;
+    while (*chunk_bytes < rank_count * CHUNK_BYTES_PER_RANK && *chunk_bytes < CHUNK_BYTES_MAX) *chunk_bytes *= 2;
+    return MPI_SUCCESS;
+}
+
+// A program cannot call mkdir() on a prefixed name.
+static int create_parent_directories(epochstore_handle file_system, file_location location) {
+    *strrchr(location.path, '/') = '\0';
+    return location.path[0] ? convert_error(epochstore_create_directories(file_system, location.path)) : MPI_SUCCESS;
+}
+
+static int open_and_export(pool_file *file, MPI_Info info, open_result *result) {
+    int mode = file->access_mode, flags = mode & MPI_MODE_RDONLY ? 0 : EPOCHSTORE_FILE_WRITE;
+    uint64_t chunk_bytes;
+    RETURN_IF_ERROR(check_access_mode(mode));
+    RETURN_IF_ERROR(choose_chunk_bytes(info, file->rank_count, &chunk_bytes));
+    RETURN_IF_ERROR(
+        connect_to_tree(&result->location, mode & MPI_MODE_CREATE ? EPOCHSTORE_CREATE : 0, &file->file_system));
+    if (mode & MPI_MODE_CREATE) {
+        flags |= mode & MPI_MODE_EXCL ? EPOCHSTORE_FILE_EXCLUSIVE : EPOCHSTORE_FILE_CREATE;
+        if (result->location.kind == LOCATION_PREFIXED) {
+            RETURN_IF_ERROR(create_parent_directories(file->file_system, result->location));
+        }
+    }
+    const char *path = result->location.path;
+    RETURN_IF_ERROR(convert_error(epochstore_open_file(file->file_system, path, flags, chunk_bytes, &file->exporter)));
+    file->path = strcpy(resize_array(NULL, strlen(path) + 1, 1), path);
+    if (mode & MPI_MODE_APPEND) {
+        RETURN_IF_ERROR(convert_error(epochstore_get_file_size(file->exporter, &result->initial_pointer)));
+    }
+    return convert_error(
+        epochstore_export_file(file->exporter, result->export, sizeof result->export, &result->export_length));
+}
+
+static int attach_file(pool_file *file, const open_result *result) {
+    if (file->access_mode != result->access_mode) {
+        return report_error(MPI_ERR_NOT_SAME, "amode is %#x on rank %d but %#x on rank 0", file->access_mode,
+                            file->rank, result->access_mode);
+    }
+    RETURN_IF_ERROR(connect_to_tree(&result->location, 0, &file->file_system));
+    file->individual_pointer = file->shared_pointer = result->initial_pointer;
+    return convert_error(epochstore_attach_file(file->file_system, result->export, result->export_length, &file->data));
+}
+
+static void release_resources(pool_file *file) {
+    if (file->data) epochstore_close(file->data);
+    if (file->exporter) epochstore_close(file->exporter);
+    free(file->path);
+    free_view(&file->view);
+    PMPI_Errhandler_free(&file->error_handler);
+    PMPI_Comm_free(&file->communicator);
+}
+
+static int open_pool_file(MPI_Comm communicator, MPI_Info info, open_result *result, MPI_File *handle) {
+    pool_file file = {.access_mode = result->access_mode}, *entry = NULL;
+    *handle = MPI_FILE_NULL;
+    RETURN_IF_ERROR(PMPI_Comm_rank(communicator, &file.rank));
+    RETURN_IF_ERROR(PMPI_Comm_size(communicator, &file.rank_count));
+    RETURN_IF_ERROR(PMPI_Comm_dup(communicator, &file.communicator));
+    // The ranks cannot agree on a result once their communication fails.
+    PMPI_Comm_set_errhandler(file.communicator, MPI_ERRORS_ARE_FATAL);
+    PMPI_File_get_errhandler(MPI_FILE_NULL, &file.error_handler);
+    create_view(0, MPI_BYTE, MPI_BYTE, "native", &file.view);
+
+    if (file.rank == 0 && !result->error) result->error = open_and_export(&file, info, result);
+    PMPI_Bcast(result, sizeof *result, MPI_BYTE, 0, file.communicator);
+    int error = result->error ? result->error : attach_file(&file, result);
+    error = reduce_error(file.communicator, error ? error : register_file(&file, &entry));
+    if (error) {
+        if (entry) unregister_file(entry);
+        release_resources(&file);
+    } else {
+        *handle = (MPI_File)entry;
+    }
+    return error;
+}
+
+// Returns false if the MPI library is to open the file. Rank 0 decides, so the other hosts need no mount.
+static bool try_open(MPI_Comm communicator, const char *name, int access_mode, MPI_Info info, MPI_File *handle,
+                     int *error) {
+    int rank, is_intercommunicator;
+    if (communicator == MPI_COMM_NULL || PMPI_Comm_test_inter(communicator, &is_intercommunicator) ||
+        is_intercommunicator || PMPI_Comm_rank(communicator, &rank)) {
+        return false;
+    }
+    open_result result = {.access_mode = access_mode};
+    if (rank == 0) result.error = resolve_location(name, &result.location);
+    int is_native = result.location.kind == LOCATION_NATIVE;
+    *error = PMPI_Bcast(&is_native, 1, MPI_INT, 0, communicator);
+    if (!*error && is_native) return false;
+    if (!*error) *error = open_pool_file(communicator, info, &result, handle);
+    return true;
+}
+
+static int sync_file(pool_file *file) {
+    RETURN_IF_ERROR(sync_all_ranks(file));
+    return reduce_error(file->communicator,
+                        file->exporter ? convert_error(epochstore_sync_file(file->exporter)) : MPI_SUCCESS);
+}
+
+static int close_exporter(pool_file *file) {
+    int error = convert_error(epochstore_close(file->exporter));
+    file->exporter = 0;
+    if (file->access_mode & MPI_MODE_DELETE_ON_CLOSE) {
+        RETURN_IF_ERROR(convert_error(epochstore_remove_file(file->file_system, file->path)));
+    }
+    return error;
+}
+
+static int close_file(MPI_File *handle) {
+    pool_file *file = find_pool_file(*handle);
+    if (!file->is_open) return reject_closed_file();
+    int error = sync_all_ranks(file);
+    int exporter_error = file->exporter ? close_exporter(file) : MPI_SUCCESS;
+    error = handle_error(file, reduce_error(file->communicator, error ? error : exporter_error));
+    pool_file contents = *file;
+    unregister_file(file);
+    release_resources(&contents);
+    *handle = MPI_FILE_NULL;
+    return error;
+}
+
+INTERPOSE(int, File_open, (MPI_Comm communicator, const char *name, int access_mode, MPI_Info info, MPI_File *handle),
+          (communicator, name, access_mode, info, handle), int error;
+          if (try_open(communicator, name, access_mode, info, handle, &error)) return handle_error(NULL, error))
+INTERPOSE_FILE(sync, (MPI_File handle), (handle), sync_file(file))
+INTERPOSE(int, File_close, (MPI_File * handle), (handle),
+          if (handle && find_pool_file(*handle)) return close_file(handle))
+// A path under a mount is deleted through the kernel, which keeps the kernel's cache of names correct.
+INTERPOSE(int, File_delete, (const char *name, MPI_Info info), (name, info),
+          if (has_pool_prefix(name)) return handle_error(NULL, delete_file(name)))
