@@ -46,12 +46,14 @@ static MPI_Offset advance_pointer(pool_file *file, const access_call *call, int6
 }
 
 static int run_access(pool_file *file, access_call call, int64_t *transferred_bytes) {
-    file_transfer transfer = {.file = file, .is_write = call.flags & WRITE, .buffer = (uintptr_t)call.buffer};
+    file_transfer transfer = {
+        .file = file, .view = &file->view, .is_write = call.flags & WRITE, .buffer = (uintptr_t)call.buffer};
     int error = describe_memory(&call, &transfer);
     MPI_Offset offset = advance_pointer(file, &call, transfer.byte_count / file->view.etype_bytes);
     if (!error) error = find_position(&file->view, offset, transfer.byte_count, &transfer.position);
     if (error) transfer.byte_count = 0;
     int transfer_error = call.flags & COLLECTIVE ? transfer_collectively(&transfer) : transfer_independently(&transfer);
+    if (transfer.is_write && transfer.byte_count > 0) mark_queued_writes(file);
     free_layout(&transfer.memory);
     *transferred_bytes = transfer.transferred_bytes;
     return error ? error : transfer_error;

@@ -1,7 +1,245 @@
+// Each run of a file costs an extent in the pool's index. If the ranks' views interleave short runs, a collective call
+// therefore exchanges them in rounds: in each, rank `i` aggregates window `i` of the file, and transfers its long runs.
+
 #include "collective.h"
+
+#include <stdlib.h>
+#include <string.h>
+#include <sys/param.h>
+
+enum { WINDOW_BYTES_MIN = 1 << 20, WINDOW_BYTES_MAX = 4 << 20 };
+// A call that selects less than one in this many bytes of its range is not aggregated, because windows cost their size.
+enum { SPARSENESS_MAX = 1024 };
+// An aggregator reads across gaps of up to this size.
+enum { READ_GAP_BYTES_MAX = 4096 };
+enum { LAYOUT_TAG, DATA_TAG };
+
+// The part of this rank's transfer that lies in one aggregator's window.
+typedef struct {
+    int aggregator;
+    // The count of the transfer's bytes before this part.
+    int64_t start;
+    // Relative to the window.
+    byte_layout layout;
+    char *packed;
+    MPI_Request layout_request, data_request;
+} transfer_part;
+
+typedef struct {
+    file_transfer *transfer;
+    int64_t window_bytes;
+    // The file offset of rank 0's window in the current round.
+    int64_t round_offset;
+    // The count of the transfer's bytes that have been assigned to parts.
+    int64_t assigned_bytes;
+} exchange_state;
+
+// Returns the file offset of the first unassigned byte, or INT64_MAX.
+static int64_t find_next_offset(const exchange_state *state) {
+    const file_transfer *transfer = state->transfer;
+    if (state->assigned_bytes == transfer->byte_count) return INT64_MAX;
+    return find_file_span(transfer->view, transfer->position + state->assigned_bytes, 1).offset;
+}
+
+// Returns the bytes of an ascending view, from `position` on, whose offsets are below `end_offset`.
+static byte_layout select_prefix(const file_view *view, int64_t position, int64_t bytes_max, int64_t end_offset) {
+    byte_layout prefix = {0};
+    while (prefix.size < bytes_max) {
+        byte_span span = find_file_span(view, position + prefix.size, bytes_max - prefix.size);
+        int64_t available_bytes = end_offset - span.offset;
+        if (available_bytes <= 0) break;
+        span.length = MIN(span.length, available_bytes);
+        if (span.count > 1) span.count = MIN(span.count, (available_bytes - span.length) / span.stride + 1);
+        append_span(&prefix, span);
+    }
+    return prefix;
+}
+
+// Starts the messages of the next part. Returns false if no further byte lies in this round's windows.
+static bool start_part(exchange_state *state, transfer_part *part) {
+    const file_transfer *transfer = state->transfer;
+    MPI_Comm communicator = transfer->file->communicator;
+    int64_t offset = find_next_offset(state), aggregator = (offset - state->round_offset) / state->window_bytes;
+    if (offset == INT64_MAX || aggregator >= transfer->file->rank_count) return false;
+
+    file_view window_view = *transfer->view;
+    window_view.displacement -= state->round_offset + aggregator * state->window_bytes;
+    int64_t start = state->assigned_bytes;
+    byte_layout layout =
+        select_prefix(&window_view, transfer->position + start, transfer->byte_count - start, state->window_bytes);
+    *part = (transfer_part){.aggregator = aggregator, .start = start, .layout = layout};
+    part->packed = resize_array(NULL, layout.size, 1);
+    state->assigned_bytes += layout.size;
+
+    PMPI_Isend(layout.entries, layout.entry_count * sizeof *layout.entries, MPI_BYTE, aggregator, LAYOUT_TAG,
+               communicator, &part->layout_request);
+    if (transfer->is_write) {
+        copy_packed_bytes(transfer, start, layout.size, part->packed);
+        PMPI_Isend(part->packed, layout.size, MPI_BYTE, aggregator, DATA_TAG, communicator, &part->data_request);
+    } else {
+        PMPI_Irecv(part->packed, layout.size, MPI_BYTE, aggregator, DATA_TAG, communicator, &part->data_request);
+    }
+    return true;
+}
+
+static void finish_part(file_transfer *transfer, transfer_part *part) {
+    MPI_Status status;
+    int byte_count = part->layout.size;
+    PMPI_Wait(&part->layout_request, MPI_STATUS_IGNORE);
+    PMPI_Wait(&part->data_request, &status);
+    if (!transfer->is_write) {
+        // The aggregator omits the bytes beyond the end of the file.
+        PMPI_Get_count(&status, MPI_BYTE, &byte_count);
+        memset(part->packed + byte_count, 0, part->layout.size - byte_count);
+        copy_packed_bytes(transfer, part->start, part->layout.size, part->packed);
+    }
+    transfer->transferred_bytes += byte_count;
+    free(part->packed);
+    free_layout(&part->layout);
+}
+
+static byte_layout receive_layout(MPI_Comm communicator, int source, int entry_count) {
+    layout_entry *entries = resize_array(NULL, entry_count, sizeof *entries), *last = &entries[entry_count - 1];
+    PMPI_Recv(entries, entry_count * sizeof *entries, MPI_BYTE, source, LAYOUT_TAG, communicator, MPI_STATUS_IGNORE);
+    return (byte_layout){entries, entry_count, entry_count, last->position + last->span.length * last->span.count, 0};
+}
+
+// Returns the union of `layouts`, and of the gaps in it that have at most `gap_bytes_max` bytes.
+static byte_layout merge_layouts(const byte_layout *layouts, int layout_count, int64_t window_bytes,
+                                 int64_t gap_bytes_max) {
+    // One flag for each byte of the window, and a final zero that ends the last run.
+    char *flags = memset(resize_array(NULL, window_bytes + 1, 1), 0, window_bytes + 1);
+    for (const byte_layout *layout = layouts; layout < layouts + layout_count; layout++) {
+        for (size_t index = 0; index < layout->entry_count; index++) {
+            byte_span span = layout->entries[index].span;
+            for (int64_t run = 0; run < span.count; run++)
+                memset(flags + span.offset + run * span.stride, 1, span.length);
+        }
+    }
+    byte_layout merged = {0};
+    for (char *start, *end = flags; (start = memchr(end, 1, flags + window_bytes - end));) {
+        char *first = merged.size > 0 && start - end <= gap_bytes_max ? end : start;
+        end = start + strlen(start);
+        append_span(&merged, (byte_span){first - flags, end - first, 0, 1});
+    }
+    free(flags);
+    return merged;
+}
+
+// Receives the bytes of `layout` from `peer` into `window`, or sends it those below `end_offset`.
+static void exchange_data(const file_transfer *window, int peer, byte_layout layout, int64_t end_offset, char *packed) {
+    MPI_Comm communicator = window->file->communicator;
+    file_transfer copy = {.is_write = !window->is_write, .buffer = window->buffer, .memory = layout};
+    if (window->is_write) PMPI_Recv(packed, layout.size, MPI_BYTE, peer, DATA_TAG, communicator, MPI_STATUS_IGNORE);
+    copy_packed_bytes(&copy, 0, layout.size, packed);
+    if (window->is_write) return;
+    int byte_count = layout.size;
+    if (end_offset != INT64_MAX) {
+        byte_layout prefix = select_prefix(&(file_view){.layout = layout}, 0, layout.size, end_offset);
+        byte_count = prefix.size;
+        free_layout(&prefix);
+    }
+    PMPI_Send(packed, byte_count, MPI_BYTE, peer, DATA_TAG, communicator);
+}
+
+// Transfers this rank's window, of which rank `i` selects `layouts[i]`. It completes all messages even after an error.
+// Its blocking calls cannot deadlock, because every rank has already started the matching ones.
+static int transfer_window(const exchange_state *state, const byte_layout *layouts) {
+    pool_file *file = state->transfer->file;
+    bool is_write = state->transfer->is_write;
+    byte_layout merged =
+        merge_layouts(layouts, file->rank_count, state->window_bytes, is_write ? 0 : READ_GAP_BYTES_MAX);
+    char *data = resize_array(NULL, state->window_bytes, 1), *packed = resize_array(NULL, merged.size, 1);
+    file_view view = {.displacement = state->round_offset + file->rank * state->window_bytes, .layout = merged};
+    file_transfer window = {.file = file,
+                            .view = &view,
+                            .is_write = is_write,
+                            .buffer = (uintptr_t)data,
+                            .memory = merged,
+                            .byte_count = merged.size};
+
+    int error = is_write ? MPI_SUCCESS : transfer_independently(&window);
+    bool is_short = !is_write && window.transferred_bytes < merged.size;
+    int64_t end_offset = is_short ? find_span(&merged, window.transferred_bytes, 1).offset : INT64_MAX;
+    for (int index = 0; index < file->rank_count; index++) {
+        int peer = (file->rank + index) % file->rank_count;
+        if (layouts[peer].size > 0) exchange_data(&window, peer, layouts[peer], end_offset, packed);
+    }
+    if (is_write) error = transfer_independently(&window);
+    free(packed);
+    free(data);
+    free_layout(&merged);
+    return error;
+}
+
+// `entry_counts[i]` is the length of the layout that rank `i` sends.
+static int serve_parts(const exchange_state *state, const int *entry_counts) {
+    const pool_file *file = state->transfer->file;
+    byte_layout *layouts = resize_array(NULL, file->rank_count, sizeof *layouts);
+    bool has_parts = false;
+    for (int peer = 0; peer < file->rank_count; peer++) {
+        layouts[peer] =
+            entry_counts[peer] ? receive_layout(file->communicator, peer, entry_counts[peer]) : (byte_layout){0};
+        has_parts |= entry_counts[peer] > 0;
+    }
+    int error = has_parts ? transfer_window(state, layouts) : MPI_SUCCESS;
+    for (int peer = 0; peer < file->rank_count; peer++) free_layout(&layouts[peer]);
+    free(layouts);
+    return error;
+}
+
+static int run_round(exchange_state *state) {
+    const pool_file *file = state->transfer->file;
+    transfer_part *parts = resize_array(NULL, file->rank_count, sizeof *parts), *parts_end = parts;
+    int *entry_counts = resize_array(NULL, file->rank_count, sizeof *entry_counts);
+    memset(entry_counts, 0, file->rank_count * sizeof *entry_counts);
+    for (; start_part(state, parts_end); parts_end++)
+        entry_counts[parts_end->aggregator] = parts_end->layout.entry_count;
+    // MPI_IN_PLACE would make some libraries exchange with one rank at a time.
+    int *received_counts = resize_array(NULL, file->rank_count, sizeof *received_counts);
+    PMPI_Alltoall(entry_counts, 1, MPI_INT, received_counts, 1, MPI_INT, file->communicator);
+    int error = serve_parts(state, received_counts);
+    for (transfer_part *part = parts; part < parts_end; part++) finish_part(state->transfer, part);
+    free(received_counts);
+    free(entry_counts);
+    free(parts);
+    return error;
+}
+
+// Collective. Chooses the first round's windows, or returns false if the call is not to be aggregated.
+static bool plan_exchange(exchange_state *state) {
+    const file_transfer *transfer = state->transfer;
+    int64_t total_bytes = transfer->byte_count, end_position = transfer->position + total_bytes;
+    enum { NEGATED_START, END, IS_UNORDERED, FIELD_COUNT };
+    int64_t maxima[FIELD_COUNT] = {[NEGATED_START] = -find_next_offset(state)};
+    if (total_bytes > 0) {
+        maxima[END] = find_file_span(transfer->view, end_position - 1, 1).offset + 1;
+        maxima[IS_UNORDERED] = end_position > transfer->view->ascending_bytes;
+    }
+    // Like every message, these first commit this rank's queued writes, so those precede the aggregators' transfers.
+    PMPI_Allreduce(MPI_IN_PLACE, maxima, FIELD_COUNT, MPI_INT64_T, MPI_MAX, transfer->file->communicator);
+    PMPI_Allreduce(MPI_IN_PLACE, &total_bytes, 1, MPI_INT64_T, MPI_SUM, transfer->file->communicator);
+    state->round_offset = -maxima[NEGATED_START];
+    int64_t range_bytes = maxima[END] - state->round_offset;
+    state->window_bytes = MIN(MAX(range_bytes / transfer->file->rank_count + 1, WINDOW_BYTES_MIN), WINDOW_BYTES_MAX);
+    return !maxima[IS_UNORDERED] && total_bytes > 0 && total_bytes >= range_bytes / SPARSENESS_MAX;
+}
 
 int transfer_collectively(file_transfer *transfer) {
     pool_file *file = transfer->file;
+    exchange_state state = {.transfer = transfer};
     if (!transfer->is_write && !(file->access_mode & MPI_MODE_RDONLY)) RETURN_IF_ERROR(sync_all_ranks(file));
-    return transfer_independently(transfer);
+    if (!file->has_short_runs || file->rank_count == 1 || !plan_exchange(&state))
+        return transfer_independently(transfer);
+    int error = MPI_SUCCESS;
+    while (state.round_offset != INT64_MAX && !error) {
+        int64_t maxima[2] = {run_round(&state)};
+        maxima[1] = -find_next_offset(&state);
+        PMPI_Allreduce(MPI_IN_PLACE, maxima, 2, MPI_INT64_T, MPI_MAX, file->communicator);
+        error = maxima[0];
+        state.round_offset = -maxima[1];
+    }
+    // This rank's bytes are in other ranks' queues, which its later reads, writes and messages would not wait for.
+    int sync_error = transfer->is_write ? sync_all_ranks(file) : MPI_SUCCESS;
+    return error ? error : sync_error;
 }

@@ -12,6 +12,8 @@ typedef struct {
     MPI_Count etype_bytes;
     // The end of the highest byte that the filetype selects.
     int64_t filetype_end;
+    // The file offsets of the positions below this one are strictly ascending.
+    int64_t ascending_bytes;
     const char *representation;
     byte_layout layout;
 } file_view;
@@ -32,6 +34,8 @@ typedef struct {
     epochstore_handle exporter;
     MPI_Errhandler error_handler;
     file_view view;
+    // Whether the view of any rank consists of short runs.
+    bool has_short_runs;
     // In etypes. Only collective calls move the shared pointer, so every rank has a copy.
     _Atomic MPI_Offset individual_pointer, shared_pointer;
     bool has_split_transfer;

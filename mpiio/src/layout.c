@@ -92,6 +92,22 @@ byte_span find_span(const byte_layout *layout, int64_t position, int64_t bytes_m
         (byte_span){offset, span.length, span.stride, MIN(span.count - run_index, bytes_max / span.length)});
 }
 
+int64_t count_ascending_bytes(const byte_layout *layout) {
+    int64_t end = INT64_MIN;
+    for (size_t index = 0; index < layout->entry_count; index++) {
+        byte_span span = layout->entries[index].span;
+        if (span.offset < end || (span.count > 1 && span.stride < span.length)) return layout->entries[index].position;
+        end = span.offset + (span.count - 1) * span.stride + span.length;
+    }
+    return layout->size > 0 && layout->entries[0].span.offset + layout->extent < end ? layout->size : INT64_MAX;
+}
+
+int64_t compute_mean_run_length(const byte_layout *layout) {
+    int64_t run_count = 0;
+    for (size_t index = 0; index < layout->entry_count; index++) run_count += layout->entries[index].span.count;
+    return run_count == 0 || (run_count == 1 && layout->size == layout->extent) ? INT64_MAX : layout->size / run_count;
+}
+
 void free_layout(byte_layout *layout) {
     free(layout->entries);
     *layout = (byte_layout){0};

@@ -34,4 +34,10 @@ void append_copies(byte_layout *layout, const byte_layout *element, int64_t offs
 // repeated layout. `layout->size` and `bytes_max` are positive.
 byte_span find_span(const byte_layout *layout, int64_t position, int64_t bytes_max);
 
+// Returns the count of leading bytes of the repeated layout that are known to ascend strictly, or INT64_MAX for all.
+int64_t count_ascending_bytes(const byte_layout *layout);
+
+// Returns the mean length of the runs of the repeated layout, or INT64_MAX if it is empty or contiguous.
+int64_t compute_mean_run_length(const byte_layout *layout);
+
 void free_layout(byte_layout *layout);

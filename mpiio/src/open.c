@@ -7,8 +7,6 @@
 #include "location.h"
 #include "view.h"
 
-static const uint64_t CHUNK_BYTES_PER_RANK = 1 << 20, CHUNK_BYTES_MIN = 256 << 20, CHUNK_BYTES_MAX = 1u << 31;
-
 // What rank 0 broadcasts after it has opened a pool file.
 typedef struct {
     int error, access_mode;
@@ -27,34 +25,15 @@ static int check_access_mode(int mode) {
     return report_error(MPI_ERR_UNSUPPORTED_OPERATION, "MPI_MODE_SEQUENTIAL is not supported");
 }
 
-static int choose_chunk_bytes(MPI_Info info, int rank_count, uint64_t *chunk_bytes) {
-    char value[MPI_MAX_INFO_VAL + 1], *end;
-    int has_hint = false;
-    if (info != MPI_INFO_NULL) {
-        RETURN_IF_ERROR(PMPI_Info_get(info, "epochstore_chunk_bytes", MPI_MAX_INFO_VAL, value, &has_hint));
-    }
-    if (has_hint) {
-        *chunk_bytes = strtoull(value, &end, 10);
-        if (end != value && !*end) return MPI_SUCCESS;
-        return report_error(MPI_ERR_INFO_VALUE, "epochstore_chunk_bytes \"%s\" is not a decimal number", value);
-    }
-    // If the ranks interleave small writes, each one's share of a chunk still makes a wide stripe.
-    *chunk_bytes = CHUNK_BYTES_MIN;
-    while (*chunk_bytes < rank_count * CHUNK_BYTES_PER_RANK && *chunk_bytes < CHUNK_BYTES_MAX) *chunk_bytes *= 2;
-    return MPI_SUCCESS;
-}
-
 // A program cannot call mkdir() on a prefixed name.
 static int create_parent_directories(epochstore_handle file_system, file_location location) {
     *strrchr(location.path, '/') = '\0';
     return location.path[0] ? convert_error(epochstore_create_directories(file_system, location.path)) : MPI_SUCCESS;
 }
 
-static int open_and_export(pool_file *file, MPI_Info info, open_result *result) {
+static int open_and_export(pool_file *file, open_result *result) {
     int mode = file->access_mode, flags = mode & MPI_MODE_RDONLY ? 0 : EPOCHSTORE_FILE_WRITE;
-    uint64_t chunk_bytes;
     RETURN_IF_ERROR(check_access_mode(mode));
-    RETURN_IF_ERROR(choose_chunk_bytes(info, file->rank_count, &chunk_bytes));
     RETURN_IF_ERROR(
         connect_to_tree(&result->location, mode & MPI_MODE_CREATE ? EPOCHSTORE_CREATE : 0, &file->file_system));
     if (mode & MPI_MODE_CREATE) {
@@ -64,7 +43,7 @@ static int open_and_export(pool_file *file, MPI_Info info, open_result *result) 
         }
     }
     const char *path = result->location.path;
-    RETURN_IF_ERROR(convert_error(epochstore_open_file(file->file_system, path, flags, chunk_bytes, &file->exporter)));
+    RETURN_IF_ERROR(convert_error(epochstore_open_file(file->file_system, path, flags, 0, &file->exporter)));
     file->path = strcpy(resize_array(NULL, strlen(path) + 1, 1), path);
     if (mode & MPI_MODE_APPEND) {
         RETURN_IF_ERROR(convert_error(epochstore_get_file_size(file->exporter, &result->initial_pointer)));
@@ -92,7 +71,7 @@ static void release_resources(pool_file *file) {
     PMPI_Comm_free(&file->communicator);
 }
 
-static int open_pool_file(MPI_Comm communicator, MPI_Info info, open_result *result, MPI_File *handle) {
+static int open_pool_file(MPI_Comm communicator, open_result *result, MPI_File *handle) {
     pool_file file = {.access_mode = result->access_mode}, *entry = NULL;
     *handle = MPI_FILE_NULL;
     RETURN_IF_ERROR(PMPI_Comm_rank(communicator, &file.rank));
@@ -103,7 +82,7 @@ static int open_pool_file(MPI_Comm communicator, MPI_Info info, open_result *res
     PMPI_File_get_errhandler(MPI_FILE_NULL, &file.error_handler);
     create_view(0, MPI_BYTE, MPI_BYTE, "native", &file.view);
 
-    if (file.rank == 0 && !result->error) result->error = open_and_export(&file, info, result);
+    if (file.rank == 0 && !result->error) result->error = open_and_export(&file, result);
     PMPI_Bcast(result, sizeof *result, MPI_BYTE, 0, file.communicator);
     int error = result->error ? result->error : attach_file(&file, result);
     error = reduce_error(file.communicator, error ? error : register_file(&file, &entry));
@@ -117,8 +96,7 @@ static int open_pool_file(MPI_Comm communicator, MPI_Info info, open_result *res
 }
 
 // Returns false if the MPI library is to open the file. Rank 0 decides, so the other hosts need no mount.
-static bool try_open(MPI_Comm communicator, const char *name, int access_mode, MPI_Info info, MPI_File *handle,
-                     int *error) {
+static bool try_open(MPI_Comm communicator, const char *name, int access_mode, MPI_File *handle, int *error) {
     int rank, is_intercommunicator;
     if (communicator == MPI_COMM_NULL || PMPI_Comm_test_inter(communicator, &is_intercommunicator) ||
         is_intercommunicator || PMPI_Comm_rank(communicator, &rank)) {
@@ -129,7 +107,7 @@ static bool try_open(MPI_Comm communicator, const char *name, int access_mode, M
     int is_native = result.location.kind == LOCATION_NATIVE;
     *error = PMPI_Bcast(&is_native, 1, MPI_INT, 0, communicator);
     if (!*error && is_native) return false;
-    if (!*error) *error = open_pool_file(communicator, info, &result, handle);
+    if (!*error) *error = open_pool_file(communicator, &result, handle);
     return true;
 }
 
@@ -163,7 +141,7 @@ static int close_file(MPI_File *handle) {
 
 INTERPOSE(int, File_open, (MPI_Comm communicator, const char *name, int access_mode, MPI_Info info, MPI_File *handle),
           (communicator, name, access_mode, info, handle), int error;
-          if (try_open(communicator, name, access_mode, info, handle, &error)) return handle_error(NULL, error))
+          if (try_open(communicator, name, access_mode, handle, &error)) return handle_error(NULL, error))
 INTERPOSE_FILE(sync, (MPI_File handle), (handle), sync_file(file))
 INTERPOSE(int, File_close, (MPI_File * handle), (handle),
           if (handle && find_pool_file(*handle)) return close_file(handle))

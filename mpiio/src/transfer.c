@@ -29,7 +29,7 @@ static int transfer_packed_bytes(file_transfer *transfer, int64_t start, int64_t
         size_t span_count = 0;
         for (int64_t run_count = 0; batch_end < byte_count && run_count < RUN_COUNT_MAX;) {
             byte_span span =
-                find_file_span(&file->view, transfer->position + start + batch_end, byte_count - batch_end);
+                find_file_span(transfer->view, transfer->position + start + batch_end, byte_count - batch_end);
             span.count = MIN(span.count, RUN_COUNT_MAX - run_count);
             if (span_count == capacity) spans = resize_array(spans, capacity = 2 * capacity + 1, sizeof *spans);
             spans[span_count++] = (epochstore_file_span){span.offset, span.length, span.stride, span.count};
@@ -43,7 +43,6 @@ static int transfer_packed_bytes(file_transfer *transfer, int64_t start, int64_t
         if (!error) transfer->transferred_bytes += length;
     }
     free(spans);
-    if (transfer->is_write) mark_queued_writes(file);
     return error;
 }
 

@@ -6,6 +6,7 @@
 // The validated arguments of a read or write call, and its progress.
 typedef struct {
     pool_file *file;
+    const file_view *view;
     bool is_write;
     // An integer, because offsets from MPI_BOTTOM are absolute addresses.
     uintptr_t buffer;

@@ -5,6 +5,9 @@
 #include "datatype.h"
 #include "interpose.h"
 
+// Below this mean length of a run, the copies of its index extent exceed about 1% of its data.
+enum { SHORT_RUN_BYTES = 32 << 10 };
+
 int create_view(MPI_Offset displacement, MPI_Datatype etype, MPI_Datatype filetype, const char *representation,
                 file_view *view) {
     *view = (file_view){.displacement = displacement, .etype = MPI_BYTE, .filetype = MPI_BYTE};
@@ -28,6 +31,7 @@ int create_view(MPI_Offset displacement, MPI_Datatype etype, MPI_Datatype filety
             return report_error(MPI_ERR_TYPE, "the filetype has a negative extent or selects negative file offsets");
         }
         view->filetype_end = start + length;
+        view->ascending_bytes = count_ascending_bytes(&view->layout);
     }
     RETURN_IF_ERROR(copy_datatype(etype, &view->etype));
     return copy_datatype(filetype, &view->filetype);
@@ -60,14 +64,18 @@ byte_span find_file_span(const file_view *view, int64_t position, int64_t bytes_
     return span.stride < 0 ? (byte_span){span.offset, span.length, 0, 1} : span;
 }
 
-// No rank uses another's view, so this needs no communication.
 static int set_view(pool_file *file, MPI_Offset displacement, MPI_Datatype etype, MPI_Datatype filetype,
                     const char *representation) {
     file_view view;
     int error = create_view(displacement, etype, filetype, representation, &view);
+    int maxima[] = {error, compute_mean_run_length(&view.layout) < SHORT_RUN_BYTES};
+    // HDF5 sets a view around every write. No program may order its ranks by that, so queued writes stay queued.
+    FIND_NEXT(PMPI_Allreduce)(MPI_IN_PLACE, maxima, 2, MPI_INT, MPI_MAX, file->communicator);
+    error = maxima[0];
     free_view(error ? &view : &file->view);
     if (error) return error;
     file->view = view;
+    file->has_short_runs = maxima[1];
     file->individual_pointer = file->shared_pointer = 0;
     return MPI_SUCCESS;
 }

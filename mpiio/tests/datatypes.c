@@ -5,7 +5,7 @@
 
 #include "check.h"
 
-enum { CALL_KIND_COUNT = 10, BLOCK_COUNT = 3, TILE_COUNT = 3 };
+enum { CALL_KIND_COUNT = 10, BLOCK_COUNT = 3, TILE_COUNT = 3, BACKGROUND_BYTE = 127 };
 
 // All ranks draw the same sequence.
 static unsigned short random_state[3];
@@ -61,6 +61,20 @@ static void draw_array(MPI_Datatype element, MPI_Datatype *type) {
         grid[index] = distributions[index] == MPI_DISTRIBUTE_NONE ? 1 : 2;
         process_count *= grid[index];
     }
+#if MPI_VERSION >= 4
+    MPI_Count large[3][3];
+    for (int index = 0; index < dimension_count; index++) {
+        large[0][index] = sizes[index], large[1][index] = counts[index], large[2][index] = starts[index];
+    }
+    int large_kind = draw_integer(0, 3);
+    if (large_kind == 0)
+        MPI_Type_create_subarray_c(dimension_count, large[0], large[1], large[2], order, element, type);
+    if (large_kind == 1) {
+        MPI_Type_create_darray_c(process_count, process_count - 1, dimension_count, large[0], distributions,
+                                 block_lengths, grid, order, element, type);
+    }
+    if (large_kind <= 1) return;
+#endif
     if (draw_integer(0, 1)) {
         MPI_Type_create_subarray(dimension_count, sizes, counts, starts, order, element, type);
     } else {
@@ -185,6 +199,13 @@ static void run_case(MPI_File file) {
         MPI_Unpack(packed, packed_bytes, &(int){offset}, expected_memory, count, memory_type, MPI_COMM_SELF);
     }
     while (expected_file[file_bytes - 1] == 0) file_bytes--;
+    // MPI leaves unwritten bytes undefined, so the bytes outside the views get a value that the writes must preserve.
+    for (size_t index = 0; index < file_bytes; index++) {
+        if (expected_file[index] == 0) expected_file[index] = BACKGROUND_BYTE;
+    }
+    memset(actual_file, BACKGROUND_BYTE, file_bytes);
+    if (rank == 0) CHECK_OK(MPI_File_write(file, actual_file, file_bytes - 1, MPI_BYTE, MPI_STATUS_IGNORE));
+    sync_ranks(file);
 
     CHECK_OK(MPI_File_set_view(file, displacement + rank * tile_extent, MPI_BYTE, filetype, "native", MPI_INFO_NULL));
     int write_kind = draw_integer(0, CALL_KIND_COUNT - 1), read_kind = draw_integer(0, CALL_KIND_COUNT - 1);

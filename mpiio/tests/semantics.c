@@ -109,6 +109,47 @@ static void test_reversed_memory(const char *name) {
     MPI_Type_free(&absolute);
 }
 
+static char compute_byte(int64_t offset) {
+    return 1 + offset % 251;
+}
+
+// The ranks interleave short runs over several rounds of aggregation. Each row also has a run that none selects.
+static void test_aggregation(const char *name) {
+    enum { RUN_BYTES = 3001, ROW_COUNT = 1200, RANK_BYTES = RUN_BYTES * ROW_COUNT, TAIL_BYTES = 7 };
+    int row_bytes = (rank_count + 1) * RUN_BYTES, file_bytes = ROW_COUNT * row_bytes;
+    char *expected = malloc(RANK_BYTES), *actual = malloc(file_bytes);
+    MPI_File file = open_file(MPI_COMM_WORLD, name, TEMPORARY_MODE);
+    MPI_Status status;
+    if (rank == 1) CHECK_OK(MPI_File_write(file, memset(actual, 255, file_bytes), file_bytes, MPI_BYTE, &status));
+    for (int index = 0; index < RANK_BYTES; index++) {
+        expected[index] = compute_byte(index / RUN_BYTES * row_bytes + rank * RUN_BYTES + index % RUN_BYTES);
+    }
+    MPI_Datatype filetype;
+    MPI_Type_create_subarray(1, &row_bytes, &(int){RUN_BYTES}, &(int){rank * RUN_BYTES}, MPI_ORDER_C, MPI_BYTE,
+                             &filetype);
+    MPI_Type_commit(&filetype);
+    CHECK_OK(MPI_File_set_view(file, 0, MPI_BYTE, filetype, "native", MPI_INFO_NULL));
+    CHECK_OK(MPI_File_write_all(file, expected, RANK_BYTES, MPI_BYTE, &status));
+    if (rank == 0) {
+        MPI_File reader = open_file(MPI_COMM_SELF, name, MPI_MODE_RDONLY);
+        CHECK_OK(MPI_File_read(reader, actual, file_bytes, MPI_BYTE, &status));
+        for (int offset = 0; offset < file_bytes; offset++) {
+            CHECK_EQUAL(actual[offset], offset % row_bytes < rank_count * RUN_BYTES ? compute_byte(offset) : (char)255);
+        }
+        CHECK_OK(MPI_File_close(&reader));
+    }
+    // The file now ends inside the last run of rank 1.
+    CHECK_OK(MPI_File_set_size(file, file_bytes - row_bytes + RUN_BYTES + TAIL_BYTES));
+    CHECK_OK(MPI_File_read_at_all(file, 0, actual, RANK_BYTES, MPI_BYTE, &status));
+    int expected_count = rank == 0 ? RANK_BYTES : RANK_BYTES - RUN_BYTES + (rank == 1 ? TAIL_BYTES : 0);
+    CHECK_EQUAL(get_count(&status, MPI_BYTE), expected_count);
+    CHECK_OK(memcmp(actual, expected, expected_count));
+    CHECK_OK(MPI_File_close(&file));
+    MPI_Type_free(&filetype);
+    free(expected);
+    free(actual);
+}
+
 static void test_access_modes(const char *name) {
     MPI_File file;
     MPI_Offset offset;
@@ -183,6 +224,7 @@ int main(int argument_count, char **arguments) {
     test_visibility(arguments[1]);
     test_sizes_and_pointers(arguments[1]);
     if (rank == 0) test_reversed_memory(arguments[1]);
+    test_aggregation(arguments[1]);
     test_access_modes(arguments[1]);
     test_errors(arguments[1]);
     test_local_file(arguments[2]);
