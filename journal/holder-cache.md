@@ -61,3 +61,21 @@ cache then had a floor of 8 MiB, and the read-ahead window grew by a factor of 4
 | `variables` | opening included | 2.35 | | |
 
 I expected 512 servers on one host to prefer the smallest cache, because of the first touches. They do not.
+
+The deeper device queue gains 5 to 7%, but every commit of another job waits behind it, so the floor stays at 768 KiB.
+
+## Afterwards
+
+The floor became 32 MiB, the window grows by a factor of 32, large gathers hedge later, and parities count as consumed. These
+were measured only together, with 1.5 to 1.9 GiB on the loaded machine.
+
+| servers, writers, readers, piece | device bytes per byte |
+|---|---|
+| 128, 250, 250, 62.5 KiB | 1.03 in three runs; 1.03 to 1.24 before |
+| 36, 125, 62.5 KiB, with 1; 13; 64; 97; 500 readers | 1.13; 1.02; 1.04; 1.02; 1.03 |
+| the same with 64 readers and two servers down, rebuild's reads included | 1.56 and 1.02 |
+| 64, 512, 343, 8,000 bytes | 1.03 |
+
+Opening the read-ahead window fully at the second get changed nothing beyond the noise: 0.83 and 0.89 s against 0.81 to 0.99 s.
+Page faults and heap trimming are about 40% of the time of a client's network thread, because a rank holds most of its window
+before the first batch is complete. That was not addressed.
