@@ -194,6 +194,8 @@ fn measure_bare_loop(arguments: &Arguments, sender_cores: Range<usize>) -> Resul
             let mut stream = TcpStream::connect(address).await?;
             configure_stream(&stream)?;
             let send = async |_| {
+                // The senders to a server make this pass too.
+                std::hint::black_box(compute_crc32c(&load.payload));
                 stream.write_all(&load.payload).await?;
                 stream.read_exact(&mut [0; RECEIPT_BYTES]).await.map(drop).context("cannot read a receipt")
             };
