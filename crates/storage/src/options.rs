@@ -19,7 +19,7 @@ pub struct TargetOptions {
 /// Parameters that only tests and benchmarks change. `journal/storage-write-path.md` has the measurements.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// Size of the first new segment after a start. Each further one is twice as large.
+    /// Size of the first new segment after a start. Each further one is four times as large.
     pub segment_bytes_min: u32,
     /// Upper bound of a new segment's size.
     pub segment_bytes_max: u32,

@@ -171,11 +171,11 @@ impl Space {
                 .is_some_and(|capacity| self.get_available_bytes(Priority::Client) < capacity / 100 * percent)
     }
 
-    /// Returns the size of a new segment file, a power of two. Large segments are faster, so it doubles that of the
-    /// head. After a start there is no head, so a target that writes little stays small.
+    /// Returns the size of a new segment file, a power of two. Large segments are faster, so it quadruples that of
+    /// the head. After a start there is no head, so a target that writes little stays small.
     pub fn choose_segment_bytes(&self, head_bytes: u32, tuning: &Tuning) -> u32 {
         let limit = self.capacity_bytes.unwrap_or(u64::MAX).min(self.file_system.available_bytes);
-        let bytes = (2 * u64::from(head_bytes))
+        let bytes = (4 * u64::from(head_bytes))
             .max(tuning.segment_bytes_min.into())
             .min(tuning.segment_bytes_max.into())
             .min(limit / SEGMENT_LIMIT_DIVISOR)
