@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use epochstore_protocol::{CopyId, FragmentId, FragmentRequest, StripeLocation, StripeScope};
+use epochstore_protocol::{CopyId, Error, FragmentId, FragmentRequest, StripeLocation, StripeScope, StripeShape};
 use epochstore_stripe::encode_stripe;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -88,4 +88,22 @@ async fn stripes_that_three_servers_could_not_read_are_healthy_again_after_the_e
     exchange_files();
     test.wait_for_status(|status| status.degraded_stripe_count == 0).await;
     test.settle_and_audit().await;
+}
+
+#[tokio::test]
+async fn a_holder_refuses_a_fragment_that_was_damaged_in_transit() {
+    let (mut test, scope, stripe) = start_with_wide_stripe().await;
+    let expected = test.fetch_fragment(scope, &stripe, 0).await.unwrap();
+    let copy = CopyId { fragment: FragmentId { stripe: stripe.id, index: 0 }, generation: stripe.id.generation };
+    // The larger one is verified only in the staging buffer.
+    for payload_bytes in [4000, 40_000] {
+        let (shape, payload) =
+            (StripeShape { payload_bytes, data_count: 1 }, test.create_payload(payload_bytes as usize));
+        let mut bytes = encode_stripe(stripe.id, shape, &[payload])[0].parts.concat();
+        *bytes.last_mut().unwrap() ^= 1;
+        let (request, payload) = (FragmentRequest::Store(copy), [bytes.into()].into_iter().collect());
+        let reply = test.pool.get_session().call_holder(stripe.holders[0], scope, request, payload).await;
+        assert!(matches!(reply, Err(Error::Corrupt(_))), "{reply:?}");
+    }
+    assert!(test.fetch_fragment(scope, &stripe, 0).await.unwrap() == expected);
 }
