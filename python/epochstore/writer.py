@@ -54,6 +54,10 @@ class CheckpointInfo(NamedTuple):
     epoch: int | None
     """`None` for an attempt that is in progress or was abandoned."""
     is_pinned: bool
+    size_bytes: int | None
+    """The bytes of all elements of its variables. `None` if it is incomplete, or was deleted during the listing."""
+    duration_seconds: float | None
+    """The time from its beginning until its commit took the snapshot. `None` if it is incomplete."""
 
     @property
     def is_complete(self) -> bool:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -92,6 +93,21 @@ def test_put_copies_unless_zero_copy_is_requested(run: epochstore.Run) -> None:
         block[:] = 3
     assert [np.unique(row).tolist() for row in run.open_checkpoint()["v"][:]] == [[1], [2]]
     assert sys.getrefcount(block) == reference_count
+
+
+def test_listing_has_sizes_and_durations(run: epochstore.Run) -> None:
+    start_time = time.monotonic()
+    with run.begin_checkpoint(1) as checkpoint:
+        checkpoint.define("field", (3, 5), "f8")[:] = 1
+        time.sleep(0.5)
+        checkpoint.define("history", 7, "i2", incremental=True)[0] = 1
+    elapsed_seconds = time.monotonic() - start_time
+    write_steps(run, 2)
+    run.begin_checkpoint(3).abort()
+    infos = run.list_checkpoints()
+    assert [info.size_bytes for info in infos] == [3 * 5 * 8 + 7 * 2, 8, None]
+    assert 0.4 < (infos[0].duration_seconds or 0) < elapsed_seconds + 0.5
+    assert infos[2].duration_seconds is None
 
 
 def test_exception_aborts(run: epochstore.Run) -> None:

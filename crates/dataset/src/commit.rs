@@ -74,7 +74,7 @@ impl Ownership {
         }
         self.release();
         drop(guard);
-        result.map(|(snapshot, _)| CheckpointInfo::new(self.attempt, Some(snapshot)))
+        result.map(|(info, _)| info)
     }
 
     pub(crate) async fn abort_attempt(&self) -> Result<()> {
@@ -97,7 +97,7 @@ impl Ownership {
     }
 
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
-    async fn record_checkpoint(&self) -> Result<(Snapshot, Snapshot)> {
+    async fn record_checkpoint(&self) -> Result<(CheckpointInfo, Snapshot)> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let writers = WriterTable::new(open_attempt_object(&container.with_fence_token(serial + 1), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
@@ -109,6 +109,7 @@ impl Ownership {
             }
             result => result?,
         };
+        let size_bytes = Some(stored.0.size_bytes);
         let remove_streams = writers.remove_object(closed.is_fenced);
         let candidate = container.create_candidate(self.attempt.into(), CANDIDATE_LIFETIME, remove_streams).await?;
         let result = async {
@@ -120,7 +121,7 @@ impl Ownership {
             // If this fails, the candidate expires.
             let _ = container.delete_snapshot(&candidate.name).await;
         }
-        Ok((result?, candidate))
+        Ok((CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(result?)) }, candidate))
     }
 
     async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Arc<Manifest>)> {

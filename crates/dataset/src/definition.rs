@@ -48,6 +48,11 @@ impl VariableDefinition {
         Selection::new(&vec![0; self.shape.len()], &self.shape)
     }
 
+    /// Returns the bytes of all elements, written or not. A variable-length string counts as its reference.
+    pub fn compute_size_bytes(&self) -> u64 {
+        self.shape.iter().copied().fold(self.data_type.get_element_bytes().into(), u64::saturating_mul)
+    }
+
     /// Checks the type, the dimension names and the fill value. The error names the variable `name`.
     pub fn validate(&self, name: &str) -> Result<()> {
         self.find_defect().map_or(Ok(()), |defect| Err(Error::InvalidArgument(format!("variable {name:?}: {defect}"))))

@@ -115,6 +115,8 @@ pub(crate) struct ManifestHead {
     pub(crate) offset: u64,
     pub(crate) length: u64,
     pub(crate) copy_count: u32,
+    /// See [`CheckpointInfo::size_bytes`](crate::CheckpointInfo::size_bytes). A listing reads no manifest.
+    pub(crate) size_bytes: u64,
 }
 
 /// The variables of a checkpoint, and the first level of their directories.

@@ -188,6 +188,14 @@ impl CheckpointReader {
         ReadPosition::Epoch(self.snapshot.epoch)
     }
 
+    pub(crate) async fn load_size_bytes(&self) -> Result<u64> {
+        if let Some(head) = self.load_head().await? {
+            return Ok(head.size_bytes);
+        }
+        let variables = self.list_variables().await?;
+        Ok(variables.iter().map(|variable| variable.definition.compute_size_bytes()).fold(0, u64::saturating_add))
+    }
+
     async fn load_head(&self) -> Result<Option<ManifestHead>> {
         let load = async {
             let (object, dkey) = (open_run_object(&self.container), self.attempt.format_values_dkey());

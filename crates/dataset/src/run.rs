@@ -3,16 +3,22 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
-use epochstore_client::{Container, Error, Result, Snapshot};
+use epochstore_client::{Container, Epoch, Error, Result, Snapshot};
 use epochstore_protocol::{CheckpointId, RunMarker, SnapshotKind};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, RwLock};
 
+use crate::CheckpointReader;
 use crate::attempt::JobState;
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::background::{CommitWaiter, JobId};
 use crate::names::AttemptId;
 use crate::record::open_run_object;
+
+/// Upper bound of the checkpoints whose size a listing reads at once.
+const SIZE_LOOKUP_COUNT_MAX: usize = 64;
 
 /// The checkpoints of one simulation run. A `Run` and its clones are one job.
 ///
@@ -57,12 +63,20 @@ pub struct CheckpointInfo {
     pub snapshot: Option<Snapshot>,
     /// Whether retention keeps it regardless of its age.
     pub is_pinned: bool,
+    /// The sum of [`VariableDefinition::compute_size_bytes`](crate::VariableDefinition::compute_size_bytes) over a
+    /// complete checkpoint. Only its commit and [`Run::list_checkpoints_with_sizes`] return it.
+    pub size_bytes: Option<u64>,
 }
 
 impl CheckpointInfo {
     pub(crate) fn new(attempt: AttemptId, snapshot: Option<Snapshot>) -> Self {
         let is_pinned = snapshot.as_ref().is_some_and(is_pin);
-        Self { id: attempt.serial, step: attempt.step, snapshot, is_pinned }
+        Self { id: attempt.serial, step: attempt.step, snapshot, is_pinned, size_bytes: None }
+    }
+
+    /// Returns the pool time from the beginning of a complete checkpoint until its commit took the snapshot.
+    pub fn get_duration(&self) -> Option<Duration> {
+        Some(self.snapshot.as_ref()?.epoch.to_unix_time().saturating_sub(Epoch(self.id).to_unix_time()))
     }
 }
 
@@ -121,6 +135,22 @@ impl Run {
         let complete = self.load_checkpoints().await?;
         entries.extend(complete.into_iter().map(|(attempt, snapshot)| (attempt, Some(snapshot))));
         Ok(entries.into_iter().map(|(attempt, snapshot)| CheckpointInfo::new(attempt, snapshot)).collect())
+    }
+
+    /// Like [`Self::list_checkpoints`], with one more read per complete checkpoint for its size. A checkpoint that is
+    /// deleted during the call may have none.
+    pub async fn list_checkpoints_with_sizes(&self) -> Result<Vec<CheckpointInfo>> {
+        let lookups = stream::iter(self.list_checkpoints().await?).map(|info| self.add_size(info));
+        lookups.buffered(SIZE_LOOKUP_COUNT_MAX).try_collect().await
+    }
+
+    async fn add_size(&self, info: CheckpointInfo) -> Result<CheckpointInfo> {
+        let Some(snapshot) = info.snapshot.clone() else { return Ok(info) };
+        let attempt = AttemptId { serial: info.id, step: info.step };
+        match CheckpointReader::new(self.get_container(), attempt, snapshot).load_size_bytes().await {
+            Err(Error::EpochReclaimed { .. }) => Ok(info),
+            result => Ok(CheckpointInfo { size_bytes: Some(result?), ..info }),
+        }
     }
 
     pub(crate) async fn find_checkpoint(&self, selector: CheckpointSelector) -> Result<(AttemptId, Snapshot)> {

@@ -67,7 +67,7 @@ impl NativeContainer {
     }
 
     fn list_checkpoints(&self, py: Python<'_>) -> PyResult<Vec<InfoTuple>> {
-        Ok(block_on(py, async || self.0.list_checkpoints().await)?.into_iter().map(export_info).collect())
+        Ok(block_on(py, async || self.0.list_checkpoints_with_sizes().await)?.into_iter().map(export_info).collect())
     }
 
     fn delete_checkpoint(&self, py: Python<'_>, selector: SelectorTuple) -> PyResult<()> {

@@ -90,17 +90,19 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
 }
 
 async fn print_checkpoints(run: &Run) -> Result<()> {
-    let rows = run.list_checkpoints().await?.into_iter().map(|info| {
+    let rows = run.list_checkpoints_with_sizes().await?.into_iter().map(|info| {
         let state = match (&info.snapshot, info.is_pinned) {
             (None, _) => "incomplete",
             (Some(_), false) => "complete",
             (Some(_), true) => "complete, pinned",
         };
         let begin_time = format_unix_time(Epoch(info.id).to_unix_time());
+        let size = info.size_bytes.map_or("-".to_owned(), format_bytes);
+        let duration = info.get_duration().map_or("-".to_owned(), |time| format!("{:.3} s", time.as_secs_f64()));
         let snapshot_name = info.snapshot.map_or("-".to_owned(), |snapshot| snapshot.name);
-        [info.step.to_string(), state.to_owned(), begin_time, info.id.to_string(), snapshot_name]
+        [info.step.to_string(), state.to_owned(), begin_time, info.id.to_string(), snapshot_name, size, duration]
     });
-    print_table(["STEP", "STATE", "BEGAN", "ID", "SNAPSHOT"], rows.collect())
+    print_table(["STEP", "STATE", "BEGAN", "ID", "SNAPSHOT", "SIZE", "DURATION"], rows.collect())
 }
 
 async fn describe_checkpoint(checkpoint: &CheckpointReader) -> Result<()> {
@@ -128,8 +130,6 @@ fn describe_variable(variable: &VariableReader) -> [String; 5] {
             Some(name) => format!("{name}={length}"),
             None => length.to_string(),
         });
-    let byte_count =
-        definition.select_all().get_element_count().saturating_mul(definition.data_type.get_element_bytes().into());
     let fill = definition.fill_value.as_ref().map_or("-".to_owned(), |fill| definition.data_type.format_element(fill));
     let suffix = if definition.is_incremental { ", incremental" } else { "" };
     let name = variable.get_name().to_owned();
@@ -137,7 +137,7 @@ fn describe_variable(variable: &VariableReader) -> [String; 5] {
         name,
         definition.data_type.to_string(),
         format!("({})", format_list(dimensions)),
-        format_bytes(byte_count),
+        format_bytes(definition.compute_size_bytes()),
         fill + suffix,
     ]
 }

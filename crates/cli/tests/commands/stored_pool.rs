@@ -189,7 +189,10 @@ async fn verify_values_and_checkpoint(pool_path: &Path) {
     let values: Vec<_> = values.into_iter().map(|value| value.unwrap().value.to_vec()).collect();
     assert!(values == [b"small".to_vec(), make_pattern(3, 30_000)]);
 
-    let checkpoint = Run::new(container).open_checkpoint(Latest).await.unwrap();
+    let run = Run::new(container);
+    let expected_bytes = make_definition().compute_size_bytes() + u64::from(DataType::String.get_element_bytes());
+    assert_eq!(run.list_checkpoints_with_sizes().await.unwrap()[0].size_bytes, Some(expected_bytes));
+    let checkpoint = run.open_checkpoint(Latest).await.unwrap();
     let variables = checkpoint.list_variables().await.unwrap();
     assert_eq!((checkpoint.get_step(), variables[0].get_definition()), (100, &make_definition()));
     let mut elements = vec![0; 300];

@@ -164,8 +164,13 @@ impl MergedAttempt {
     pub(crate) async fn store(self, object: &Object, attempt: AttemptId) -> Result<(ManifestHead, Arc<Manifest>)> {
         let elements = read_variables(object, &self.manifest).await?;
         let root = Bytes::from([&elements[..], &compress_record(&self.manifest)].concat());
-        let head =
-            ManifestHead { offset: elements.len() as u64, length: root.len() as u64, copy_count: self.copy_count };
+        let sizes = self.manifest.variables.iter().map(|variable| variable.definition.compute_size_bytes());
+        let head = ManifestHead {
+            offset: elements.len() as u64,
+            length: root.len() as u64,
+            copy_count: self.copy_count,
+            size_bytes: sizes.fold(0, u64::saturating_add),
+        };
         let mut contents = vec![(ManifestStream::Attributes, Bytes::from(self.attributes))];
         contents.extend((0..self.copy_count).map(|index| (ManifestStream::Copy(index), root.clone())));
         contents.extend((0..).zip(self.pages).map(|(index, pages)| (ManifestStream::Pages(index), pages.into())));

@@ -28,7 +28,10 @@ async fn retention_spares_pinned_and_open_checkpoints_and_commits_overlap() {
     shell.assert_failure("checkpoint delete storm --step 1", "unpin it first");
     shell.get_text("checkpoint unpin storm --step 1");
     shell.get_text("checkpoint keep storm 1");
-    assert_eq!(shell.get_text("checkpoint list storm").lines().count(), 2);
+    let listing = shell.get_text("checkpoint list storm");
+    assert_eq!(listing.lines().count(), 2);
+    let seconds = run.list_checkpoints().await.unwrap()[0].get_duration().unwrap().as_secs_f64();
+    assert!(seconds > 0.0 && listing.ends_with(&format!("  4 B   {seconds:.3} s\n")), "{listing}");
 }
 
 #[tokio::test]
