@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use epochstore_placement::choose_group_count;
 use epochstore_protocol::{
-    ContainerId, CredentialId, Error, NewServer, PoolRequest, Request, Result, SERVER_COUNT_MAX, SERVER_COUNT_MIN,
-    ServerId,
+    ContainerId, CredentialId, CredentialListing, Error, NewServer, PoolReply, PoolRequest, Request, Result, Role,
+    SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId,
 };
 use epochstore_transport::{Connector, Credential, Payload, PoolFile};
 
 use crate::Pool;
-use crate::support::{RetryTimer, add_context, run_requests};
+use crate::support::{RetryTimer, add_context, reject_reply, run_requests};
 
 /// How long a revocation waits for a server that the map lists as reachable.
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -82,6 +82,26 @@ impl Pool {
     /// Returns drained or excluded servers to the pool.
     pub async fn reintegrate_servers(&self, servers: Vec<ServerId>) -> Result<()> {
         self.update_service(PoolRequest::Reintegrate(servers)).await
+    }
+
+    /// Derives a credential from this connection's, and records it with `label` for [`Self::list_credentials`].
+    pub async fn create_credential(
+        &self,
+        role: Role,
+        expiry_unix_seconds: Option<u64>,
+        label: &str,
+    ) -> Result<Credential> {
+        let credential = self.shared.credential.derive(role, expiry_unix_seconds)?;
+        self.update_service(PoolRequest::RegisterCredential { claims: credential.claims, label: label.into() }).await?;
+        Ok(credential)
+    }
+
+    /// Lists the recorded and the revoked credentials.
+    pub async fn list_credentials(&self) -> Result<CredentialListing> {
+        match self.get_session().call_pool(PoolRequest::ListCredentials).await? {
+            PoolReply::Credentials(listing) => Ok(listing),
+            other => Err(reject_reply(other)),
+        }
     }
 
     /// Makes every server refuse a credential, and returns when all that are reachable do.

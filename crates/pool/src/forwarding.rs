@@ -15,7 +15,7 @@ use crate::message::LeaderRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::raft::recover_service;
 use crate::relay::{MergeableRequest, PARENT_TIMEOUT, merge_request};
-use crate::state::{VersionedCatalog, validate_name};
+use crate::state::{VersionedCatalog, validate_label, validate_name};
 use crate::{Caller, detector, format};
 
 /// How long a missing map may take to arrive from other servers before the leader is asked.
@@ -26,6 +26,7 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
     // A name of any length would otherwise be stored in the log of every voter.
     match &request {
         PoolRequest::CreateContainer { name, .. } => validate_name("container", name)?,
+        PoolRequest::RegisterCredential { label, .. } => validate_label(label)?,
         PoolRequest::RecordSnapshot { name, .. }
         | PoolRequest::RenewSnapshot { name, .. }
         | PoolRequest::DeleteSnapshot { name, .. }

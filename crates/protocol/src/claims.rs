@@ -1,5 +1,7 @@
 //! What an authenticated peer may do.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ContainerId, CredentialId, Error, PoolId};
@@ -35,4 +37,17 @@ impl Claims {
     pub fn make_name_refusal(&self) -> Error {
         Error::PermissionDenied(format!("credential {} is limited to a container with another name", self.id))
     }
+}
+
+/// What the pool service knows about an issued credential. Authentication does not depend on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CredentialRecord {
+    /// The id, the rights and the expiry.
+    pub claims: Claims,
+    /// The administrator credential that derived it. `None` for the root key.
+    pub issuer: Option<CredentialId>,
+    /// The issuer's description of the holder. It may be empty.
+    pub label: String,
+    /// The pool time of the registration, which counts from 1970.
+    pub creation_time: Duration,
 }

@@ -1,13 +1,15 @@
 //! Requests to the pool service. Any server accepts them and forwards them to the service's leader.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogUsage, CheckpointId, ConfigurationId, ContainerId, ContainerOptions, ContainerRecord, CredentialId, Epoch,
-    GroupConfiguration, GroupId, LeaseKey, MapVersion, RunMarker, ServerId, ServerInstance, Snapshot,
+    CatalogUsage, CheckpointId, Claims, ConfigurationId, ContainerId, ContainerOptions, ContainerRecord, CredentialId,
+    CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, RunMarker, ServerId, ServerInstance,
+    Snapshot,
 };
 
 /// Count of the pool service's voters. It serves while a majority of this count is alive.
@@ -178,6 +180,15 @@ pub enum PoolRequest {
     },
     /// Answered by `Ticket`. Servers merge concurrent requests along a tree, so those may get the same one.
     DrawTicket,
+    /// Records a credential that the sender has derived or holds. Answered by `Done`, also if its id is recorded already.
+    RegisterCredential {
+        /// The credential.
+        claims: Claims,
+        /// See [`CredentialRecord::label`].
+        label: String,
+    },
+    /// Answered by `Credentials`.
+    ListCredentials,
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.
@@ -202,6 +213,15 @@ pub struct ServiceStatus {
     pub catalog_usage: Vec<CatalogUsage>,
 }
 
+/// The credentials that the pool service knows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CredentialListing {
+    /// The registered credentials, oldest first.
+    pub records: Vec<CredentialRecord>,
+    /// The revoked credentials, registered or not.
+    pub revoked: BTreeSet<CredentialId>,
+}
+
 /// The answer to a [`PoolRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PoolReply {
@@ -221,4 +241,6 @@ pub enum PoolReply {
     Configurations(Vec<(GroupId, GroupConfiguration)>),
     /// A ticket.
     Ticket(Ticket),
+    /// All known credentials.
+    Credentials(CredentialListing),
 }

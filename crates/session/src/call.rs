@@ -319,6 +319,7 @@ fn is_update(request: &PoolRequest) -> bool {
             | PoolRequest::OpenContainer(_)
             | PoolRequest::GetContainer(_)
             | PoolRequest::ListContainers
+            | PoolRequest::ListCredentials
             | PoolRequest::DrawTicket
             | PoolRequest::BeginSnapshot { .. }
             | PoolRequest::GetConfigurations(_)

@@ -145,6 +145,8 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::AdvanceHorizon { .. } => ("advancing a horizon", Right::Serve),
         PoolRequest::GetConfigurations(_) => ("reading group configurations", Right::Administer),
         PoolRequest::SwapConfigurations(_) => ("swapping group configurations", Right::Serve),
+        PoolRequest::RegisterCredential { .. } => ("registering a credential", Right::Administer),
+        PoolRequest::ListCredentials => ("listing credentials", Right::Administer),
         PoolRequest::RevokeCredential(_) => ("revoking a credential", Right::Administer),
     }
 }

@@ -1,20 +1,23 @@
-//! `credential`: creation and revocation.
+//! `credential`: creation, listing and revocation.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, ensure};
 use epochstore_client::{CredentialId, PoolFile};
-use epochstore_protocol::Role;
+use epochstore_protocol::{CredentialListing, CredentialRecord, Role};
 
 use crate::context::Context;
-use crate::output::print_line;
+use crate::output::{format_unix_time, print_line, print_table};
 use crate::values::parse_duration;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write a pool file with a new credential, and print its id
     Create(CreateArguments),
+    /// List the credentials, oldest first
+    List,
     /// Make every server refuse a credential, and all credentials derived from it
     Revoke {
         /// The id that `create` printed, or the credential's pool file
@@ -37,6 +40,9 @@ pub struct CreateArguments {
     /// The credential expires after this long, such as 30d [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     expires_in: Option<Duration>,
+    /// Names the holder in `credential list` and in the audit records
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
     /// The pool file to write, with mode 0600
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -45,6 +51,7 @@ pub struct CreateArguments {
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
         Command::Create(arguments) => create_credential(context, arguments).await,
+        Command::List => print_credentials(context).await,
         Command::Revoke { credential } => {
             let id = resolve_credential(&credential)?;
             let own_id = context.load_pool_file()?.credential.claims.id;
@@ -67,17 +74,64 @@ async fn create_credential(context: &Context, arguments: CreateArguments) -> Res
             arguments.output.display()
         );
     }
-    let PoolFile { servers, credential } = context.load_pool_file()?;
+    let (servers, pool) = (context.load_pool_file()?.servers, context.connect_pool().await?);
     let role = match &arguments.container {
-        Some(name) if arguments.read_only => Role::ReadOnly(context.open_container(name).await?.get_id()),
-        Some(name) => Role::ReadWrite(context.open_container(name).await?.get_id()),
+        Some(name) if arguments.read_only => Role::ReadOnly(pool.open_container(name).await?.get_id()),
+        Some(name) => Role::ReadWrite(pool.open_container(name).await?.get_id()),
         None => Role::Administrator,
     };
     let unix_time = SystemTime::now().duration_since(UNIX_EPOCH)?;
     let expiry_unix_seconds = arguments.expires_in.map(|lifetime| (unix_time + lifetime).as_secs_f64().ceil() as u64);
-    let pool_file = PoolFile { servers, credential: credential.derive(role, expiry_unix_seconds)? };
-    pool_file.save(&arguments.output)?;
-    print_line(pool_file.credential.claims.id)
+    let credential = pool.create_credential(role, expiry_unix_seconds, &arguments.label.unwrap_or_default()).await?;
+    let (id, pool_file) = (credential.claims.id, PoolFile { servers, credential });
+    if let Err(error) = pool_file.save(&arguments.output) {
+        // Nobody holds the credential, so a failed revocation only leaves it listed as valid.
+        let _ = pool.revoke_credential(id).await;
+        return Err(error.into());
+    }
+    print_line(id)
+}
+
+async fn print_credentials(context: &Context) -> Result<()> {
+    let pool = context.connect_pool().await?;
+    let CredentialListing { records, revoked } = pool.list_credentials().await?;
+    // Listed second, so that a credential's container is absent only if it was deleted.
+    let containers: BTreeMap<_, _> = pool.list_containers().await?.into_iter().map(|entry| (entry.id, entry)).collect();
+    let expiries: BTreeMap<_, _> =
+        records.iter().map(|record| (record.claims.id, record.claims.expiry_unix_seconds)).collect();
+    let unix_time = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    let format_row = |CredentialRecord { claims, issuer, label, creation_time }| {
+        let (role, container) = match claims.role {
+            Role::ReadOnly(id) => ("read-only", Some(containers.get(&id))),
+            Role::ReadWrite(id) => ("read-write", Some(containers.get(&id))),
+            Role::Administrator | Role::Server => ("administrator", None),
+        };
+        // A credential ends with its issuer.
+        let mut chain = issuer.iter().chain([&claims.id]);
+        let expiry_time = chain.clone().filter_map(|id| *expiries.get(id)?).min().map(Duration::from_secs);
+        let state = match container {
+            _ if chain.any(|id| revoked.contains(id)) => "revoked",
+            _ if expiry_time.is_some_and(|time| time <= unix_time) => "expired",
+            Some(None) => "container deleted",
+            _ => "valid",
+        };
+        [
+            Some(claims.id.to_string()),
+            Some(state.to_owned()),
+            Some(role.to_owned()),
+            container.flatten().map(|record| record.name.clone()),
+            Some(label).filter(|label| !label.is_empty()),
+            issuer.map(|id| id.to_string()),
+            Some(format_unix_time(creation_time)),
+            expiry_time.map(format_unix_time),
+        ]
+    };
+    let unregistered = revoked.iter().filter(|id| !expiries.contains_key(id));
+    let rows =
+        unregistered.map(|id| [Some(id.to_string()), Some("revoked".into()), None, None, None, None, None, None]);
+    let rows = rows.chain(records.into_iter().map(format_row));
+    let rows = rows.map(|row| row.map(|cell| cell.unwrap_or_else(|| "-".to_owned())));
+    print_table(["ID", "STATE", "ROLE", "CONTAINER", "LABEL", "ISSUER", "CREATED", "EXPIRES"], rows.collect())
 }
 
 fn resolve_credential(text: &str) -> Result<CredentialId> {

@@ -5,6 +5,8 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
+use epochstore_client::{Pool, PoolFile};
+use epochstore_dataset::Run;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
@@ -55,6 +57,71 @@ fn credentials_are_limited_to_their_role_until_they_are_revoked() {
     shell.get_text("credential create --administrator --pool server-key.toml --output new.toml");
     shell.get_text("credential revoke pool.toml --pool new.toml");
     wait_for_refusal(&shell, "writer.toml", "revoked");
+}
+
+#[tokio::test]
+async fn credentials_are_listed_and_each_deletion_is_logged_with_its_credential() {
+    let cluster = start_cluster(5);
+    let shell = Shell(cluster.get_directory());
+    let create_credential = |options: &str| shell.get_text(&format!("credential create {options}")).trim().to_owned();
+    let first = PoolFile::load(&cluster.get_pool_path()).unwrap().credential.claims.id;
+    let writer = create_credential("--container storm --label ocean --output writer.toml");
+    let reader = create_credential("--container storm --read-only --expires-in 0 --output reader.toml");
+    let second = create_credential("--administrator --label operations --pool server-key.toml --output second.toml");
+    shell.assert_failure("credential list --pool writer.toml", "permission denied");
+    let long_label = "x".repeat(101);
+    shell.assert_failure(&format!("credential create --container storm --output x --label {long_label}"), "101 bytes");
+    wait_for_refusal(&shell, "reader.toml", "expired");
+    let assert_listing = |states: [&str; 3]| {
+        let listing = shell.get_text("credential list --pool second.toml");
+        let expected_rows = [
+            format!("{first} {} administrator - - - ", states[0]),
+            format!("{writer} {} ocean {first} ", states[1]),
+            format!("{reader} {} - {first} ", states[2]),
+            format!("{second} valid administrator - operations - "),
+        ];
+        assert_eq!(listing.lines().count(), 1 + expected_rows.len(), "{listing}");
+        for (row, expected) in listing.lines().skip(1).zip(expected_rows) {
+            assert!(Vec::from_iter(row.split_whitespace()).join(" ").starts_with(&expected), "{expected}\n{listing}");
+        }
+    };
+    assert_listing(["valid", "valid read-write storm", "expired read-only storm"]);
+
+    let pool = Pool::connect(cluster.get_directory().join("writer.toml")).await.unwrap();
+    let run = Run::new(pool.open_container("storm").await.unwrap());
+    let checkpoint = run.begin_checkpoint(1, Default::default()).await.unwrap();
+    let name = checkpoint.commit().await.unwrap().snapshot.unwrap().name;
+    shell.get_text("checkpoint describe storm");
+    shell.get_text("checkpoint delete storm --step 1 --pool writer.toml");
+    shell.get_text("snapshot create storm daily");
+    shell.get_text("snapshot delete storm daily");
+    shell.assert_failure("snapshot delete storm daily", "daily");
+    shell.get_text("container delete storm");
+    assert_listing(["valid", "container deleted read-write -", "expired read-only -"]);
+    for _ in 0..2 {
+        shell.get_text("credential revoke pool.toml --pool second.toml");
+    }
+    let expected_records = [
+        format!("create_administrator_credential subject={first} credential={first}"),
+        format!("create_read_write_credential container=storm subject={writer} credential={first}"),
+        format!("create_read_only_credential container=storm subject={reader} credential={first}"),
+        format!("create_administrator_credential subject={second} credential=server-key"),
+        format!("delete_checkpoint container=storm subject={name} credential={writer} label=ocean"),
+        format!("delete_snapshot container=storm subject=daily credential={first}"),
+        format!("delete_container container=storm credential={first}"),
+        format!("revoke_credential subject={first} credential={second} label=operations"),
+    ];
+    for server_index in 0..5 {
+        let read_log = || std::fs::read_to_string(cluster.get_log_path(server_index)).unwrap().replace('"', "");
+        wait_until("the voter has logged the revocation", || read_log().contains("revoke_credential"));
+        let log = read_log();
+        let records = log.lines().filter_map(|line| line.split_once("audit action=")?.1.split(" log_index=").next());
+        assert_eq!(Vec::from_iter(records), expected_records);
+    }
+    shell.get_text("cluster stop --dir .");
+    std::fs::copy(cluster.get_directory().join("second.toml"), cluster.get_pool_path()).unwrap();
+    shell.get_text("cluster start --dir .");
+    assert_listing(["revoked", "revoked read-write -", "revoked read-only -"]);
 }
 
 fn wait_for_refusal(shell: &Shell, pool_file_name: &str, reason: &str) {

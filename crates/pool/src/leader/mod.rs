@@ -144,6 +144,12 @@ impl Leader {
                 self.read_latest_map().await?;
                 self.machine.read_state(|state| state.get_configurations(groups))
             }
+            PoolRequest::ListCredentials => {
+                self.read_latest_map().await?;
+                self.machine.read_state(|state| {
+                    caller.verify_not_revoked(state.get_catalog()).map(|()| state.list_credentials())
+                })
+            }
             PoolRequest::Format { .. } => {
                 let reply = self.commit_operation(Operation::ExecuteAs(caller, request)).await?;
                 self.wait_for_all_voters().await.map(|()| reply)

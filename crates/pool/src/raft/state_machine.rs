@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::log_store::LogStore;
 use super::{Command, LogId, Membership, Operation, SnapshotMeta, Types, VoterId};
 use crate::PoolState;
-use crate::state::PoolStateV1;
+use crate::state::{AuditRecord, PoolStateV1};
 use crate::view::{MapStamp, Publication, View, compute_map_digest};
 
 /// Begins a snapshot since disk format 3. In an earlier one, the second byte would be the tag of an `Option`.
@@ -58,7 +58,11 @@ impl ServiceState {
         match operation {
             Operation::Execute(request) => result = self.pool.execute_request_as(time, None, &request),
             Operation::ExecuteAs(caller, request) => {
-                result = self.pool.execute_request_as(time, Some(caller), &request)
+                let record = self.pool.prepare_audit_record(caller, &request);
+                result = self.pool.execute_request_as(time, Some(caller), &request);
+                if let Some(record) = record.filter(|_| result.is_ok()) {
+                    log_audit_record(record, log_id.index, time);
+                }
             }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
             Operation::ExpirePins => self.pool.expire_pins(time),
@@ -72,6 +76,13 @@ impl ServiceState {
         }
         result
     }
+}
+
+/// Every voter logs the record, so it survives the same failures as the change.
+fn log_audit_record(record: AuditRecord, log_index: u64, time: Duration) {
+    let AuditRecord { action, container, subject, credential, label } = record;
+    let unix_time = time.as_secs();
+    tracing::info!(target: "epochstore_audit", action, container, subject, credential, label, log_index, unix_time, "audit");
 }
 
 struct AppliedState {

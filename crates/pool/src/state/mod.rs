@@ -3,8 +3,10 @@
 //! It has no I/O, clock or randomness: the leader's time is a parameter of every change. A refused request changes
 //! neither the map nor the catalog.
 
+mod audit;
 mod catalog;
 mod containers;
+mod credentials;
 mod quota;
 mod servers;
 mod snapshots;
@@ -21,9 +23,12 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use audit::AuditRecord;
 pub(crate) use catalog::{CatalogDelta, VersionedCatalog};
 use containers::ContainerTable;
 pub(crate) use containers::validate_name;
+use credentials::CredentialTable;
+pub(crate) use credentials::validate_label;
 pub use servers::MembershipChange;
 use servers::ServerTable;
 pub use snapshots::Caller;
@@ -41,6 +46,7 @@ pub struct PoolState {
     configurations: Vec<GroupConfiguration>,
     tokens: TokenTable,
     owners: OwnerTable,
+    credentials: CredentialTable,
 }
 
 /// The stored layout of [`PoolState`] in disk formats 1 and 2.
@@ -63,6 +69,7 @@ impl PoolState {
             configurations: Vec::new(),
             tokens: TokenTable::default(),
             owners: OwnerTable::new(),
+            credentials: CredentialTable::new(),
         }
     }
 
@@ -228,6 +235,10 @@ impl PoolState {
             }
             PoolRequest::GetConfigurations(groups) => return self.get_configurations(groups.iter().copied()),
             PoolRequest::SwapConfigurations(swaps) => return self.swap_configurations(swaps),
+            PoolRequest::RegisterCredential { claims, label } => {
+                self.register_credential(now, sender, *claims, label)?
+            }
+            PoolRequest::ListCredentials => return Ok(self.list_credentials()),
             PoolRequest::RevokeCredential(credential) => self.containers.revoke_credential(*credential)?,
         }
         Ok(PoolReply::Done)

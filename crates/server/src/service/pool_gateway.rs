@@ -51,7 +51,13 @@ impl PoolGateway {
             }
         }
         let is_open_by_name = matches!(request, PoolRequest::OpenContainer(_));
-        match (self.node.execute_request_as(Caller::new(&claims, issuer), request).await, claims.role) {
+        let (is_format, caller) = (matches!(request, PoolRequest::Format { .. }), Caller::new(&claims, issuer));
+        match (self.node.execute_request_as(caller, request).await, claims.role) {
+            // The first administrator credential is derived before there is a pool service to record it.
+            (Ok(_), Role::Administrator) if is_format => {
+                let registration = PoolRequest::RegisterCredential { claims, label: String::new() };
+                self.node.execute_request_as(caller, registration).await
+            }
             (Err(Error::NotFound(_)), Role::ReadOnly(own) | Role::ReadWrite(own))
                 if is_open_by_name && !self.is_deleted(own) =>
             {

@@ -1,0 +1,87 @@
+//! The register of issued credentials, which `credential list` shows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochstore_protocol::{Claims, CredentialId, CredentialListing, CredentialRecord, Error, PoolReply, Result, Role};
+
+use super::{Caller, PoolState};
+
+/// With the longest labels the register takes under 3 MiB of the message that holds the whole state.
+const CREDENTIAL_COUNT_MAX: usize = 16_384;
+const LABEL_BYTES_MAX: usize = 100;
+
+pub(super) type CredentialTable = BTreeMap<CredentialId, CredentialRecord>;
+
+impl PoolState {
+    /// Answers `ListCredentials`.
+    pub(crate) fn list_credentials(&self) -> PoolReply {
+        let mut records: Vec<_> = self.credentials.values().cloned().collect();
+        records.sort_by_key(|record| record.creation_time);
+        PoolReply::Credentials(CredentialListing { records, revoked: self.get_catalog().revoked_credentials.clone() })
+    }
+
+    pub(super) fn register_credential(
+        &mut self,
+        now: Duration,
+        caller: Caller,
+        claims: Claims,
+        label: &str,
+    ) -> Result<()> {
+        validate_label(label)?;
+        if self.credentials.contains_key(&claims.id) {
+            return Ok(());
+        }
+        if self.credentials.len() >= CREDENTIAL_COUNT_MAX {
+            self.remove_invalid_credentials(now);
+        }
+        if self.credentials.len() >= CREDENTIAL_COUNT_MAX {
+            return Err(Error::NoSpace(format!(
+                "the pool has {CREDENTIAL_COUNT_MAX} valid credentials; revoke one first"
+            )));
+        }
+        let issuer = (caller != Caller::SERVER && claims.role != Role::Administrator).then_some(caller.credential);
+        self.credentials
+            .insert(claims.id, CredentialRecord { claims, issuer, label: label.into(), creation_time: now });
+        Ok(())
+    }
+
+    fn remove_invalid_credentials(&mut self, now: Duration) {
+        let catalog = self.get_catalog().clone();
+        self.credentials.retain(|_, CredentialRecord { claims, issuer, .. }| {
+            Caller::new(claims, *issuer).verify_not_revoked(&catalog).is_ok()
+                && claims.expiry_unix_seconds.is_none_or(|expiry| expiry > now.as_secs())
+                && !matches!(claims.role, Role::ReadWrite(id) | Role::ReadOnly(id) if catalog.is_deleted(id))
+        });
+    }
+}
+
+pub(crate) fn validate_label(label: &str) -> Result<()> {
+    match label.len() {
+        ..=LABEL_BYTES_MAX => Ok(()),
+        length => Err(Error::InvalidArgument(format!("label has {length} bytes; expected at most {LABEL_BYTES_MAX}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::PoolId;
+
+    use super::*;
+
+    #[test]
+    fn full_register_drops_only_invalid_credentials() {
+        let mut state = PoolState::new(PoolId(1));
+        let mut register = |id, unix_seconds| {
+            let expiry_unix_seconds = (id == 1).then_some(10);
+            let claims =
+                Claims { pool: PoolId(1), id: CredentialId(id), role: Role::Administrator, expiry_unix_seconds };
+            state.register_credential(Duration::from_secs(unix_seconds), Caller::SERVER, claims, "")
+        };
+        (1..=CREDENTIAL_COUNT_MAX as u64).for_each(|id| register(id, 0).unwrap());
+        assert!(matches!(register(u64::MAX, 9), Err(Error::NoSpace(_))));
+        assert_eq!((register(2, 9), register(u64::MAX, 10)), (Ok(()), Ok(())));
+        assert_eq!(state.credentials.len(), CREDENTIAL_COUNT_MAX);
+        assert!(!state.credentials.contains_key(&CredentialId(1)));
+    }
+}
