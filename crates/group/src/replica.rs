@@ -280,3 +280,34 @@ fn split_image(image: &[u8]) -> Result<(ImageHeader, &[u8])> {
 fn encode_marker(position: LogPosition, entry: &Entry) -> Bytes {
     encode(&(position, entry)).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{GroupId, MapVersion};
+
+    use super::*;
+
+    #[test]
+    fn the_newest_copy_has_the_latest_configuration_and_then_the_longest_log() {
+        let replica = Replica::new(GroupConfiguration::default(), GroupState::new(GroupId(1)));
+        let create_copy = |checkpoint, records: &[Bytes]| RecoveredReplica {
+            key: replica.get_stored_key(),
+            checkpoint,
+            records: records.into(),
+        };
+        let records = [1, 2].map(|position| Bytes::from(encode(&LogPosition(position))));
+        let id = ConfigurationId { map_version: MapVersion(2), attempt: 0 };
+        let marker = encode_marker(LogPosition(2), &Entry::Link(GroupConfiguration { id, replicas: Vec::new() }));
+        let ascending_copies = [
+            create_copy(Bytes::from_static(b"undecodable"), &records),
+            create_copy(replica.encode_image(&[]), &[]),
+            create_copy(replica.encode_image(&[]), &records[..1]),
+            create_copy(replica.encode_image(&records), &[]),
+            create_copy(replica.encode_image(&records), &[marker]),
+        ];
+        for pair in ascending_copies.windows(2) {
+            assert_eq!(find_newest_replica(pair), 1);
+            assert_eq!(find_newest_replica(&[pair[1].clone(), pair[0].clone()]), 0);
+        }
+    }
+}

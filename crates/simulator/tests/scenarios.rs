@@ -44,6 +44,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "fault: old disk",
     "fault: power loss with servers that never return",
     "fault: rank death",
+    "fault: returning device",
     "fault: wall clock step of decades",
     "flush refused after a takeover",
     "fragment repaired in place",

@@ -1,7 +1,7 @@
 //! Fault injection within the failure model, and a model of failure detection.
 //!
 //! Any server can crash, pause or be cut off at any time, all at once too. Only the scenario's unreliable servers, at
-//! most two, ever lose data: both can return empty or never, and the first also with an old disk.
+//! most two, ever lose data: both can lose a device, or return empty or never, and the first also with an old disk.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -28,8 +28,11 @@ const WALL_CLOCK_STEP_SECONDS_MAX: i64 = 100 * 365 * 24 * 3600;
 const WALL_CLOCK_STEP_PROBABILITY: f64 = 0.03;
 /// The same for the exhaustion of a resource.
 const EXHAUSTION_PROBABILITY: f64 = 0.01;
+/// The same for the failure of a device.
+const DEVICE_FAILURE_PROBABILITY: f64 = 0.01;
 /// The same for a requested sweep. Scheduled sweeps are too rare to race with the faults.
 const SWEEP_PROBABILITY: f64 = 0.1;
+const DEVICE_COUNT: usize = 2;
 const CLIENT_COUNT: usize = 3;
 /// Longer than the lifetime of a provisional pin.
 const PIN_EXPIRY_DELAY: Duration = Duration::from_secs(60);
@@ -74,6 +77,9 @@ impl FaultInjector {
             if world.get_time() < end_time && world.draw_bool(EXHAUSTION_PROBABILITY) {
                 injector.spawn_fault(Self::exhaust_resource);
             }
+            if world.get_time() < end_time && world.draw_bool(DEVICE_FAILURE_PROBABILITY) {
+                injector.spawn_fault(Self::fail_device);
+            }
             if world.draw_bool(SWEEP_PROBABILITY) {
                 world.call_maintenance(injector.draw_server(), |maintenance| {
                     let maintenance = maintenance.clone();
@@ -112,6 +118,32 @@ impl FaultInjector {
         world.sleep_for(world.draw_duration(if world.draw_bool(0.1) { 6000..8000 } else { 0..600 })).await;
         set_usage_level(world, server, resource, UsageLevel::Available).await;
         world.count_event("fault: exhausted resource");
+    }
+
+    /// Restarts a server without one device. Half of the devices return later, beside what has replaced their contents.
+    async fn fail_device(&self) {
+        let (world, servers) = (&*self.world, &self.world.parameters.unreliable_servers);
+        let (server, device_index) = (servers[world.draw_number(0..servers.len())], world.draw_number(0..DEVICE_COUNT));
+        self.crash_server(server);
+        let replicas: Disk = (world.get_cluster().get_server(server).disk)
+            .extract_if(.., |key, _| usize::from(key.group.0) % DEVICE_COUNT == device_index)
+            .collect();
+        let fragments = world.get_store(server).detach_device(device_index, DEVICE_COUNT);
+        self.restart_server(server, world.draw_duration(0..100)).await;
+        world.count_event("fault: failed device");
+        if world.draw_bool(0.5) {
+            return;
+        }
+        world.sleep_for(self.draw_fault_duration()).await;
+        if !self.destroyed_servers.borrow().contains(&server) {
+            self.crash_server(server);
+            for (key, replica) in replicas {
+                world.get_cluster().get_server(server).disk.entry(key).or_insert(replica);
+            }
+            world.get_store(server).attach_device(fragments);
+            self.restart_server(server, world.draw_duration(0..100)).await;
+            world.count_event("fault: returning device");
+        }
     }
 
     async fn end_faults(&self) {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use epochstore_placement::locate_target;
 use epochstore_protocol::{CopyId, FragmentId, Generation, Shortage, StripeScope, UsageLevel};
 
 use super::exhaustion::Resource;
@@ -84,6 +85,23 @@ impl FragmentDisk {
 
     pub fn create_image(&self) -> FragmentImage {
         FragmentImage(self.copies.clone())
+    }
+
+    /// Removes and returns the copies on one of `device_count` devices.
+    pub fn detach_device(&mut self, device_index: usize, device_count: usize) -> FragmentImage {
+        let is_on_device = |key: &FragmentKey| locate_target(key.1.stripe, device_count) == device_index;
+        let copies: BTreeMap<_, _> = self.copies.extract_if(.., |key, _| is_on_device(key)).collect();
+        self.lost_fragments.extend(copies.keys());
+        FragmentImage(copies)
+    }
+
+    /// Adds the copies of a returning device to those that have replaced them.
+    pub fn attach_device(&mut self, FragmentImage(copies): FragmentImage) {
+        for (key, stored) in copies {
+            if self.copies.get(&key).is_none_or(|current| current.generation < stored.generation) {
+                self.copies.insert(key, stored);
+            }
+        }
     }
 
     /// Replaces the disk with an old or empty one.
