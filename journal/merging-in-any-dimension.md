@@ -27,7 +27,10 @@ release, so old logs replay as they did.
 Three changes bound what such a put costs others. They were not measured separately:
 
 - A stepped put is cut only along its stepped dimensions, so the example starts with 4,000 entries instead of 256,000.
-- A write of an incremental variable has at most 4,096 extents.
-- A session has one commit of more than 1,024 extents in flight.
+- A write of an incremental variable has at most 1,024 extents.
+- A session has one write of more than 256 extents in flight, and starts at most 100,000 such extents per second.
 
 An atomic write to a plain array is still one commit, of up to about 500,000 extents.
+
+Beside two jobs with stepped puts, another job's 1 MiB checkpoint took 1.05 to 1.61 s with writes of 4,096 extents and no bound on the
+rate, and 0.41 and 0.52 s with the values above. Alone it took 0.15 to 0.25 s. That is a development build at a load average above 70.

@@ -12,8 +12,8 @@ use super::{Output, PutData};
 use crate::Hyperslab;
 use crate::geometry::{SLAB_BYTES_MAX, Slab, Strides, count_chunks};
 
-/// Upper bound of the extents of one write, which a server applies in about 10 ms without serving other requests.
-const EXTENT_COUNT_MAX: u64 = 4096;
+/// Upper bound of the extents of one write, which a server applies in a few ms without serving other requests.
+const EXTENT_COUNT_MAX: u64 = 1024;
 /// What the descriptors of one extent take while its write is queued.
 const EXTENT_MEMORY_BYTES: usize = 256;
 

@@ -10,10 +10,10 @@ use epochstore_protocol::{
     Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, Mutation, Redundancy, Request, Result,
 };
 use tokio::sync::MutexGuard;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::WriteOperation;
-use super::pack::PACK_EXTENT_COUNT_MAX;
+use super::pack::WRITE_EXTENT_COUNT_MAX;
 use super::plan::Plan;
 use super::store::{Admission, StoreError};
 use crate::Session;
@@ -23,6 +23,9 @@ use crate::retry::{Retrier, is_ambiguous};
 
 /// Upper bound of how far a slow write dates its stripes ahead. Their garbage is collected later by as much.
 const LEAD_TIME_MAX: Duration = Duration::from_secs(3600);
+/// Several times what an extent costs a server, so that one session leaves it idle most of the time.
+const PACING_DELAY_PER_EXTENT: Duration = Duration::from_micros(10);
+const PACING_DELAY_MAX: Duration = Duration::from_secs(1);
 /// After a leader has refused an inline stripe, the session sends none for this long.
 const INLINE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -174,21 +177,27 @@ impl Session {
         }
     }
 
-    /// Runs the commits with many extents one at a time. A server applies a commit without interruption, at a few
-    /// microseconds per extent, so a queue of them would delay every other client. A pack never waits here.
-    async fn admit_extents(&self, batch: &Batch) -> Result<Option<MutexGuard<'_, ()>>> {
+    /// Runs fragmented writes one at a time and at a bounded rate. A server applies a commit without interruption,
+    /// so a queue of them would delay every other client. A pack never waits here.
+    async fn admit_extents(&self, batch: &Batch) -> Result<Option<MutexGuard<'_, Option<Instant>>>> {
         let count_extents = |operation: &WriteOperation| match operation {
             WriteOperation::Extents { extents, .. } => extents.len(),
             WriteOperation::Metadata { mutation: Mutation::PunchExtents { regions, .. }, .. } => regions.len(),
             WriteOperation::Metadata { .. } | WriteOperation::Value { .. } => 0,
         };
-        if batch.writes.iter().flatten().map(count_extents).sum::<usize>() <= PACK_EXTENT_COUNT_MAX {
+        let [operations] = &batch.writes[..] else { return Ok(None) };
+        let extent_count: usize = operations.iter().map(count_extents).sum();
+        if extent_count <= WRITE_EXTENT_COUNT_MAX {
             return Ok(None);
         }
         let enqueue_time = self.shared.watchdog.get_active_time();
-        let guard = self.shared.open_packs.fragmented_queue.lock().await;
+        let mut start_time = self.shared.open_packs.fragmented_queue.lock().await;
         self.check_queued_timeout(enqueue_time)?;
-        Ok(Some(guard))
+        if let Some(start_time) = start_time.filter(|&time| time > Instant::now()) {
+            sleep_until(start_time).await;
+        }
+        *start_time = Some(Instant::now() + PACING_DELAY_MAX.min(PACING_DELAY_PER_EXTENT * extent_count as u32));
+        Ok(Some(start_time))
     }
 
     fn may_inline(&self) -> bool {

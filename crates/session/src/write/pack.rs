@@ -23,7 +23,9 @@ use crate::Session;
 use crate::budget::QueueHead;
 
 /// Bounds the size of a pack's commit, and the work to repeat if the commit is refused.
-pub(super) const PACK_EXTENT_COUNT_MAX: usize = 1024;
+const PACK_EXTENT_COUNT_MAX: usize = 1024;
+/// A write with more extents is *fragmented*: it is paced, and not packed.
+pub(super) const WRITE_EXTENT_COUNT_MAX: usize = 256;
 /// A box at a corner of three-dimensional chunks has this many groups.
 const PACK_GROUP_COUNT_MAX: usize = 8;
 /// A pack of this size has fragments of 64 KiB, whose bytes cost more than their messages. It needs no slot.
@@ -64,8 +66,8 @@ pub(crate) struct OpenPacks {
     /// The latest pack of each key, for as long as it is queued.
     packs: Mutex<HashMap<PackKey, OpenPack>>,
     slots: OnceLock<Semaphore>,
-    /// Held by the commit in flight that has more extents than a pack.
-    pub(super) fragmented_queue: tokio::sync::Mutex<()>,
+    /// Held by the fragmented write in flight. It has the time at which the next one may start.
+    pub(super) fragmented_queue: tokio::sync::Mutex<Option<Instant>>,
     /// When a leader last refused an inline stripe.
     pub(super) inline_refusal_time: Mutex<Option<Instant>>,
 }
@@ -75,6 +77,7 @@ impl Session {
     pub(super) fn measure_packable(&self, batch: &Batch) -> Option<ExtentTotals> {
         batch.measure_extents(&self.get_placement(), |totals| {
             totals.groups.len() <= PACK_GROUP_COUNT_MAX
+                && totals.extent_count <= WRITE_EXTENT_COUNT_MAX
                 && self.is_within_pack_limits(totals.byte_count, totals.extent_count)
         })
     }
