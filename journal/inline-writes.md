@@ -36,3 +36,8 @@ One rank, 36 servers, random offsets that are each accessed once, median ms. One
 |---|---|---|---|
 | fragments | 2.06 | 1.16 | 0.70 |
 | inline | 1.24, 1.19 | 0.60, 0.55 | 0.27, 0.26 |
+| inline, and a client on one thread (another machine) | 1.17 | 0.47 | 0.15 |
+| the same client, reading 4 KiB of a large stripe | | 0.93 | 0.33 |
+
+The targets were half for the write and a third for the read. The write (57%) and the read of the latest state (41%) **miss** them: what
+remains is two round trips, and one flush. Once aggregation has rewritten the bytes, a read needs the fetch again.
