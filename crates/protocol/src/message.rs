@@ -135,6 +135,8 @@ pub enum Response {
         delta: MapDelta,
         /// The pool time, from which the client derives generations and snapshot epochs.
         clock: Epoch,
+        /// The sender's load.
+        load_factor: crate::LoadFactor,
     },
     /// A fragment is durable.
     Receipt {

@@ -100,6 +100,11 @@ impl PoolClock {
         self.extrapolate_reference(monotonic, HOLDOVER_MAX).map(|current| current.wall_time)
     }
 
+    /// Like [`Self::get_wall_time`], but continues while no majority answers. For diagnostics only.
+    pub fn estimate_wall_time(&self, monotonic: Duration) -> Option<Duration> {
+        self.extrapolate_reference(monotonic, Duration::MAX).map(|current| current.wall_time)
+    }
+
     /// Returns the highest value passed to [`Self::raise_floor`].
     pub fn get_floor(&self) -> Duration {
         self.floor

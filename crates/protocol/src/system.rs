@@ -67,7 +67,8 @@ impl SharedClock {
 
     /// Returns how far this host's wall clock is ahead of the servers' median, or zero before the clock has started.
     pub fn get_wall_clock_offset_seconds(&self) -> f64 {
-        self.get_wall_time().map_or(0.0, |median| get_unix_time().as_secs_f64() - median.as_secs_f64())
+        let median = self.0.read().estimate_wall_time(get_monotonic_time());
+        median.map_or(0.0, |median| get_unix_time().as_secs_f64() - median.as_secs_f64())
     }
 
     /// Calls `update` with the clock and this host's time.

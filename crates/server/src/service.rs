@@ -110,7 +110,8 @@ impl Service for ServerService {
                     let view = view?;
                     view.catch_up(minimum_version).await?;
                     let delta = view.get_placement().get_map().compute_delta(known_version);
-                    Ok(Response::Map { delta, clock: Epoch::from_unix_time(view.node.get_clock().get_time()) })
+                    let clock = Epoch::from_unix_time(view.node.get_clock().get_time());
+                    Ok(Response::Map { delta, clock, load_factor: view.node.get_load_factor() })
                 });
             }
             Request::ReportBadFragment { scope, fragment } => responder.send(self.get_data_plane().and_then(|plane| {
@@ -176,6 +177,12 @@ impl Service for ServerService {
     /// The answer to the registration carries the leader's catalog.
     fn check_readiness(&self) -> Result<()> {
         self.get_data_plane().map(drop)
+    }
+
+    fn record_client_count(&self, connection_count: usize) {
+        if let Some(plane) = self.data_plane.get() {
+            plane.view.node.set_load_factor(epochstore_protocol::LoadFactor::from_connection_count(connection_count));
+        }
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {

@@ -50,7 +50,7 @@ impl MapCheck {
 impl Session {
     /// Asks a random server for its map version if a check is due, and makes the poller fetch a newer one.
     pub(crate) fn check_map_version(&self) {
-        if !self.shared.watchdog.map_check.finish_tick() {
+        if !self.shared.watchdog.map_check.finish_tick() || !self.shared.maps.draw_participation() {
             return;
         }
         let placement = self.get_placement();

@@ -2,7 +2,8 @@
 //!
 //! Maps come from the *contact*: one server, chosen at random, that also receives this session's pool service requests
 //! and failure reports. An operation that suspects a newer map calls [`Session::request_map`], and one poller task
-//! serves all such requests, so the polling rate does not depend on how many operations wait.
+//! serves all such requests, so the polling rate does not depend on how many operations wait. The intervals
+//! below grow with the contact's [`LoadFactor`], so it hardly depends on how many clients wait either.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Error, MapDelta, MapVersion, PoolId, PoolMap, PoolParameters, Request, Response, Result, add_jitter,
+    Error, LoadFactor, MapDelta, MapVersion, PoolId, PoolMap, PoolParameters, Request, Response, Result, add_jitter,
 };
 use epochstore_transport::{Payload, Reply};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -47,6 +48,8 @@ pub(crate) struct MapCache {
     version: AtomicU64,
     seeds: Vec<String>,
     contact: Mutex<Option<String>>,
+    /// From the last reply of a contact.
+    load_factor: Mutex<LoadFactor>,
     poller: Mutex<PollerState>,
     /// Ends the poller's sleep when a newer map is known to exist.
     newer_map_exists: Notify,
@@ -72,6 +75,7 @@ impl MapCache {
             version: AtomicU64::new(0),
             seeds,
             contact: Mutex::default(),
+            load_factor: Mutex::default(),
             poller: Mutex::default(),
             newer_map_exists: Notify::new(),
             started_fetch_count: AtomicU64::new(0),
@@ -85,6 +89,16 @@ impl MapCache {
 
     pub fn get_version(&self) -> MapVersion {
         MapVersion(self.version.load(Ordering::Acquire))
+    }
+
+    pub fn get_load_factor(&self) -> u32 {
+        self.load_factor.lock().get_value()
+    }
+
+    /// Draws whether this client takes an action that every other client of its contact would take too.
+    pub fn draw_participation(&self) -> bool {
+        let load_factor = u64::from(self.get_load_factor());
+        load_factor == 1 || draw_random_number().is_multiple_of(load_factor * load_factor)
     }
 
     /// Returns the contact's address. If there is none, or it is `excluded_address`, another server becomes the contact.
@@ -205,7 +219,9 @@ impl Session {
             let old_version = maps.get_version();
             let is_unchanged = self.fetch_map().await.is_err() || maps.get_version() == old_version;
             self.count_poll(is_unchanged);
-            let interval = (start_time.elapsed() / 4).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX);
+            let load_factor = maps.get_load_factor();
+            let interval_min = POLL_INTERVAL_MIN * load_factor * load_factor;
+            let interval = (start_time.elapsed() / 4).clamp(interval_min, POLL_INTERVAL_MAX * load_factor);
             let _ = timeout(add_jitter(interval, draw_random_number()), newer_map_exists).await;
         }
     }
@@ -259,6 +275,7 @@ impl Session {
                 replies.push(async move { (address, reply.await) });
             }
             let interval = (STAGGER_INTERVAL * silent_addresses.len() as u32).min(STAGGER_INTERVAL_MAX);
+            let interval = (interval * maps.get_load_factor().pow(2)).min(FETCH_TIMEOUT / 2);
             let (address, reply) = tokio::select! {
                 biased;
                 next = replies.next() => match next {
@@ -292,10 +309,11 @@ impl Session {
     }
 
     fn handle_map_reply(&self, address: &str, reply: Reply) -> Result<()> {
-        let Response::Map { delta, clock } = reply.response else {
+        let Response::Map { delta, clock, load_factor } = reply.response else {
             return Err(make_unexpected_reply_error("GetMap", &reply.response));
         };
         self.shared.clock.observe_time(clock.to_unix_time());
+        *self.shared.maps.load_factor.lock() = load_factor;
         *self.shared.maps.contact.lock() = Some(address.to_owned());
         if let Some(map) = apply_delta(self.get_placement().get_map(), &delta)? {
             self.install_map(Arc::new(map));

@@ -65,7 +65,7 @@ impl SlowMembers {
     }
 
     /// Evaluates a tick that ended at `active_time`, and returns the members that are avoided from now on.
-    pub fn finish_tick(&mut self, active_time: Duration) -> Vec<ServerId> {
+    pub fn finish_tick(&mut self, active_time: Duration, load_factor: u32) -> Vec<ServerId> {
         self.avoidances.retain(|_, end_time| *end_time > active_time);
         let receipts = self.samples.values().map(|sample| sample.receipt_bytes).filter(|&bytes| bytes > 0);
         let mean_bytes = receipts.clone().sum::<u64>().checked_div(receipts.count() as u64);
@@ -81,7 +81,9 @@ impl SlowMembers {
             let mut suspicion = earlier_suspicions.remove(&server).unwrap_or_default();
             suspicion.tick_count += 1;
             suspicion.receipt_bytes += sample.receipt_bytes;
-            let tick_count_min = if suspicion.receipt_bytes > 0 { TICK_COUNT_MIN } else { SILENT_TICK_COUNT_MIN };
+            // Among many clients, a silent member is usually serving the others.
+            let silent_tick_count_min = SILENT_TICK_COUNT_MIN * u64::from(load_factor);
+            let tick_count_min = if suspicion.receipt_bytes > 0 { TICK_COUNT_MIN } else { silent_tick_count_min };
             if suspicion.tick_count < tick_count_min {
                 self.suspicions.insert(server, suspicion);
             } else if suspicion.receipt_bytes * RATE_DIVISOR < self.peak_tick_bytes * suspicion.tick_count {
@@ -123,13 +125,13 @@ mod tests {
 
     /// Runs a burst of 1,000 bytes per member, then ticks in which every stripe waits for [`STRAGGLER`], so that all
     /// members deliver `tick_bytes`. Returns the count of ticks until it is avoided.
-    fn count_ticks_until_avoided(members: &mut SlowMembers, tick_bytes: u32) -> Option<usize> {
+    fn count_ticks_until_avoided(members: &mut SlowMembers, tick_bytes: u32, load_factor: u32) -> Option<usize> {
         (0..18).for_each(|server| members.record_receipt(ServerId(server), 1000));
-        assert!(members.finish_tick(Duration::ZERO).is_empty());
+        assert!(members.finish_tick(Duration::ZERO, 1).is_empty());
         (1..100).find(|_| {
             (0..18).for_each(|server| members.record_receipt(ServerId(server), tick_bytes));
             (0..50).for_each(|_| members.record_waiting_stripe([STRAGGLER].into_iter()));
-            members.finish_tick(Duration::ZERO) == [STRAGGLER]
+            members.finish_tick(Duration::ZERO, load_factor) == [STRAGGLER]
         })
     }
 
@@ -141,17 +143,18 @@ mod tests {
     #[test]
     fn bottleneck_of_a_healthy_pool_is_not_avoided_and_a_silent_member_only_late() {
         for (tick_bytes, expected) in [(900, None), (200, None), (100, Some(3)), (0, Some(15))] {
-            assert_eq!(count_ticks_until_avoided(&mut SlowMembers::default(), tick_bytes), expected, "{tick_bytes}");
+            assert_eq!(count_ticks_until_avoided(&mut SlowMembers::default(), tick_bytes, 1), expected, "{tick_bytes}");
         }
+        assert_eq!(count_ticks_until_avoided(&mut SlowMembers::default(), 0, 4), Some(60));
     }
 
     #[test]
     fn avoidance_expires_and_never_makes_stripes_wasteful() {
         let mut members = SlowMembers::default();
-        count_ticks_until_avoided(&mut members, 100);
+        count_ticks_until_avoided(&mut members, 100, 1);
         members.clear_measurements();
         assert_eq!([18, 10, 9, 5].map(|count| count_usable_members(&members, count)), [17, 9, 9, 5]);
-        members.finish_tick(AVOIDANCE_DURATION);
+        members.finish_tick(AVOIDANCE_DURATION, 1);
         assert_eq!(count_usable_members(&members, 18), 18);
     }
 }

@@ -121,7 +121,8 @@ impl Session {
     /// Disconnects from each member that has turned out to be slow. That discards the fragments which are queued for it
     /// in socket buffers, where they would delay the commits of the groups that it leads.
     fn check_slow_members(&self) {
-        let slow_servers = self.shared.slow_members.lock().finish_tick(self.shared.watchdog.get_active_time());
+        let (active_time, load_factor) = (self.shared.watchdog.get_active_time(), self.shared.maps.get_load_factor());
+        let slow_servers = self.shared.slow_members.lock().finish_tick(active_time, load_factor);
         let placement = self.get_placement();
         for entry in slow_servers.into_iter().filter_map(|server| placement.get_map().get_server(server)) {
             self.shared.data_connections.close_connections(&entry.address);

@@ -40,6 +40,7 @@ const REPLY_BUDGET_BYTES: usize = 256 << 20;
 const DEFERRED_FETCH_COUNT_MAX: usize = 1 << 15;
 /// How often a connection that waits in an advancing queue says so. Well below a client's timeout.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+const CLIENT_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
 const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
@@ -99,6 +100,9 @@ pub trait Service: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Is called with the count of client connections once a second.
+    fn record_client_count(&self, _connection_count: usize) {}
+
     /// Returns whether `credential` was revoked. It is called for every request from a client.
     fn is_revoked(&self, credential: CredentialId) -> bool;
 }
@@ -119,6 +123,7 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
     });
     tokio::select! {
         _ = server.accept_connections(listener) => {}
+        _ = server.report_client_counts() => {}
         _ = server.handshakes.evict_stalled_connections() => {}
         _ = server.clients.evict_stalled_connections() => {}
         _ = server.servers.evict_stalled_connections() => {}
@@ -164,6 +169,14 @@ impl PeerClass {
 }
 
 impl<S: Service> Server<S> {
+    async fn report_client_counts(&self) -> Infallible {
+        loop {
+            sleep(CLIENT_COUNT_INTERVAL).await;
+            let PeerClass { connection_count_max, connections, .. } = &self.clients;
+            self.service.record_client_count(connection_count_max - connections.available_permits());
+        }
+    }
+
     async fn accept_connections(self: &Arc<Self>, listener: TcpListener) -> Infallible {
         let mut tasks = JoinSet::new();
         let mut is_failing = false;

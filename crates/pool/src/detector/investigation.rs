@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Finding, choose_peers};
+use super::{Detector, Finding, choose_peers};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
@@ -76,16 +76,22 @@ impl SchedulingDelay {
     fn scale_timeout(&self, now: Instant, timeout: Duration) -> Duration {
         timeout.mul_f64(1.0 + self.get_peak(now).div_duration_f64(DELAY_PER_DOUBLING))
     }
+}
 
+impl Detector {
     /// Calls `start_interval` every `PING_INTERVAL`, until this thread has run for the scaled `timeout`, rounded to
-    /// the nearest interval.
+    /// the nearest interval. In a saturated network it skips intervals, so that the count of calls at most doubles.
     async fn wait_for_timeout(&self, timeout: Duration, mut start_interval: impl FnMut(u32)) {
         for interval_index in 0.. {
-            if PING_INTERVAL * interval_index + PING_INTERVAL / 2 >= self.scale_timeout(Instant::now(), timeout) {
+            let slowdown = self.get_slowdown();
+            let scaled_timeout = self.scheduling_delay.scale_timeout(Instant::now(), timeout).max(timeout * slowdown);
+            if PING_INTERVAL * interval_index + PING_INTERVAL / 2 >= scaled_timeout {
                 break;
             }
-            start_interval(interval_index);
-            self.sleep_and_measure(PING_INTERVAL).await;
+            if interval_index % slowdown.div_ceil(2) == 0 {
+                start_interval(interval_index);
+            }
+            self.scheduling_delay.sleep_and_measure(PING_INTERVAL).await;
         }
     }
 }
@@ -100,7 +106,7 @@ pub(crate) async fn examine_server(
     let start_time = Instant::now();
     let [direct, indirect, control] = std::array::from_fn(|_| Probe::new(node));
     let (mut acknowledgment_count, mut indirect_success_count) = (0, 0);
-    let silence = node.detector.scheduling_delay.wait_for_timeout(silence_timeout, |interval_index| {
+    let silence = node.detector.wait_for_timeout(silence_timeout, |interval_index| {
         direct.send_ping(address);
         if interval_index > 0 {
             relays.iter().for_each(|relay| indirect.send_indirect_ping(relay, address));
@@ -114,12 +120,13 @@ pub(crate) async fn examine_server(
         () = direct.wait_for_acknowledgment() => {
             let (silence, peak_delay) = (start_time.elapsed(), node.detector.scheduling_delay.get_peak(Instant::now()));
             if silence >= SLOW_ANSWER_DURATION_MIN {
+                node.detector.congestion.record_late_answer(Instant::now());
                 tracing::info!(address, ?silence, ?peak_delay, "a server answered pings late");
             }
             return None;
         }
         () = silence => {}
-        () = wait_for_refusal(address) => return Some(Finding::Crashed),
+        () = wait_for_refusal(address, node.detector.get_slowdown()) => return Some(Finding::Crashed),
     }
     match indirect.get_acknowledgment_count() {
         0 => (relays.is_empty() || control.get_acknowledgment_count() >= RELAY_ANSWER_COUNT_MIN)
@@ -128,11 +135,11 @@ pub(crate) async fn examine_server(
     }
 }
 
-async fn wait_for_refusal(address: &str) {
-    let mut backoff = Backoff::new(CONNECT_DELAY_MIN, CONNECT_DELAY_MAX);
+async fn wait_for_refusal(address: &str, slowdown: u32) {
+    let mut backoff = Backoff::new(CONNECT_DELAY_MIN * slowdown.pow(2), CONNECT_DELAY_MAX * slowdown);
     loop {
         let connect = async { TcpStream::connect(&resolve_address(address).await?[..]).await };
-        if let Ok(Err(error)) = timeout(CONNECT_DELAY_MAX, connect).await
+        if let Ok(Err(error)) = timeout(CONNECT_DELAY_MAX * slowdown, connect).await
             && error.kind() == ErrorKind::ConnectionRefused
         {
             return;
@@ -141,14 +148,25 @@ async fn wait_for_refusal(address: &str) {
     }
 }
 
-/// Returns whether the server answers a request on a new connection.
+/// Returns whether the server answers a request on a new connection. Many clients can delay one attempt.
 pub(crate) async fn is_serving_requests(node: &Node, address: &str) -> bool {
+    let mut attempt_count = 0;
+    while !try_request(node, address).await {
+        attempt_count += 1;
+        if attempt_count >= node.detector.load_factor.lock().get_value().div_ceil(2) {
+            return false;
+        }
+    }
+    true
+}
+
+async fn try_request(node: &Node, address: &str) -> bool {
     let connector = node.create_connector();
     let ping = call_peer(&connector, address, &PeerRequest::Ping, Duration::MAX);
     tokio::select! {
         biased;
         result = ping => Result::<()>::is_ok(&result),
-        () = node.detector.scheduling_delay.wait_for_timeout(SERVICE_TIMEOUT, |_| ()) => false,
+        () = node.detector.wait_for_timeout(SERVICE_TIMEOUT, |_| ()) => false,
     }
 }
 
@@ -159,7 +177,7 @@ pub(crate) async fn is_reachable_through(node: &Arc<Node>, relay: &str, target: 
     tokio::select! {
         biased;
         () = probe.wait_for_acknowledgment() => true,
-        () = node.detector.scheduling_delay.wait_for_timeout(PING_INTERVAL * RELAY_ATTEMPT_COUNT, send_ping) => false,
+        () = node.detector.wait_for_timeout(PING_INTERVAL * RELAY_ATTEMPT_COUNT, send_ping) => false,
     }
 }
 

@@ -4,6 +4,7 @@
 //! or a group, starts an investigation with more pings, indirect pings and TCP connects. Its finding goes to the pool
 //! service's leader, which checks it again before the map changes. See `journal/failure-detection.md`.
 
+mod congestion;
 mod disk;
 mod investigation;
 mod timer;
@@ -12,12 +13,13 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance};
+use epochstore_protocol::{LoadFactor, MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use congestion::Congestion;
 pub(crate) use disk::measure_disk;
 use investigation::SchedulingDelay;
 pub(crate) use investigation::{examine_link, examine_server, is_reachable_through, is_serving_requests};
@@ -66,9 +68,9 @@ enum Check {
 
 impl Check {
     /// The bounds are separate, so that slow service checks cannot delay the detection of a crash.
-    fn get_concurrency_max(self) -> usize {
+    fn get_concurrency_max(self, slowdown: u32) -> usize {
         match self {
-            Self::Liveness => 64,
+            Self::Liveness => 64 / slowdown as usize,
             Self::Service | Self::Disk => 4,
         }
     }
@@ -77,6 +79,8 @@ impl Check {
 #[derive(Default)]
 pub(crate) struct Detector {
     scheduling_delay: SchedulingDelay,
+    congestion: Congestion,
+    pub load_factor: Mutex<LoadFactor>,
     running_checks: Mutex<HashSet<(Check, ServerInstance)>>,
     /// A member of the pool that is not among the seeds.
     contact: Mutex<Option<String>>,
@@ -85,6 +89,10 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
+    fn get_slowdown(&self) -> u32 {
+        self.congestion.get_slowdown(Instant::now(), *self.load_factor.lock())
+    }
+
     pub fn set_contact(&self, address: String) {
         *self.contact.lock() = Some(address);
     }
@@ -188,12 +196,13 @@ pub(crate) fn start_investigation(node: &Arc<Node>, suspect: ServerInstance) {
     });
 }
 
-/// The leader is always a relay, so a server that it reaches is never reported as silent.
+/// The leader is a relay, so a server that it reaches is never reported as silent. In a saturated network it is not,
+/// because the investigations of all servers together would saturate its link.
 fn choose_relays(node: &Node, suspect: &str) -> Vec<String> {
     let mut relays = choose_peers(node, RELAY_COUNT + 1);
     relays.retain(|relay| relay != suspect);
     relays.truncate(RELAY_COUNT);
-    let leader = node.view.get_leader().map(|leader| leader.address);
+    let leader = node.view.get_leader().map(|leader| leader.address).filter(|_| node.detector.get_slowdown() == 1);
     relays
         .extend(leader.filter(|leader| leader != suspect && leader != node.get_address() && !relays.contains(leader)));
     relays
@@ -219,7 +228,9 @@ fn start_check<Task: Future<Output = Option<Finding>> + Send + 'static>(
     let Some((reporter, address)) = reporter.zip(node.view.get_reachable_address(suspect)) else { return };
     let mut running_checks = node.detector.running_checks.lock();
     let running_count = running_checks.iter().filter(|(kind, _)| *kind == check).count();
-    if running_count >= check.get_concurrency_max() || !running_checks.insert((check, suspect)) {
+    if running_count >= check.get_concurrency_max(node.detector.get_slowdown())
+        || !running_checks.insert((check, suspect))
+    {
         return;
     }
     let task = create_task(node.clone(), address);

@@ -105,9 +105,11 @@ impl PoolState {
             Request::Fragment { map_version, .. } | Request::Group { map_version, .. } if map_version < map.version => {
                 Err(Error::StaleMap { current: map.version })
             }
-            Request::GetMap { known_version, .. } => {
-                Ok(Response::Map { delta: map.compute_delta(known_version), clock: Epoch::from_unix_time(SERVER_TIME) })
-            }
+            Request::GetMap { known_version, .. } => Ok(Response::Map {
+                delta: map.compute_delta(known_version),
+                clock: Epoch::from_unix_time(SERVER_TIME),
+                load_factor: Default::default(),
+            }),
             Request::Fragment { request: FragmentRequest::Store(copy), .. } => {
                 verify_fragment(copy.fragment, payload).unwrap();
                 self.store_count += 1;

@@ -47,7 +47,11 @@ pub(super) async fn handle_request(
         Request::GetMap { known_version, minimum_version } => {
             catch_up(world, server, minimum_version)?;
             let delta = world.get_placement(server).get_map().compute_delta(known_version);
-            Response::Map { delta, clock: Epoch::from_unix_time(world.get_cluster().get_pool_time()) }
+            Response::Map {
+                delta,
+                clock: Epoch::from_unix_time(world.get_cluster().get_pool_time()),
+                load_factor: Default::default(),
+            }
         }
         Request::ReportBadFragment { scope, fragment } => {
             world.call_maintenance(server, |maintenance| maintenance.handle_bad_fragment(scope, fragment));
