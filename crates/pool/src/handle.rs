@@ -134,12 +134,12 @@ impl PoolNode {
 
     /// Records the load of this server's data plane, which bounds how far failure detection slows down.
     pub fn set_load_factor(&self, load_factor: LoadFactor) {
-        *self.node.detector.load_factor.lock() = load_factor;
+        self.node.detector.congestion.record_load(tokio::time::Instant::now(), load_factor);
     }
 
-    /// Returns the value of the last [`Self::set_load_factor`].
+    /// Returns the recent peak of [`Self::set_load_factor`].
     pub fn get_load_factor(&self) -> LoadFactor {
-        *self.node.detector.load_factor.lock()
+        self.node.detector.congestion.get_load_factor()
     }
 
     /// Makes the pool time of all servers continue from at least `time`.

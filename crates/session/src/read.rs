@@ -51,7 +51,7 @@ impl ReadLatency {
 impl Session {
     /// Returns the verified bytes of each payload range, in pieces.
     ///
-    /// Each holder is tried once. `DataUnreadable` names those that failed. The stripe may have been moved or
+    /// `DataUnreadable` names the holders that failed. The stripe may have been moved or
     /// rewritten, so the caller should repeat its lookup before it gives up.
     pub async fn read_stripe(
         &self,
@@ -90,10 +90,25 @@ impl<'a> StripeRead<'a> {
     /// Does not ask the holders that have failed already. The caller keeps the watchdog ticking.
     pub async fn read_ranges(&mut self, ranges: &[Span]) -> Result<Vec<Vec<Bytes>>> {
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
+        // In a saturated network, connects to healthy holders time out.
+        for _ in 1..self.session.shared.maps.get_load_factor() {
+            let is_recoverable = self.iter_down_indexes().count() <= PARITY_FRAGMENT_COUNT;
+            if !matches!(result, Err(Error::DataUnreadable(_))) || !is_recoverable || !self.forget_disconnections() {
+                break;
+            }
+            result = Box::pin(self.run_pass(ranges, DownHolders::Skip)).await;
+        }
         if matches!(result, Err(Error::DataUnreadable(_))) && self.iter_down_indexes().next().is_some() {
             result = self.run_pass(ranges, DownHolders::Try).await;
         }
         result.map_err(|error| self.add_failures(error))
+    }
+
+    /// Removes the failures of connections, and returns whether there were any.
+    fn forget_disconnections(&mut self) -> bool {
+        let failure_count = self.failures.len();
+        self.failures.retain(|(_, error)| !matches!(error, Error::Disconnected { .. }));
+        self.failures.len() < failure_count
     }
 
     async fn run_pass(&mut self, ranges: &[Span], down_holders: DownHolders) -> Result<Vec<Vec<Bytes>>> {

@@ -12,25 +12,43 @@ use tokio::time::Instant;
 const HALF_LIFE: Duration = Duration::from_secs(10);
 /// Bounds for how long the slowdown outlasts the congestion.
 const LATE_ANSWER_COUNT_MAX: f64 = 16.0;
+/// The load factor outlasts the clients by this long, because closing their connections saturates the network too.
+const PEAK_LIFETIME: Duration = Duration::from_secs(30);
 
-/// The decaying count of late answers.
 #[derive(Default)]
-pub(super) struct Congestion(Mutex<Option<(f64, Instant)>>);
+pub(crate) struct Congestion {
+    /// A decaying count, with the time of its last change.
+    late_answers: Mutex<Option<(f64, Instant)>>,
+    peak_load: Mutex<Option<(LoadFactor, Instant)>>,
+}
 
 impl Congestion {
+    pub fn record_load(&self, now: Instant, load_factor: LoadFactor) {
+        let mut peak_load = self.peak_load.lock();
+        if peak_load
+            .is_none_or(|(peak, time)| load_factor.get_value() >= peak.get_value() || now >= time + PEAK_LIFETIME)
+        {
+            *peak_load = Some((load_factor, now));
+        }
+    }
+
+    pub fn get_load_factor(&self) -> LoadFactor {
+        self.peak_load.lock().map(|(peak, _)| peak).unwrap_or_default()
+    }
+
     pub fn record_late_answer(&self, now: Instant) {
         let count = (self.count_late_answers(now) + 1.0).min(LATE_ANSWER_COUNT_MAX);
-        *self.0.lock() = Some((count, now));
+        *self.late_answers.lock() = Some((count, now));
     }
 
     /// Returns the factor by which investigations slow down.
-    pub fn get_slowdown(&self, now: Instant, load_factor: LoadFactor) -> u32 {
-        (1 + (2.0 * self.count_late_answers(now)) as u32).min(load_factor.get_value())
+    pub fn get_slowdown(&self, now: Instant) -> u32 {
+        (1 + (2.0 * self.count_late_answers(now)) as u32).min(self.get_load_factor().get_value())
     }
 
     fn count_late_answers(&self, now: Instant) -> f64 {
         let decay = |(count, time): (f64, Instant)| count * 0.5_f64.powf((now - time).div_duration_f64(HALF_LIFE));
-        self.0.lock().map_or(0.0, decay)
+        self.late_answers.lock().map_or(0.0, decay)
     }
 }
 
@@ -42,9 +60,13 @@ mod tests {
     fn slowdown_needs_both_late_answers_and_many_clients_and_decays() {
         let (congestion, now) = (Congestion::default(), Instant::now());
         let [idle, busy] = [10, 2000].map(LoadFactor::from_connection_count);
-        assert_eq!(congestion.get_slowdown(now, busy), 1);
+        congestion.record_load(now, busy);
+        assert_eq!(congestion.get_slowdown(now), 1);
         (0..100).for_each(|_| congestion.record_late_answer(now));
-        assert_eq!([idle, busy].map(|load_factor| congestion.get_slowdown(now, load_factor)), [1, 8]);
-        assert_eq!(congestion.get_slowdown(now + HALF_LIFE * 6, busy), 1);
+        assert_eq!([now, now + HALF_LIFE * 6].map(|time| congestion.get_slowdown(time)), [8, 1]);
+        for (time, expected) in [(now + PEAK_LIFETIME / 2, 8), (now + PEAK_LIFETIME, 1)] {
+            congestion.record_load(time, idle);
+            assert_eq!(congestion.get_slowdown(time), expected);
+        }
     }
 }

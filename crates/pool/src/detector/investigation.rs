@@ -153,7 +153,7 @@ pub(crate) async fn is_serving_requests(node: &Node, address: &str) -> bool {
     let mut attempt_count = 0;
     while !try_request(node, address).await {
         attempt_count += 1;
-        if attempt_count >= node.detector.load_factor.lock().get_value().div_ceil(2) {
+        if attempt_count >= node.detector.congestion.get_load_factor().get_value().div_ceil(2) {
             return false;
         }
     }

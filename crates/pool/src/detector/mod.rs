@@ -13,7 +13,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{LoadFactor, MapVersion, PoolMap, Result, ServerId, ServerInstance};
+use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::{Deserialize, Serialize};
@@ -79,8 +79,7 @@ impl Check {
 #[derive(Default)]
 pub(crate) struct Detector {
     scheduling_delay: SchedulingDelay,
-    congestion: Congestion,
-    pub load_factor: Mutex<LoadFactor>,
+    pub congestion: Congestion,
     running_checks: Mutex<HashSet<(Check, ServerInstance)>>,
     /// A member of the pool that is not among the seeds.
     contact: Mutex<Option<String>>,
@@ -90,7 +89,7 @@ pub(crate) struct Detector {
 
 impl Detector {
     fn get_slowdown(&self) -> u32 {
-        self.congestion.get_slowdown(Instant::now(), *self.load_factor.lock())
+        self.congestion.get_slowdown(Instant::now())
     }
 
     pub fn set_contact(&self, address: String) {
