@@ -45,7 +45,7 @@ class RankBenchmarkTest(unittest.TestCase):
                 self.assertEqual(result["restart"]["verified_bytes"], expected_bytes)
 
     def test_readers_retention_kill_and_degraded_restart(self) -> None:
-        arguments = "--servers 6 --checkpoints 2 --keep 1 --readers 2 --kill-at 0.4 --servers-down 2"
+        arguments = "--servers 6 --checkpoints 2 --keep 1 --readers 2 --attributes 1 --kill-at 0.4 --servers-down 2"
         result = self.run_benchmark(f"{arguments} --container-arguments=--history-window=1", is_pool_shared=False)
         self.assertGreater(result["checkpoints"][0]["device_bytes_per_byte"], 1)
         self.assertGreater(result["checkpoints"][1]["reader_gib"], 0)

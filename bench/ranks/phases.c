@@ -55,7 +55,8 @@ static void visit_variables(int64_t step, void (*visit)(const variable_view *)) 
 
 static int64_t format_attribute(const variable_view *view, int64_t index, char name[NAME_BYTES_MAX]) {
     snprintf(name, NAME_BYTES_MAX, "attribute_%ld", index);
-    return (view->step * settings.variable_count + view->index) * settings.attribute_count + index;
+    // Readers have another variable_count than writers.
+    return (view->step << 40) + view->index * settings.attribute_count + index;
 }
 
 static void define_variable(const variable_view *view) {
