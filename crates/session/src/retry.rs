@@ -148,6 +148,9 @@ impl<'a> Retrier<'a> {
             let delay = self.schedule.handle_failure(now, &error, draw_random_number())?;
             if is_transient(&error) {
                 self.check_stall(&error)?;
+            } else {
+                // `NoSpace` is an answer, and must not end as a timeout of the next attempt.
+                shared.watchdog.record_progress();
             }
             shared.watchdog.map_check.record_wait(now.saturating_sub(self.schedule.first_failure_time.unwrap_or(now)));
             let new_map = async {
