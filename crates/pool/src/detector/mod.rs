@@ -42,6 +42,10 @@ const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(3);
 const RELAY_COUNT: usize = 2;
 /// The minimum time between two service checks of one suspect, or between two reports of one finding.
 const REPEAT_DELAY: Duration = Duration::from_millis(500);
+/// More simultaneous suspects than this in a busy pool are a sign of saturation.
+const PLAUSIBLE_SUSPECT_COUNT_MAX: usize = 2;
+/// Times the highest load factor, this still ends within the timeout of a report.
+const SECOND_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Why a server should be marked `Down`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -193,6 +197,20 @@ pub(crate) fn start_investigation(node: &Arc<Node>, suspect: ServerInstance) {
         }
         Some(finding)
     });
+}
+
+/// Returns whether the leader can trust its own short test of a silent server, one of `suspect_count`. With signs of
+/// saturation it tests again for longer, with relays whose answers show that its own link works.
+pub(crate) async fn confirm_silence(node: &Arc<Node>, address: &str, suspect_count: usize) -> bool {
+    let (load_factor, slowdown) =
+        (node.detector.congestion.get_load_factor().get_value(), node.detector.get_slowdown());
+    if slowdown == 1 && (load_factor == 1 || suspect_count <= PLAUSIBLE_SUSPECT_COUNT_MAX) {
+        return true;
+    }
+    // `examine_server` multiplies by the slowdown.
+    let timeout = SECOND_CONFIRMATION_TIMEOUT * load_factor / slowdown;
+    let finding = examine_server(node, address, timeout, &choose_relays(node, address)).await;
+    matches!(finding, Some(Finding::Silent | Finding::Crashed))
 }
 
 /// The leader is a relay, so a server that it reaches is never reported as silent. In a saturated network it is not,

@@ -8,7 +8,9 @@ use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use tokio::time::Instant;
 
 use super::Leader;
-use crate::detector::{Finding, examine_link, examine_server, is_reachable_through, is_serving_requests};
+use crate::detector::{
+    Finding, confirm_silence, examine_link, examine_server, is_reachable_through, is_serving_requests,
+};
 use crate::node::Node;
 use crate::{MembershipChange, PoolState};
 
@@ -127,7 +129,12 @@ impl Leader {
         let Some(_confirmation) = self.suspects.lock().begin_confirmation(suspect, finding) else { return Ok(()) };
         let failed = match finding {
             Finding::Crashed | Finding::Silent => {
-                examine_server(node, &address, CONFIRMATION_TIMEOUT, &[]).await.map(|_| suspect)
+                let finding = examine_server(node, &address, CONFIRMATION_TIMEOUT, &[]).await;
+                let suspect_count = self.suspects.lock().confirmations.len();
+                match finding {
+                    Some(Finding::Silent) => confirm_silence(node, &address, suspect_count).await.then_some(suspect),
+                    finding => finding.map(|_| suspect),
+                }
             }
             // The reporter's test was on a new connection, so one more success elsewhere means a broken link.
             Finding::NotServing if self.is_serving(node, &address).await => record_link(),
