@@ -69,8 +69,8 @@ static int set_view(pool_file *file, MPI_Offset displacement, MPI_Datatype etype
     file_view view;
     int error = create_view(displacement, etype, filetype, representation, &view);
     int maxima[] = {error, compute_mean_run_length(&view.layout) < SHORT_RUN_BYTES};
-    // HDF5 sets a view around every write. No program may order its ranks by that, so queued writes stay queued.
-    FIND_NEXT(PMPI_Allreduce)(MPI_IN_PLACE, maxima, 2, MPI_INT, MPI_MAX, file->communicator);
+    // This also commits queued writes. HDF5 resets the view after a collective write, which orders the ranks in ROMIO.
+    PMPI_Allreduce(MPI_IN_PLACE, maxima, 2, MPI_INT, MPI_MAX, file->communicator);
     error = maxima[0];
     free_view(error ? &view : &file->view);
     if (error) return error;
