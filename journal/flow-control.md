@@ -29,7 +29,9 @@ stripe leaves when each member of its group has room or has nothing outstanding.
 
 A server without a valid grant is assumed to give the last grant of any other. Otherwise a process that writes to all 512
 servers would need some twenty round trips to open its windows. Without any grant the window is 64 KiB. A stripe that waits
-only for one or two silent servers returns its share, as it does in the session's own budget.
+only for one or two servers returns its share once they have been silent for 1 s. At first it did so after 150 ms, as in the
+session's own budget, but that removed the bound from the one server with a long queue. The price is that a paused server
+with a full window holds up the session's other groups for that second.
 
 On the server, a payload of 32 KiB or more stays in the kernel until it is complete and its target's queue admits it. Every
 2 s, a waiting connection gets a `Progress` frame if that queue has advanced, or if more of its payload has arrived. A hung

@@ -24,7 +24,7 @@ use crate::budget::QueueHead;
 use crate::call::{Call, TimedOut, describe_server, find_layout, make_unexpected_reply_error};
 use crate::options::FRAGMENT_BYTES_TARGET;
 use crate::retry::Retrier;
-use crate::watchdog::LaggingServers;
+use crate::watchdog::{LaggingServers, SUSPECT_SILENCE};
 
 /// An estimate of the memory of a fragment's header, request and table entries.
 const FRAGMENT_MEMORY_BYTES: u32 = 1 << 10;
@@ -51,7 +51,8 @@ pub(super) enum Admission<'a> {
 
 struct Permits<'a> {
     _parity: SemaphorePermit<'a>,
-    in_flight: Option<(SemaphorePermit<'a>, WindowPermit<'a>)>,
+    in_flight: Option<SemaphorePermit<'a>>,
+    window: Option<WindowPermit<'a>>,
     enqueue_time: Duration,
 }
 
@@ -169,18 +170,19 @@ impl Session {
         Ok(match queue_head {
             Some(queue_head) => Permits {
                 _parity: queue_head.acquire_bytes(&budgets.parity, memory_bytes).await?,
-                in_flight: Some((
-                    queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?,
+                in_flight: Some(queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?),
+                window: Some(
                     queue_head
                         .wait_for_permit(budgets.windows.acquire_permit(&layout.members, compute_cost(shape)))
                         .await?,
-                )),
+                ),
                 enqueue_time: queue_head.enqueue_time,
             },
             None => Permits {
                 enqueue_time: self.shared.watchdog.get_active_time(),
                 _parity: budgets.parity.acquire_bytes(memory_bytes).await,
                 in_flight: None,
+                window: None,
             },
         })
     }
@@ -230,7 +232,7 @@ impl Session {
             if let Some(error) = failure {
                 // After a stale map the fragments are sent again at once. Other failures can last for seconds.
                 if !matches!(error, Error::StaleMap { .. }) && calls.calls.is_empty() {
-                    permits.in_flight = None;
+                    (permits.in_flight, permits.window) = (None, None);
                 }
                 retrier.back_off(map_version, error).await?;
             }
@@ -306,6 +308,8 @@ impl FragmentCalls<'_> {
                     // If more holders than this lag, the pool is saturated and must not be sent more.
                     if (1..=PARITY_FRAGMENT_COUNT).contains(&self.calls.len()) {
                         permits.in_flight = None;
+                        // The busiest server of a healthy pool lags too, and its window must still bound its queue.
+                        permits.window.take_if(|_| self.are_holders_suspected());
                     }
                     if self.calls.is_empty() || self.failure.is_some() {
                         return Poll::Ready(true);
@@ -326,6 +330,11 @@ impl FragmentCalls<'_> {
             self.calls.iter().try_for_each(|(_, call)| call.check_timeout(self.session))?;
             self.session.check_queued_timeout(permits.enqueue_time)?;
         }
+    }
+
+    fn are_holders_suspected(&self) -> bool {
+        let placement = self.session.get_placement();
+        self.calls.iter().all(|(_, call)| self.session.get_silence(&placement, call.instance.server) >= SUSPECT_SILENCE)
     }
 
     /// Polls the calls to responsive servers, and stops at the first that is pending. Only that reply wakes the task,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{GroupId, GroupRequest, Mutation};
+use epochstore_protocol::{GroupId, GroupRequest, Mutation, ServerId};
 use epochstore_session::{SessionOptions, WriteOperation};
 use futures::future::{join_all, try_join_all};
 
@@ -26,6 +26,23 @@ async fn a_session_fills_the_granted_windows_and_needs_none_for_one_fragment() {
         };
         let writes = try_join_all((0..10).map(|chunk| write_chunk(&session, chunk, &data)));
         tokio::join!(writes, count_and_release).0.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_window_of_a_lagging_server_still_applies() {
+    let pool = MockPool::start(5);
+    let session = pool.connect(SessionOptions { pack_bytes_max: 0, ..Default::default() }).await;
+    let (data, busy_server) = (make_data(1, 300_000), ServerId(2));
+    pool.lock_state().window_bytes = 0;
+    pool.lock_state().slow_server = Some((busy_server, Duration::from_millis(450)));
+    let check_count = async {
+        pool.wait_until(|state| state.fragments.keys().any(|&(server, _)| server == busy_server)).await;
+        assert!(pool.lock_state().store_count < 10, "a third stripe was sent before the second receipt");
+    };
+    tokio::select! {
+        results = join_all((0..10).map(|chunk| write_chunk(&session, chunk, &data))) => panic!("unexpected {results:?}"),
+        () = check_count => {}
     }
 }
 
