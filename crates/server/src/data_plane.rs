@@ -40,7 +40,7 @@ pub(crate) struct DataPlane {
     pub(crate) hosts: Arc<LocalHosts>,
     pub(crate) maintenance: Maintenance,
     memory: Arc<MemoryBudget>,
-    devices: Devices,
+    pub(crate) devices: Devices,
     drains: Vec<Arc<Drain>>,
     file_systems: Vec<FileSystem>,
     metrics_address: SocketAddr,

@@ -1,20 +1,25 @@
-//! The Prometheus endpoint. Values are read at scrape time, so the data path pays only for counting requests.
+//! The Prometheus endpoint. Values are read at scrape time, so the data path pays only for counting and timing requests.
+
+mod recorder;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochstore_protocol::{DeviceState, DeviceStatus, GroupStatus, PoolMap, ServerState, ServerStatus};
+use epochstore_protocol::{
+    Catalog, DeviceState, DeviceStatus, GroupStatus, PoolMap, ServerState, ServerStatus, StorageStatus,
+};
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
+use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::recorder::Recorder;
 use crate::service::ServerService;
 
 const SCRAPE_COUNT_MAX: usize = 16;
@@ -67,39 +72,87 @@ fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMa
     let requests = requests.map(|(name, help, count)| (name, help, count.load(Ordering::Relaxed) as f64));
     let catalog_help = "Usage of the fullest share of the catalog, if this server leads the pool service.";
     let catalog = ("catalog_usage_ratio", catalog_help, compute_catalog_usage_ratio(service));
-    for (name, help, value) in metrics.into_iter().chain(requests).chain([registered, catalog]) {
-        if name.ends_with("_total") {
-            let counter = Counter::new(name, help)?;
-            counter.inc_by(value);
-            registry.register(Box::new(counter))?;
-        } else {
-            let gauge = Gauge::new(name, help)?;
-            gauge.set(value);
-            registry.register(Box::new(gauge))?;
-        }
+    let table = SeriesTable { registry: &registry, label_names: [], rows: vec![([], &())] };
+    for (name, help, value) in list_memory_metrics().chain(metrics).chain(requests).chain([registered, catalog]) {
+        table.register_metric(name, help, |()| value)?;
     }
-    register_device_metrics(&registry, state.map_or(&[], |(status, _)| &status.devices))?;
+    if let Some((status, _)) = state {
+        let catalog = service.get_catalog();
+        register_device_metrics(&registry, &status.devices)?;
+        register_container_space(&registry, &status.groups, &catalog)?;
+        service.recorder.register_metrics(&registry, &catalog)?;
+    }
     TextEncoder::new().encode_to_string(&registry.gather())
 }
 
-/// Registers the gauges that have one series per data directory.
+/// Items of which each gives one series to a metric.
+struct SeriesTable<'a, T, const LABEL_COUNT: usize> {
+    registry: &'a Registry,
+    label_names: [&'a str; LABEL_COUNT],
+    /// The values of items with equal labels are added.
+    rows: Vec<([&'a str; LABEL_COUNT], &'a T)>,
+}
+
+impl<T, const LABEL_COUNT: usize> SeriesTable<'_, T, LABEL_COUNT> {
+    /// A `name` that ends in `_total` is a counter.
+    fn register_metric(&self, name: &str, help: &str, get_value: impl Fn(&T) -> f64) -> prometheus::Result<()> {
+        let options = Opts::new(name, help);
+        if name.ends_with("_total") {
+            let counters = CounterVec::new(options, &self.label_names)?;
+            self.rows.iter().for_each(|(labels, item)| counters.with_label_values(labels).inc_by(get_value(item)));
+            self.registry.register(Box::new(counters))
+        } else {
+            let gauges = GaugeVec::new(options, &self.label_names)?;
+            self.rows.iter().for_each(|(labels, item)| gauges.with_label_values(labels).add(get_value(item)));
+            self.registry.register(Box::new(gauges))
+        }
+    }
+}
+
 fn register_device_metrics(registry: &Registry, devices: &[DeviceStatus]) -> prometheus::Result<()> {
-    let register_gauge = |name: &str, help: &str, get_value: fn(&DeviceStatus) -> f64| {
-        let gauges = GaugeVec::new(Opts::new(name, help), &["directory"])?;
-        devices.iter().for_each(|device| gauges.with_label_values(&[&device.directory]).set(get_value(device)));
-        registry.register(Box::new(gauges))
-    };
-    register_gauge("target_failed", "Whether the server runs without this target.", |device| {
+    let rows = devices.iter().map(|device| ([device.directory.as_str()], device)).collect();
+    let table = SeriesTable { registry, label_names: ["directory"], rows };
+    table.register_metric("target_failed", "Whether the server runs without this target.", |device| {
         matches!(device.state, DeviceState::Failed { .. }).into()
     })?;
-    register_gauge("target_used_bytes", "Bytes of this target's segments in use.", |device| {
-        device.storage.used_bytes as f64
-    })?;
-    register_gauge("target_available_bytes", "Bytes that this target can still use.", |device| {
-        device.storage.available_bytes as f64
-    })?;
-    register_gauge("target_commit_latency_seconds", "Moving average of this target's group commits.", |device| {
+    table.register_metric("target_commit_latency_seconds", "Moving average of its group commits.", |device| {
         Duration::from_micros(device.storage.commit_latency_microseconds).as_secs_f64()
+    })?;
+    let register_count = |name, help, get_count: fn(StorageStatus) -> u64| {
+        table.register_metric(name, help, |device| get_count(device.storage) as f64)
+    };
+    register_count("target_used_bytes", "Bytes of this target's segments in use.", |storage| storage.used_bytes)?;
+    register_count("target_available_bytes", "Bytes that it can still use.", |storage| storage.available_bytes)?;
+    register_count("target_written_bytes_total", "Bytes written to its device.", |storage| storage.device_write_bytes)?;
+    register_count("target_read_bytes_total", "Bytes read from its device.", |storage| storage.device_read_bytes)?;
+    register_count("target_reads_total", "Read requests to its device.", |storage| storage.device_read_count)
+}
+
+fn register_container_space(registry: &Registry, groups: &[GroupStatus], catalog: &Catalog) -> prometheus::Result<()> {
+    let usages = groups.iter().flat_map(|group| &group.containers);
+    let rows = usages.filter_map(|usage| Some(([catalog.containers.get(&usage.container)?.name.as_str()], usage)));
+    let table = SeriesTable { registry, label_names: ["container"], rows: rows.collect() };
+    table.register_metric("container_stored_bytes", "Bytes of its fragments in the served groups.", |usage| {
+        usage.stored_bytes as f64
+    })?;
+    table.register_metric("container_live_bytes", "Payload bytes that the served groups reference.", |usage| {
+        usage.live_bytes as f64
+    })?;
+    table.register_metric("container_index_entries", "Its index entries in the served groups.", |usage| {
+        usage.index_entry_count as f64
+    })
+}
+
+/// Like [`list_metrics`], for the memory of the process. It is empty without `/proc`.
+fn list_memory_metrics() -> impl Iterator<Item = (&'static str, &'static str, f64)> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let fields = [
+        ("resident_memory_bytes", "Resident memory of the process.", "VmRSS:"),
+        ("resident_memory_peak_bytes", "The highest resident memory since the process started.", "VmHWM:"),
+    ];
+    fields.into_iter().filter_map(move |(name, help, field)| {
+        let kibibytes: f64 = status.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;
+        Some((name, help, kibibytes * 1024.0))
     })
 }
 
@@ -108,7 +161,7 @@ fn compute_catalog_usage_ratio(service: &ServerService) -> f64 {
     usages.iter().map(|usage| usage.used_bytes as f64 / usage.limit_bytes as f64).fold(0.0, f64::max)
 }
 
-/// Returns the name, help text and value of each metric. A name that ends in `_total` is a counter.
+/// Returns the name, help text and value of each metric.
 fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'static str, f64)> {
     let ServerStatus { storage, maintenance, groups, .. } = status;
     let count_servers = |state| map.servers.iter().filter(|entry| entry.state == state).count() as u64;

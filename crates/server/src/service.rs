@@ -18,6 +18,7 @@ use self::pool_gateway::PoolGateway;
 use crate::data_plane::DataPlane;
 use crate::group_driver::Input;
 use crate::holder::FragmentBytes;
+use crate::metrics::Recorder;
 
 /// Peers can learn of this process's registration before it does. Their first messages wait this long for it.
 const REGISTRATION_WAIT: Duration = Duration::from_secs(1);
@@ -30,6 +31,7 @@ pub(crate) struct ServerService {
     gateway: Arc<PoolGateway>,
     catalogs: watch::Receiver<Arc<Catalog>>,
     data_plane: SetOnce<DataPlane>,
+    pub(crate) recorder: Recorder,
     pub(crate) request_count: AtomicU64,
     /// Count of the requests for the pool service, from clients and from peers.
     pub(crate) pool_request_count: AtomicU64,
@@ -39,6 +41,7 @@ impl ServerService {
     pub(crate) fn new(node: PoolNode, credential: Credential, advertised_address: String) -> Self {
         Self {
             catalogs: node.watch_catalog(),
+            recorder: Recorder::new(node.watch_catalog()),
             gateway: Arc::new(PoolGateway::new(node.clone(), credential.clone())),
             node,
             credential,
@@ -49,7 +52,12 @@ impl ServerService {
         }
     }
 
+    pub(crate) fn get_catalog(&self) -> Arc<Catalog> {
+        self.catalogs.borrow().clone()
+    }
+
     pub(crate) fn set_data_plane(&self, data_plane: DataPlane) {
+        data_plane.devices.active.iter().for_each(|device| self.recorder.observe_device(device));
         assert!(self.data_plane.set(data_plane).is_ok(), "a process registers once");
     }
 
@@ -61,6 +69,13 @@ impl ServerService {
                     .to_owned(),
             )
         })
+    }
+
+    fn record_request(&self, claims: &Claims, request: &Request, payload_bytes: usize, responder: &mut Responder) {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        if claims.role != Role::Server {
+            self.recorder.observe_request(request, payload_bytes, responder);
+        }
     }
 
     async fn admit_request(&self, map_version: MapVersion, group: GroupId) -> Result<&DataPlane> {
@@ -78,8 +93,8 @@ fn respond_later(responder: Responder, work: impl Future<Output = Result<Respons
 impl Service for ServerService {
     const RESERVES_PAYLOADS: bool = true;
 
-    async fn handle_request(&self, claims: &Claims, mut request: Request, payload: &[u8], responder: Responder) {
-        self.request_count.fetch_add(1, Ordering::Relaxed);
+    async fn handle_request(&self, claims: &Claims, mut request: Request, payload: &[u8], mut responder: Responder) {
+        self.record_request(claims, &request, payload.len(), &mut responder);
         if matches!(request, Request::Pool(_) | Request::PoolPeer(_)) {
             self.pool_request_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -148,9 +163,9 @@ impl Service for ServerService {
         claims: &Claims,
         request: Request,
         payload: &mut UnreadPayload<'_>,
-        responder: Responder,
+        mut responder: Responder,
     ) {
-        self.request_count.fetch_add(1, Ordering::Relaxed);
+        self.record_request(claims, &request, payload.get_length(), &mut responder);
         let Request::Fragment { map_version, scope, request: FragmentRequest::Store(copy) } = request else {
             unreachable!("only a store has a payload queue");
         };

@@ -37,6 +37,9 @@ impl Pacer {
     /// Updates the estimates with a commit that has just ended.
     pub fn record_commit(&mut self, started_at: Instant, caller_count: usize) {
         self.last_commit_at = Instant::now();
+        if let Some(record_duration) = self.shared.commit_observer.get() {
+            record_duration(self.last_commit_at - started_at);
+        }
         let sample = (self.last_commit_at - started_at).as_micros() as u64;
         let average = match self.shared.commit_latency_microseconds.load(Ordering::Relaxed) {
             0 => sample,

@@ -1,8 +1,8 @@
 //! The state that callers, the writer thread and read callbacks share. No code holds two of its locks at once.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result};
@@ -57,6 +57,7 @@ pub struct Shared {
     /// Since when the writer has had work without completing any.
     pub busy_since: Mutex<Option<Instant>>,
     pub commit_latency_microseconds: AtomicU64,
+    pub commit_observer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
     /// How long the commit in progress is expected to take, or zero if there are few callers.
     pub expected_commit_microseconds: AtomicU64,
     pub failure: watch::Sender<Option<Error>>,
@@ -87,6 +88,7 @@ impl Shared {
             is_renewal_requested: AtomicBool::new(false),
             busy_since: Mutex::new(None),
             commit_latency_microseconds: AtomicU64::new(0),
+            commit_observer: OnceLock::new(),
             expected_commit_microseconds: AtomicU64::new(0),
             failure: watch::Sender::new(None),
             capacity_bytes,

@@ -386,6 +386,11 @@ impl Target {
         }
     }
 
+    /// Has the writer thread pass the duration of each group commit to `record_duration`. Only the first call counts.
+    pub fn observe_commits(&self, record_duration: impl Fn(Duration) + Send + Sync + 'static) {
+        self.shared.commit_observer.get_or_init(|| Box::new(record_duration));
+    }
+
     /// Returns how urgently old versions should be dropped: moderately below 40% available, severely below 15%.
     pub fn get_shortage(&self) -> Shortage {
         self.shared.get_space().get_shortage()

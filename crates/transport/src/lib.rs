@@ -33,7 +33,7 @@ pub use frame::Payload;
 pub use payload_queue::PayloadQueue;
 pub use pool_file::{PoolFile, write_private_file};
 pub use resolver::{refresh_address, resolve_address};
-pub use responder::Responder;
+pub use responder::{ReplyObserver, Responder};
 pub use server::{Service, serve};
 pub use socket::{bind_listener, configure_stream, raise_open_file_limit};
 pub use unread_payload::UnreadPayload;

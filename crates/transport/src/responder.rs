@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_protocol::{Claims, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
@@ -114,6 +115,12 @@ impl Drop for Charge {
     }
 }
 
+/// Measures the replies of the responders that it is attached to.
+pub trait ReplyObserver: Send + Sync {
+    /// Is called `latency` after the request was decoded, when its reply is queued for sending. It must not block.
+    fn record_reply(&self, latency: Duration, payload_bytes: usize);
+}
+
 /// Sends the reply to one request, from any thread and without blocking. Dropping it answers `Error::Unavailable`.
 pub struct Responder {
     request_id: u64,
@@ -123,17 +130,20 @@ pub struct Responder {
     deferral: Option<OwnedSemaphorePermit>,
     /// The administrator credential that derived the sender's, and whose revocation also ends that.
     pub issuer: Option<CredentialId>,
+    arrival_time: Instant,
+    /// Learns of the reply.
+    pub observer: Option<Arc<dyn ReplyObserver>>,
 }
 
 impl Responder {
     pub(crate) fn new(channel: &Arc<ReplyChannel>, request_id: u64, deferral: Option<OwnedSemaphorePermit>) -> Self {
         let mut charge = Charge { channel: channel.clone(), bytes: 0, permit: None };
         charge.raise_to(REQUEST_CHARGE_BYTES_MIN);
-        Self { request_id, charge: Some(charge), deferral, issuer: None }
+        Self { request_id, charge: Some(charge), deferral, issuer: None, arrival_time: Instant::now(), observer: None }
     }
 
     pub(crate) fn for_notification() -> Self {
-        Self { request_id: 0, charge: None, deferral: None, issuer: None }
+        Self { request_id: 0, charge: None, deferral: None, issuer: None, arrival_time: Instant::now(), observer: None }
     }
 
     /// Returns a number that no other open connection has, or zero for a notification.
@@ -173,6 +183,9 @@ impl Responder {
 
     fn queue_reply(&mut self, result: Result<Response>, payload: Payload) {
         let Some(mut charge) = self.charge.take() else { return };
+        if let Some(observer) = &self.observer {
+            observer.record_reply(self.arrival_time.elapsed(), payload.iter().map(Bytes::len).sum());
+        }
         let channel = charge.channel.clone();
         let encode =
             |result: &Result<Response>, payload| EncodedFrame::new(FrameKind::Reply, self.request_id, result, payload);

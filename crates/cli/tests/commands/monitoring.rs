@@ -5,14 +5,16 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::support::{Shell, start_cluster};
+use crate::support::{Shell, start_cluster, wait_until};
 
 const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
 const OPERATIONS_PAGE: &str = include_str!("../../../../docs/operations.md");
+const DATA_BYTES: usize = 1 << 20;
 const METRIC_PREFIX: &str = "epochstore_";
 
-fn scrape_metrics(shell: &Shell) -> String {
-    let mut stream = TcpStream::connect(shell.get_status()["servers"][0]["metrics_address"].as_str().unwrap()).unwrap();
+fn scrape_metrics(shell: &Shell, server_index: usize) -> String {
+    let server = &shell.get_status()["servers"][server_index];
+    let mut stream = TcpStream::connect(server["metrics_address"].as_str().unwrap()).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
@@ -35,9 +37,11 @@ fn check_with_promtool(subject: &str, input: &str) {
 #[test]
 fn metrics_are_valid_documented_and_cover_the_alert_rules() {
     let cluster = start_cluster(5);
-    let metrics = scrape_metrics(&Shell(cluster.get_directory()));
-    let names: Vec<_> =
-        metrics.lines().filter_map(|line| line.strip_prefix(METRIC_PREFIX)?.split([' ', '{']).next()).collect();
+    let shell = Shell(cluster.get_directory());
+    shell.put_bytes("storm/a", &[1; DATA_BYTES]);
+    let scrapes = Vec::from_iter((0..5).map(|server_index| scrape_metrics(&shell, server_index)));
+    let declarations = scrapes.iter().flat_map(|text| text.lines()).filter_map(|line| line.strip_prefix("# TYPE "));
+    let names: Vec<_> = declarations.filter_map(|line| line.strip_prefix(METRIC_PREFIX)?.split(' ').next()).collect();
     let words = ALERT_RULES.split(|character: char| !character.is_alphanumeric() && character != '_');
     let used_names: Vec<_> = words.filter_map(|word| word.strip_prefix(METRIC_PREFIX)).collect();
     assert!(!used_names.is_empty());
@@ -47,8 +51,47 @@ fn metrics_are_valid_documented_and_cover_the_alert_rules() {
     for name in names {
         assert!(OPERATIONS_PAGE.contains(&format!("`{name}`")), "docs/operations.md does not list {name}");
     }
-    check_with_promtool("metrics", &metrics);
+    scrapes.iter().for_each(|text| check_with_promtool("metrics", text));
     check_with_promtool("rules", ALERT_RULES);
+}
+
+#[test]
+fn metrics_attribute_traffic_and_space_to_containers_and_devices() {
+    let cluster = start_cluster(5);
+    let shell = Shell(cluster.get_directory());
+    let (name, label) = (r#"é"},x="\"#, r#"container="é\"},x=\"\\""#);
+    shell.get_text(&format!("container create {name} --redundancy 3x"));
+    shell.put_bytes(&format!("{name}/a"), &[1; DATA_BYTES]);
+    shell.get_bytes(&format!("get {name}/a"));
+    let scrape_pool = || String::from_iter((0..5).map(|server_index| scrape_metrics(&shell, server_index)));
+    let metrics = scrape_pool();
+    let sum_series = |prefix: &str| -> f64 {
+        let lines = metrics.lines().filter_map(|line| line.strip_prefix(METRIC_PREFIX)?.strip_prefix(prefix));
+        lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
+    };
+    // A retry or a read around a slow server adds to the traffic.
+    for (series, expected_copy_counts) in [
+        (format!("container_live_bytes{{{label}}}"), 1.0..1.1),
+        (format!("container_stored_bytes{{{label}}}"), 3.0..3.1),
+        (format!("container_payload_bytes_total{{{label},operation=\"store\"}}"), 3.0..6.1),
+        (format!("container_payload_bytes_total{{{label},operation=\"fetch\"}}"), 1.0..3.1),
+        ("target_written_bytes_total{directory=".to_owned(), 3.0..f64::MAX),
+        ("target_read_bytes_total{directory=".to_owned(), 1.0..f64::MAX),
+    ] {
+        let copy_count = sum_series(&series) / DATA_BYTES as f64;
+        assert!(expected_copy_counts.contains(&copy_count), "{series} has copy_count={copy_count}");
+    }
+    for operation in ["store", "fetch", "commit", "lookup"] {
+        let labels = format!("{{{label},operation=\"{operation}\"}}");
+        let total_count = sum_series(&format!("request_duration_seconds_count{{operation=\"{operation}\"}}"));
+        assert!((1.0..=total_count).contains(&sum_series(&format!("container_requests_total{labels}"))), "{operation}");
+        assert!(sum_series(&format!("container_request_seconds_total{labels}")) > 0.0, "{operation}");
+    }
+    assert!(sum_series("target_commit_duration_seconds_sum{directory=") > 0.0);
+    assert!((1e6..=sum_series("resident_memory_peak_bytes")).contains(&sum_series("resident_memory_bytes")));
+    assert!(!metrics.contains("container=\"storm\""));
+    shell.get_text(&format!("container delete {name}"));
+    wait_until("the deleted container has no series", || !scrape_pool().contains(label));
 }
 
 #[test]
