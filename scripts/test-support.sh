@@ -4,8 +4,6 @@
 cd -- "$(dirname -- "$0")/.."
 root=$PWD
 export PROFILE=${PROFILE:-dev}
-cargo build --profile "$PROFILE" --package epochstore
-epochstore=$(realpath -- "${CARGO_TARGET_DIR:-target}/${PROFILE/#dev/debug}/epochstore")
 
 directory=$(mktemp -d)
 clean_up() {
@@ -13,7 +11,9 @@ clean_up() {
     rm -rf -- "$directory"
 }
 trap clean_up EXIT
-PREFIX=$directory/prefix scripts/install-native
+# One build with the command-line package compiles the shared crates once, with one set of features.
+PREFIX=$directory/prefix scripts/install-native --package epochstore
+epochstore=$(realpath -- "${CARGO_TARGET_DIR:-target}/${PROFILE/#dev/debug}/epochstore")
 cd -- "$directory"
 export PKG_CONFIG_PATH=$directory/prefix/lib/pkgconfig EPOCHSTORE_POOL=$directory/pool/pool.toml
 

@@ -14,10 +14,10 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use epochstore_bench::{BenchArguments, run_bench};
+use epochstore_server::{ServerArguments, run_server_command};
 
 use crate::commands::{
-    array, check, checkpoint, cluster, container, credential, demo, get, mount, pool, put, server, snapshot, status,
-    wait,
+    array, check, checkpoint, cluster, container, credential, demo, get, mount, pool, put, snapshot, status, wait,
 };
 use crate::context::Context;
 
@@ -42,7 +42,7 @@ enum Command {
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one server in the foreground
-    Server(Box<server::Arguments>),
+    Server(Box<ServerArguments>),
     /// Create a pool on real hosts, change its servers, or scrub it
     #[command(subcommand)]
     Pool(pool::Command),
@@ -96,7 +96,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<()> {
         Command::Bench(arguments) => run_bench(arguments, context.pool.as_deref()),
         Command::Check(arguments) => run_on_runtime(check::run_command(context, arguments)),
         Command::Cluster(command) => cluster::run_command(command),
-        Command::Server(arguments) => server::run_command(*arguments),
+        Command::Server(arguments) => Ok(run_server_command(*arguments)?),
         Command::Pool(command) => run_on_runtime(pool::run_command(context, command)),
         Command::Status(arguments) => run_on_runtime(status::run_command(context, arguments)),
         Command::Wait(arguments) => run_on_runtime(wait::run_command(context, arguments)),

@@ -1,11 +1,11 @@
 //! The epochstore server: sockets, disks and timers around the protocol state machines.
 //!
-//! A server has a data runtime with one thread per target, the pool service's control thread, and each target's disk
-//! threads. Connections, group drivers and background work are tasks of the data runtime.
+//! `docs/threads.md` describes its threads and locks.
 
 #[cfg(target_env = "gnu")]
 mod allocator;
 mod coalescing;
+mod command;
 mod config;
 mod data_plane;
 mod devices;
@@ -23,5 +23,6 @@ mod process;
 mod service;
 mod view;
 
+pub use command::{ServerArguments, run_server_command};
 pub use config::{DEFAULT_PORT, ServerConfig, TARGET_COUNT_MAX, parse_size};
 pub use process::run_server;

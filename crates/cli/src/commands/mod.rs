@@ -11,7 +11,6 @@ pub mod get;
 pub mod mount;
 pub mod pool;
 pub mod put;
-pub mod server;
 pub mod snapshot;
 pub mod status;
 pub mod wait;

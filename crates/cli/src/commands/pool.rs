@@ -157,7 +157,7 @@ fn create_pool_files(
     print_table(["SERVER", "CONFIGURATION"], rows)?;
     eprintln!(
         "Copy {SERVER_KEY_FILE_NAME} and each server's configuration to one directory on its host, run \
-         `epochstore server --config FILE` there, and then run `epochstore pool format --pool {}`.",
+         `epochstore-server --config FILE` there, and then run `epochstore pool format --pool {}`.",
         directory.join(POOL_FILE_NAME).display()
     );
     Ok(())

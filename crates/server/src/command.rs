@@ -1,16 +1,20 @@
-//! `server`: one server in the foreground.
+//! The command line that `epochstore-server` and `epochstore server` share.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
-use epochstore_server::{ServerConfig, parse_size, run_server};
+use epochstore_protocol::{Error, Result};
+use epochstore_transport::raise_open_file_limit;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+use crate::config::{ServerConfig, parse_size};
+use crate::process::run_server;
+
+/// The flags of a server.
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct ServerArguments {
     /// A TOML file with the settings. Flags override its values
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -57,21 +61,25 @@ enum LogFormat {
     Json,
 }
 
-pub fn run_command(arguments: Arguments) -> Result<()> {
+/// Installs the process's logger, and calls [`run_server`].
+pub fn run_server_command(arguments: ServerArguments) -> Result<()> {
+    raise_open_file_limit();
     let registry = tracing_subscriber::registry().with(arguments.log_level.clone());
     let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
     match arguments.log_format {
         LogFormat::Text => registry.with(layer).init(),
         LogFormat::Json => registry.with(layer.json().flatten_event(true)).init(),
     }
-    Ok(run_server(build_config(arguments)?)?)
+    run_server(build_config(arguments)?)
 }
 
-fn build_config(arguments: Arguments) -> Result<ServerConfig> {
+fn build_config(arguments: ServerArguments) -> Result<ServerConfig> {
     let mut config = match (&arguments.config, &arguments.key_file) {
         (Some(path), _) => ServerConfig::load(path)?,
         (None, Some(key_file)) => ServerConfig::new(key_file.clone(), Vec::new()),
-        (None, None) => bail!("pass --config FILE, or --key-file FILE and --directory DIR"),
+        (None, None) => {
+            return Err(Error::InvalidArgument("pass --config FILE, or --key-file FILE and --directory DIR".into()));
+        }
     };
     if !arguments.directories.is_empty() {
         config.directories = arguments.directories;

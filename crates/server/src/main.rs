@@ -1,0 +1,24 @@
+//! The `epochstore-server` binary. Unlike `epochstore`, it links no code that kills processes or damages files.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use epochstore_server::{ServerArguments, run_server_command};
+
+/// Run one epochstore server in the foreground.
+#[derive(Parser)]
+#[command(name = "epochstore-server", version)]
+struct Arguments {
+    #[command(flatten)]
+    server: ServerArguments,
+}
+
+fn main() -> ExitCode {
+    match run_server_command(Arguments::parse().server) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error}");
+            ExitCode::FAILURE
+        }
+    }
+}
