@@ -14,6 +14,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use epochstore_bench::{BenchArguments, run_bench};
+use epochstore_protocol::get_version_text;
 use epochstore_server::{ServerArguments, run_server_command};
 
 use crate::commands::{
@@ -26,7 +27,7 @@ const BROKEN_PIPE_EXIT_CODE: u8 = 141;
 
 /// An epoch-versioned object store for the checkpoints of large parallel simulations.
 #[derive(Parser)]
-#[command(name = "epochstore", version)]
+#[command(name = "epochstore", version = get_version_text())]
 struct Arguments {
     #[command(flatten)]
     context: Context,

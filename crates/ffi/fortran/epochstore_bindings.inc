@@ -24,6 +24,7 @@ module epochstore_constants
   integer(c_int), parameter :: EPOCHSTORE_ERROR_IO = 13
   integer(c_int), parameter :: EPOCHSTORE_ERROR_FORKED = 14
   integer(c_int), parameter :: EPOCHSTORE_ERROR_INTERNAL = 15
+  integer(c_int), parameter :: EPOCHSTORE_ERROR_VERSION_MISMATCH = 16
 
   character(*), parameter :: EPOCHSTORE_BOOL = 'bool'
   character(*), parameter :: EPOCHSTORE_INT8 = 'int8'

@@ -78,6 +78,9 @@
 // The library has a bug.
 #define EPOCHSTORE_ERROR_INTERNAL 15
 
+// The library and the servers have different wire formats. Install the same release on both.
+#define EPOCHSTORE_ERROR_VERSION_MISMATCH 16
+
 // A flag of epochstore_open_run(): create the run's container, with the default redundancy, if it does not exist.
 #define EPOCHSTORE_CREATE 1
 

@@ -41,6 +41,8 @@ pub const EPOCHSTORE_ERROR_IO: c_int = 13;
 pub const EPOCHSTORE_ERROR_FORKED: c_int = 14;
 /// The library has a bug.
 pub const EPOCHSTORE_ERROR_INTERNAL: c_int = 15;
+/// The library and the servers have different wire formats. Install the same release on both.
+pub const EPOCHSTORE_ERROR_VERSION_MISMATCH: c_int = 16;
 
 thread_local! {
     static MESSAGE: RefCell<CString> = RefCell::default();
@@ -70,6 +72,7 @@ impl From<Error> for Failure {
             Error::Fenced { .. } => EPOCHSTORE_ERROR_FENCED,
             Error::Corrupt(_) | Error::Malformed(_) => EPOCHSTORE_ERROR_CORRUPT,
             Error::Io(_) => EPOCHSTORE_ERROR_IO,
+            Error::VersionMismatch(_) => EPOCHSTORE_ERROR_VERSION_MISMATCH,
             _ => EPOCHSTORE_ERROR_INTERNAL,
         };
         Self { code, message: error.to_string() }

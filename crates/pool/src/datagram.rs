@@ -14,6 +14,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::detector;
 use crate::node::Node;
@@ -22,9 +23,11 @@ use crate::view::{LeaderHint, Update, Versions};
 /// A larger update is left out, so that a datagram fits into one Ethernet frame. The receiver fetches it over TCP.
 const DATAGRAM_BYTES_MAX: usize = 1400;
 const RECEIVE_BUFFER_BYTES: usize = 2048;
+const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Datagram {
+    /// The first field in every wire format.
     format_version: u16,
     sender: String,
     versions: Versions,
@@ -154,12 +157,23 @@ async fn resolve_and_send(node: &Node, address: &str, bytes: &[u8]) {
 
 pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSocket) -> Result<()> {
     let mut buffer = [0; RECEIVE_BUFFER_BYTES];
+    let mut last_warning_time: Option<Instant> = None;
     loop {
         // An error concerns one earlier datagram, not the socket.
         let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
-        if let Some(Ok(datagram)) = node.options.credential.open_datagram(&buffer[..length]).map(decode::<Datagram>)
-            && datagram.format_version == WIRE_FORMAT_VERSION
-        {
+        let Some(bytes) = node.options.credential.open_datagram(&buffer[..length]) else { continue };
+        let Ok((format_version, _)) = postcard::take_from_bytes::<u16>(bytes) else { continue };
+        if format_version != WIRE_FORMAT_VERSION {
+            if last_warning_time.is_none_or(|time| time.elapsed() >= MISMATCH_WARNING_INTERVAL) {
+                last_warning_time = Some(Instant::now());
+                tracing::warn!(
+                    %source,
+                    received_wire_format = format_version,
+                    own_wire_format = WIRE_FORMAT_VERSION,
+                    "version mismatch: ignoring a server of another release"
+                );
+            }
+        } else if let Ok(datagram) = decode(bytes) {
             handle_datagram(&node, source, datagram);
         }
     }

@@ -1,5 +1,7 @@
 //! Format versions, serialization and the checksum function.
 
+use std::sync::LazyLock;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -10,6 +12,14 @@ pub const WIRE_FORMAT_VERSION: u16 = 3;
 /// Version of a target directory, which its superblock stores. Raise it for anything that the previous release cannot
 /// read, a new enum variant in a stored record included.
 pub const DISK_FORMAT_VERSION: u16 = 3;
+
+/// Returns the package version and the format versions, as `--version` prints them.
+pub fn get_version_text() -> &'static str {
+    static TEXT: LazyLock<String> = LazyLock::new(|| {
+        format!("{} (wire format {WIRE_FORMAT_VERSION}, disk format {DISK_FORMAT_VERSION})", env!("CARGO_PKG_VERSION"))
+    });
+    &TEXT
+}
 
 /// Serializes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

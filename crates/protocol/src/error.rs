@@ -75,7 +75,7 @@ pub enum Error {
     #[error("I/O error: {0}")]
     Io(String),
 
-    // The client library handles the remaining variants, so applications do not see them.
+    // The client library handles the variants up to `Disconnected`, so applications do not see them.
     /// The request's map, or a receipt in it, is out of date. Fetch the map, then retry.
     #[error("the request is based on a pool map older than map_version={current}")]
     StaleMap {
@@ -121,6 +121,11 @@ pub enum Error {
         /// Whether the peer may have received the request.
         was_sent: bool,
     },
+
+    // Applications see this variant. It is last because stored results encode a variant by its index.
+    /// The peer runs a release with another wire format, and nothing was changed. Install one release on both.
+    #[error("version mismatch: {0}; install the same release on all clients and servers")]
+    VersionMismatch(String),
 }
 
 impl Error {

@@ -3,11 +3,12 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use epochstore_protocol::get_version_text;
 use epochstore_server::{ServerArguments, run_server_command};
 
 /// Run one epochstore server in the foreground.
 #[derive(Parser)]
-#[command(name = "epochstore-server", version)]
+#[command(name = "epochstore-server", version = get_version_text())]
 struct Arguments {
     #[command(flatten)]
     server: ServerArguments,

@@ -100,8 +100,9 @@ impl RequestTable {
 enum Failure {
     /// A new connection may succeed.
     Transient(String),
-    /// The credential, the pool or the wire version is wrong.
+    /// The credential or the pool is wrong.
     Refused(String),
+    VersionMismatch(String),
 }
 
 impl Connector {
@@ -279,6 +280,7 @@ impl Connection {
         match failure.clone() {
             Failure::Transient(reason) => Error::Disconnected { address: self.address.clone(), reason, was_sent },
             Failure::Refused(reason) => Error::PermissionDenied(format!("server {}: {reason}", self.address)),
+            Failure::VersionMismatch(reason) => Error::VersionMismatch(format!("server {}: {reason}", self.address)),
         }
     }
 }
@@ -302,6 +304,7 @@ impl ConnectionTask {
         let is_verified = self.dialer.is_credential_verified.load(Ordering::Relaxed);
         match error {
             Error::PermissionDenied(reason) | Error::Malformed(reason) if !is_verified => Failure::Refused(reason),
+            Error::VersionMismatch(reason) if !is_verified => Failure::VersionMismatch(reason),
             Error::Io(reason) => Failure::Transient(reason),
             error => Failure::Transient(error.to_string()),
         }

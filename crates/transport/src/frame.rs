@@ -76,8 +76,8 @@ impl Header {
             return Err(Error::Malformed("the bytes received are not an epochstore frame".to_owned()));
         }
         if wire.version != WIRE_FORMAT_VERSION {
-            return Err(Error::Malformed(format!(
-                "received wire format version {}, but the receiver supports version {WIRE_FORMAT_VERSION}",
+            return Err(Error::VersionMismatch(format!(
+                "received wire format version {}, but this program uses version {WIRE_FORMAT_VERSION}",
                 wire.version
             )));
         }

@@ -1,5 +1,7 @@
 //! Errors that need no pool.
 
+use epochstore_protocol::{DISK_FORMAT_VERSION, WIRE_FORMAT_VERSION};
+
 use crate::support::Shell;
 
 #[test]
@@ -27,4 +29,14 @@ fn invalid_arguments_are_named() {
         Shell(directory.path()).assert_failure(line, expected);
     }
     assert!(!directory.path().join("new").exists());
+}
+
+#[test]
+fn version_names_both_formats() {
+    let directory = tempfile::tempdir().unwrap();
+    let actual = Shell(directory.path()).get_text("--version");
+    let version = env!("CARGO_PKG_VERSION");
+    let expected =
+        format!("epochstore {version} (wire format {WIRE_FORMAT_VERSION}, disk format {DISK_FORMAT_VERSION})");
+    assert_eq!(actual.trim_end(), expected);
 }

@@ -49,6 +49,24 @@ async fn invalid_frames_are_refused_with_their_cause() {
     server.assert_serving().await;
 }
 
+#[tokio::test]
+async fn server_with_another_wire_format_is_a_version_mismatch() {
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let refuse_handshake = async {
+        let mut stream = listener.accept().await.unwrap().0;
+        stream.write_all(&create_altered_header(FrameKind::Refusal, VERSION_OFFSET, &[2, 0])).await.unwrap();
+        stream
+    };
+    let connector = Connector::new(Credential::generate_pool());
+    let request = connector.send_request(&address, &Request::GetStatus, Payload::new());
+    let (result, _stream) = tokio::join!(limit_time(request), refuse_handshake);
+    let expected = format!(
+        "server {address}: received wire format version 2, but this program uses version {WIRE_FORMAT_VERSION}"
+    );
+    assert_eq!(result.unwrap_err(), Error::VersionMismatch(expected));
+}
+
 #[test]
 fn every_bit_flip_in_a_header_or_message_is_detected() {
     let frame = encode_frame(FrameKind::Request, &create_store(), &[]);
