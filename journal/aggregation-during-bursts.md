@@ -24,6 +24,8 @@ Six checkpoints of 384 MiB in pieces of 2 to 8 KiB, two kept, 8,000 ranks, 36 se
 | | 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|
 | default history window, which the run does not outlast | 0.56 | 0.62 | 0.63 | 0.63 | 0.60 | 0.63 |
+| window of zero, before this and `deep-packing.md` | 0.45 | 0.38 | 0.31 | 0.32 | 0.30 | 0.34 |
+| window of zero, on the same machine | 0.54 | 0.64 | 0.63 | 0.69 | 0.66 | 0.67 |
 | window of zero, and no bound of small packs in flight | 0.37 | 0.53 | 0.61 | 0.62 | 0.43 | 0.53 |
 
 The target of 1 GiB/s is **missed**. A piece still costs about one fragment, and 130 microseconds of CPU time in a flat profile. Fragments of at

@@ -22,6 +22,8 @@ Eight processes that each read 128 MiB in order, 36 servers, GiB/s, one run on a
 
 | read length | 4 MiB | 64 KiB | 47,008 bytes |
 |---|---|---|---|
+| at a snapshot, before (another machine) | 2.21 | 0.51 | 0.37 |
+| the latest state, before (that machine) | 2.59 | 0.39 | 0.27 |
 | at a snapshot | 2.43 | 2.44 | 2.45 |
 | the latest state | 2.60 | 0.79 | 0.61 |
 

@@ -65,3 +65,32 @@ A read of under half a stripe now uses gathers, whose device reads the holder ke
 | mixed, G = 72 | 0.97; 2.10 | 1.50; 1.31 |
 
 The part of this gain that comes from the cache depends on the scale: these reads are in random order, and a server has only 57 MiB.
+
+## Windows and system calls
+
+At depth 64 the packs have about two pieces, and granted windows made the case slower than before: 2.14 against 2.71. A window of 64 KiB
+admitted two small fragments, because each counted as 16 KiB more, and it reopened for one stripe at a time. My explanation, which no count
+of system calls checked, is that few fragments then shared one.
+
+| cumulative | depth 64 | depth 1,024 |
+|---|---|---|
+| as above | 2.14 (4.1 + 9.8) | 5.05 |
+| a fragment counts about its own bytes in a window | 2.67 (3.2 + 8.0) | |
+| **a full window reopens when a quarter is outstanding** (kept for fragments under 64 KiB) | 2.84 (3.0 + 7.3) | 5.20 |
+| windows four times as large (not kept) | 2.74 | |
+
+## Together
+
+One machine, before any of this and after it. The holders' cache and the windows were added in between too.
+
+| | write: before | after | restart: before | after |
+|---|---|---|---|---|
+| standard trace, two runs | 3.13, 2.92 | 3.21, 2.96 | 3.25, 3.31 | 3.13, 3.08 |
+| 65,544-byte pieces | 2.25 | 2.29 | 1.42 | 2.13 |
+| 47,008-byte pieces | 2.29, 2.31 | 2.04 | 0.97, 0.99 | 1.49 |
+| mixed | 2.11 | 1.97 | 0.80 | 1.68 |
+| depth 64 | 2.71 | 2.84 | | |
+| depth 1,024 | 3.91 | 5.20 | | |
+
+The limits were not measured in this series. Such machines usually read 4.3 GiB/s and move 11 GiB/s over TCP, so the targets of 80% for
+these restarts and of 60% for the deep queue are **missed**. At depth 64, only fewer groups or narrower stripes have helped much.

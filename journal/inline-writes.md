@@ -39,5 +39,7 @@ One rank, 36 servers, random offsets that are each accessed once, median ms. One
 | inline, and a client on one thread (another machine) | 1.17 | 0.47 | 0.15 |
 | the same client, reading 4 KiB of a large stripe | | 0.93 | 0.33 |
 
+Machines differ: on a third one, the code without inline stripes took 1.50, 0.79 and 0.54 ms.
+
 The targets were half for the write and a third for the read. The write (57%) and the read of the latest state (41%) **miss** them: what
 remains is two round trips, and one flush. Once aggregation has rewritten the bytes, a read needs the fetch again.

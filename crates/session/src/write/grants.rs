@@ -9,11 +9,16 @@ use epochstore_protocol::ServerId;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 const GRANT_LIFETIME: Duration = Duration::from_secs(2);
 /// The window while no grant is valid: a few small fragments.
 const INITIAL_WINDOW_BYTES: u32 = 64 << 10;
+/// A stripe with smaller fragments that finds a window full waits until the outstanding bytes have fallen by
+/// [`DRAIN_DIVISOR`]. See `journal/deep-packing.md`.
+const SMALL_FRAGMENT_BYTES: u64 = 64 << 10;
+const DRAIN_DIVISOR: u64 = 4;
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct ServerWindows {
@@ -60,9 +65,23 @@ impl ServerWindows {
     pub(super) async fn acquire_permit(&self, members: &[ServerId], stripe_bytes: u32) -> WindowPermit<'_> {
         let member_bytes = u64::from(stripe_bytes) / members.len().max(1) as u64;
         while !self.table.lock().try_charge(members, member_bytes) {
-            self.opened.notified().await;
+            if member_bytes < SMALL_FRAGMENT_BYTES {
+                // After the timeout, the stripes that are still outstanding may be those of an unavailable group.
+                let _ = timeout(DRAIN_TIMEOUT, self.wait_for_drain()).await;
+            } else {
+                self.opened.notified().await;
+            }
         }
         WindowPermit { windows: self, members: members.to_vec(), member_bytes }
+    }
+
+    /// Waits until most outstanding bytes have receipts. The small stripes that follow then share their system calls.
+    async fn wait_for_drain(&self) {
+        let sum_outstanding = || self.table.lock().windows.values().map(|window| window.outstanding_bytes).sum::<u64>();
+        let drained_bytes = sum_outstanding() / DRAIN_DIVISOR;
+        while sum_outstanding() > drained_bytes {
+            self.opened.notified().await;
+        }
     }
 }
 

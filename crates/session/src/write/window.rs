@@ -16,6 +16,8 @@ use crate::SessionOptions;
 const FRAGMENT_CHARGE_BYTES: u32 = 16 << 10;
 /// Makes small writes queue, where they can be packed, before their messages saturate the servers.
 const STRIPE_CHARGE_BYTES_MIN: u32 = 1 << 20;
+/// The extra bytes of a fragment in a server's queue.
+const FRAGMENT_WINDOW_BYTES: u32 = 512;
 /// The time constant of the rate estimate, and so the queueing delay beyond which charges stop shrinking.
 const RATE_WINDOW: Duration = Duration::from_millis(150);
 
@@ -33,7 +35,7 @@ impl StoreRate {
     pub(super) fn record_stripe(&self, shape: StripeShape) {
         let mut recent = self.recent.lock();
         let now = Instant::now();
-        *recent = (decay_bytes(*recent, now) + f64::from(compute_cost(shape)), now);
+        *recent = (decay_bytes(*recent, now) + f64::from(compute_budget_cost(shape)), now);
     }
 
     /// Returns the charge of a stripe in a budget of `capacity` bytes.
@@ -41,7 +43,7 @@ impl StoreRate {
         let recent_bytes = decay_bytes(*self.recent.lock(), Instant::now());
         let window_bytes = recent_bytes.min(options.in_flight_bytes_max as f64);
         let scale = capacity as f64 / window_bytes.max(capacity as f64);
-        (f64::from(compute_cost(shape).max(STRIPE_CHARGE_BYTES_MIN)) * scale).ceil() as u32
+        (f64::from(compute_budget_cost(shape).max(STRIPE_CHARGE_BYTES_MIN)) * scale).ceil() as u32
     }
 }
 
@@ -49,8 +51,12 @@ fn decay_bytes((bytes, updated_at): (f64, Instant), now: Instant) -> f64 {
     bytes * (-now.saturating_duration_since(updated_at).div_duration_f64(RATE_WINDOW)).exp()
 }
 
-/// Returns the bytes that a stripe counts as in a window.
+/// Returns the bytes that a stripe counts as in the windows that servers grant.
 pub(super) fn compute_cost(shape: StripeShape) -> u32 {
+    shape.get_width() as u32 * (shape.get_fragment_bytes() + FRAGMENT_WINDOW_BYTES)
+}
+
+fn compute_budget_cost(shape: StripeShape) -> u32 {
     shape.get_width() as u32 * (shape.get_fragment_bytes() + FRAGMENT_CHARGE_BYTES)
 }
 
@@ -66,11 +72,11 @@ mod tests {
         let (rate, options) =
             (StoreRate::new(), SessionOptions { in_flight_bytes_max: 4 * CAPACITY, ..Default::default() });
         let compute_charge = |shape| rate.compute_charge(shape, CAPACITY, &options);
-        assert_eq!(compute_charge(LARGE), compute_cost(LARGE));
+        assert_eq!(compute_charge(LARGE), compute_budget_cost(LARGE));
         assert_eq!(compute_charge(StripeShape { payload_bytes: 100, data_count: 1 }), STRIPE_CHARGE_BYTES_MIN);
         (0..1000).for_each(|_| rate.record_stripe(LARGE));
-        assert_eq!(compute_charge(LARGE), compute_cost(LARGE) / 4);
+        assert_eq!(compute_charge(LARGE), compute_budget_cost(LARGE) / 4);
         tokio::time::advance(10 * RATE_WINDOW).await;
-        assert_eq!(compute_charge(LARGE), compute_cost(LARGE));
+        assert_eq!(compute_charge(LARGE), compute_budget_cost(LARGE));
     }
 }
