@@ -94,3 +94,5 @@ One machine, before any of this and after it. The holders' cache and the windows
 
 The limits were not measured in this series. Such machines usually read 4.3 GiB/s and move 11 GiB/s over TCP, so the targets of 80% for
 these restarts and of 60% for the deep queue are **missed**. At depth 64, only fewer groups or narrower stripes have helped much.
+
+Three runs of the final code on another machine gave 2.65, 2.78 and 2.75 at depth 64, and 4.21, 4.53 and 4.58 at depth 1,024.
