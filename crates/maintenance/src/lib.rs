@@ -152,11 +152,8 @@ impl Maintenance {
         }
     }
 
-    /// Notes a request to store `copy`, whatever its outcome. Background work yields if `is_client`.
-    pub fn handle_store(&self, scope: StripeScope, copy: CopyId, is_client: bool) {
-        if is_client {
-            self.context.throttle.record_client_request();
-        }
+    /// Notes a request to store `copy`, whatever its outcome.
+    pub fn handle_store(&self, scope: StripeScope, copy: CopyId) {
         self.context.sweeps.insert_new_copy(scope, copy.generation);
         self.context.pressure.request_check();
     }
@@ -171,9 +168,9 @@ impl Maintenance {
         self.context.pressure.request_check();
     }
 
-    /// Notes a client's fetch, so that background work yields.
-    pub fn handle_client_read(&self) {
-        self.context.throttle.record_client_request();
+    /// Notes a client's store or read of `byte_count` bytes, so that background work yields.
+    pub fn handle_client_io(&self, byte_count: usize) {
+        self.context.throttle.record_client_request(byte_count);
     }
 
     /// Returns the counters since the process started.

@@ -1,9 +1,15 @@
 //! Bounds the memory of a server's background I/O, and makes it yield to clients.
 //!
-//! While no client uses the server, operations run concurrently up to the memory bound. While one does, they run one at
-//! a time, and each is followed by a pause proportional to its duration. A loaded pool makes operations slow and so
-//! makes the pauses long, without any configured rate. No operation waits longer than [`ADMISSION_DELAY_MAX`] for its
-//! turn once it is first in line, so background work never starves.
+//! While no client uses the server, operations run concurrently up to the memory bound.
+//!
+//! Rebuild keeps that bound until the clients' byte rate per target exceeds [`LIGHT_LOAD_BYTES_PER_SECOND`]. It then has
+//! a smaller budget of bytes in flight per target. Devices and links serve their users in proportion to the bytes that
+//! each has queued, so the budget is a share of any hardware's rate. `journal/rebuild.md` has the measurements.
+//!
+//! Aggregation and scrub restore no redundancy, and yield to any client request: they run one at a time, and each
+//! operation is followed by a pause proportional to its duration.
+//!
+//! The head of a queue waits at most [`ADMISSION_DELAY_MAX`] for other work, so no class starves.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -16,6 +22,14 @@ use tokio::time::{Instant, sleep};
 const TARGET_BYTES_MAX: usize = 128 << 20;
 /// How long after its last request a client counts as active.
 const CLIENT_ACTIVITY_WINDOW: Duration = Duration::from_millis(300);
+/// The client load per target up to which rebuild runs at full speed.
+const LIGHT_LOAD_BYTES_PER_SECOND: u64 = 8 << 20;
+/// The least load of one client request, which also costs a device operation.
+const REQUEST_BYTES_MIN: usize = 8 << 10;
+/// Rebuild's bytes in flight per target under heavy client load: about one stripe of the largest size.
+const REBUILD_BUDGET_BYTES: usize = 4 << 20;
+/// The same for stripes without redundancy.
+const CRITICAL_BUDGET_BYTES: usize = 16 << 20;
 const ADMISSION_DELAY_MAX: Duration = Duration::from_secs(1);
 /// How often the first operation in line checks whether it may start.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -36,9 +50,8 @@ impl WorkClass {
     /// Returns the pause after an operation as a multiple of its duration, while clients are active.
     fn get_pause_factor(self) -> u32 {
         match self {
-            Self::Critical | Self::Reclamation => 0,
+            Self::Critical | Self::Reclamation | Self::Rebuild => 0,
             Self::Aggregation => 1,
-            Self::Rebuild => 3,
             Self::Scrub => 9,
         }
     }
@@ -48,6 +61,8 @@ impl WorkClass {
 struct State {
     pause_end: Option<Instant>,
     running_count: usize,
+    /// The bytes that running operations hold.
+    running_bytes: usize,
     /// Count of critical operations that are waiting or running.
     critical_count: usize,
 }
@@ -56,61 +71,81 @@ pub(crate) struct Throttle {
     origin: Instant,
     /// Until when clients count as active, in milliseconds since `origin`.
     client_activity_end: AtomicU64,
+    /// A leaky bucket: when the clients' bytes would be transferred at the light rate, in nanoseconds since `origin`.
+    client_backlog_end: AtomicU64,
+    target_count: usize,
     state: Mutex<State>,
     /// First-in, first-out queues, so that only one operation of each polls.
     critical_queue: tokio::sync::Mutex<()>,
+    rebuild_queue: tokio::sync::Mutex<()>,
     normal_queue: tokio::sync::Mutex<()>,
     memory: Semaphore,
-    memory_bytes: usize,
 }
 
 /// An operation that is waiting or running. Dropping it ends the operation.
 pub(crate) struct WorkPermit<'a> {
     throttle: &'a Throttle,
     class: WorkClass,
+    byte_count: usize,
     start: Option<Instant>,
     memory: Option<SemaphorePermit<'a>>,
 }
 
 impl Throttle {
     pub fn new(target_count: usize) -> Self {
-        let memory_bytes = TARGET_BYTES_MAX * target_count.max(1);
+        let target_count = target_count.max(1);
         Self {
             origin: Instant::now(),
             client_activity_end: AtomicU64::new(0),
+            client_backlog_end: AtomicU64::new(0),
+            target_count,
             state: Mutex::default(),
             critical_queue: tokio::sync::Mutex::new(()),
+            rebuild_queue: tokio::sync::Mutex::new(()),
             normal_queue: tokio::sync::Mutex::new(()),
-            memory: Semaphore::new(memory_bytes),
-            memory_bytes,
+            memory: Semaphore::new(TARGET_BYTES_MAX * target_count),
         }
     }
 
-    /// Writes to a shared cache line at most once per millisecond.
-    pub fn record_client_request(&self) {
-        let end = (self.origin.elapsed() + CLIENT_ACTIVITY_WINDOW).as_millis() as u64;
+    /// Records a client request that transfers `byte_count` bytes. Under heavy load it writes to a shared cache line
+    /// only a few times per millisecond.
+    pub fn record_client_request(&self, byte_count: usize) {
+        let now = self.origin.elapsed();
+        let end = (now + CLIENT_ACTIVITY_WINDOW).as_millis() as u64;
         if self.client_activity_end.load(Ordering::Relaxed) < end {
             self.client_activity_end.store(end, Ordering::Relaxed);
         }
+        let light_rate = LIGHT_LOAD_BYTES_PER_SECOND * self.target_count as u64;
+        let cost_nanoseconds = (byte_count.max(REQUEST_BYTES_MIN) as u64).saturating_mul(1_000_000_000) / light_rate;
+        // The bound makes the load light again one window after a burst, however large that was.
+        let backlog_end_max = (now + 2 * CLIENT_ACTIVITY_WINDOW).as_millis() as u64 * 1_000_000;
+        _ = self.client_backlog_end.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |backlog_end| {
+            let new_end = backlog_end.max(now.as_nanos() as u64) + cost_nanoseconds;
+            (backlog_end < backlog_end_max).then_some(new_end.min(backlog_end_max))
+        });
     }
 
     /// Waits until an operation that holds `byte_count` bytes may start.
     pub async fn admit_work(&self, class: WorkClass, byte_count: usize) -> WorkPermit<'_> {
         self.state.lock().critical_count += usize::from(class == WorkClass::Critical);
-        let mut permit = WorkPermit { throttle: self, class, start: None, memory: None };
-        let _first_in_line = match class {
+        let byte_count = byte_count.min(TARGET_BYTES_MAX * self.target_count);
+        let mut permit = WorkPermit { throttle: self, class, byte_count, start: None, memory: None };
+        let _queue_guard = match class {
             WorkClass::Reclamation => None,
             WorkClass::Critical => Some(self.critical_queue.lock().await),
-            _ => Some(self.normal_queue.lock().await),
+            WorkClass::Rebuild => Some(self.rebuild_queue.lock().await),
+            WorkClass::Aggregation | WorkClass::Scrub => Some(self.normal_queue.lock().await),
         };
         let deadline = Instant::now() + ADMISSION_DELAY_MAX;
         while !self.may_start(class) && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
         }
-        let permit_count = u32::try_from(byte_count.min(self.memory_bytes)).unwrap_or(u32::MAX);
+        let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         permit.memory = self.memory.acquire_many(permit_count).await.ok();
         permit.start = Some(Instant::now());
-        self.state.lock().running_count += 1;
+        let mut state = self.state.lock();
+        state.running_count += 1;
+        state.running_bytes += byte_count;
         permit
     }
 
@@ -118,11 +153,17 @@ impl Throttle {
         let (state, now) = (self.state.lock(), Instant::now());
         let is_client_idle =
             now - self.origin >= Duration::from_millis(self.client_activity_end.load(Ordering::Relaxed));
+        let backlog_end = Duration::from_nanos(self.client_backlog_end.load(Ordering::Relaxed));
+        let is_load_light = backlog_end <= now - self.origin + CLIENT_ACTIVITY_WINDOW;
+        let target_bytes = state.running_bytes / self.target_count;
         match class {
             WorkClass::Reclamation => true,
-            WorkClass::Critical => is_client_idle || state.running_count == 0,
+            WorkClass::Critical => is_load_light || target_bytes < CRITICAL_BUDGET_BYTES,
             _ if state.critical_count > 0 => false,
-            _ => is_client_idle || state.running_count == 0 && state.pause_end.is_none_or(|end| end <= now),
+            WorkClass::Rebuild => is_load_light || target_bytes < REBUILD_BUDGET_BYTES,
+            WorkClass::Aggregation | WorkClass::Scrub => {
+                is_client_idle || state.running_count == 0 && state.pause_end.is_none_or(|end| end <= now)
+            }
         }
     }
 }
@@ -133,6 +174,7 @@ impl Drop for WorkPermit<'_> {
         state.critical_count -= usize::from(self.class == WorkClass::Critical);
         if let Some(start) = self.start {
             state.running_count -= 1;
+            state.running_bytes -= self.byte_count;
             state.pause_end = Some(Instant::now() + start.elapsed() * self.class.get_pause_factor());
         }
     }
@@ -163,22 +205,55 @@ mod tests {
         assert_eq!(admitted[4], OPERATION_DURATION);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn rebuild_pauses_while_clients_are_active() {
-        let (throttle, origin) = (Throttle::new(1), Instant::now());
-        throttle.record_client_request();
-        let admitted = join_all((0..3).map(|_| run_operation(&throttle, WorkClass::Rebuild, 1, origin))).await;
-        assert_eq!(admitted, [0, 4, 8].map(|count| OPERATION_DURATION * count));
+    /// Returns how many of 100 operations of 1 MiB start without delay.
+    async fn count_concurrent_operations(throttle: &Throttle, class: WorkClass) -> usize {
+        let origin = Instant::now();
+        let admitted = join_all((0..100).map(|_| run_operation(throttle, class, 1 << 20, origin))).await;
+        admitted.iter().filter(|delay| delay.is_zero()).count()
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_client_request_before_the_activity_window_delays_nothing() {
-        let throttle = Throttle::new(1);
-        throttle.record_client_request();
-        sleep(CLIENT_ACTIVITY_WINDOW).await;
+    async fn rebuild_concurrency_follows_the_client_byte_rate_per_target() {
+        for (class, target_count, requests_per_second, request_bytes, expected_count) in [
+            (WorkClass::Rebuild, 1, 7, 128 << 10, 100),
+            (WorkClass::Critical, 1, 7, 128 << 10, 100),
+            (WorkClass::Rebuild, 1, 100, 128 << 10, 4),
+            (WorkClass::Critical, 1, 100, 128 << 10, 16),
+            (WorkClass::Rebuild, 1, 2000, 1, 4),
+            (WorkClass::Rebuild, 4, 100, 128 << 10, 100),
+            (WorkClass::Rebuild, 4, 400, 128 << 10, 16),
+            (WorkClass::Critical, 4, 400, 128 << 10, 64),
+        ] {
+            let (throttle, origin) = (Throttle::new(target_count), Instant::now());
+            for index in 0..3 * requests_per_second {
+                tokio::time::sleep_until(origin + Duration::from_millis(index * 1000 / requests_per_second)).await;
+                throttle.record_client_request(request_bytes);
+            }
+            let count = count_concurrent_operations(&throttle, class).await;
+            assert_eq!(count, expected_count, "{class:?}, {target_count} targets, {requests_per_second} requests/s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn scrub_pauses_while_clients_are_active_and_does_not_delay_rebuild() {
+        let (throttle, origin) = (Throttle::new(1), Instant::now());
+        throttle.record_client_request(1);
+        let admitted = join_all((0..2).map(|_| run_operation(&throttle, WorkClass::Scrub, 1, origin))).await;
+        assert_eq!(admitted, [0, 10].map(|count| OPERATION_DURATION * count));
         let origin = Instant::now();
-        let admitted = join_all((0..3).map(|_| run_operation(&throttle, WorkClass::Rebuild, 1, origin))).await;
-        assert_eq!(admitted, [Duration::ZERO; 3]);
+        let operations = [WorkClass::Scrub, WorkClass::Rebuild].map(|class| run_operation(&throttle, class, 1, origin));
+        let admitted = join_all(operations).await;
+        assert!(admitted[0] >= OPERATION_DURATION && admitted[1].is_zero(), "{admitted:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_burst_before_the_activity_window_delays_nothing() {
+        for class in [WorkClass::Rebuild, WorkClass::Scrub] {
+            let throttle = Throttle::new(1);
+            throttle.record_client_request(usize::MAX);
+            sleep(CLIENT_ACTIVITY_WINDOW).await;
+            assert_eq!(count_concurrent_operations(&throttle, class).await, 100);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -69,7 +69,13 @@ impl DataPlane {
         if let Err(error) = admission {
             return responder.send(Err(error));
         }
-        self.maintenance.handle_store(scope, copy, is_client);
+        self.maintenance.handle_store(scope, copy);
+        if is_client {
+            self.maintenance.handle_client_io(match &bytes {
+                FragmentBytes::Received(bytes) => bytes.len(),
+                FragmentBytes::Unread(payload) => payload.get_length(),
+            });
+        }
         let priority = if is_client { Priority::Client } else { Priority::Maintenance };
         self.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
         let (holder, maintenance, grants) = (self.instance, self.maintenance.clone(), self.grants.clone());

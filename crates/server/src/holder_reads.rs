@@ -25,12 +25,17 @@ impl ReadContext {
         scope: StripeScope,
         responder: Responder,
     ) -> Self {
-        maintenance.iter().for_each(Maintenance::handle_client_read);
+        if let Some(maintenance) = &maintenance {
+            // The reply accounts for the bytes.
+            maintenance.handle_client_io(0);
+        }
         Self { target, runtime: Handle::current(), maintenance, scope, responder }
     }
 
     fn send_reply(self, result: Result<Bytes>) {
-        self.maintenance.iter().for_each(Maintenance::handle_client_read);
+        if let Some(maintenance) = &self.maintenance {
+            maintenance.handle_client_io(result.as_ref().map_or(0, Bytes::len));
+        }
         match result {
             Ok(bytes) => self.responder.send_payload(Response::Done, bytes),
             Err(error) => self.responder.send(Err(error)),

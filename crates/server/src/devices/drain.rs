@@ -95,7 +95,7 @@ impl Drain {
             target.store_fragment(scope, copy, &bytes, Priority::Client, move |result| _ = sender.send(result)).await;
             if let Ok(Ok(())) = receiver.await {
                 // The sweep finds a copy whose deletion arrived while it was in transit.
-                return self.maintenance.handle_store(scope, copy, false);
+                return self.maintenance.handle_store(scope, copy);
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }

@@ -130,7 +130,10 @@ async fn store_copy(
 ) -> Result<()> {
     let holder = instance.server;
     verify_fragment(copy.fragment, &bytes).expect("no fault damages a fragment");
-    world.call_maintenance(holder, |maintenance| maintenance.handle_store(scope, copy, is_client));
+    world.call_maintenance(holder, |maintenance| maintenance.handle_store(scope, copy));
+    if is_client {
+        world.call_maintenance(holder, |maintenance| maintenance.handle_client_io(bytes.len()));
+    }
     let refusing_level = if is_client { UsageLevel::Exhausted } else { UsageLevel::ReserveExhausted };
     if world.get_store(holder).get_level(Resource::FragmentSpace) >= refusing_level {
         world.call_maintenance(holder, |maintenance| maintenance.handle_refused_store());
