@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_placement::Placement;
 use epochstore_protocol::{
     CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, Error, GroupId, GroupStatus,
-    PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result, ServerId, ServerState,
-    ServerStatus, ServiceStatus, StorageStatus, TargetSpace, VOTER_COUNT,
+    PARITY_FRAGMENT_COUNT, PoolReply, PoolRequest, Request, Response, Result, ServerId, ServerState, ServerStatus,
+    ServiceStatus, StorageStatus, TargetSpace, VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub struct PoolStatus {
     pub stale_server_count: usize,
     /// How many more servers can fail at once with all data still readable and the pool service available.
     pub tolerated_failure_count: usize,
+    /// The same for whole fault domains, whichever they are.
+    pub tolerated_domain_failure_count: usize,
     /// The leader of the pool service, if it answered.
     pub service_leader: Option<ServerId>,
     /// The voters of the pool service.
@@ -185,7 +188,7 @@ impl Pool {
             tolerate_failure(self.list_containers())
         );
         let reports: Vec<_> = reports.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
-        Ok(aggregate_status(map, &reports, service?, &records?.unwrap_or_default()))
+        Ok(aggregate_status(&placement, &reports, service?, &records?.unwrap_or_default()))
     }
 
     async fn fetch_server_status(&self, server: ServerId) -> Result<ServerStatus> {
@@ -213,11 +216,12 @@ async fn tolerate_failure<T>(request: impl Future<Output = Result<T>>) -> Result
 }
 
 fn aggregate_status(
-    map: &PoolMap,
+    placement: &Placement,
     reports: &[ServerStatus],
     service: Option<ServiceStatus>,
     records: &[Arc<ContainerRecord>],
 ) -> PoolStatus {
+    let map = placement.get_map();
     let mut status = PoolStatus {
         pool_id: map.parameters.pool.to_string(),
         map_version: map.version.0,
@@ -279,12 +283,17 @@ fn aggregate_status(
         obstacles.max_by_key(|(missing_count, _)| *missing_count).map(|(_, obstacle)| obstacle.clone());
 
     if let Some(service) = service {
-        let live_voter_count = service.voters.iter().filter(|voter| reports_by_server.contains_key(voter)).count();
-        let spare_voter_count = live_voter_count.saturating_sub(VOTER_COUNT / 2 + 1);
+        let live_voters = service.voters.iter().copied().filter(|voter| reports_by_server.contains_key(voter));
+        let spare_voter_count = live_voters.clone().count().saturating_sub(VOTER_COUNT / 2 + 1);
         // Leaders do not yet count the fragments of a server that has failed but is still `Up`.
         let lost_count = usize::from(missing_count_max) + status.unresponsive_servers.len();
         if status.unserved_group_count == 0 {
             status.tolerated_failure_count = PARITY_FRAGMENT_COUNT.saturating_sub(lost_count).min(spare_voter_count);
+            let group_domain_count =
+                groups.values().map(|group| group.tolerated_domain_failure_count).min().unwrap_or(0);
+            status.tolerated_domain_failure_count = usize::from(group_domain_count)
+                .saturating_sub(status.unresponsive_servers.len())
+                .min(placement.count_tolerated_domain_failures(live_voters, spare_voter_count));
         }
         status.service_leader = Some(service.leader);
         status.service_voters = service.voters;
@@ -360,7 +369,7 @@ fn resolve_metrics_address(metrics_address: &str, server_address: &str) -> Optio
 #[cfg(test)]
 mod tests {
     use epochstore_protocol::{
-        ContainerUsage, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolParameters, ServerEntry,
+        ContainerUsage, Incarnation, MaintenanceStatus, MapVersion, PoolId, PoolMap, PoolParameters, ServerEntry,
     };
 
     use super::*;
@@ -399,7 +408,7 @@ mod tests {
     fn aggregate_with_service(map: &PoolMap, reports: &[ServerStatus]) -> PoolStatus {
         let voters = (0..5).map(ServerId).collect();
         let service = ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION, catalog_usage: vec![] };
-        aggregate_status(map, reports, Some(service), &[])
+        aggregate_status(&Placement::new(Arc::new(map.clone())), reports, Some(service), &[])
     }
 
     #[test]
@@ -424,13 +433,30 @@ mod tests {
     }
 
     #[test]
+    fn tolerated_domain_failure_count_is_the_minimum_over_groups_and_voters() {
+        // Servers 0 to 4 are the voters.
+        for (domains, group_domain_count, expected_count) in
+            [("abcdef", 2, 2), ("abcdef", 1, 1), ("abcdef", 0, 0), ("aabbcc", 2, 1), ("aaabcd", 2, 0)]
+        {
+            let (mut map, mut reports) = make_pool();
+            map.servers.iter_mut().zip(domains.chars()).for_each(|(entry, name)| entry.fault_domain = name.into());
+            reports.iter_mut().for_each(|report| report.groups[0].tolerated_domain_failure_count = 2);
+            reports[3].groups[0].tolerated_domain_failure_count = group_domain_count;
+            let status = aggregate_with_service(&map, &reports);
+            assert_eq!(status.tolerated_domain_failure_count, expected_count, "{domains}");
+            assert_eq!(aggregate_with_service(&map, &reports[..5]).tolerated_domain_failure_count, 0);
+        }
+    }
+
+    #[test]
     fn incomplete_voter_set_needs_the_quorum_of_the_full_one() {
         let (map, reports) = make_pool();
         for (voter_count, expected_count) in [(3, 0), (4, 1), (5, 2)] {
             let voters = (0..voter_count).map(ServerId).collect();
             let service =
                 ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION, catalog_usage: vec![] };
-            assert_eq!(aggregate_status(&map, &reports, Some(service), &[]).tolerated_failure_count, expected_count);
+            let status = aggregate_status(&Placement::new(Arc::new(map.clone())), &reports, Some(service), &[]);
+            assert_eq!(status.tolerated_failure_count, expected_count);
         }
     }
 

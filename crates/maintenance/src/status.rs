@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use epochstore_group::LeaderView;
-use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PARITY_FRAGMENT_COUNT, PoolMap};
+use epochstore_placement::Placement;
+use epochstore_protocol::{GroupId, GroupStatus, MaintenanceStatus, PARITY_FRAGMENT_COUNT, ServerId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{count_unreadable_fragments, is_reachable};
+use crate::plan::{count_unreadable_fragments, is_reachable, is_readable};
 
 /// The time over which the rebuild rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -67,7 +68,10 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let (placement, catalog) = (context.get_placement(), context.get_catalog());
     let (map, layout) = (placement.get_map(), placement.get_layout(group));
     let led_group = context.get_group(group).filter(|_| layout.get_leader() == Some(context.instance.server))?;
-    let mut status = GroupStatus { group, ..GroupStatus::default() };
+    // The index replicas are members, and tolerate as many losses as a stripe.
+    let tolerated_domain_failure_count =
+        placement.count_tolerated_domain_failures(layout.members.iter().copied(), PARITY_FRAGMENT_COUNT) as u8;
+    let mut status = GroupStatus { group, tolerated_domain_failure_count, ..GroupStatus::default() };
 
     let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;
     let findings = led_group.findings.lock();
@@ -77,14 +81,14 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     drop(findings);
     status.holders.extend(&layout.replicas);
 
-    count_findings(context, &led_group, map, &mut status)?;
+    count_findings(context, &led_group, &placement, &mut status)?;
     context
         .read_group(group, |view| {
             status.last_epoch = view.last_epoch;
             status.unverified_holder_count += u32::from(view.has_witness);
             for (_, holders, stripe_count) in view.index.iter_holder_lists() {
                 status.holders.extend(holders);
-                record_unreadable(&mut status, count_unreadable_fragments(map, holders, &[]), stripe_count);
+                record_redundancy(&mut status, &placement, holders, &[], stripe_count);
                 if holders.iter().any(|&holder| is_reachable(map, holder) && !layout.members.contains(&holder)) {
                     status.misplaced_stripe_count += stripe_count;
                 }
@@ -112,7 +116,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
 }
 
 /// Counts the stripes that are degraded only by findings. The holder lists account for the others.
-fn count_findings(context: &Context, group: &LedGroup, map: &PoolMap, status: &mut GroupStatus) -> Option<()> {
+fn count_findings(context: &Context, group: &LedGroup, placement: &Placement, status: &mut GroupStatus) -> Option<()> {
     let mut after = None;
     loop {
         let page = group.findings.lock().list_lacking(after);
@@ -121,16 +125,27 @@ fn count_findings(context: &Context, group: &LedGroup, map: &PoolMap, status: &m
         let count_page = |view: LeaderView<'_>| {
             for ((container, stripe), lacking_holders) in &page {
                 let Some(stripe) = view.index.get_stripe(*container, *stripe) else { continue };
-                let is_uncounted = count_unreadable_fragments(map, &stripe.holders, &[]) == 0;
-                let unreadable_count = count_unreadable_fragments(map, &stripe.holders, lacking_holders);
-                record_unreadable(status, unreadable_count, u64::from(is_uncounted));
+                let is_uncounted = count_unreadable_fragments(placement.get_map(), &stripe.holders, &[]) == 0;
+                record_redundancy(status, placement, &stripe.holders, lacking_holders, u64::from(is_uncounted));
             }
         };
         context.read_group(group.id, count_page).ok()?;
     }
 }
 
-fn record_unreadable(status: &mut GroupStatus, unreadable_count: usize, stripe_count: u64) {
+fn record_redundancy(
+    status: &mut GroupStatus,
+    placement: &Placement,
+    holders: &[ServerId],
+    lacking_holders: &[ServerId],
+    stripe_count: u64,
+) {
+    let map = placement.get_map();
+    let unreadable_count = count_unreadable_fragments(map, holders, lacking_holders);
+    let readable_holders = holders.iter().copied().filter(|&holder| is_readable(map, holder, lacking_holders));
+    let loss_count_max = PARITY_FRAGMENT_COUNT.saturating_sub(unreadable_count);
+    let domain_count = placement.count_tolerated_domain_failures(readable_holders, loss_count_max);
+    status.tolerated_domain_failure_count = status.tolerated_domain_failure_count.min(domain_count as u8);
     if unreadable_count > 0 {
         status.degraded_stripe_count += stripe_count;
         status.missing_fragment_count_max = status.missing_fragment_count_max.max(unreadable_count as u8);

@@ -26,6 +26,21 @@ impl FaultDomains {
         self.0[server.0 as usize]
     }
 
+    /// Returns how many domains can fail, whichever they are, with at most `loss_count_max` of `servers` among them.
+    pub(crate) fn count_tolerated_failures(
+        &self,
+        servers: impl Iterator<Item = ServerId>,
+        loss_count_max: usize,
+    ) -> usize {
+        // A peer with a newer map can name a server that this one lacks.
+        let mut domains: Vec<_> = servers.map(|server| *self.0.get(server.0 as usize).unwrap_or(&server)).collect();
+        domains.sort_unstable();
+        let mut sizes: Vec<_> = domains.chunk_by(|a, b| a == b).map(<[_]>::len).collect();
+        sizes.sort_unstable();
+        let is_tolerated = |&count: &usize| sizes.iter().rev().take(count).sum::<usize>() <= loss_count_max;
+        (1..=loss_count_max).take_while(is_tolerated).count()
+    }
+
     /// Returns how many of `servers` are in the fault domain of `server`.
     pub(crate) fn count_in_domain(&self, servers: &[ServerId], server: ServerId) -> usize {
         let domain = self.get_domain(server);

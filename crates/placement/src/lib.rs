@@ -126,6 +126,16 @@ impl Placement {
         (0..self.map.parameters.group_count).map(GroupId).filter(is_replica).collect()
     }
 
+    /// Returns how many fault domains can fail, whichever they are, with at most `loss_count_max` of `servers` among
+    /// them. The result is at most `loss_count_max`.
+    pub fn count_tolerated_domain_failures(
+        &self,
+        servers: impl IntoIterator<Item = ServerId>,
+        loss_count_max: usize,
+    ) -> usize {
+        self.get_table().get_domains().count_tolerated_failures(servers.into_iter(), loss_count_max)
+    }
+
     fn get_table(&self) -> &PreferenceTable {
         self.table.get_or_init(|| PreferenceTable::new(&self.map))
     }

@@ -30,6 +30,10 @@ impl PreferenceTable {
         Self { domains, ring, initial_server_count, rows }
     }
 
+    pub(crate) fn get_domains(&self) -> &FaultDomains {
+        &self.domains
+    }
+
     /// Returns `false` only if `server` is certainly no index replica of `group`. Much cheaper than the layout.
     pub(crate) fn may_replicate(&self, group: GroupId, server: ServerId, is_up: impl Fn(ServerId) -> bool) -> bool {
         let mut up_members = self.split_row(group).0.iter().filter(|&&member| is_up(member));

@@ -159,6 +159,26 @@ fn extension_respects_fault_domains() {
 }
 
 #[test]
+fn tolerated_domain_failures_match_an_exhaustive_search() {
+    let mut observed_counts = BTreeSet::new();
+    for (initial_count, server_count, domain_count) in [(6, 6, 3), (36, 36, 8), (36, 36, 9), (36, 36, 18), (5, 40, 10)]
+    {
+        let map = create_map(initial_count, server_count, domain_count);
+        let placement = Placement::new(Arc::new(map.clone()));
+        for layout in compute_layouts(&map) {
+            let is_tolerated = |failed: &[usize]| {
+                layout.members.iter().filter(|server| failed.contains(&(server.0 as usize % domain_count))).count() <= 2
+            };
+            let expected_count = usize::from((0..domain_count).all(|domain| is_tolerated(&[domain])))
+                + usize::from((0..domain_count).all(|first| (0..first).all(|second| is_tolerated(&[first, second]))));
+            assert_eq!(placement.count_tolerated_domain_failures(layout.members, 2), expected_count);
+            observed_counts.insert(expected_count);
+        }
+    }
+    assert_eq!(observed_counts, BTreeSet::from([0, 1, 2]));
+}
+
+#[test]
 fn replicated_groups_match_the_layouts() {
     for down_count in [0, 3, 33, 40] {
         let mut map = create_map(36, 40, 0);

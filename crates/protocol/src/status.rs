@@ -124,6 +124,8 @@ pub struct GroupStatus {
     pub misplaced_stripe_count: u64,
     /// The most fragments that any one stripe lacks.
     pub missing_fragment_count_max: u8,
+    /// How many more fault domains can fail at once with the index, all stored stripes and all new ones still readable.
+    pub tolerated_domain_failure_count: u8,
     /// Count of holders whose inventory has not been compared with the index since they or the leader started,
     /// and of index replicas that have yet to receive the index.
     pub unverified_holder_count: u32,

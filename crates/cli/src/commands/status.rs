@@ -1,10 +1,11 @@
 //! `status`: the pool's health and space.
 
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
-use epochstore_client::{ContainerSpace, Error, Health, PoolStatus, ServerId, ServerSummary};
+use epochstore_client::{ContainerSpace, Error, Health, PoolStatus, ServerId, ServerState, ServerSummary};
 use indicatif::HumanDuration;
 
 use crate::context::Context;
@@ -61,6 +62,7 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
         ("health", Some(describe_health(status))),
         ("problems", (!status.problems.is_empty()).then(|| status.problems.join(&format!("\n{:14}", "")))),
         ("servers", Some(servers)),
+        ("fault domains", describe_fault_domains(status)),
         ("down", describe_servers(status, &status.down_servers)),
         ("unresponsive", describe_servers(status, &status.unresponsive_servers)),
         ("slow", describe_servers(status, &status.slow_servers)),
@@ -97,10 +99,24 @@ fn describe_health(status: &PoolStatus) -> String {
         Health::Degraded => "degraded",
         Health::Unavailable => return "unavailable: some stripes have too few readable fragments".to_owned(),
     };
-    match status.tolerated_failure_count {
-        0 => format!("{state}; tolerates no further server failure"),
-        1 => format!("{state}; tolerates 1 more server failure"),
-        count => format!("{state}; tolerates {count} more server failures"),
+    format!("{state}; {}", describe_tolerance(status.tolerated_failure_count, "server"))
+}
+
+/// Returns `None` if no server has a named fault domain.
+fn describe_fault_domains(status: &PoolStatus) -> Option<String> {
+    let up_servers = status.servers.iter().filter(|server| server.state == ServerState::Up);
+    let names = up_servers.map(|server| server.fault_domain.as_str());
+    let named_count = names.clone().filter(|name| !name.is_empty()).collect::<BTreeSet<_>>().len();
+    let domain_count = named_count + names.filter(|name| name.is_empty()).count();
+    let tolerance = describe_tolerance(status.tolerated_domain_failure_count, "domain");
+    (named_count > 0).then(|| format!("{domain_count} up; {tolerance}"))
+}
+
+fn describe_tolerance(failure_count: usize, unit: &str) -> String {
+    match failure_count {
+        0 => format!("tolerates no further {unit} failure"),
+        1 => format!("tolerates 1 more {unit} failure"),
+        count => format!("tolerates {count} more {unit} failures"),
     }
 }
 

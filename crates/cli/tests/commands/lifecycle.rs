@@ -93,7 +93,9 @@ fn files_of_pool_create_give_a_working_pool() {
     // This cluster is never started. It provides a directory and reserved ports.
     let options = ClusterOptions { server_count: 5, ..Default::default() };
     let reservation = create_cluster(&options);
-    let addresses: Vec<_> = (0..5).map(|index| format!("{}@", reservation.get_address(index).unwrap())).collect();
+    let domains = ["rack-a", "rack-a", "rack-b", "rack-b", ""];
+    let addresses: Vec<_> =
+        (0..5).map(|index| format!("{}@{}", reservation.get_address(index).unwrap(), domains[index])).collect();
     let create = format!("pool create --output deployment --data-dir disk-a --data-dir disk-b {}", addresses.join(","));
     Shell(reservation.get_directory()).get_text(&create);
     Shell(reservation.get_directory()).assert_failure(&create, "already exists");
@@ -106,7 +108,7 @@ fn files_of_pool_create_give_a_working_pool() {
             command.stderr(std::fs::File::create(directory.join(format!("log-{index}"))).unwrap()).spawn().unwrap(),
         )
     };
-    let _servers: Vec<_> = (0..5).map(start_server).collect();
+    let mut servers: Vec<_> = (0..5).map(start_server).collect();
     assert!(shell.get_text("pool format --groups 10").contains("5 servers and 10 groups"));
     shell.get_text("container create storm");
     shell.put_bytes("storm/a", b"data");
@@ -114,6 +116,15 @@ fn files_of_pool_create_give_a_working_pool() {
     assert!(shell.get_text("status --servers").contains("healthy; tolerates 2 more server failures"));
     let log = std::fs::read_to_string(directory.join("log-0")).unwrap();
     assert!(serde_json::from_str::<serde_json::Value>(log.lines().next().unwrap()).unwrap()["message"].is_string());
+
+    assert!(shell.get_text("status").contains("fault domains 3 up; tolerates 1 more domain failure\n"));
+    servers.drain(..2).for_each(drop);
+    wait_until("rack-a is down and all groups are served", || {
+        let status = shell.get_status();
+        status["servers_down"] == 2 && status["unserved_group_count"] == 0
+    });
+    assert!(shell.get_text("status").contains("fault domains 2 up; tolerates no further domain failure"));
+    assert_eq!(shell.get_bytes("get storm/a"), b"data");
 }
 
 #[test]
