@@ -21,6 +21,8 @@ running checkpoint little. `epochstore wait` must never return early.
 
 ## Yielding to clients
 
+This was the first rule. Aggregation and scrub still follow it; rebuild now has [a budget](#a-budget-of-bytes-per-target).
+
 A fixed rate is wrong for every machine but one. Instead, while a server sees client requests, it runs one background
 operation at a time and then pauses for three times its duration. Load lengthens the operations, and so the pauses.
 
@@ -41,6 +43,44 @@ A client's fetch counts as activity when it arrives and again when it ends. A ho
 would otherwise look idle while it serves that queue. With two servers down and one piece per rank (5 GiB), alternating runs
 read 2.69, 2.56 and 3.12 GiB/s with this rule and 2.43, 2.39 and 2.48 without. On the standard trace, whose requests keep
 arriving, it gains nothing: 3.09, 2.92 and 2.94 against 2.95, 3.32 and 2.99.
+
+## A budget of bytes per target
+
+The first rule treats one small read like a checkpoint, and analysts always read. Seven reads of 128 KiB a second cut
+rebuild to 30% of its idle rate.
+
+A server now meters its clients' bytes in a leaky bucket, with at least 8 KiB per request. Up to 8 MiB/s per target, rebuild
+keeps its 128 MiB in flight per target. Above that it has 4 MiB, or 16 MiB for stripes without redundancy, and no pauses. It
+also has its own queue, so that it does not wait behind a paused scrub.
+
+`bench/measure_rebuild.py`: 24 servers on one disk, 1 GiB of data, development profile, four alternating runs. The machine was
+shared with builds (load average 76 to 138 on 32 cores) and a rebuild took only 0.3 to 2.6 s, so the figures are noisy. Rates are
+in MiB/s, and rebuild's rate is that of its device reads.
+
+| | any request yields | budget |
+|---|---|---|
+| rebuild, idle | 1,748, 2,647, 1,617, 2,302 | 2,474, 1,236, 1,796, 2,139 |
+| rebuild with 7 reads/s, each of 16 scattered ranges of 8 KiB | 511, 816, 552, 651 | 2,601, 1,036, 1,743, 1,906 |
+| its share of the same pool's idle rate (target: 70%) | 29%, 31%, 34%, 28% | **105%, 84%, 97%, 89%** |
+| the slowest of those reads, in ms | 202, 209, 108, 88 | 199, 517, 300, 130 |
+| rebuild without redundancy, with those reads | 1,062, 787, 1,380, 981 | 1,900, 1,381, 1,434, 2,131 |
+| rebuild while 32 threads write 1 GiB | 671, 309, 560, 608 | 1,193, 1,067, 960, 822 |
+| those writers, which start 0.4 s before it | 708, 367, 789, 907 | 915, 691, 852, 801 |
+| the same writers on the healthy pool | 965, 1,094, 963, 1,278 | 1,121, 369, 866, 1,364 |
+
+Rebuild and the writers now divide the disk about evenly. The cost to the writers is below the noise of this table. In two
+further pairs on fresh pools they wrote 903 and 1,058 MiB/s with the budget, against 1,121 and 1,234. The other cost is the tail
+latency of reads, for a third of the time.
+
+- **My first load did not reproduce the fault.** One contiguous read of 128 KiB reaches only one holder of a large stripe, and
+  left the old rule 77% of the idle rate. The fault needs requests on most servers.
+- **Writers that start with the rebuild do not slow it at first** (2,325 MiB/s in one run). The likely cause: admitted operations
+  are not recalled, and this pool's whole rebuild fits in 128 MiB per target.
+- **Not built:** metering the clients' bytes in flight on the device needs no threshold in MiB/s, but a server with a saturated
+  link and a fast device would look idle. A token bucket for rebuild needs the hardware's rate.
+
+The three constants were not tuned, the separate queue was not measured by itself, and nothing was measured on separate
+machines or with several targets per server.
 
 ## Speed on an idle pool
 
