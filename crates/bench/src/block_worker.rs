@@ -2,28 +2,15 @@
 
 use anyhow::{Result, ensure};
 use epochstore_client::{Pool, Selection};
-use epochstore_dataset::{
-    CheckpointReader, CheckpointSelector, CheckpointWriter, MemoryLayout, Run, VariableDefinition, WriterHandle,
-};
+use epochstore_dataset::{CheckpointReader, CheckpointSelector, CheckpointWriter, MemoryLayout, Run};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::block_grid::BlockGrid;
-use crate::shared_memory::Job;
+use crate::job::{BlockJob, Job};
 
 const VARIABLE_NAME: &str = "field";
-
-/// The immutable description of a run of `bench blocks`.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct BlockJob {
-    pub(crate) checkpoint: WriterHandle,
-    pub(crate) definition: VariableDefinition,
-    pub(crate) write_grid: BlockGrid,
-    pub(crate) read_grid: BlockGrid,
-    pub(crate) seed: u64,
-}
 
 #[derive(Clone, Copy)]
 pub(crate) enum BlockPhase {

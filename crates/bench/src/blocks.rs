@@ -12,13 +12,15 @@ use epochstore_server::parse_size;
 use serde::Serialize;
 
 use crate::block_grid::BlockGrid;
-use crate::block_worker::{BlockJob, BlockPhase};
+use crate::block_worker::BlockPhase;
 use crate::coordinator::create_progress_bar;
+use crate::job::{BlockJob, Job};
+use crate::options::ReplayOptions;
 use crate::report::GIBIBYTE;
-use crate::shared_memory::{Job, SharedMemory};
-use crate::usage::UsageMeter;
+use crate::shared_memory::SharedMemory;
+use crate::trace::Trace;
+use crate::usage::{ServerUsage, UsageMeter};
 use crate::worker_pool::{POLL_INTERVAL, WorkerPool};
-use crate::{ReplayOptions, ServerUsage, Trace};
 
 const ELEMENT_BYTES: u32 = size_of::<u32>() as u32;
 

@@ -12,13 +12,15 @@ use crate::fault::Fault;
 use crate::follower::{follow_replay, import_follower_results, pass_barrier, share_job, wait_for_follower_writes};
 use crate::history::History;
 use crate::hosts::{HostGroup, HostOptions};
+use crate::job::Job;
 use crate::model::Model;
+use crate::options::ReplayOptions;
 use crate::payload::POSITION_COUNT;
-use crate::shared_memory::{Job, SharedMemory, read_clock};
-use crate::trace::{Access, Control, Phase};
+use crate::report::{PhaseReport, Report};
+use crate::shared_memory::{SharedMemory, read_clock};
+use crate::trace::{Access, Control, Phase, Trace};
 use crate::usage::UsageMeter;
 use crate::worker_pool::{POLL_INTERVAL, WorkerPool};
-use crate::{PhaseReport, ReplayOptions, Report, Trace};
 
 const DEFAULT_CONTAINER_NAME: &str = "bench";
 /// Upper bound of the numbered names that are tried when the default container cannot take a trace.

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use epochstore_local_cluster::LocalCluster;
 
-use crate::trace::Row;
+use crate::options::ReplayOptions;
+use crate::report::PhaseReport;
+use crate::trace::{Row, Trace};
 use crate::usage::iter_running_servers;
 use crate::worker_pool::POLL_INTERVAL;
-use crate::{PhaseReport, ReplayOptions, Trace};
 
 /// How often the acknowledged bytes are compared with the threshold.
 const ARMED_POLL_INTERVAL: Duration = Duration::from_millis(1);

@@ -12,9 +12,10 @@ use indicatif::ProgressBar;
 use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
-use crate::Trace;
 use crate::hosts::HostGroup;
-use crate::shared_memory::{Job, RowOutcome, SharedMemory, read_clock};
+use crate::job::Job;
+use crate::shared_memory::{RowOutcome, SharedMemory, read_clock};
+use crate::trace::Trace;
 use crate::worker_pool::{POLL_INTERVAL, WorkerPool};
 
 const JOB_TOPIC: &str = "job";

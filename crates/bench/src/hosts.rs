@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::arguments::parse_seconds;
+use crate::options::parse_seconds;
 
 const MESSAGE_OBJECT: ObjectId = ObjectId(u128::from_be_bytes(*b"\0epochstorehosts"));
 /// A barrier is late by at most this, plus one write and one read.

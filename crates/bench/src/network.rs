@@ -17,8 +17,8 @@ use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::arguments::parse_seconds;
 use crate::hosts::{HostGroup, HostOptions};
+use crate::options::parse_seconds;
 use crate::payload::generate_sequence;
 
 /// About the size of the fragments that one system call sends during a checkpoint.

@@ -5,8 +5,8 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use crate::ServerUsage;
 use crate::model::Completion;
+use crate::usage::ServerUsage;
 
 pub(crate) const GIBIBYTE: f64 = (1u64 << 30) as f64;
 
