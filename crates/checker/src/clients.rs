@@ -14,7 +14,8 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::NamedTempFile;
 
-use crate::faults::{FaultKind, FaultLibrary, verify_library_loaded};
+use crate::fault_kind::FaultKind;
+use crate::fault_library::{FaultLibrary, verify_library_loaded};
 use crate::history::{Fault, History, INSPECTOR_CLIENT, Operation, Outcome, Promise, Timestamp, Violation, read_clock};
 use crate::worker::{Event, Job};
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::AuditSummary;
 use crate::dataset::Region;
-use crate::faults::FaultKind;
+use crate::fault_kind::FaultKind;
 
 const FORMAT_VERSION: u32 = 1;
 const SEQUENCE_BITS: u32 = 26;

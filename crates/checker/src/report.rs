@@ -6,8 +6,10 @@ use std::fmt;
 use epochstore_client::{Error, ReadPosition};
 use serde::Serialize;
 
-use crate::history::{Action, NANOSECONDS_PER_SECOND, Operation, Outcome};
-use crate::{AuditSummary, FaultKind, History, Promise, Violation, verify_history};
+use crate::audit::AuditSummary;
+use crate::fault_kind::FaultKind;
+use crate::history::{Action, History, NANOSECONDS_PER_SECOND, Operation, Outcome, Promise, Violation};
+use crate::verify::verify_history;
 
 /// Upper bound of the violations of one promise that a report quotes.
 const QUOTED_VIOLATION_COUNT_MAX: usize = 3;

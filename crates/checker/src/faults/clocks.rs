@@ -11,7 +11,7 @@ use epochstore_protocol::{GroupId, GroupRequest, get_unix_time};
 use futures::future::try_join_all;
 use rand::Rng;
 
-use super::library::get_offset_path;
+use crate::fault_library::get_offset_path;
 
 /// How far the pool time and the epochs may be from this host's clock.
 const TIME_ERROR_MAX: Duration = Duration::from_secs(60);

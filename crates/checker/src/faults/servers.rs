@@ -21,8 +21,10 @@ use tokio::time::sleep;
 use super::clocks::{draw_clock_offset, set_clock_offsets, verify_pool_time};
 use super::disk::{copy_directory, corrupt_files};
 use super::exhaustion::{Consumer, Resource};
-use super::{FaultKind, FaultSchedule, KindSequence, verify_library_loaded};
+use super::schedule::{FaultSchedule, KindSequence};
 use crate::clients::Clients;
+use crate::fault_kind::FaultKind;
+use crate::fault_library::verify_library_loaded;
 use crate::history::{Fault, History, Promise, Violation, read_clock};
 
 const FAULT_INTERVAL_MAX: Duration = Duration::from_millis(1000);

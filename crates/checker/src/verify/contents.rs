@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use epochstore_client::{Epoch, ReadPosition};
 
 use super::uncertain::{Observation, UncertainUpdates};
-use super::{Violations, list_acknowledged_updates};
+use super::updates::{get_content, list_acknowledged_updates};
+use super::violations::Violations;
 use crate::dataset::{CellTable, Region};
 use crate::history::{Action, Content, INSPECTOR_CLIENT, Operation, OperationId, Outcome, Promise, Run};
 
@@ -146,9 +147,4 @@ impl<'a> Replay<'a> {
         let expected = expected.map_or_else(|| "Empty".into(), Operation::to_string);
         (promise, format!("returned {actual} in cell {cell}; expected {expected}"))
     }
-}
-
-/// Returns what a write or a punch leaves in its cells.
-pub(super) fn get_content(update: &Operation) -> Content {
-    if matches!(update.action, Action::Write(_)) { Content::Write(update.id) } else { Content::Empty }
 }

@@ -2,8 +2,8 @@
 
 use epochstore_client::{Error, ReadPosition};
 
-use super::Violations;
-use crate::faults::FaultKind;
+use super::violations::Violations;
+use crate::fault_kind::FaultKind;
 use crate::history::{Action, History, INSPECTOR_CLIENT, NANOSECONDS_PER_SECOND, Outcome, Promise, Timestamp};
 
 /// A call that is pending for this long while another client is paused, and until that one resumes, has waited for it.

@@ -11,11 +11,12 @@ mod snapshots;
 #[cfg(test)]
 mod tests;
 mod uncertain;
-
-use epochstore_client::Epoch;
+mod updates;
+mod violations;
 
 use self::uncertain::UncertainUpdates;
-use crate::history::{History, Operation, Promise, Violation};
+use self::violations::Violations;
+use crate::history::{History, Violation};
 
 /// Returns every violation in `history`, those observed while it was recorded included.
 pub fn verify_history(history: &History) -> Vec<Violation> {
@@ -26,18 +27,4 @@ pub fn verify_history(history: &History) -> Vec<Violation> {
     errors::verify_errors(history, &mut violations);
     errors::verify_independence(history, &mut violations);
     violations.0
-}
-
-/// Returns the acknowledged writes and punches with their epochs.
-fn list_acknowledged_updates(operations: &[Operation]) -> Vec<(Epoch, &Operation)> {
-    let updates = operations.iter().filter(|operation| !operation.action.get_updated_regions().is_empty());
-    updates.filter_map(|update| Some((update.get_committed_epoch()?, update))).collect()
-}
-
-struct Violations(Vec<Violation>);
-
-impl Violations {
-    fn add_violation(&mut self, promise: Promise, description: String) {
-        self.0.push(Violation { promise, description });
-    }
 }

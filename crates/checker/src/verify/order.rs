@@ -2,7 +2,8 @@
 
 use epochstore_client::{Epoch, Error, ReadPosition};
 
-use super::{Violations, list_acknowledged_updates};
+use super::updates::list_acknowledged_updates;
+use super::violations::Violations;
 use crate::dataset::{CellTable, Region};
 use crate::history::{Action, Operation, Outcome, Promise};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochstore_client::{Epoch, Error, ReadPosition};
 
-use super::Violations;
+use super::violations::Violations;
 use crate::history::{Action, Operation, Outcome, Promise, Timestamp};
 
 /// What the history says about one snapshot name. Names are never reused. A time is `MAX` if the event did not occur.

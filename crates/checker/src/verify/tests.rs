@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 
 use super::verify_history;
 use crate::dataset::{Dataset, Region};
-use crate::faults::FaultKind;
+use crate::fault_kind::FaultKind;
 use crate::history::Content::{Empty, Invalid};
 use crate::history::Promise::*;
 use crate::history::{
@@ -288,7 +288,7 @@ fn generate_history(rng: &mut SmallRng) -> Builder {
             update.start_time = rng.random_range(0..=update.start_time);
         }
         if !is_uncertain || rng.random() {
-            region.iter_rows().for_each(|row| cells[row].fill(super::contents::get_content(update)));
+            region.iter_rows().for_each(|row| cells[row].fill(super::updates::get_content(update)));
         }
     }
     builder

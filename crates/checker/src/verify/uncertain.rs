@@ -11,8 +11,8 @@ use std::ops::Range;
 use epochstore_client::Epoch;
 use rangemap::RangeSet;
 
-use super::Violations;
-use super::contents::get_content;
+use super::updates::get_content;
+use super::violations::Violations;
 use crate::dataset::Region;
 use crate::history::{Content, Operation, Promise, Timestamp};
 

@@ -9,7 +9,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::{DISK_AGE_MAX, Injector, OUTAGE_MAX, START_INTERVAL_MAX};
-use crate::faults::{FaultKind, set_failed_device, verify_library_loaded};
+use crate::fault_kind::FaultKind;
+use crate::fault_library::{set_failed_device, verify_library_loaded};
 
 impl Injector<'_> {
     /// The victims end with their original directory alone, which the other faults expect.

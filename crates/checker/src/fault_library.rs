@@ -53,7 +53,7 @@ pub(crate) fn verify_library_loaded(pid: u32) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn get_offset_path(cluster: &LocalCluster, server: usize) -> PathBuf {
+pub(crate) fn get_offset_path(cluster: &LocalCluster, server: usize) -> PathBuf {
     cluster.get_directory().join(format!("clock-offset-{server}"))
 }
 
