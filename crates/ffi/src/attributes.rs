@@ -13,26 +13,8 @@ use crate::arguments::{
     reset_output,
 };
 use crate::handles::{Handle, Reader, get_reader, get_writer};
+use crate::metadata::Attribute;
 use crate::status::{Result, reject_argument, run_call};
-
-/// A named scalar or array that describes a checkpoint or a variable.
-#[repr(C)]
-#[derive(Clone, Copy)]
-pub struct Attribute {
-    /// The variable's name, or NULL for the checkpoint.
-    pub variable: *const c_char,
-    /// 1 to 512 bytes.
-    pub name: *const c_char,
-    /// Such as EPOCHSTORE_FLOAT64.
-    pub data_type: *const c_char,
-    /// The row-major elements. For EPOCHSTORE_STRING, a scalar is one text, and a list is an array of `const char *`.
-    /// Stored texts that contain NUL are read as "S<n>", padded with NUL to the longest.
-    pub values: *const c_void,
-    /// 0, for a scalar, to 8. At most 1 for EPOCHSTORE_STRING.
-    pub dimension_count: c_int,
-    /// The length of each dimension.
-    pub shape: *const i64,
-}
 
 impl Attribute {
     /// Requires the crate's contract for the pointers in `self`.

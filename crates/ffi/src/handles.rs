@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::c_int;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use epochstore_client::Blocking;
 use epochstore_dataset::{CheckpointReader, CheckpointWriter, Decomposition, Run, VariableReader};
@@ -11,17 +11,14 @@ use epochstore_files::{File, FileSystem};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arena::CachedList;
-use crate::attributes::Attribute;
-use crate::status::{EPOCHSTORE_ERROR_FORKED, Failure, Result, reject_argument, run_call};
-use crate::variables::Variable;
+use crate::metadata::{Attribute, Variable};
+use crate::status::{Failure, Result, is_process_claimed, reject_argument, run_call};
 
 /// An open run, a decomposition, or a checkpoint that is open for writing or for reading. 0 is never a valid handle.
 pub type Handle = i64;
 
 static TABLE: RwLock<BTreeMap<Handle, Entry>> = RwLock::new(BTreeMap::new());
 static NEXT_HANDLE: AtomicI64 = AtomicI64::new(1);
-/// The process that has the library's threads, or 0 before the first run is opened.
-static OWNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
 
 #[derive(Clone)]
 pub(crate) enum Entry {
@@ -57,22 +54,6 @@ impl Reader {
     }
 }
 
-/// Records that this process is about to start threads and take locks, neither of which survives a fork.
-pub(crate) fn claim_process() {
-    OWNER_PROCESS_ID.store(std::process::id(), Ordering::SeqCst);
-}
-
-/// Fails in a forked child. It takes no lock, since a thread that the child lacks may hold any of them.
-pub(crate) fn check_process() -> Result<()> {
-    match OWNER_PROCESS_ID.load(Ordering::SeqCst) {
-        owner if owner == 0 || owner == std::process::id() => Ok(()),
-        owner => Err(Failure {
-            code: EPOCHSTORE_ERROR_FORKED,
-            message: format!("this process was forked from process {owner} after it opened a run; fork first, or exec"),
-        }),
-    }
-}
-
 pub(crate) fn insert_entry(entry: Entry) -> Handle {
     let handle = NEXT_HANDLE.fetch_add(1, Ordering::Relaxed);
     TABLE.write().insert(handle, entry);
@@ -85,7 +66,7 @@ pub(crate) fn get_entry(handle: Handle) -> Result<Entry> {
 
 /// Leaves the lock alone until the process is claimed, so that no fork can copy it in the locked state unnoticed.
 fn access_table(handle: Handle, access: impl FnOnce() -> Option<Entry>) -> Result<Entry> {
-    let entry = (OWNER_PROCESS_ID.load(Ordering::SeqCst) != 0).then(access).flatten();
+    let entry = is_process_claimed().then(access).flatten();
     entry.ok_or_else(|| reject_argument(format!("handle {handle} is not open")))
 }
 

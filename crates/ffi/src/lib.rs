@@ -19,6 +19,8 @@ pub mod run;
 
 pub mod checkpoint;
 
+pub mod metadata;
+
 pub mod variables;
 
 pub mod selection;

@@ -9,8 +9,8 @@ use epochstore_client::{Blocking, Pool, PoolFile, SessionOptions};
 use epochstore_dataset::{CheckpointSelector, Run};
 
 use crate::arguments::{borrow_output, has_flag, read_optional_text, read_text, require_pointer, reset_output};
-use crate::handles::{Entry, Handle, claim_process, get_run, insert_entry};
-use crate::status::{Result, reject_argument, run_call};
+use crate::handles::{Entry, Handle, get_run, insert_entry};
+use crate::status::{Result, claim_process, reject_argument, run_call};
 
 /// A flag of epochstore_open_run(): create the run's container, with the default redundancy, if it does not exist.
 pub const EPOCHSTORE_CREATE: c_int = 1;

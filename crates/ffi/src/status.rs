@@ -1,13 +1,12 @@
-//! Error codes, the message of each thread, and the boundary that no panic crosses.
+//! Error codes, the message of each thread, and the wrapper of every call, which detects forks and catches panics.
 
 use std::any::Any;
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use epochstore_client::{Error, HostStateGuard};
-
-use crate::handles::check_process;
 
 /// Success. The values of the codes never change.
 pub const EPOCHSTORE_OK: c_int = 0;
@@ -43,6 +42,9 @@ pub const EPOCHSTORE_ERROR_FORKED: c_int = 14;
 pub const EPOCHSTORE_ERROR_INTERNAL: c_int = 15;
 /// The library and the servers have different wire formats. Install the same release on both.
 pub const EPOCHSTORE_ERROR_VERSION_MISMATCH: c_int = 16;
+
+/// The process that has the library's threads, or 0 before the first run is opened.
+static OWNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     static MESSAGE: RefCell<CString> = RefCell::default();
@@ -95,6 +97,26 @@ pub(crate) fn run_call(body: impl FnOnce() -> Result<()>) -> c_int {
             code
         }
     }
+}
+
+/// Records that this process is about to start threads and take locks, neither of which survives a fork.
+pub(crate) fn claim_process() {
+    OWNER_PROCESS_ID.store(std::process::id(), Ordering::SeqCst);
+}
+
+/// Fails in a forked child. It takes no lock, since a thread that the child lacks may hold any of them.
+fn check_process() -> Result<()> {
+    match OWNER_PROCESS_ID.load(Ordering::SeqCst) {
+        owner if owner == 0 || owner == std::process::id() => Ok(()),
+        owner => Err(Failure {
+            code: EPOCHSTORE_ERROR_FORKED,
+            message: format!("this process was forked from process {owner} after it opened a run; fork first, or exec"),
+        }),
+    }
+}
+
+pub(crate) fn is_process_claimed() -> bool {
+    OWNER_PROCESS_ID.load(Ordering::SeqCst) != 0
 }
 
 fn describe_panic(payload: &(dyn Any + Send)) -> Failure {

@@ -1,6 +1,6 @@
 //! The definitions of variables, and inquiry about them.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int};
 use std::mem::MaybeUninit;
 use std::ptr::null;
 
@@ -12,29 +12,8 @@ use crate::arguments::{
     require_pointer, reset_output,
 };
 use crate::handles::{Handle, Reader, get_reader, get_writer};
+use crate::metadata::Variable;
 use crate::status::{Result, run_call};
-
-/// The definition of a variable. Zero-initialize it: only the first four fields are required.
-#[repr(C)]
-#[derive(Clone, Copy)]
-pub struct Variable {
-    /// 1 to 512 bytes.
-    pub name: *const c_char,
-    /// Such as EPOCHSTORE_FLOAT64.
-    pub data_type: *const c_char,
-    /// 0, for a scalar, to 8.
-    pub dimension_count: c_int,
-    /// The length of each dimension, which may be 0.
-    pub shape: *const i64,
-    /// One name per dimension, or NULL.
-    pub dimension_names: *const *const c_char,
-    /// The element that unwritten regions read as, or a text for EPOCHSTORE_STRING. NULL stands for zeros.
-    pub fill_value: *const c_void,
-    /// Whether unwritten regions keep the values of the checkpoint that the attempt continues from.
-    pub is_incremental: c_int,
-    /// The length of each dimension of a chunk, or NULL for the default.
-    pub chunk_shape: *const i64,
-}
 
 impl Variable {
     unsafe fn read_definition(&self, name: &str) -> Result<VariableDefinition> {
