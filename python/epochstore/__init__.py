@@ -34,6 +34,7 @@ from epochstore.errors import (
     OutcomeUnknownError,
     PermissionDeniedError,
     UnavailableError,
+    VersionMismatchError,
 )
 from epochstore.objects import ByteArray, Object, Versioned
 from epochstore.pool import Pool, connect, set_thread_count
@@ -78,6 +79,7 @@ __all__ = [
     "ValueChanged",
     "Variable",
     "VariableWriter",
+    "VersionMismatchError",
     "Versioned",
     "connect",
     "set_thread_count",

@@ -62,3 +62,7 @@ class ConditionFailedError(Error):
 
 class FencedError(Error):
     """The attempt has ended, or a newer job has taken over the run. Stop writing."""
+
+
+class VersionMismatchError(Error):
+    """The package and the servers have different wire formats. Install the same release on both."""

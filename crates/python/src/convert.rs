@@ -21,6 +21,7 @@ pub(crate) fn convert_error(py: Python<'_>, error: Error) -> PyErr {
         Error::EpochInFuture { .. } => "EpochInFutureError",
         Error::ConditionFailed(_) => "ConditionFailedError",
         Error::Fenced { .. } => "FencedError",
+        Error::VersionMismatch(_) => "VersionMismatchError",
         _ => "Error",
     };
     let exception =
