@@ -84,3 +84,50 @@ The `memory` scenario sets a window of one day, and its stripes were merged all 
 full, which counted as pressure. A user who asks for a long window should not lose it that early, so under 40% available
 now ends only windows of up to 10 s, and longer ones last until 15%. The `memory`, `hidden` and `pressure` figures were taken before that change, on a
 separate, nearly empty file system.
+
+## Soak results of the first release
+
+```sh
+bench/soak.py --directory DIR [extents hidden pressure memory rotation full damage]
+```
+
+All scenarios run real server processes on one host and verify every byte read. Together they take about 30 minutes and
+under 10 GB. `hidden`, `pressure` and `memory` need a file system that is under 85% full, or their
+history window ends early. Most figures are from single runs on a 32-core virtual machine with one disk. **Other work kept its
+load average between 55 and 225**, so times are pessimistic and noisy. Counts and sizes do not depend on that. The figures are
+from the first release, with at least 128 groups per pool, and were not repeated on the current code.
+
+| scenario | figure | target | measured |
+|---|---|---|---|
+| `extents`: 10 million writes of 1 B to 16 KiB at Zipf offsets in 256 MiB; 20 servers, one killed; snapshots deleted out of order; readers throughout | index entries after the first 100 s | level | 225,000 to 431,000 |
+| | resident memory of all servers | level | 1.2 to 1.6 GiB |
+| | server CPU per 500,000 writes | level | 103 to 116 s |
+| | bytes rewritten per byte written | | 1.6 |
+| after `wait`, with one older snapshot | entries / needed | 2 | 1.98 (8,913 / 4,498) |
+| | stored / live bytes | 1.25 | 1.14 |
+| with a snapshot of the latest state | entries / needed | 2 | 1.50 (60 / 40) |
+| | stored / live bytes | 1.25 | 1.13 |
+| `hidden`: 4 KiB reads over 1 million hidden versions | median latency / that over none: latest, snapshot | 2 | 0.81, 0.90 |
+| `pressure`: 3 million versions in one group | index entries | bounded | 2.2 million |
+| `rotation`: 50 checkpoints of 1 GiB, two kept, 70% full; same arrays, new arrays | `NoSpace` errors; bytes rewritten | 0 | 0; 0 |
+| | device bytes per byte (parity alone: 1.125) | | 1.15 to 1.17 |
+| | files on disk, at every tenth checkpoint | flat | 4,533 to 4,614 MiB |
+| | resident memory of 20 servers, with I/O buffers | flat | 748 to 991 MiB |
+| | restart of all servers, on an otherwise idle machine | flat | 0.25 to 0.33 s (8 restarts) |
+| | worst / median checkpoint: same arrays on an otherwise idle machine; new arrays under load | 1.25 | **missed:** 1.34 (median 0.56 s; 1.17 without the first three); 1.50 |
+| `memory --servers 5 --fragment-bytes 2200 --fragments 200000` | resident bytes per stripe with 4 replicas and 5 fragments | 880 | 881 |
+| `memory`: 18 servers with 1 million fragments each | resident memory of all servers: idle; 12 s after a restart of all | 1,434 MiB | **missed:** 1,532 and 1,654; 1,762 and 2,380 MiB (two runs) |
+| | one server killed, until the pool serves with it again | 2 s | 1.4 to 1.6 s at a load average of 60; **missed** at 155 to 200: 2.7 to 5.0 s |
+| `full`, with `capacity` and on a 900 MiB file system | three cycles of `NoSpace`, read, delete, write | pass | pass |
+| `damage`: bit flips, zeroed blocks, truncation and swapped files on two servers, stopped and running | rounds after which the two restart and stand in for two others | all | 30 of 30 with `pool scrub`, 20 of them with two targets; 10 of 10 with the background scrub |
+
+- "Needed" is the least that any index could have without storing a byte twice: one entry per contiguous run of the
+  snapshot and per run written after it, cut at chunks and at 8 MiB. With an older snapshot the index approaches twice
+  that by design, because it also lists the gaps between the later runs, so that a read examines nothing hidden.
+- The memory budget is 160 bytes per stripe and replica, and 48 per fragment. The 5-server figure is the slope from
+  50,000 to 200,000 stripes. The 18-server figures are whole processes, with stripes so small that each also has an entry
+  in the queue for rewriting. A stripe of a 3-D array costs 202 bytes in the index alone, which **misses** the budget.
+- The first three checkpoints of a new pool are among the slowest, because they allocate the segment files that later
+  ones reuse. With `--full-fraction 0.85 --checkpoints 20` there was no `NoSpace` and no rewriting either, and 1.16 to
+  1.19 device bytes per byte.
+- The checkpoint times with new arrays and the restart in `memory` have not been measured on an idle machine.

@@ -36,7 +36,7 @@ The libraries are not thread-safe, so parallel imports need processes, which als
 
 HDF5 compresses in the calling thread. Compressing chunks in 8 threads and writing them directly took a 512 MiB export
 from 8.9-9.4 s (one thread) to 1.8-3.0 s. Uncompressed files of that size gain nothing measurable from more workers:
-[the manual](../docs/netcdf-and-xarray.md#speed) has the table.
+[the last section](#speed) has the table.
 
 ## Check on public files
 
@@ -45,3 +45,20 @@ windspharm and arviz-base were imported, exported, imported again and compared w
 refused by name: LZO and Blosc2 filters, ragged arrays, long double, 128-bit integers and HDF5's time type. In one, the
 reference was wrong: for a variable that is shorter than its two unlimited dimensions, netCDF 4.10.1 pads a whole-array
 read partly with zeros, while its reads of single elements agree with the import.
+
+## Speed
+
+These figures are from a development build, with 6 local servers on a 32-core host that had other load.
+
+| operation | result |
+|---|---|
+| open a run of 50 checkpoints, each with one 8 MiB field and one coordinate | 0.2 to 0.7 s, 4 KB received per step |
+| a point series of that field, with or without Dask | 16.5 KB received per step |
+| open a run of 20 checkpoints with 400 variables each | 1.4 to 2.0 s |
+
+Seconds for 512 MiB of `float32`, as the range of three alternating runs:
+
+| file | import, 1 worker | import, 8 | export, 1 | export, 8 |
+|---|---|---|---|---|
+| CDF-5 | 1.2 to 2.4 | 1.2 to 1.9 | 1.6 to 1.9 | 1.4 to 1.8 |
+| NetCDF-4, zlib level 1 | 2.2 to 3.0 | 1.6 to 2.0 | 8.9 to 9.4 | 1.8 to 3.0 |

@@ -227,6 +227,9 @@ corruption. The first runs of seeds 301 to 303 had no jobs that go back while ru
 | 303 | 6, with `3x` | the service's leader, jobs, clients, pauses; 300 s | `168ffa3` | 99,463 | 5 | 52,268 | 0 |
 | 304 | 10 | all 19 | `e6535ce` | 137,449 | 1 | 114,252 | 0 |
 
+At `e68a82d` the four audits had 306,351 calls and 94 faults. They compared 23.8 GB, and had 725 rollbacks, 194 commits and 142
+refused ones. `epochstore check` with seed 301 and 8 servers had 22,344 calls, 54 faults and no violation.
+
 The stream layout has not been audited with `--large-index`, or with power loss on separate machines.
 
 ## Limits of the audit
