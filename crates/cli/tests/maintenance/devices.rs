@@ -12,6 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::harness::{ARRAY_BYTES, TestPool, list_files};
 
 const SERVER_COUNT: usize = 5;
+/// Stripe ids are random. With this many, any three groups have a stripe on every target, but for a chance of 10^-9.
+const STRIPE_COUNT: usize = 96;
 
 fn get_options(target_count: usize) -> ClusterOptions {
     ClusterOptions { server_count: SERVER_COUNT, target_count, ..ClusterOptions::default() }
@@ -19,9 +21,13 @@ fn get_options(target_count: usize) -> ClusterOptions {
 
 async fn start_filled(options: ClusterOptions) -> (TestPool, PoolStatus) {
     let mut test = TestPool::start(options).await;
-    test.overwrite_array().await;
+    // Concurrent writes would share stripes.
+    for index in 0..STRIPE_COUNT {
+        test.write_ranges([(index * ARRAY_BYTES / STRIPE_COUNT, ARRAY_BYTES / STRIPE_COUNT)]).await;
+    }
     test.wait_for_status(|status| status.service_voters.len() == SERVER_COUNT).await;
     let status = test.settle_and_audit().await;
+    assert_eq!(test.list_stripes().await.len(), STRIPE_COUNT);
     (test, status)
 }
 
