@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_placement::Placement;
-use epochstore_protocol::{Error, GroupId, RecoveredReplica, Resource, Result, ServerId, ServerInstance, UsageLevel};
+use epochstore_protocol::{
+    Catalog, ContainerId, Error, GroupId, RecoveredReplica, Resource, Result, ServerId, ServerInstance, UsageLevel,
+};
 
 use crate::context::Context;
 use crate::fault::InjectedFault;
@@ -73,9 +75,10 @@ impl GroupHost {
             Event::Map(placement) => self.handle_map(placement),
             Event::Catalog(catalog) => {
                 if catalog.version > self.context.catalog.version {
-                    self.context.pool.drop_deleted_containers(&catalog);
+                    let changed_containers = list_changed_containers(&self.context.catalog, &catalog);
+                    self.context.pool.drop_deleted_containers(&catalog, &changed_containers);
                     self.context.catalog = catalog;
-                    self.schedule_retention_checks();
+                    self.schedule_retention_checks(&changed_containers);
                 }
             }
             Event::Request { token, group, request } => match self.check_group(group) {
@@ -103,7 +106,7 @@ impl GroupHost {
                         self.update_group(group, |group, context| group.handle_newest_snapshot(&snapshot, context));
                     }
                 }
-                PoolUpdate::Retention => self.schedule_retention_checks(),
+                PoolUpdate::Retention(container) => self.schedule_retention_checks(&[container]),
                 PoolUpdate::Nothing => {}
             },
             Event::RewriteReplica(key) => {
@@ -257,9 +260,19 @@ impl GroupHost {
         }
     }
 
-    fn schedule_retention_checks(&mut self) {
+    fn schedule_retention_checks(&mut self, changed_containers: &[ContainerId]) {
         for group in self.list_served_groups() {
-            self.update_group(group, |group, context| group.schedule_retention_check(context));
+            self.update_group(group, |group, context| group.schedule_retention_check(changed_containers, context));
         }
     }
+}
+
+/// Returns the containers that were created or deleted after `old`, or whose retention has changed.
+fn list_changed_containers(old: &Catalog, new: &Catalog) -> Vec<ContainerId> {
+    let records = new.containers.values().filter(|record| record.retention.version > old.version);
+    let mut containers: Vec<_> = records.map(|record| record.id).collect();
+    if (old.last_container, old.containers.len()) != (new.last_container, new.containers.len()) {
+        containers.extend(old.containers.keys().filter(|container| new.is_deleted(**container)));
+    }
+    containers
 }

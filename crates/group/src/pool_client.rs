@@ -97,8 +97,10 @@ impl PoolClient {
         self.horizons.get(&container)?.record.as_ref()
     }
 
-    pub fn drop_deleted_containers(&mut self, catalog: &Catalog) {
-        self.horizons.retain(|container, _| !catalog.is_deleted(*container));
+    pub fn drop_deleted_containers(&mut self, catalog: &Catalog, changed_containers: &[ContainerId]) {
+        for container in changed_containers.iter().filter(|container| catalog.is_deleted(**container)) {
+            self.horizons.remove(container);
+        }
     }
 
     fn submit_request(&mut self, kind: RequestKind, build_request: impl FnOnce(&mut Self) -> PoolRequest) {
@@ -138,10 +140,11 @@ impl PoolClient {
                 PoolUpdate::Configurations(configurations)
             }
             Ok(PoolReply::Container(record)) => {
-                if let Some(state) = self.horizons.get_mut(&record.id) {
+                let container = record.id;
+                if let Some(state) = self.horizons.get_mut(&container) {
                     state.record = Some(record);
                 }
-                PoolUpdate::Retention
+                PoolUpdate::Retention(container)
             }
             Ok(PoolReply::Containers(records)) => PoolUpdate::NewestSnapshot(NewestSnapshot::find_in(&records)),
             Ok(_) => PoolUpdate::Nothing,
@@ -157,6 +160,6 @@ impl PoolClient {
 pub(crate) enum PoolUpdate {
     Configurations(Vec<(GroupId, GroupConfiguration)>),
     NewestSnapshot(NewestSnapshot),
-    Retention,
+    Retention(ContainerId),
     Nothing,
 }

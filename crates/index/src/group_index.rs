@@ -168,6 +168,16 @@ impl GroupIndex {
         self.containers.keys().copied().collect()
     }
 
+    /// Returns whether [`Self::list_containers`] has `container`.
+    pub fn has_container(&self, container: ContainerId) -> bool {
+        self.containers.contains_key(&container)
+    }
+
+    /// Returns the sum of the containers' `index_entry_count`.
+    pub fn count_entries(&self) -> u64 {
+        self.containers.values().map(Container::count_entries).sum()
+    }
+
     /// Returns a container's counters. `retention` is the catalog's record, if known: a pin that it no longer has is
     /// pending work even before a step has applied it.
     pub fn get_usage(&self, container: ContainerId, retention: Option<&Retention>) -> ContainerUsage {
@@ -202,6 +212,11 @@ impl GroupIndex {
     /// Returns whether [`Self::plan_rewrite`] would return a plan. It is cheap.
     pub fn has_rewrite_work(&self, container: ContainerId) -> bool {
         self.containers.get(&container).is_some_and(Container::has_rewrite_work)
+    }
+
+    /// Returns the containers for which [`Self::has_rewrite_work`] holds.
+    pub fn list_containers_to_rewrite(&self) -> Vec<ContainerId> {
+        self.containers.iter().filter(|(_, container)| container.has_rewrite_work()).map(|(id, _)| *id).collect()
     }
 
     /// Plans the next rewrite of wasteful stripes or small adjacent extents. Apply its swap before planning again.

@@ -109,15 +109,19 @@ impl Container {
             self.has_unfinished_step().then_some(self.retention.horizon),
             self.find_horizon_work(Epoch::ZERO),
         ];
-        let tombstone_count = self.punches.len() + self.destroyed_objects.len();
         ContainerUsage {
             container,
-            index_entry_count: self.piece_count + self.values.version_count + tombstone_count as u64,
+            index_entry_count: self.count_entries(),
             stripe_count: self.stripes.get_stripe_count() as u64,
             live_bytes: self.stripes.waste.live_bytes,
             stored_bytes: self.stripes.waste.stored_bytes,
             pending_aggregation_epoch: pending_epochs.into_iter().flatten().min(),
         }
+    }
+
+    pub fn count_entries(&self) -> u64 {
+        let tombstone_count = self.punches.len() + self.destroyed_objects.len();
+        self.piece_count + self.values.version_count + tombstone_count as u64
     }
 
     fn has_unfinished_step(&self) -> bool {
@@ -152,7 +156,9 @@ impl Container {
     }
 
     fn iter_removed_pins(&self, retention: &Retention) -> impl Iterator<Item = Epoch> {
-        self.retention.pins.iter().copied().filter(|pin| retention.pins.binary_search(pin).is_err())
+        // A run that keeps its checkpoints only appends pins.
+        let pins = if retention.pins.starts_with(&self.retention.pins) { &[][..] } else { &self.retention.pins };
+        pins.iter().copied().filter(|pin| retention.pins.binary_search(pin).is_err())
     }
 
     fn adopt_retention(&mut self, mut retention: Retention) {

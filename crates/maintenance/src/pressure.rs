@@ -57,11 +57,6 @@ pub(crate) async fn monitor_pressure(context: Arc<Context>) {
 }
 
 fn count_index_entries(context: &Context) -> u64 {
-    let count_group_entries = |group| {
-        context.read_group(group, |view| {
-            let containers = view.index.list_containers().into_iter();
-            containers.map(|container| view.index.get_usage(container, None).index_entry_count).sum::<u64>()
-        })
-    };
+    let count_group_entries = |group| context.read_group(group, |view| view.index.count_entries());
     context.hosts.list_served_groups().into_iter().flat_map(count_group_entries).sum()
 }

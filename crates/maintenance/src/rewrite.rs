@@ -59,11 +59,7 @@ fn is_postponed(context: &Context, group: GroupId, detector: &mut BurstDetector)
 /// Executes one plan per container, so that none starves another. Returns whether any made progress, and fails only if
 /// none did.
 async fn aggregate_containers(context: &Context, group: GroupId) -> Result<bool> {
-    let containers = context.read_group(group, |view| {
-        let mut containers = view.index.list_containers();
-        containers.retain(|&container| view.index.has_rewrite_work(container));
-        containers
-    });
+    let containers = context.read_group(group, |view| view.index.list_containers_to_rewrite());
     let (mut has_progressed, mut outcome) = (false, Ok(false));
     for container in containers.unwrap_or_default() {
         match aggregate_container(context, StripeScope { container, group }).await {

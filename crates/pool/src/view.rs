@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::raft::VoterId;
-use crate::state::{CatalogDelta, VersionedCatalog};
+use crate::state::{CatalogDelta, RecordEdit, VersionedCatalog};
 
 /// The versions that a server has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +63,24 @@ impl LeaderHint {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Update {
     map: Option<(MapDelta, MapStamp)>,
-    pub catalog: Option<CatalogDelta>,
+    catalog: Option<CatalogUpdate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum CatalogUpdate {
+    Delta(CatalogDelta),
+    /// For a receiver that lacks only recent changes of snapshots and horizons.
+    Edits(Vec<Arc<RecordEdit>>),
+}
+
+impl Update {
+    /// Returns the catalog of an update from version 0. That has no edits, since version 1 has no record to edit.
+    pub fn into_whole_catalog(self) -> Option<CatalogDelta> {
+        match self.catalog? {
+            CatalogUpdate::Delta(delta) => Some(delta),
+            CatalogUpdate::Edits(_) => None,
+        }
+    }
 }
 
 /// A map and a catalog, from which updates are computed.
@@ -82,10 +99,11 @@ impl Publication {
 
     pub fn compute_update(&self, known: Versions) -> Update {
         let map = self.map.as_ref().filter(|map| map.version > known.map);
-        Update {
-            map: map.map(|map| (map.compute_delta(known.map), self.stamp)),
-            catalog: self.catalog.compute_delta(known.catalog),
-        }
+        let catalog = match self.catalog.list_edits(known.catalog) {
+            Some(edits) => Some(CatalogUpdate::Edits(edits)),
+            None => self.catalog.compute_delta(known.catalog).map(CatalogUpdate::Delta),
+        };
+        Update { map: map.map(|map| (map.compute_delta(known.map), self.stamp)), catalog }
     }
 
     /// Returns whether anything changed. Skips the parts that are older or that start after this version.
@@ -106,7 +124,14 @@ impl Publication {
                 (self.map, self.stamp, is_changed) = (Some(Arc::new(map)), stamp, true);
             }
         }
-        Ok(update.catalog.is_some_and(|delta| self.catalog.apply_delta(delta)) || is_changed)
+        match update.catalog {
+            Some(CatalogUpdate::Delta(delta)) => is_changed |= self.catalog.apply_delta(delta),
+            Some(CatalogUpdate::Edits(edits)) => {
+                edits.iter().for_each(|edit| is_changed |= self.catalog.apply_edit(edit))
+            }
+            None => {}
+        }
+        Ok(is_changed)
     }
 }
 

@@ -28,6 +28,21 @@ async fn overwritten_and_small_writes_are_compacted_into_wide_stripes() {
 }
 
 #[tokio::test]
+async fn catalog_changes_alone_free_the_space_of_an_idle_container() {
+    let mut test = TestPool::start_filled(6).await;
+    let container = test.array.get_container().clone();
+    container.create_snapshot("old").await.unwrap();
+    test.overwrite_array().await;
+    let pinned_bytes = test.settle_and_audit().await.live_bytes;
+    container.delete_snapshot("old").await.unwrap();
+    test.wait_for_status(|status| status.live_bytes <= pinned_bytes - ARRAY_BYTES as u64).await;
+    test.settle_and_audit().await;
+    test.pool.delete_container("storm").await.unwrap();
+    test.pool.create_container("next", ContainerOptions::default()).await.unwrap();
+    test.wait_for_status(|status| status.stored_bytes == 0 && status.pending_delete_count == 0).await;
+}
+
+#[tokio::test]
 async fn replicated_small_writes_are_encoded_later() {
     const PIECE_BYTES: usize = 100_000;
     let mut test = TestPool::start(ClusterOptions { server_count: 18, ..ClusterOptions::default() }).await;

@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ConfigurationId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT, RecoveredReplica, ReplicaKey,
-    ServerInstance,
+    ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT, RecoveredReplica,
+    ReplicaKey, ServerInstance,
 };
 
 use self::requests::HeldInput;
@@ -173,9 +173,9 @@ impl Group {
         }
     }
 
-    pub fn schedule_retention_check(&mut self, context: &Context) {
+    pub fn schedule_retention_check(&mut self, changed_containers: &[ContainerId], context: &Context) {
         if let Role::Serving(leader) = &mut self.role {
-            leader.schedule_retention_check(context.now.monotonic);
+            leader.schedule_retention_check(context.now.monotonic, changed_containers);
         }
     }
 

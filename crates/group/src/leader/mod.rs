@@ -144,7 +144,7 @@ impl Leader {
         leader.resume_decisions(context);
         leader.resume_intents(context);
         leader.resume_expiry(context);
-        leader.schedule_retention_check(context.now.monotonic);
+        leader.schedule_full_retention_check(context.now.monotonic);
         leader
     }
 
@@ -324,6 +324,7 @@ impl Leader {
 
     /// Schedules the background work that applying `entry` can cause.
     fn observe_entry(&mut self, entry: &Entry, context: &Context) {
+        self.activate_entry_containers(entry);
         let id = match entry {
             Entry::Commit { part, .. } | Entry::Prepare { part, .. } => part.header.id,
             Entry::Resolve { id, .. } | Entry::Abort { id, .. } => *id,
@@ -360,12 +361,12 @@ impl Leader {
                 let stale_map = || Err(Error::StaleMap { current: context.get_map_version() });
                 let result = Ok(items.into_iter().map(|item| item.unwrap_or_else(stale_map)).collect());
                 context.actions.push_back(Action::MaintenanceReply { token, result });
-                self.schedule_retention_check(context.now.monotonic);
+                self.schedule_retention_check(context.now.monotonic, &[]);
             }
             Waiter::Members => {
                 self.pending_member_change_count -= 1;
                 context.actions.push_back(Action::GroupChanged(self.group));
-                self.schedule_retention_check(context.now.monotonic);
+                self.schedule_full_retention_check(context.now.monotonic);
             }
             Waiter::RetentionStep(container) => self.finish_retention_step(container, context),
             Waiter::DroppedContainers => self.finish_container_drop(context),

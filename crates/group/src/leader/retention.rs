@@ -7,10 +7,10 @@ use std::time::Duration;
 use epochstore_protocol::{ContainerId, ContainerRecord, PARITY_FRAGMENT_COUNT};
 
 use super::{Leader, Waiter};
-use crate::Action;
 use crate::context::Context;
 use crate::entry::{ContainerList, Entry};
 use crate::timer::take_if_due;
+use crate::{Action, MaintenanceCommand};
 
 /// Interval at which a group that is being written, or waits for its horizon, looks for work.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,6 +24,9 @@ const HORIZON_REQUEST_COUNT_PER_WINDOW: u32 = 8;
 #[derive(Default)]
 pub(super) struct RetentionSchedule {
     deadline: Option<Duration>,
+    /// The containers that a check examines. Any other had no work when it was last examined, and neither its index,
+    /// its record nor the members have changed since.
+    active_containers: BTreeSet<ContainerId>,
     /// The containers with a step in the log that is not applied yet.
     stepping_containers: BTreeSet<ContainerId>,
     is_drop_pending: bool,
@@ -34,22 +37,48 @@ impl RetentionSchedule {
         self.deadline
     }
 
+    /// Includes `containers` in the next check.
+    fn activate_containers(&mut self, containers: impl IntoIterator<Item = ContainerId>) {
+        self.active_containers.extend(containers);
+    }
+
     pub fn schedule_periodic_check(&mut self, now: Duration) {
         self.deadline.get_or_insert(now + CHECK_INTERVAL);
     }
 }
 
 impl Leader {
-    /// Makes the next flush look for work.
-    pub fn schedule_retention_check(&mut self, now: Duration) {
+    /// Makes the next flush look for work in the active containers and in `changed_containers`.
+    pub fn schedule_retention_check(&mut self, now: Duration, changed_containers: &[ContainerId]) {
+        self.retention.activate_containers(changed_containers.iter().copied());
         self.retention.deadline = Some(now);
+    }
+
+    pub(super) fn schedule_full_retention_check(&mut self, now: Duration) {
+        self.schedule_retention_check(now, &self.replica.state.index.list_containers());
+    }
+
+    /// Call it before `entry` is applied, which removes the intent that it resolves.
+    pub(super) fn activate_entry_containers(&mut self, entry: &Entry) {
+        let (schedule, intents) = (&mut self.retention, &self.replica.state.intents);
+        match entry {
+            Entry::Commit { part, .. } | Entry::Prepare { part, .. } => {
+                schedule.activate_containers([part.update.get_container()])
+            }
+            Entry::Resolve { id, .. } => schedule.activate_containers(intents.get(id).map(|intent| intent.container)),
+            Entry::Maintain(
+                MaintenanceCommand::Swap { container, .. } | MaintenanceCommand::Relocate { container, .. },
+            ) => schedule.activate_containers([*container]),
+            _ => {}
+        }
     }
 
     pub(super) fn check_retention(&mut self, context: &mut Context) {
         if !take_if_due(&mut self.retention.deadline, context.now.monotonic) {
             return;
         }
-        let containers = self.replica.state.index.list_containers();
+        let mut containers = std::mem::take(&mut self.retention.active_containers);
+        containers.retain(|container| self.replica.state.index.has_container(*container));
         if !self.retention.is_drop_pending && containers.iter().any(|id| context.catalog.is_deleted(*id)) {
             self.retention.is_drop_pending = true;
             let catalog = &context.catalog;
@@ -61,24 +90,34 @@ impl Leader {
         if containers.iter().any(|container| self.replica.state.index.has_rewrite_work(*container)) {
             context.actions.push_back(Action::GroupChanged(self.group));
         }
+        containers.retain(|container| self.advance_retention(*container, context));
+        self.retention.activate_containers(containers);
+    }
+
+    /// Returns whether `container` stays active.
+    fn advance_retention(&mut self, container: ContainerId, context: &mut Context) -> bool {
         // A container that the catalog does not have yet is checked when the next catalog arrives.
-        for container in containers {
-            if let Some(record) = context.get_container(container).cloned() {
-                self.request_horizon(&record, context);
-                self.log_retention_step(&record, context);
-            }
+        let Some(record) = context.get_container(container).cloned() else { return true };
+        let index = &self.replica.state.index;
+        let has_rewrite_work = index.has_rewrite_work(container);
+        let is_pending = index.get_usage(container, Some(&record.retention)).pending_aggregation_epoch.is_some();
+        if is_pending {
+            self.request_horizon(&record, context);
         }
+        self.log_retention_step(&record, context);
+        is_pending || has_rewrite_work
     }
 
     pub(super) fn finish_container_drop(&mut self, context: &mut Context) {
         self.retention.is_drop_pending = false;
         self.resume_intents(context);
-        self.schedule_retention_check(context.now.monotonic);
+        self.schedule_retention_check(context.now.monotonic, &[]);
         context.actions.push_back(Action::GroupChanged(self.group));
     }
 
     pub(super) fn finish_retention_step(&mut self, container: ContainerId, context: &mut Context) {
         self.retention.stepping_containers.remove(&container);
+        self.retention.activate_containers([container]);
         if let Some(record) = context.get_container(container).cloned() {
             self.log_retention_step(&record, context);
         }
@@ -102,9 +141,7 @@ impl Leader {
 
     fn request_horizon(&mut self, record: &ContainerRecord, context: &mut Context) {
         let state = &self.replica.state;
-        if record.retention.horizon >= state.last_epoch
-            || state.index.get_usage(record.id, Some(&record.retention)).pending_aggregation_epoch.is_none()
-        {
+        if record.retention.horizon >= state.last_epoch {
             return;
         }
         let (now, is_urgent) = (context.now.monotonic, context.shortage.overrides_history_window(record.options));

@@ -67,7 +67,7 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String]) -
     let newest = surveys.iter().max_by_key(|(_, survey)| survey.versions.catalog);
     let (source, _) = newest.expect("the plan has a survivor");
     let request = PeerRequest::GetUpdate(Versions::default());
-    plan.catalog = node.call_server::<Update>(&source.address, request, STEP_TIMEOUT).await?.catalog;
+    plan.catalog = node.call_server::<Update>(&source.address, request, STEP_TIMEOUT).await?.into_whole_catalog();
     let address = plan.host.address.clone();
     node.call_server(&address, PeerRequest::Recover(Box::new(plan)), STEP_TIMEOUT).await
 }

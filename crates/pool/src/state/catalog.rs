@@ -1,6 +1,6 @@
 //! The catalog together with the version of each part's last change, from which any holder computes deltas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochstore_protocol::{
@@ -8,6 +8,10 @@ use epochstore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::{Cache, RecordEdit};
+
+/// A holder that lacks more versions receives whole records.
+const RECENT_EDIT_COUNT_MAX: usize = 32;
 /// How many catalog versions and container ids a recovery takes for used by the log entries that were lost.
 const LOST_VERSION_COUNT: u64 = 1 << 32;
 const LOST_CONTAINER_COUNT: u32 = 1 << 16;
@@ -15,9 +19,12 @@ const LOST_CONTAINER_COUNT: u32 = 1 << 16;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VersionedCatalog {
     catalog: Arc<Catalog>,
-    changed_versions: BTreeMap<ContainerId, CatalogVersion>,
+    changed_versions: Arc<BTreeMap<ContainerId, CatalogVersion>>,
     deletion_version: CatalogVersion,
     revocation_version: CatalogVersion,
+    /// Ascending. A version that changed anything else has none.
+    #[serde(skip)]
+    recent_edits: Cache<VecDeque<Arc<RecordEdit>>>,
 }
 
 /// The parts of a catalog that changed after `base_version`.
@@ -64,21 +71,29 @@ impl VersionedCatalog {
     /// Inserts or replaces `record` as a new version, and derives its pins from its snapshots.
     pub(super) fn put_record(&mut self, mut record: ContainerRecord) -> Arc<ContainerRecord> {
         let catalog = self.begin_version();
-        let pins: BTreeSet<_> = record.snapshots.iter().map(|snapshot| snapshot.epoch).collect();
-        record.retention.pins = pins.into_iter().collect();
+        record.retention.pins = record.snapshots.iter().map(|snapshot| snapshot.epoch).collect();
+        record.retention.pins.sort();
+        record.retention.pins.dedup();
         if catalog.containers.get(&record.id).is_none_or(|previous| previous.retention != record.retention) {
             record.retention.version = catalog.version;
         }
         let record = Arc::new(record);
         catalog.last_container = catalog.last_container.max(record.id);
-        catalog.containers.insert(record.id, record.clone());
-        self.changed_versions.insert(record.id, self.catalog.version);
+        let previous = catalog.containers.insert(record.id, record.clone());
+        if let Some(edit) = previous.and_then(|old| RecordEdit::compare_records(catalog.version, &old, &record)) {
+            let edits = &mut self.recent_edits.0;
+            if edits.len() == RECENT_EDIT_COUNT_MAX {
+                edits.pop_front();
+            }
+            edits.push_back(Arc::new(edit));
+        }
+        Arc::make_mut(&mut self.changed_versions).insert(record.id, self.catalog.version);
         record
     }
 
     pub(super) fn remove_record(&mut self, container: ContainerId) {
         self.begin_version().containers.remove(&container);
-        self.changed_versions.remove(&container);
+        Arc::make_mut(&mut self.changed_versions).remove(&container);
         self.deletion_version = self.catalog.version;
     }
 
@@ -95,7 +110,7 @@ impl VersionedCatalog {
         catalog.last_container.0 = catalog.last_container.0.saturating_add(LOST_CONTAINER_COUNT);
         let version = catalog.version;
         catalog.containers.values_mut().for_each(|record| Arc::make_mut(record).retention.version = version);
-        self.changed_versions.values_mut().for_each(|changed_version| *changed_version = version);
+        Arc::make_mut(&mut self.changed_versions).values_mut().for_each(|changed_version| *changed_version = version);
         (self.deletion_version, self.revocation_version) = (version, version);
     }
 
@@ -103,6 +118,20 @@ impl VersionedCatalog {
         let catalog = Arc::make_mut(&mut self.catalog);
         catalog.version.0 = catalog.version.0.saturating_add(1);
         catalog
+    }
+
+    /// Returns the edits of all versions after `base_version`, or `None` if one of them has no recent edit.
+    pub fn list_edits(&self, base_version: CatalogVersion) -> Option<Vec<Arc<RecordEdit>>> {
+        let edits: Vec<_> = self.recent_edits.0.iter().filter(|edit| edit.version > base_version).cloned().collect();
+        (edits.len() as u64 == self.catalog.version.0.saturating_sub(base_version.0)).then_some(edits)
+    }
+
+    /// Returns `false`, and changes nothing, unless `edit` is that of the next version. All copies of one version are
+    /// equal, also across a recovery, so the result equals the sender's.
+    pub fn apply_edit(&mut self, edit: &RecordEdit) -> bool {
+        let is_next = self.catalog.version.0.checked_add(1) == Some(edit.version.0);
+        let old = self.catalog.containers.get(&edit.container).filter(|_| is_next);
+        old.and_then(|old| edit.edit_record(old)).map(|record| self.put_record(record)).is_some()
     }
 
     /// Returns what a holder of `base_version` lacks, if anything.
@@ -130,12 +159,12 @@ impl VersionedCatalog {
         catalog.version = delta.version;
         catalog.last_container = delta.last_container;
         for (version, record) in delta.containers {
-            self.changed_versions.insert(record.id, version);
+            Arc::make_mut(&mut self.changed_versions).insert(record.id, version);
             catalog.containers.insert(record.id, record);
         }
         if let Some((version, remaining)) = delta.remaining_containers {
             self.deletion_version = version;
-            self.changed_versions.retain(|container, _| remaining.contains(container));
+            Arc::make_mut(&mut self.changed_versions).retain(|container, _| remaining.contains(container));
             catalog.containers.retain(|container, _| remaining.contains(container));
         }
         if let Some((version, credentials)) = delta.revoked_credentials {

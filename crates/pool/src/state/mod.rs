@@ -7,6 +7,7 @@ mod audit;
 mod catalog;
 mod containers;
 mod credentials;
+mod edit;
 mod quota;
 mod servers;
 mod snapshots;
@@ -29,6 +30,8 @@ use containers::ContainerTable;
 pub(crate) use containers::validate_name;
 use credentials::CredentialTable;
 pub(crate) use credentials::validate_label;
+pub(crate) use edit::RecordEdit;
+use quota::UsageBounds;
 pub use servers::MembershipChange;
 use servers::ServerTable;
 pub use snapshots::Caller;
@@ -47,6 +50,18 @@ pub struct PoolState {
     tokens: TokenTable,
     owners: OwnerTable,
     credentials: CredentialTable,
+    #[serde(skip)]
+    usage_bounds: Cache<UsageBounds>,
+}
+
+/// Data that saves work and changes no result. It is not stored, and all values compare as equal.
+#[derive(Clone, Debug, Default)]
+struct Cache<T>(T);
+
+impl<T> PartialEq for Cache<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// The stored layout of [`PoolState`] in disk formats 1 and 2.
@@ -70,6 +85,7 @@ impl PoolState {
             tokens: TokenTable::default(),
             owners: OwnerTable::new(),
             credentials: CredentialTable::new(),
+            usage_bounds: Cache::default(),
         }
     }
 
@@ -118,6 +134,7 @@ impl PoolState {
     /// Continues after a loss of log entries, from the catalog that a server has `cached` if that is newer.
     pub(crate) fn recover_catalog(&mut self, cached: Option<CatalogDelta>) {
         self.containers.recover_catalog(cached);
+        self.usage_bounds.0.clear();
         self.prune_owners();
     }
 
@@ -197,6 +214,7 @@ impl PoolState {
             PoolRequest::DeleteContainer(container) => {
                 self.containers.delete_container(*container)?;
                 self.owners.remove(container);
+                self.usage_bounds.0.remove(&Some(*container));
             }
             PoolRequest::BeginSnapshot { token, container } => {
                 return self.containers.begin_snapshot(now, caller, *token, *container).map(PoolReply::Horizon);

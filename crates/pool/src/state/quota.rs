@@ -1,5 +1,7 @@
 //! The bounds of the catalog. Each class of entries has its own, so no class can take the space of another.
 
+use std::collections::BTreeMap;
+
 use epochstore_protocol::{
     CATALOG_ENTRY_OVERHEAD_BYTES, CatalogClass, CatalogUsage, ContainerId, ContainerRecord, Error, Result, Snapshot,
     SnapshotKind,
@@ -10,6 +12,10 @@ use super::snapshots::Owner;
 
 /// The only bound before disk format 3.
 const UNATTRIBUTED_BYTES_MAX: u64 = 8 << 20;
+
+/// For a container, or `None` for the pool, an upper bound of the bytes of each class, if one is known. Whatever adds a
+/// snapshot without [`PoolState::reserve_capacity`] must clear it.
+pub(super) type UsageBounds = BTreeMap<Option<ContainerId>, [Option<u64>; CatalogClass::ALL.len()]>;
 
 /// Returns the bound of `class` in the pool, and in one container.
 ///
@@ -59,7 +65,25 @@ impl PoolState {
         self.verify_capacity(None, (CatalogClass::Containers, compute_entry_bytes(name)))
     }
 
-    pub(super) fn verify_capacity(&self, container: Option<ContainerId>, charge: (CatalogClass, u64)) -> Result<()> {
+    /// Has the result of `verify_capacity`, but counts snapshots only once an upper bound of their usage reaches a limit.
+    pub(super) fn reserve_capacity(&mut self, container: ContainerId, charge: (CatalogClass, u64)) -> Result<()> {
+        let record = self.get_versioned_catalog().get_record(container)?.clone();
+        let ((class, new_bytes), mut is_exceeded) = (charge, false);
+        let (pool_limit, container_limit) = get_limits(class);
+        for (scope, limit_bytes) in [(Some(container), container_limit), (None, pool_limit)] {
+            let known_bound = self.usage_bounds.0.get(&scope).and_then(|bounds| bounds[class as usize]);
+            let used_bytes =
+                known_bound.filter(|bound| bound + new_bytes <= limit_bytes).unwrap_or_else(|| match scope {
+                    Some(_) => self.compute_share(class, &record),
+                    None => self.list_shares(class).iter().map(|share| share.1).sum(),
+                });
+            self.usage_bounds.0.entry(scope).or_default()[class as usize] = Some(used_bytes + new_bytes);
+            is_exceeded |= used_bytes + new_bytes > limit_bytes;
+        }
+        if is_exceeded { self.verify_capacity(Some(container), charge) } else { Ok(()) }
+    }
+
+    fn verify_capacity(&self, container: Option<ContainerId>, charge: (CatalogClass, u64)) -> Result<()> {
         let (class, new_bytes) = charge;
         let usages = summarize_usage(class, &self.list_shares(class), container);
         match usages.iter().find(|usage| usage.used_bytes + new_bytes > usage.limit_bytes) {
@@ -82,15 +106,16 @@ impl PoolState {
     }
 
     fn list_shares(&self, class: CatalogClass) -> Vec<(&ContainerRecord, u64)> {
-        let compute_share = |record: &ContainerRecord| {
-            if class == CatalogClass::Containers {
-                return compute_entry_bytes(&record.name);
-            }
-            let snapshots = record.snapshots.iter();
-            let charges = snapshots.map(|snapshot| compute_charge(snapshot, self.get_owner(record.id, &snapshot.name)));
-            charges.filter(|charge| charge.0 == class).map(|charge| charge.1).sum()
-        };
-        self.get_catalog().containers.values().map(|record| (&**record, compute_share(record))).collect()
+        self.get_catalog().containers.values().map(|record| (&**record, self.compute_share(class, record))).collect()
+    }
+
+    fn compute_share(&self, class: CatalogClass, record: &ContainerRecord) -> u64 {
+        if class == CatalogClass::Containers {
+            return compute_entry_bytes(&record.name);
+        }
+        let snapshots = record.snapshots.iter();
+        let charges = snapshots.map(|snapshot| compute_charge(snapshot, self.get_owner(record.id, &snapshot.name)));
+        charges.filter(|charge| charge.0 == class).map(|charge| charge.1).sum()
     }
 }
 

@@ -66,6 +66,7 @@ impl PoolState {
     ) -> Result<Snapshot> {
         let Some(caller) = caller else {
             let admission = self.verify_unattributed_capacity(&snapshot.name);
+            self.usage_bounds.0.clear();
             return self.containers.record_snapshot(container, snapshot, admission);
         };
         if SnapshotKind::parse_name(&snapshot.name) != SnapshotKind::User {
@@ -93,6 +94,7 @@ impl PoolState {
         match self.containers.get_snapshot(container, &snapshot.name) {
             // The name was taken before disk format 3 reserved it.
             Ok(existing) if existing.get_kind() == SnapshotKind::User => {
+                self.usage_bounds.0.clear();
                 self.containers.replace_snapshot(container, snapshot)
             }
             Ok(existing) if existing.epoch == snapshot.epoch => Ok(existing.clone()),
@@ -186,7 +188,7 @@ impl PoolState {
 
     fn add_snapshot(&mut self, owner: Owner, container: ContainerId, snapshot: Snapshot) -> Result<Snapshot> {
         let owner = snapshot.expiry_time.and(Some(owner));
-        let admission = self.verify_capacity(Some(container), compute_charge(&snapshot, owner.as_ref()));
+        let admission = self.reserve_capacity(container, compute_charge(&snapshot, owner.as_ref()));
         let snapshot = self.containers.record_snapshot(container, snapshot, admission)?;
         if let Some(owner) = owner {
             self.owners.entry(container).or_default().insert(snapshot.name.clone(), owner);

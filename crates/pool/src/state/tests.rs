@@ -253,6 +253,14 @@ fn catalog_delta_from_any_older_version_reproduces_the_catalog() {
         let _ = state.execute_request(NOW, &request);
         let mut copy = history[random.random_range(0..history.len())].clone();
         let base_version = CatalogVersion(random.random_range(0..=copy.get_catalog().version.0));
+        for earlier in history.iter().rev().take(4) {
+            if let Some(edits) = state.get_versioned_catalog().list_edits(earlier.get_catalog().version) {
+                let mut edited = earlier.clone();
+                // Datagrams can be reordered and repeated.
+                edits.iter().rev().chain(&edits).for_each(|edit| _ = edited.apply_edit(edit));
+                assert_eq!(&edited, state.get_versioned_catalog());
+            }
+        }
         if let Some(delta) = state.get_versioned_catalog().compute_delta(base_version) {
             copy.apply_delta(delta);
         }

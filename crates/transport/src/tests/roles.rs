@@ -56,6 +56,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, PoolRequest::ListContainers),
         (Administrator, PoolRequest::DeleteContainer(container)),
         (Administrator, PoolRequest::GetConfigurations(vec![])),
+        (Administrator, PoolRequest::ListCredentials),
         (Administrator, PoolRequest::RevokeCredential(CredentialId(1))),
         (Server, PoolRequest::AdvanceHorizon { container, limit: epoch, is_urgent: true }),
         (Server, PoolRequest::Recover { lost_servers: vec![] }),

@@ -3,6 +3,7 @@
 use epochstore_protocol::{CatalogClass, CheckpointId, LeaseKey, RunMarker, SnapshotKind};
 
 use super::*;
+use crate::view::{Publication, View};
 
 const WRITER: Caller = Caller { credential: CredentialId(1), issuer: None, is_read_only: false };
 const READER: Caller = Caller { credential: CredentialId(2), issuer: Some(CredentialId(9)), is_read_only: true };
@@ -145,5 +146,27 @@ fn a_request_that_is_logged_after_a_revocation_is_refused() {
         state.execute_request(NOW, &PoolRequest::RevokeCredential(revoked)).unwrap();
         assert!(matches!(execute_as(&mut state, READER, make_lease(KEY)), Err(Error::PermissionDenied(_))));
         execute_as(&mut state, WRITER, make_lease(KEY)).unwrap();
+    }
+}
+
+#[test]
+fn update_of_a_commit_does_not_grow_with_the_kept_checkpoints() {
+    let mut state = create_pool(5);
+    let publish =
+        |state: &PoolState| Publication { catalog: state.get_versioned_catalog().clone(), ..Default::default() };
+    let view = View::new(publish(&state));
+    for step in 0..500 {
+        let (id, epoch) = (CheckpointId { step, ..ID }, Epoch(step as u64));
+        for (marker, lifetime) in [(RunMarker::Candidate, Some(SECOND)), (RunMarker::Checkpoint, None)] {
+            let request = PoolRequest::RecordRunMarker { token: 0, container: CONTAINER, marker, id, epoch, lifetime };
+            execute_as(&mut state, WRITER, request).unwrap();
+        }
+        execute_as(&mut state, WRITER, make_deletion(epoch.0, &RunMarker::Candidate.format_name(id))).unwrap();
+        let advance = PoolRequest::AdvanceHorizon { container: CONTAINER, limit: epoch, is_urgent: true };
+        state.execute_request(NOW, &advance).unwrap();
+        let update = encode(&publish(&state).compute_update(view.get_versions()));
+        assert!(update.len() < 200, "step={step} has an update of {} bytes", update.len());
+        view.apply_update(decode(&update).unwrap()).unwrap();
+        assert_eq!(&view.get_state().publication.catalog, state.get_versioned_catalog());
     }
 }

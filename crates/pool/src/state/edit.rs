@@ -1,0 +1,51 @@
+//! One change of a container's snapshots or horizon, in a size that does not depend on the count of its snapshots.
+
+use std::ops::Range;
+
+use epochstore_protocol::{CatalogVersion, ContainerId, ContainerRecord, Epoch, Snapshot};
+use serde::{Deserialize, Serialize};
+
+/// A change that inserts more snapshots travels as the whole record.
+const INSERTED_COUNT_MAX: usize = 4;
+
+/// Turns the catalog of the version before `version` into that of `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordEdit {
+    pub(super) version: CatalogVersion,
+    pub(super) container: ContainerId,
+    horizon: Epoch,
+    /// The indexes of the snapshots that `inserted` replaces.
+    replaced: Range<usize>,
+    inserted: Vec<Snapshot>,
+}
+
+impl RecordEdit {
+    /// Returns `None` if the records differ in more than an edit describes.
+    pub(super) fn compare_records(
+        version: CatalogVersion,
+        old: &ContainerRecord,
+        new: &ContainerRecord,
+    ) -> Option<Self> {
+        let is_equal = |(left, right): &(&Snapshot, &Snapshot)| left == right;
+        let start = old.snapshots.iter().zip(&new.snapshots).take_while(is_equal).count();
+        let (old_tail, new_tail) = (&old.snapshots[start..], &new.snapshots[start..]);
+        let suffix_length = old_tail.iter().rev().zip(new_tail.iter().rev()).take_while(is_equal).count();
+        let inserted = &new_tail[..new_tail.len() - suffix_length];
+        (inserted.len() <= INSERTED_COUNT_MAX && (&old.name, old.options) == (&new.name, new.options)).then(|| Self {
+            version,
+            container: new.id,
+            horizon: new.retention.horizon,
+            replaced: start..old.snapshots.len() - suffix_length,
+            inserted: inserted.to_vec(),
+        })
+    }
+
+    /// Returns the edited record, whose pins are still the old ones, or `None` if the edit does not fit `old`.
+    pub(super) fn edit_record(&self, old: &ContainerRecord) -> Option<ContainerRecord> {
+        old.snapshots.get(self.replaced.clone())?;
+        let mut record = old.clone();
+        record.snapshots.splice(self.replaced.clone(), self.inserted.iter().cloned());
+        record.retention.horizon = self.horizon;
+        Some(record)
+    }
+}
