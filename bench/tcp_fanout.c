@@ -18,7 +18,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { FANOUT = 18, FIRST_PORT = 7600, ROUND_COUNT = 2, ROUND_SECONDS = 20, BUFFER_BYTES = 1 << 18 };
+enum { FANOUT = 18, FIRST_PORT = 7600, ROUND_COUNT = 2, ROUND_SECONDS = 60, BUFFER_BYTES = 1 << 18 };
 
 static char buffer[BUFFER_BYTES];
 static long start_time, fragment_bytes;

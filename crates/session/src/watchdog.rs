@@ -23,6 +23,9 @@ const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
 const LAGGING_SILENCE: Duration = Duration::from_millis(150);
 /// A server that has been silent for this long is reported, or disconnected if the map says that it is unreachable.
 pub(crate) const SUSPECT_SILENCE: Duration = Duration::from_secs(1);
+/// In a busy pool, a connection that has been silent for this long is replaced. A server reports progress every 2 s, so
+/// the cause is usually TCP's exponential backoff, which outlasts the congestion by up to its whole duration.
+const RECONNECT_SILENCE: Duration = Duration::from_secs(12);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
 /// While too many servers are silent to suspect any, the map is polled once per this many ticks.
@@ -140,7 +143,8 @@ impl Session {
             if silence >= LAGGING_SILENCE {
                 lagging_servers.push(server);
             }
-            if silence >= SUSPECT_SILENCE && entry.is_reachable() {
+            let is_backing_off = silence >= RECONNECT_SILENCE && self.shared.maps.get_load_factor() > 1;
+            if silence >= SUSPECT_SILENCE && entry.is_reachable() && !is_backing_off {
                 longest_silence = longest_silence.max(silence);
                 suspects.extend(map.get_instance(server));
             } else if silence >= SUSPECT_SILENCE {
