@@ -13,8 +13,9 @@ from pathlib import Path
 
 import epochstore
 from audit.checkpoint_client import run_jobs
+from audit.file_client import read_all_files, run_file_client
 from audit.history import CallLog
-from audit.object_client import read_all_objects, read_hot_windows, run_object_client
+from audit.object_client import read_all_objects, read_hot_windows, run_bulk_client, run_object_client
 from audit.operator_client import run_checkpoint_operator, run_guest, run_object_operator
 from audit.reader_client import read_all_checkpoints, run_analyst
 from audit.workload import GUEST_POOL_FILE_NAME, Client
@@ -23,6 +24,8 @@ _ROLES = {
     "objects": run_object_client,
     "rollback_objects": run_object_client,
     "rollback_operator": run_object_operator,
+    "bulk": run_bulk_client,
+    "files": run_file_client,
     "job": run_jobs,
     "operator": run_checkpoint_operator,
     "guest": run_guest,
@@ -30,6 +33,7 @@ _ROLES = {
     "probe": read_hot_windows,
     "final_objects": read_all_objects,
     "final_rollback_objects": read_all_objects,
+    "final_files": read_all_files,
     "final_checkpoints": read_all_checkpoints,
 }
 # A probe runs during an outage, which would otherwise have to outlast the default timeout.

@@ -170,6 +170,20 @@ def run_object_client(client: Client) -> None:
         list(executor.map(lambda thread: thread.run_calls(client), threads))
 
 
+def run_bulk_client(client: Client) -> None:
+    """Write cold extents of up to 24 MiB, and scan hot windows with the regular strides that cause read-ahead."""
+    calls, generator = ObjectCalls(client), client.create_generator()
+    while client.wait_while_running(generator.uniform(0, 2)):
+        with contextlib.suppress(epochstore.Error):
+            extent = (generator.randrange(2**50), int(2 ** generator.uniform(18, 24.5)))
+            calls.write_extents(COLD_ARRAY_NAME, [extent], draw_tag(generator))
+            target, window_offset = generator.choice(HOT_ARRAY_NAMES), generator.choice(_WINDOW_OFFSETS)
+            stride = _WINDOW_BYTES // generator.choice([16, 64])
+            length = stride // generator.choice([1, 4])
+            for offset in range(window_offset, window_offset + _WINDOW_BYTES, stride):
+                calls.read_extent(target, (offset, length), {})
+
+
 def read_hot_windows(client: Client) -> None:
     """Read the latest state of every window once. Each read has its own thread, since it may wait for the timeout."""
     calls = ObjectCalls(client)

@@ -34,6 +34,8 @@ _CLIENT_COUNTS = {
     "analyst": 2,
     "operator": 1,
     "guest": 1,
+    "bulk": 1,
+    "files": 2,
 }
 _FIRST_CHECKPOINT_TIMEOUT_SECONDS = 60.0
 _FAULT_GAP_SECONDS = 1.5
@@ -86,7 +88,7 @@ def record_history(settings: Settings) -> None:
         for name in clients.list_running():
             clients.wait_for_exit(name)
         wait_for_recovery(log, settings.binary, pool_path)
-        for role in ("final_objects", "final_rollback_objects", "final_checkpoints"):
+        for role in ("final_objects", "final_rollback_objects", "final_files", "final_checkpoints"):
             clients.wait_for_exit(clients.start_client(role))
         verify_filler(own_client, filled_group_count)
 
@@ -95,7 +97,7 @@ def _create_containers(settings: Settings, pool_path: Path) -> str:
     """Return the prefix of their names."""
     pool, prefix = epochstore.connect(pool_path), f"audit-{uuid.uuid4().hex[:8]}"
     flags = ["--history-window", HISTORY_WINDOW_SECONDS, *settings.container_flags]
-    for suffix in ("objects", "rollback", "checkpoints"):
+    for suffix in ("objects", "rollback", "files", "checkpoints"):
         run_command(settings.binary, "--pool", pool_path, "container", "create", f"{prefix}-{suffix}", *flags)
     for suffix, name in itertools.product(("objects", "rollback"), (*HOT_ARRAY_NAMES, COLD_ARRAY_NAME)):
         pool.container(f"{prefix}-{suffix}").open_array(name, create=True)

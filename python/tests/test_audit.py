@@ -228,6 +228,13 @@ class History:
         arguments = {"target": "a", "extents": [[0, 8]]} if kind == "read" else {"target": "a"}
         self.add_object_call(kind, arguments, length=8, runs=encode_runs(0, generate_bytes(tag, 0, 8)), **result)
 
+    def add_file_call(self, kind: str, path: str, tag: int, length: int, **arguments: object) -> Call:
+        return self.add_call("files-7", kind, {"path": path, "tag": tag, "length": length, **arguments})
+
+    def read_file(self, path: str, data: bytes | None) -> None:
+        result = {} if data is None else {"length": len(data), "runs": encode_runs(0, data)}
+        self.add_call("files-7", "read_file", {"path": path}, **result)
+
 
 Scenario = Callable[[History, bool], None]
 SCENARIOS: list[Any] = []
@@ -413,6 +420,34 @@ def list_guest_snapshot_as_pin(history: History, is_altered: bool) -> None:
 @define_scenario("credential")
 def accept_guest_change(history: History, is_altered: bool) -> None:
     history.add_call("guest-5", "change_as_guest", {}).error = None if is_altered else "PermissionDeniedError"
+
+
+@define_scenario("file: the file is missing")
+def lose_created_file(history: History, is_altered: bool) -> None:
+    history.add_file_call("sync_file", "a", 7, 0)
+    history.read_file("a", None if is_altered else b"")
+
+
+@define_scenario("file: the synced bytes")
+def lose_synced_bytes(history: History, is_altered: bool) -> None:
+    history.add_file_call("sync_file", "a", 7, 16)
+    history.add_file_call("sync_file", "a", 7, 32).error = None if is_altered else "OutcomeUnknownError"
+    history.add_call("recorder", "outage", {}).start_time = 0
+    history.read_file("a", generate_bytes(7, 0, 16) + bytes(16))
+
+
+@define_scenario("file: the source exists")
+def keep_renamed_source(history: History, is_altered: bool) -> None:
+    history.add_file_call("sync_file", "a", 7, 16)
+    history.add_file_call("rename_file", "b", 7, 16, source="a")
+    history.read_file("a", generate_bytes(7, 0, 16) if is_altered else None)
+
+
+@define_scenario("file: the target differs")
+def lose_rename(history: History, is_altered: bool) -> None:
+    for tag in (7, 8):
+        history.add_file_call("rename_file", "b", tag, 16, source=f"a-{tag}")
+    history.read_file("b", generate_bytes(7 if is_altered else 8, 0, 16))
 
 
 @pytest.mark.parametrize(("prefix", "scenario"), SCENARIOS)
