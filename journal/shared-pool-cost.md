@@ -1,0 +1,33 @@
+# The cost of a checkpoint beside other containers and kept checkpoints
+
+## Problem
+
+`bench/checkpoint_cost.py` showed that 1,000 idle containers, with one checkpoint each, multiplied the servers' CPU time
+for a 4 KiB checkpoint by eight. Reading the code gave three causes:
+
+| cause | change |
+|---|---|
+| Each catalog version, of which a checkpoint makes three, had every group plan retention for all its containers. | A leader examines only active containers: those whose index or retention changed, or that still have work. A new leader or a change of members activates all. |
+| Each new snapshot parsed every snapshot name in the pool, on every voter, to check the catalog's bounds. | A voter keeps upper bounds, and counts only when one reaches its limit. The results are those of counting, so the bounds are not stored. Exact counters would need an update in every path that removes a snapshot. |
+| Each version sent the container's whole record to every server, over TCP once it outgrew a datagram. | A server that is at most 32 versions behind gets edits. A commit and a horizon advance take under 200 bytes with 500 kept checkpoints. |
+
+## Measurements
+
+Milliseconds of server CPU per checkpoint, for 100 checkpoints on 5 servers in a memory file system. These are debug builds
+on an overloaded machine, so only the ratios count. Each number is one run. The changes were measured only together.
+
+| pool | before | after |
+|---|---|---|
+| new | 105, 97 | 119, 100, 102 |
+| 1,000 kept checkpoints in the run | 184, 145 | 157, 149, 154 |
+| a new run beside that one | | 123 |
+| a new run beside that one and 1,000 other containers | 809, 790 | 170, 143 |
+
+The first run after the change still had two more scans over all containers, in the horizon requests and in aggregation.
+
+## What remains
+
+The guess that whole records explained the cost of kept checkpoints was wrong: edits gave no gain in CPU time above the noise
+on 5 servers. The profile is flat, with allocation and copying at the top. What still grows with the run is the copy of its
+record for each version, the client's listings of its snapshots, and the pins in each logged retention step. What still grows
+with the containers is a copy of the catalog's map for each version, and the periodic scans of background work.
