@@ -1,8 +1,11 @@
 //! Opens pools that releases have stored. A fixture is never written again: a new format version adds another.
 
-use std::fs::File;
+mod format_3;
+
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use epochstore_client::{ObjectId, Pool, ReadPosition, Selection};
 use epochstore_dataset::CheckpointSelector::Latest;
@@ -17,21 +20,35 @@ use crate::support::Shell;
 
 /// The pool map stores addresses, so a fixture's ports are fixed. They are below those that other tests choose.
 const BASE_PORT: u16 = 9310;
+const LOCK_PORT: u16 = BASE_PORT - 1;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 const GROUP_COUNT: u16 = 12;
+/// Directories per server, since format 3.
+const TARGET_COUNT: usize = 2;
 /// The second write to `storm/log` crosses this chunk boundary, and so two groups.
 const CHUNK_BOUNDARY: usize = 16 << 20;
 /// This many inline values make a group's index large enough for a failover to link its replicas.
 const LARGE_INDEX_VALUE_COUNT: usize = 600;
 
 fn get_fixture_path(version: u16) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/pool-format-{version}.tar.gz"))
+    // Unlike gzip's window, that of xz spans the replicas on different servers.
+    let compression = if version < 3 { "gz" } else { "xz" };
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/pool-format-{version}.tar.{compression}"))
 }
 
-/// Keeps concurrent test runs on one host from using the ports at once.
-fn lock_ports() -> File {
-    let file = File::create(std::env::temp_dir().join(format!("epochstore-port-{BASE_PORT}.lock"))).unwrap();
-    file.lock().unwrap();
-    file
+/// Keeps concurrent test runs on one host from using the ports at once. The lock is a port too, because runs may differ
+/// in their user and temporary directory.
+fn lock_ports() -> TcpListener {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match TcpListener::bind((Ipv4Addr::LOCALHOST, LOCK_PORT)) {
+            Ok(listener) => return listener,
+            Err(error) => {
+                assert!(Instant::now() < deadline, "cannot bind port {LOCK_PORT} within {LOCK_TIMEOUT:?}: {error}")
+            }
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }
 
 /// Returns bytes that depend on their position, but compress well.
@@ -65,6 +82,7 @@ async fn write_fixture() {
     assert!(!archive.exists(), "{} is released and must not change", archive.display());
     let options = ClusterOptions {
         server_count: 6,
+        target_count: TARGET_COUNT,
         base_port: Some(BASE_PORT),
         group_count: Some(GROUP_COUNT),
         ..Default::default()
@@ -76,6 +94,10 @@ async fn write_fixture() {
     shell.put_bytes("storm/log", &make_pattern(1, 200_000));
     shell.put_bytes("storm/deleted", b"only in the snapshot");
     shell.get_text("snapshot create storm first");
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    format_3::write_container(&pool, "in-images").await;
+    format_3::write_checkpoints(&pool.create_container("streamed", Default::default()).await.unwrap()).await;
+    format_3::force_service_snapshot(&pool.open_container("storm").await.unwrap()).await;
     // A restart moves the writes so far into index checkpoints. The later ones stay in the logs.
     shell.get_text("cluster stop --dir .");
     shell.get_text("cluster start --dir .");
@@ -83,7 +105,8 @@ async fn write_fixture() {
     shell.put_bytes(&format!("storm/log --offset {}", CHUNK_BOUNDARY - 5000), &make_pattern(2, 10_000));
     shell.get_text("array delete storm/deleted");
 
-    let container = Pool::connect(cluster.get_pool_path()).await.unwrap().open_container("storm").await.unwrap();
+    format_3::write_container(&pool, "in-logs").await;
+    let container = pool.open_container("storm").await.unwrap();
     let object = container.open_object(ObjectId(1)).unwrap();
     object.put(b"dkey", b"inline", "small").await.unwrap();
     object.put(b"dkey", b"striped", make_pattern(3, 30_000)).await.unwrap();
@@ -97,8 +120,8 @@ async fn write_fixture() {
 
     write_rollback(&shell);
     write_linked_replicas(&cluster).await;
-    let members = ["--exclude=log", "--exclude=pid", "--owner=0", "--group=0", "."];
-    run_tar(cluster.get_directory(), "-cSzf", &archive, &members);
+    let members = ["--hole-detection=raw", "--exclude=log", "--exclude=pid", "--owner=0", "--group=0", "."];
+    run_tar(cluster.get_directory(), "-cSaf", &archive, &members);
 }
 
 fn write_rollback(shell: &Shell) {
@@ -143,9 +166,14 @@ async fn pool_of_format_2_opens_whole() {
     verify_fixture(2).await;
 }
 
+#[tokio::test]
+async fn pool_of_format_3_opens_whole() {
+    verify_fixture(3).await;
+}
+
 async fn verify_fixture(version: u16) {
     let (_lock, directory) = (lock_ports(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-    run_tar(directory.path(), "-xzf", &get_fixture_path(version), &[]);
+    run_tar(directory.path(), "-xf", &get_fixture_path(version), &[]);
     let StopOnDrop(shell) = &StopOnDrop(Shell(directory.path()));
     // Without two servers, the reads also decode the stored parities.
     for start in ["cluster start --dir . --skip 1,4", "cluster start --dir ."] {
@@ -163,6 +191,12 @@ async fn verify_fixture(version: u16) {
             assert_eq!(shell.get_text("get restored/kept"), "before");
             shell.assert_failure("get restored/removed", "not found");
             verify_linked_replicas(&directory.path().join("pool.toml")).await;
+        }
+        if version >= 3 {
+            let pool = Pool::connect(directory.path().join("pool.toml")).await.unwrap();
+            format_3::verify_container(&pool, "in-images").await;
+            format_3::verify_container(&pool, "in-logs").await;
+            format_3::verify_checkpoints(&pool.open_container("streamed").await.unwrap()).await;
         }
     }
     shell.put_bytes("storm/new", b"still writable");
