@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, Mutation, Redundancy, Request, Result,
+    Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, MapVersion, Mutation, Redundancy, Request,
+    Result,
 };
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
@@ -82,6 +83,14 @@ impl AttemptHistory {
         self.make_unknown_outcome(&error.to_string()).unwrap_or(error)
     }
 
+    /// Waits for the next attempt. While the outcome is unknown, `NoSpace` is retried for the whole timeout, because
+    /// only an accepted attempt gives a verdict.
+    async fn back_off(&self, retrier: &mut Retrier<'_>, map_version: MapVersion, error: Error) -> Result<()> {
+        let is_undecided = matches!(error, Error::NoSpace(_)) && self.may_be_applied();
+        let error = if is_undecided { Error::Unavailable(error.to_string()) } else { error };
+        retrier.back_off(map_version, error).await.map_err(|error| self.explain_failure(error))
+    }
+
     /// Returns whether any attempt under the current commit id may have been applied.
     pub fn may_be_applied(&self) -> bool {
         self.ambiguous_error.is_some()
@@ -122,16 +131,22 @@ impl Session {
                 let store_start_time = shared.watchdog.get_active_time();
                 match self.store_stripes(&mut plan.stripes, std::mem::replace(&mut admission, Admission::Repair)).await
                 {
-                    Ok(()) => {}
+                    Ok(()) => retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time),
                     Err(StoreError::PayloadTooLarge) => {
+                        retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time);
                         (plan, admission) = self.plan_again(batch, start_time, &history)?
                     }
-                    Err(StoreError::Failed(error)) => match last_request.filter(|_| history.may_be_applied()) {
-                        Some(request) => return self.query_outcome(request, history.explain_failure(error)).await,
+                    Err(StoreError::Failed(error)) => match last_request.clone().filter(|_| history.may_be_applied()) {
+                        Some(request) => match self.query_outcome(request).await {
+                            Some(outcome) => return outcome,
+                            None if matches!(error, Error::NoSpace(_)) => {
+                                history.back_off(&mut retrier, placement.get_map().version, error).await?
+                            }
+                            None => return Err(history.explain_failure(error)),
+                        },
                         None => return Err(error),
                     },
                 }
-                retrier.exclude_duration(shared.watchdog.get_active_time() - store_start_time);
                 continue;
             }
 
@@ -173,7 +188,7 @@ impl Session {
                     (plan, admission) = self.plan_again(batch, start_time, &history)?;
                 }
             }
-            retrier.back_off(map_version, error).await.map_err(|error| history.explain_failure(error))?;
+            history.back_off(&mut retrier, map_version, error).await?;
         }
     }
 
@@ -220,18 +235,18 @@ impl Session {
     }
 
     /// Repeats a commit whose receipts cannot be renewed, because the leader answers a known id whatever its receipts.
-    async fn query_outcome(&self, mut request: Request, unknown_outcome: Error) -> Result<Epoch> {
+    async fn query_outcome(&self, mut request: Request) -> Option<Result<Epoch>> {
         match self.call_leader(&self.get_placement(), &mut request).await {
-            Ok(Ok(GroupReply::Epoch(epoch))) => Ok(epoch),
-            Ok(Err(error)) if is_final_refusal(&error) => Err(error),
-            _ => Err(unknown_outcome),
+            Ok(Ok(GroupReply::Epoch(epoch))) => Some(Ok(epoch)),
+            Ok(Err(error)) if is_final_refusal(&error) => Some(Err(error)),
+            _ => None,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use epochstore_protocol::{GroupId, MapVersion};
+    use epochstore_protocol::GroupId;
 
     use super::*;
 

@@ -55,6 +55,13 @@ async fn expiry_after_a_lost_reply_is_an_unknown_outcome() {
 }
 
 #[tokio::test]
+async fn no_space_after_a_lost_reply_is_retried_until_there_is_a_verdict() {
+    let refusals = (0..25).map(|_| CommitFault::Refuse(Error::NoSpace("full".into())));
+    let (result, _, pool) = write_with_faults([CommitFault::LoseReply].into_iter().chain(refusals).collect()).await;
+    assert_eq!(result, Ok(pool.lock_state().commits[0].0));
+}
+
+#[tokio::test]
 async fn a_restart_before_the_commit_renews_one_receipt() {
     let restart = CommitFault::Before(|state| state.change_server(ServerId(2), |entry| entry.incarnation.0 += 1));
     let (result, attempts, pool) = write_with_faults(vec![restart]).await;
