@@ -65,7 +65,7 @@ enum LogFormat {
 pub fn run_server_command(arguments: ServerArguments) -> Result<()> {
     raise_open_file_limit();
     let registry = tracing_subscriber::registry().with(arguments.log_level.clone());
-    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
     match arguments.log_format {
         LogFormat::Text => registry.with(layer).init(),
         LogFormat::Json => registry.with(layer.json().flatten_event(true)).init(),
