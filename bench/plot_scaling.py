@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw docs/scaling.svg from docs/scaling.csv. Needs matplotlib."""
+"""Draw journal/scaling.svg from journal/scaling.csv. Needs matplotlib."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
-DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
+JOURNAL_DIRECTORY = Path(__file__).resolve().parent.parent / "journal"
 # 16+2 coding sends 18 bytes for every 16.
 CODING_OVERHEAD = 1.125
 # The label of each plotted measurement, and the divisor that turns its bytes into user bytes.
@@ -32,7 +32,7 @@ def load_rates(path: Path) -> dict[str, dict[int, list[float]]]:
 
 
 def main() -> None:
-    rates = load_rates(DOCS_DIRECTORY / "scaling.csv")
+    rates = load_rates(JOURNAL_DIRECTORY / "scaling.csv")
     server_counts = sorted(rates["checkpoint"])
     figure = Figure(figsize=(10, 4), layout="constrained")
     server_axes, pool_axes = figure.add_subplot(1, 2, 1), figure.add_subplot(1, 2, 2)
@@ -50,7 +50,7 @@ def main() -> None:
         axes.set_xticks(server_counts, [str(count) for count in server_counts])
         axes.minorticks_off()
     server_axes.legend(loc="upper right", fontsize="small")
-    figure.savefig(DOCS_DIRECTORY / "scaling.svg", metadata={"Date": None})
+    figure.savefig(JOURNAL_DIRECTORY / "scaling.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":

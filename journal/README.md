@@ -17,6 +17,16 @@ current ones.
 - [large-pools](large-pools.md): group commits when 1,000 servers share a disk.
 - [snapshots](snapshots.md): overlapping the steps of a snapshot, and cheaper small commits.
 - [replay-verification](replay-verification.md): how the trace replay verifies every byte without setting the result.
+- [writer-streams](writer-streams.md): checkpoints as one stream per rank, with a manifest that the commit merges.
+- [tile-placement](tile-placement.md): placement by tile against placement by writer, on six workloads and two pool sizes.
+- [flow-control](flow-control.md): windows granted in receipts, payloads that wait in the kernel, and progress frames.
+- [server-ingest](server-ingest.md): the server's cost per fragment, with and without a disk.
+- [trimmed-reads](trimmed-reads.md): selecting bytes at the holder with end-to-end checksums, also for decoding.
+- [holder-cache](holder-cache.md): sharing device reads between ranks, and fair queuing of reads.
+- [overload](overload.md): why 40,000 ranks first collapsed the pool, and five runs at that size.
+- [rank-measurements](rank-measurements.md): every target for one process per rank, with its measured value.
+- [release-2-measurements](release-2-measurements.md): the second release on one machine.
+- [release-2-scaling](release-2-scaling.md): the second release on up to 256 server machines.
 
 ## Clients
 
@@ -26,6 +36,10 @@ current ones.
 - [slow-members](slow-members.md): writing narrower stripes around a slow server, or waiting for it.
 - [coding-and-checksums](coding-and-checksums.md): the fragment format, and the verification of decoded bytes.
 - [transport](transport.md): batching, receive buffers and stalled peers.
+- [deep-packing](deep-packing.md): packs in flight, groups per array, and packed cross-group commits.
+- [inline-writes](inline-writes.md): tiny writes as stripes without holders, and their bounds.
+- [array-read-ahead](array-read-ahead.md): reading ahead without weakening reads of the latest state.
+- [retries-and-hosts](retries-and-hosts.md): one timeout per call, releasing zero-copy buffers, name lookups and floating-point traps.
 
 ## Groups and the index
 
@@ -35,6 +49,7 @@ current ones.
 - [cross-group-commit](cross-group-commit.md): a two-phase commit in which nobody waits for a client.
 - [expiry-fence](expiry-fence.md): when results and uncommitted fragments can be dropped, under clock skew.
 - [version-index](version-index.md): lookups whose cost does not depend on hidden versions.
+- [admission-control](admission-control.md): refusing commits by index memory and log space.
 
 ## The pool
 
@@ -43,6 +58,12 @@ current ones.
 - [pool-leader-load](pool-leader-load.md): merging lookups along a tree, so that the leader does not hear from every server.
 - [partition-resumption](partition-resumption.md): where the time went after a partition, and a client that kept an old map.
 - [failure-detection](failure-detection.md): probes, one-way partitions, overload, and the spread of maps.
+- [pool-time](pool-time.md): one time for epochs and lifetimes that no single clock or client can move.
+- [pool-service-recovery](pool-service-recovery.md): recovering the pool service without a quorum.
+- [exclusion-check](exclusion-check.md): checking `pool exclude` against the redundancy that the data has.
+- [credential-scope](credential-scope.md): snapshot kinds, catalog shares, commit id scoping and handshake binding.
+- [shared-pool-administration](shared-pool-administration.md): audit records, the credential register and checkpoint sizes.
+- [shared-pool-cost](shared-pool-cost.md): the cost of a checkpoint beside other containers and kept checkpoints.
 
 ## Storage
 
@@ -51,6 +72,9 @@ current ones.
 - [storage-reads-and-reclamation](storage-reads-and-reclamation.md): merged reads and segment compaction.
 - [storage-recovery](storage-recovery.md): fast restarts, the fragment index, and the detection of lost records.
 - [idle-servers](idle-servers.md): returning free memory after a burst of work, and the wakeups of voters.
+- [log-space](log-space.md): the bound of the log, its reserve, and when images replace it.
+- [read-errors](read-errors.md): unreadable against corrupt blocks, and the reader's lost wakeup.
+- [device-failure](device-failure.md): why a failed device starts a new incarnation.
 
 ## Background work
 
@@ -58,6 +82,8 @@ current ones.
 - [aggregation-policy](aggregation-policy.md): what aggregation drops, copies and merges.
 - [aggregation-at-scale](aggregation-at-scale.md): that policy on real servers with 10 million extents.
 - [garbage-collection](garbage-collection.md): how holders find and delete unreferenced fragments.
+- [aggregation-during-bursts](aggregation-during-bursts.md): why checkpoints in small pieces slowed down.
+- [merging-in-any-dimension](merging-in-any-dimension.md): stepped puts to arrays that are placed by key.
 
 ## Interfaces
 
@@ -68,6 +94,16 @@ current ones.
 - [c-and-fortran](c-and-fortran.md): the choices behind those two bindings.
 - [python-binding](python-binding.md): indexing, `fork`, xarray, Zarr and NetCDF.
 - [local-cluster-and-cli](local-cluster-and-cli.md): process identity, start time, `put` and `get`.
+- [commit-and-retention-rules](commit-and-retention-rules.md): what fails a commit, what retention deletes, and the base of incremental variables.
+- [non-blocking-gets](non-blocking-gets.md): their design, a rank's idle memory, and Fortran and Python against C.
+- [fortran-array-arguments](fortran-array-arguments.md): which dummy arguments gfortran passes correctly.
+- [python-conversions-and-signals](python-conversions-and-signals.md): checked conversions and their cost, and calls from signal handlers.
+- [zarr-conditional-writes](zarr-conditional-writes.md): connecting Zarr's read to its write, so that no update is lost.
+- [exact-netcdf-conversion](exact-netcdf-conversion.md): imports and exports that are exact or refused.
+- [xarray-whole-runs](xarray-whole-runs.md): stacking checkpoints lazily, and three designs for point series under Dask.
+- [array-replacement](array-replacement.md): an atomic `put` of any size, and reclaiming a killed one.
+- [files](files.md): the namespace, sizes without a hot key, and the mount's caching.
+- [mpi-io](mpi-io.md): interception, committing writes before messages, and merging short runs.
 
 ## Correctness
 
@@ -76,3 +112,4 @@ current ones.
 - [independent-check](independent-check.md): every promise, a separately written checker, and what it found.
 - [file-damage](file-damage.md): damage to any file, full file systems, and fuzzing.
 - [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.
+- [simulating-production-clients](simulating-production-clients.md): one paused runtime per simulated process, and the faults that it found.

@@ -1,6 +1,6 @@
 # Measuring and testing on separate machines
 
-`docs/scaling.md` has the current figures and the hardware. This entry has the decisions and the wrong turns.
+[release-2-scaling](release-2-scaling.md) has the figures and the hardware. This entry has the decisions and the wrong turns.
 
 ## One replay from many hosts
 

@@ -65,3 +65,17 @@ the array directory.
 
 ## Measurements
 
+[rank-measurements](rank-measurements.md) has the final figures. These are single runs of the first complete version
+(9892ae0) on an idle 32-core machine, in seconds:
+
+| case | put and flush | commit | restart |
+|---|---|---|---|
+| `large` | 3.01 | 0.09 | 6.55 |
+| `small` | 2.64 | 0.05 | 6.86 |
+| `large-512` | 3.08 | 0.83 | 8.46 |
+| `small-512` | 3.68 | 0.88 | 3.67 |
+
+`variables` took 2.5 to 2.9 s in all, and 2.0 s to restart. Three changes followed from these runs. The commit went from
+five log entries per group to two, because of its 0.8 s on 512 servers. Put buffers moved to huge pages, because `large`
+spent 61 CPU seconds in its ranks. Neither was timed alone. Restarts on another decomposition led to
+[trimmed-reads](trimmed-reads.md) and [holder-cache](holder-cache.md).
