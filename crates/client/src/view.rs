@@ -50,6 +50,7 @@ pub(crate) struct View<'a> {
     epoch: ReadEpoch,
     is_latest: bool,
     move_count: u32,
+    /// Advanced by the duration of each lookup: one that waited for an outage to end does not predict the next attempt.
     attempt_start_time: Instant,
     timer: RetryTimer,
 }
@@ -120,7 +121,9 @@ impl<'a> View<'a> {
         }
         let (container, epoch) = (self.container, self.epoch);
         let requests = queries.into_iter().map(|(group, query)| send_query(container, group, epoch, query)).collect();
+        let start_time = Instant::now();
         let replies = run_requests(requests).await?;
+        self.attempt_start_time += start_time.elapsed();
         if let Some(reply) = replies.iter().flatten().next() {
             self.epoch = ReadEpoch::Issued(reply.epoch);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochstore_client::{
-    Array, Bytes, ContainerOptions, Error, Pool, PoolFile, ReadPosition, Redundancy, ServerId, SessionOptions,
+    Array, Bytes, ContainerOptions, Error, ObjectId, Pool, PoolFile, ReadPosition, Redundancy, ServerId, SessionOptions,
 };
 use epochstore_local_cluster::StartOptions;
 use rand::rngs::SmallRng;
@@ -75,6 +75,27 @@ async fn three_deaths_fail_only_the_affected_reads_until_the_servers_return() {
     test.start_servers();
     test.verify_recording(recording).await;
     assert_contents(&wide_array, &wide_data).await;
+}
+
+#[tokio::test]
+async fn read_is_retried_after_its_lookup_waited_for_half_the_timeout() {
+    let test = TestPool::start(5).await;
+    let (timeout, data) = (Duration::from_secs(20), Bytes::from(vec![7; 100_000]));
+    let pool_file = PoolFile::load(&test.cluster.get_pool_path()).unwrap();
+    let pool = Pool::connect_with(pool_file, SessionOptions { timeout, ..Default::default() }).await.unwrap();
+    let container = pool.create_container("streams", ContainerOptions::default()).await.unwrap();
+    let stream = container.open_object(ObjectId(1)).unwrap().open_stream(pool.place_stream(1));
+    stream.write_unit(0, vec![data.clone()]).await.unwrap();
+    // This read caches the location, so the next one starts with a fetch, and looks up only after its failure.
+    let reader = stream.open_reader(data.len() as u64, ReadPosition::Latest);
+    assert!(reader.read_tail(0).await.unwrap() == data);
+
+    test.cluster.kill_servers(0..5).unwrap();
+    let restart = async {
+        tokio::time::sleep(timeout.mul_f64(0.52)).await;
+        (0..5).for_each(|index| test.cluster.start_server(index).unwrap());
+    };
+    assert!(tokio::join!(reader.read_tail(0), restart).0.unwrap() == data);
 }
 
 #[tokio::test]
