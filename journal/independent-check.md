@@ -230,14 +230,70 @@ corruption. The first runs of seeds 301 to 303 had no jobs that go back while ru
 At `e68a82d` the four audits had 306,351 calls and 94 faults. They compared 23.8 GB, and had 725 rollbacks, 194 commits and 142
 refused ones. `epochstore check` with seed 301 and 8 servers had 22,344 calls, 54 faults and no violation.
 
-The stream layout has not been audited with `--large-index`, or with power loss on separate machines.
+## Inline writes, files and power loss
+
+This check follows inline stripes, packed commits across groups, array read-ahead, the holder cache, window grants, device
+failures and files. The audit had no file, no array write over 1 MiB per extent and no regular read pattern, so it got two kinds
+of client. No existing check changed.
+
+| client | calls | check |
+|---|---|---|
+| `files`, two processes | Each appends 8 bytes to 6 MB with a sync after every write, and renames half of its files over earlier ones. | Every path is read at the end. Synced bytes are present, and a rename's target equals one whole source. A target is also read before each rename, which would otherwise hide a lost one. |
+| `bulk` | It writes up to 24 MiB that are never overwritten, and scans with a constant stride the ranges that others overwrite. | The existing model, in which stale read-ahead violates P2 or P3. |
+
+### Runs
+
+All used the dev profile, and none had a violation. Local runs had each of the 19 faults once, on a memory file system. The
+others had eight two-core virtual machines with one server each on ext4, and one for the clients, which were killed and stopped
+every few seconds.
+
+| seed | code | pool | server faults | client faults | calls | bytes compared | checkpoints | file syncs |
+|---|---|---|---|---|---|---|---|---|
+| 401 | `5fc6aad` | local, 8 servers, without the new clients | 15 | 4 | 124,480 | 7.7 GB | 79 | 0 |
+| 402 | `5fc6aad` | local, 8 servers | 15 | 4 | 191,745 | 15.4 GB | 174 | 5,696 |
+| 403 | `46ab5f4` | local, 20 servers | 15 | 4 | 312,913 | 25.1 GB | 303 | 9,776 |
+| 411 | `2cef76f` | one directory per server | power loss of one, of two, and 6 times of all | 47 | 82,083 | 7.3 GB | 40 | 2,832 |
+| 412 | `2cef76f` | two directories, `--large-index` | power loss of one, of two, and 7 times of all | 42 | 66,021 | 6.0 GB | 34 | 2,332 |
+| 413 | `46ab5f4` | two directories | power loss of all, 8 times; 3 of them with disks limited to 1,500 operations per second | 37 | 46,099 | 4.1 GB | 7 | 1,455 |
+
+- File syncs include the creations.
+- After one total power loss each in 411 and 413, two servers lost their disks and stayed down for about 30 s. After one in 412,
+  two servers lost one of their two directories. One in 411 came 3 s after the restart from the previous one.
+- 412 had 20 links, and 7 restarts of a witness before its backfill.
+- `epochstore check` ran on the same pools during 412 and 413: 62,090 operations, no error and no violation.
+- The declared outage was from each total power loss until 8 s after the restart. 18 calls that overlapped one failed: 16 `connect`,
+  a read-only client's rollback with `OutcomeUnknown`, and the read below.
+- In 411 and 413, waiting calls usually resumed 1 to 2 s after the restart. It took 6 s once, and 7 and 13 s when two servers
+  stayed down. These delays were not analysed.
+
+### Finding
+
+In 411, a checkpoint read failed with `DataUnreadable` after 15 s of its 30 s, just as the other calls resumed. That is allowed in
+an outage, but the data was intact. A read repeats a failed fetch only if another attempt fits in the timeout, and the estimate
+included the repeated lookup, which had waited for the pool. The estimate now excludes lookups, for arrays, values and streams.
+`read_is_retried_after_its_lookup_waited_for_half_the_timeout` failed before the change. The change had no second review.
+
+### Does this power loss test `fdatasync`?
+
+It keeps completed direct writes, which servers use, so a pass might have shown nothing. A control run used servers with the
+deliberate bug `skip-sync`. After the first power loss, all eight found the end of their log damaged. No group served at the end, and
+the audit reported failures outside the outages. That run was stopped before its final reads. With the normal build, no server
+logged a damaged end in 21 total power losses.
+
+### Not covered
+
+- A torn 4 KiB block, or a disk's volatile cache. On these machines any `fsync` also persists all creations and renames, so a missing
+  directory sync would not show.
+- Power loss of a client's host, or with more than eight servers, where stripes reach 16+2.
+- A device that fails while its server runs, which `epochstore check` injects.
+- Files through a mount, C or MPI-IO; several writers of one file; truncation, removal and rollback of files; a killed file client.
 
 ## Limits of the audit
 
 - The load is light: about 300 calls per second, and at most five ranks per attempt. It looks for wrong orderings, not
   for faults that need thousands of clients.
 - Links and witnesses have no model check.
-- It has not been run against the deliberate bugs of the `fault-injection` feature, only against altered histories.
+- Of the deliberate bugs of the `fault-injection` feature, it has been run only against `skip-sync`.
 - With `--pool` it cannot read the servers' logs, so it reports early `EpochReclaimed` errors on a pool that is short of
   space. It does not judge P6 there.
 - Check only a finished history. The files of a running one end at different times, which looks like wrong reads.
