@@ -50,3 +50,5 @@ monotonic clock and random source, a thread-local replacement of the socket, and
 
 A wrong guess: a flush record seemed to need an epoch above that of its data. The model has no counterexample without that
 rule, because the commit's first round logs an entry in every group.
+
+On the code of 459778d, 10,000 seeds had no violation. They took 483 s on eight threads.
