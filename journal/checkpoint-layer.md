@@ -4,7 +4,7 @@
 
 Users think in steps and variables. The layer must make a commit atomic over all ranks, read unwritten regions as the fill
 value, refuse an old job's late writes, and free a deleted checkpoint without copying. These options were decided by
-counterexample; none of the rejected ones was built. `docs/performance.md` has the layer's throughput.
+counterexample; none of the rejected ones was built. [release-2-measurements](release-2-measurements.md) has the layer's throughput.
 
 ## Where an attempt's data goes
 

@@ -3,7 +3,7 @@
 Figures are from idle 32-core virtual machines with 36 servers, one machine per series (A to C). The disk drifts by 20%
 within a series and more between them, so compare only within one, and distrust differences in GiB/s under 5%. CPU is
 client + server seconds per GiB, averaged where there are several runs. The sweeps did not read their data back; the runs
-in `docs/performance.md` do. "64 KiB" means unaligned pieces, and "tiny" 1 GiB in pieces of 8 bytes to 64 KiB.
+in [release-2-measurements](release-2-measurements.md) do. "64 KiB" means unaligned pieces, and "tiny" 1 GiB in pieces of 8 bytes to 64 KiB.
 
 ## The in-flight budget
 
