@@ -9,6 +9,8 @@ use epochstore_protocol::LoadFactor;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::compute_decay_factor;
+
 const HALF_LIFE: Duration = Duration::from_secs(10);
 /// Bounds for how long the slowdown outlasts the congestion.
 const LATE_ANSWER_COUNT_MAX: f64 = 16.0;
@@ -47,7 +49,7 @@ impl Congestion {
     }
 
     fn count_late_answers(&self, now: Instant) -> f64 {
-        let decay = |(count, time): (f64, Instant)| count * 0.5_f64.powf((now - time).div_duration_f64(HALF_LIFE));
+        let decay = |(count, time): (f64, Instant)| count * compute_decay_factor(now - time, HALF_LIFE);
         self.late_answers.lock().map_or(0.0, decay)
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Detector, Finding, choose_peers};
+use super::{Detector, Finding, choose_peers, compute_decay_factor};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
@@ -67,9 +67,7 @@ impl SchedulingDelay {
     }
 
     fn get_peak(&self, now: Instant) -> Duration {
-        let decay = |(peak, time): (Duration, Instant)| {
-            peak.mul_f64(0.5_f64.powf(now.duration_since(time).div_duration_f64(DELAY_HALF_LIFE)))
-        };
+        let decay = |(peak, time): (Duration, Instant)| peak.mul_f64(compute_decay_factor(now - time, DELAY_HALF_LIFE));
         self.peak.lock().map_or(Duration::ZERO, decay)
     }
 

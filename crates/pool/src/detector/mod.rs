@@ -101,6 +101,11 @@ impl Detector {
     }
 }
 
+/// Returns the fraction of a value that is left after `age`.
+fn compute_decay_factor(age: Duration, half_life: Duration) -> f64 {
+    0.5_f64.powf(age.div_duration_f64(half_life))
+}
+
 pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
     let start_time = Instant::now();
     let stored_version = node.view.get_versions().map;
