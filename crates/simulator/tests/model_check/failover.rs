@@ -6,7 +6,7 @@
 
 use stateright::{Model, Property};
 
-use crate::{assert_counterexample, assert_properties};
+use crate::{DiskState, assert_counterexample, assert_properties};
 
 const SERVER_COUNT: usize = 4;
 const CONFIGURATION_COUNT_MAX: usize = 3;
@@ -81,14 +81,6 @@ struct State {
     restart_count: u8,
     disk_fault_count: u8,
     has_adopted_restarted_log: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum DiskState {
-    Intact,
-    /// Every replica lacks the record of its configuration.
-    Old,
-    Empty,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

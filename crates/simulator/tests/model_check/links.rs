@@ -5,7 +5,7 @@
 
 use stateright::{Model, Property};
 
-use crate::{assert_counterexample, assert_properties};
+use crate::{DiskState, assert_counterexample, assert_properties};
 
 /// A set of the bits below.
 type Log = u8;
@@ -70,14 +70,6 @@ struct State {
     acknowledged: Log,
     has_disk_fault: bool,
     is_witness_used: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum DiskState {
-    Intact,
-    /// The replica lacks the record of its configuration.
-    Old,
-    Empty,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -15,6 +15,14 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum DiskState {
+    Intact,
+    /// The replica lacks the record of its configuration.
+    Old,
+    Empty,
+}
+
 /// What the checker requires of a model's states and actions.
 trait Value: Clone + Debug + PartialEq + Send + Sync + 'static {}
 
