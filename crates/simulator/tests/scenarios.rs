@@ -60,6 +60,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "packed write",
     "pool time raised to stored state",
     "read blocked by an intent",
+    "read completed by a repeated lookup",
     "refusal: catalog",
     "refusal: disk space",
     "refusal: index memory",

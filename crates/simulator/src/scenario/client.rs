@@ -29,8 +29,8 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub fn new(world: &Rc<World>, pool: &Pool) -> Result<Self> {
-        Ok(Self { world: world.clone(), items: Items::attach(world, pool)?, fence_token: 0.into() })
+    pub fn new(world: &Rc<World>, pool: &Pool, process: Option<u64>) -> Result<Self> {
+        Ok(Self { world: world.clone(), items: Items::attach(world, pool, process)?, fence_token: 0.into() })
     }
 
     /// Starts a process that runs random operations while [`World::has_load`] is set.
@@ -42,7 +42,7 @@ impl Client {
 
     async fn run_process(world: Rc<World>, process: Rc<Process>) {
         let Ok(pool) = process.connect_pool().await else { return };
-        let client = Self::new(&world, &pool).expect("the handles belong to the pool");
+        let client = Self::new(&world, &pool, Some(process.id)).expect("the handles belong to the pool");
         let run_task = async |_| {
             while world.has_load.get() && process.is_alive() {
                 let start_time = world.get_time();

@@ -28,6 +28,8 @@ pub(super) struct Items {
     /// Indexed by [`ItemKind`].
     arrays: Vec<Array>,
     values: Object,
+    /// The process whose reads the observer follows.
+    process: Option<u64>,
     group_count: u16,
 }
 
@@ -53,14 +55,14 @@ impl ItemHandles {
 }
 
 impl Items {
-    pub fn attach(world: &Rc<World>, pool: &Pool) -> Result<Self> {
+    pub fn attach(world: &Rc<World>, pool: &Pool, process: Option<u64>) -> Result<Self> {
         let ItemHandles(container, arrays) =
             world.item_handles.get().expect("the first phase creates the items").clone();
         let container = pool.attach_container(container)?;
         let arrays = arrays.into_iter().map(|handle| container.attach_array(handle)).collect::<Result<_>>()?;
         let (values, group_count) =
             (container.open_object(VALUE_OBJECT)?, world.get_cluster().list_groups().len() as u16);
-        Ok(Self { container, world: world.clone(), arrays, values, group_count })
+        Ok(Self { container, world: world.clone(), arrays, values, group_count, process })
     }
 
     /// Returns the first epoch at which all items exist.
@@ -144,11 +146,22 @@ impl Items {
             let groups: Vec<_> = regions.iter().map(|region| region.item.group).collect();
             let minimum_epoch = epoch.unwrap_or(self.world.history.borrow().get_acknowledged_epoch(&groups));
             let position = epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch);
-            let (read_epoch, contents) = match kind {
-                _ if regions.is_empty() => continue,
-                ItemKind::Value => self.read_values(&regions, &position).await?,
-                ItemKind::Grid | ItemKind::Row => self.read_array(&regions, &position).await?,
+            if regions.is_empty() {
+                continue;
+            }
+            if let Some(process) = self.process {
+                self.world.observer.borrow_mut().begin_read(process);
+            }
+            let result = match kind {
+                ItemKind::Value => self.read_values(&regions, &position).await,
+                ItemKind::Grid | ItemKind::Row => self.read_array(&regions, &position).await,
             };
+            if self.process.is_some_and(|process| self.world.observer.borrow_mut().finish_read(process))
+                && result.is_ok()
+            {
+                self.world.count_event("read completed by a repeated lookup");
+            }
+            let (read_epoch, contents) = result?;
             self.world.verify_inclusion("a read", read_epoch, minimum_epoch);
             for (region, result) in regions.into_iter().zip(contents) {
                 self.world.history.borrow_mut().record_read(read_epoch, region.clone(), result.contents.clone());

@@ -214,7 +214,7 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
     verify_history(world)?;
 
     run_client(world, executor, async |world, pool| {
-        Client::new(world, pool)?.run_final_operations().await?;
+        Client::new(world, pool, None)?.run_final_operations().await?;
         verify_exhaustion(world, pool).await?;
         checkpoints::run_final_operations(world, pool).await?;
         world.sleep_for(SNAPSHOT_EXPIRY_DELAY).await;

@@ -19,8 +19,18 @@ use crate::CONTAINER;
 /// The process, object, chunk and byte count of a write. A tag would keep the session from packing the write.
 pub(super) type WriteSignature = (u64, ObjectId, u64, u64);
 
+/// The active reads of one process. Their messages can be attributed only while `has_overlapped` is false.
+#[derive(Default)]
+struct ActiveReads {
+    count: usize,
+    has_overlapped: bool,
+    is_overtaken: bool,
+    is_lookup_repeated: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Observer {
+    active_reads: BTreeMap<u64, ActiveReads>,
     /// The pending writes that have no tag.
     pub untagged_writes: BTreeMap<WriteSignature, WriteId>,
     /// The epochs at which the workload has asked to read.
@@ -36,6 +46,18 @@ pub(super) struct Observer {
 }
 
 impl Observer {
+    pub fn begin_read(&mut self, process: u64) {
+        let reads = self.active_reads.entry(process).or_default();
+        *reads = ActiveReads { count: reads.count + 1, has_overlapped: reads.count > 0, ..ActiveReads::default() };
+    }
+
+    /// Returns whether the read is known to have repeated its lookup after a delete had overtaken it.
+    pub fn finish_read(&mut self, process: u64) -> bool {
+        let reads = self.active_reads.entry(process).or_default();
+        reads.count -= 1;
+        reads.is_lookup_repeated && !reads.has_overlapped
+    }
+
     /// Handles a request as it leaves `process`.
     pub fn observe_request(&mut self, world: &World, process: u64, request: &mut Request, payload: &Bytes) {
         let entry = (self.trace_checksum, world.get_time(), process, &*request, compute_crc32c(payload));
@@ -44,6 +66,9 @@ impl Observer {
             Request::Group { request: GroupRequest::Commit(commit), .. } => self.observe_commit(world, process, commit),
             Request::Fragment { scope, request: FragmentRequest::Store(copy), .. } => {
                 self.observe_store(world, process, *scope, copy.fragment, payload);
+            }
+            Request::Group { request: GroupRequest::Read { container: CONTAINER, .. }, .. } => {
+                self.active_reads.entry(process).and_modify(|reads| reads.is_lookup_repeated = reads.is_overtaken);
             }
             _ => {}
         }
@@ -61,7 +86,10 @@ impl Observer {
         let event = match (request, result) {
             _ if process.server.is_some() => return,
             (_, Ok(_)) if fragment.is_some_and(is_parity) => "degraded read",
-            (_, Err(Error::FragmentNotFound)) if fragment.is_some_and(is_freed) => "lookup overtaken by a delete",
+            (_, Err(Error::FragmentNotFound)) if fragment.is_some_and(is_freed) => {
+                self.active_reads.entry(process.id).and_modify(|reads| reads.is_overtaken = true);
+                "lookup overtaken by a delete"
+            }
             (
                 Request::Group { request: GroupRequest::Read { container: CONTAINER, .. }, .. },
                 Err(Error::EpochReclaimed { epoch, .. }),
