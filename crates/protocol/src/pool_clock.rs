@@ -297,4 +297,12 @@ mod tests {
         assert!(clock.apply_round(now, &samples));
         assert_eq!(clock.get_time(now.monotonic), now.wall);
     }
+
+    #[test]
+    fn estimated_wall_time_continues_past_the_holdover() {
+        let (clock, now) = Servers::start([START; 5]).0.remove(0);
+        let later = now.monotonic + HOLDOVER_MAX * 4;
+        assert_eq!(clock.get_wall_time(later), Some(START + HOLDOVER_MAX));
+        assert_eq!(clock.estimate_wall_time(later), Some(START + HOLDOVER_MAX * 4));
+    }
 }

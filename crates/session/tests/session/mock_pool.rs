@@ -50,6 +50,9 @@ pub struct PoolState {
     /// This server takes that long per fragment instead.
     pub slow_server: Option<(ServerId, Duration)>,
     pub fetch_count: usize,
+    /// Each of these servers answers its next fetch as if the connection had failed.
+    pub disconnecting_servers: BTreeSet<ServerId>,
+    pub load_factor: epochstore_protocol::LoadFactor,
     /// The total size of the replies to gathers.
     pub gathered_bytes: usize,
     pub commit_faults: VecDeque<CommitFault>,
@@ -108,7 +111,7 @@ impl PoolState {
             Request::GetMap { known_version, .. } => Ok(Response::Map {
                 delta: map.compute_delta(known_version),
                 clock: Epoch::from_unix_time(SERVER_TIME),
-                load_factor: Default::default(),
+                load_factor: self.load_factor,
             }),
             Request::Fragment { request: FragmentRequest::Store(copy), .. } => {
                 verify_fragment(copy.fragment, payload).unwrap();
@@ -123,6 +126,10 @@ impl PoolState {
             }
             Request::Fragment { request: FragmentRequest::Fetch { fragment, ranges }, .. } => {
                 self.fetch_count += 1;
+                if self.disconnecting_servers.remove(&server) {
+                    let (address, reason) = (server.to_string(), "no TCP connection".into());
+                    return responder.send(Err(Error::Disconnected { address, reason, was_sent: false }));
+                }
                 let Some(stored) = self.fragments.get(&(server, fragment)) else {
                     return responder.send(Err(Error::FragmentNotFound));
                 };
@@ -303,6 +310,8 @@ impl MockPool {
             store_delay: Duration::ZERO,
             slow_server: None,
             fetch_count: 0,
+            disconnecting_servers: BTreeSet::new(),
+            load_factor: epochstore_protocol::LoadFactor::default(),
             gathered_bytes: 0,
             commit_faults: VecDeque::new(),
             commit_attempts: Vec::new(),

@@ -198,3 +198,15 @@ async fn a_gather_decodes_around_corrupt_silent_and_missing_fragments() {
     stripe.session.refresh_map().await.unwrap();
     stripe.verify_gather().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_read_in_a_busy_pool_retries_more_failed_connections_than_parities() {
+    let pool = MockPool::start(5);
+    pool.lock_state().load_factor = epochstore_protocol::LoadFactor::from_connection_count(2000);
+    let session = pool.connect(Default::default()).await;
+    let data = make_data(1, 50_000);
+    let epoch = write_chunk(&session, 0, &data).await.unwrap();
+    pool.lock_state().disconnecting_servers = (0..4).map(ServerId).collect();
+    assert_eq!(pool.read_write(&session, epoch).await, data);
+    assert!(pool.lock_state().disconnecting_servers.len() <= 1, "fewer than three connections failed");
+}
