@@ -135,6 +135,9 @@ int epochstore_get_file_size(epochstore_handle file, uint64_t *size);
 // Truncates the file, or extends it with zeros, after this handle's queued writes.
 int epochstore_set_file_size(epochstore_handle file, uint64_t size);
 
+// Sets `is_same` to 1 if two handles refer to the same file, and otherwise to 0, without any request to the pool.
+int epochstore_is_same_file(epochstore_handle file, epochstore_handle other_file, int *is_same);
+
 #ifdef __cplusplus
 }  // extern "C"
 #endif  // __cplusplus

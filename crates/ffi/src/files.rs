@@ -338,6 +338,21 @@ pub extern "C" fn epochstore_set_file_size(file: Handle, size: u64) -> c_int {
     run_call(|| get_file(file).and_then(|file| Ok(file.block_on(file.set_size(size))?)))
 }
 
+/// Sets `is_same` to 1 if two handles refer to the same file, and otherwise to 0, without any request to the pool.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_is_same_file(
+    file: Handle,
+    other_file: Handle,
+    is_same: Option<&mut MaybeUninit<c_int>>,
+) -> c_int {
+    run_call(|| {
+        let is_same = reset_output("is_same", is_same, 0)?;
+        // The ID of a file's node is 128 random bits, so it is unique across containers.
+        *is_same = (get_file(file)?.get_node() == get_file(other_file)?.get_node()).into();
+        Ok(())
+    })
+}
+
 fn get_file_system(handle: Handle) -> Result<Blocking<FileSystem>> {
     match get_entry(handle)? {
         Entry::FileSystem(file_system) => Ok(file_system),
