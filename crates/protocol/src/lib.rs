@@ -24,6 +24,7 @@ mod resource;
 mod status;
 mod strided;
 mod system;
+mod threshold;
 
 pub use backoff::*;
 pub use catalog::*;
@@ -46,3 +47,4 @@ pub use resource::*;
 pub use status::*;
 pub use strided::*;
 pub use system::*;
+pub use threshold::*;
