@@ -162,6 +162,9 @@ fn list_entries(profiles: &Profiles<'_>, footprints: &[(usize, u32)]) -> Result<
 impl MergedAttempt {
     /// Writes the manifest to the attempt's `object`.
     pub(crate) async fn store(self, object: &Object, attempt: AttemptId) -> Result<(ManifestHead, Arc<Manifest>)> {
+        let pages = (0..).zip(self.pages).map(|(index, pages)| (ManifestStream::Pages(index), pages.into()));
+        write_streams(object, pages.collect()).await?;
+        // The directories of the replicated variables may be in the pages, which therefore come first.
         let elements = read_variables(object, &self.manifest).await?;
         let root = Bytes::from([&elements[..], &compress_record(&self.manifest)].concat());
         let sizes = self.manifest.variables.iter().map(|variable| variable.definition.compute_size_bytes());
@@ -173,16 +176,20 @@ impl MergedAttempt {
         };
         let mut contents = vec![(ManifestStream::Attributes, Bytes::from(self.attributes))];
         contents.extend((0..self.copy_count).map(|index| (ManifestStream::Copy(index), root.clone())));
-        contents.extend((0..).zip(self.pages).map(|(index, pages)| (ManifestStream::Pages(index), pages.into())));
-        let mut writes = Vec::new();
-        for (name, bytes) in contents {
-            for (index, unit) in (0..).zip(bytes.chunks(STREAM_UNIT_BYTES)) {
-                let unit = bytes.slice_ref(unit);
-                writes.push(async move { name.open(object).write_unit(index, vec![unit]).await });
-            }
-        }
         let (run_object, dkey) = (open_run_object(object.get_container()), attempt.format_values_dkey());
-        tokio::try_join!(try_join_all(writes), run_object.put(dkey.as_bytes(), MANIFEST_AKEY, encode_record(&head)))?;
+        let put_head = run_object.put(dkey.as_bytes(), MANIFEST_AKEY, encode_record(&head));
+        tokio::try_join!(write_streams(object, contents), put_head)?;
         Ok((head, self.manifest))
     }
+}
+
+async fn write_streams(object: &Object, contents: Vec<(ManifestStream, Bytes)>) -> Result<()> {
+    let mut writes = Vec::new();
+    for (name, bytes) in contents {
+        for (index, unit) in (0..).zip(bytes.chunks(STREAM_UNIT_BYTES)) {
+            let unit = bytes.slice_ref(unit);
+            writes.push(async move { name.open(object).write_unit(index, vec![unit]).await });
+        }
+    }
+    try_join_all(writes).await.map(drop)
 }
