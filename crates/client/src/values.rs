@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use epochstore_protocol::{
-    Error, GroupId, KEY_BYTES_MAX, ObjectId, Query, QueryResult, Result, StripeLocation, StripeSlice, ValueData,
-    ValueKey, VersionedValue, encode,
+    Error, GroupId, KEY_BYTES_MAX, ObjectId, Query, QueryResult, Result, StripeLocation, StripeSlice, Threshold,
+    ValueData, ValueKey, VersionedValue, define_threshold, encode,
 };
 use epochstore_session::WriteOperation;
 
@@ -15,7 +15,7 @@ use crate::view::View;
 use crate::{Container, Versioned};
 
 /// Upper bound of the keys in one query, which keeps the request and its inline results within a message.
-const QUERY_KEY_COUNT_MAX: usize = 1024;
+const QUERY_KEY_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 1..=4);
 
 pub(crate) fn validate_key(key: &[u8]) -> Result<()> {
     if key.len() <= KEY_BYTES_MAX {
@@ -45,7 +45,7 @@ pub(crate) async fn read_values(view: &mut View<'_>, keys: &[ValueKey]) -> Resul
     }
     let (mut batches, mut queries) = (Vec::new(), Vec::new());
     for (&group, indexes) in &indexes_by_group {
-        for batch in indexes.chunks(QUERY_KEY_COUNT_MAX) {
+        for batch in indexes.chunks(QUERY_KEY_COUNT_MAX.get_value_for(indexes.len())) {
             batches.push((group, batch));
             queries.push((group, Query::Values(batch.iter().map(|&index| keys[index].clone()).collect())));
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use epochstore_client::run_settings::RUN_OBJECT;
 use epochstore_client::{Batch, Container, Error, KeyRange, Object, ReadPosition, Result, Versioned};
-use epochstore_protocol::{INLINE_VALUE_BYTES_MAX, decode, encode_into};
+use epochstore_protocol::{INLINE_VALUE_BYTES_MAX, Threshold, decode, define_threshold, encode_into};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 const FORMAT_VERSION: u8 = 1;
 
 /// Up to this many bytes are cut into values that the index stores, so that writing or reading them takes one server.
-pub(crate) const INLINE_PARTS_BYTES_MAX: usize = 64 << 10;
-const INLINE_PART_BYTES: usize = INLINE_VALUE_BYTES_MAX - 8;
+pub(crate) const INLINE_PARTS_BYTES_MAX: Threshold<usize> = define_threshold!(64 << 10, 100..=400);
+const INLINE_PART_BYTES: Threshold<usize> = define_threshold!(INLINE_VALUE_BYTES_MAX - 8, 16..=128);
 
 pub(crate) fn encode_record(record: &impl Serialize) -> Vec<u8> {
     encode_into(record, vec![FORMAT_VERSION])
@@ -73,7 +73,11 @@ pub(crate) fn put_parts(
     prefix: &[u8],
     bytes: &[u8],
 ) -> Result<()> {
-    let part_bytes = if bytes.len() <= INLINE_PARTS_BYTES_MAX { INLINE_PART_BYTES } else { bytes.len() };
+    let part_bytes = if INLINE_PARTS_BYTES_MAX.is_exceeded_by(bytes.len()) {
+        bytes.len()
+    } else {
+        INLINE_PART_BYTES.get_value_for(bytes.len())
+    };
     for (index, part) in (0u32..).zip(bytes.chunks(part_bytes)) {
         batch.put_value(object, dkey, &[prefix, &index.to_be_bytes()].concat(), encode_record(&part))?;
     }

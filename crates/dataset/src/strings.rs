@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochstore_client::{Container, Error, Object, ReadPosition, Result};
-use epochstore_protocol::draw_random_id;
+use epochstore_protocol::{Threshold, define_threshold, draw_random_id};
 
 use crate::names::AttemptId;
 use crate::record::open_run_object;
@@ -11,7 +11,7 @@ use crate::record::open_run_object;
 /// A reference is a little-endian 64-bit blob id, 32-bit offset and 32-bit length. Blob 0 means unwritten.
 pub(crate) const REFERENCE_BYTES: usize = 16;
 /// A blob is closed at this size, which bounds what the read of one string fetches besides it.
-const BLOB_BYTES_TARGET: usize = 1 << 20;
+const BLOB_BYTES_TARGET: Threshold<usize> = define_threshold!(1 << 20, 8..=128);
 /// Upper bound of the length of one string.
 const STRING_BYTES_MAX: usize = 32 << 20;
 
@@ -51,7 +51,7 @@ impl StringStore {
         let mut texts = texts.iter().peekable();
         while texts.peek().is_some() {
             let (blob_id, mut blob) = (draw_random_id()? | 1, Vec::new());
-            while let Some(text) = texts.next_if(|_| blob.len() < BLOB_BYTES_TARGET) {
+            while let Some(text) = texts.next_if(|_| !BLOB_BYTES_TARGET.is_reached_by(blob.len())) {
                 let text = text.as_ref().as_bytes();
                 let reference = u128::from(blob_id) | (blob.len() as u128) << 64 | (text.len() as u128) << 96;
                 references.extend(reference.to_le_bytes());

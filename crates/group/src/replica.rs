@@ -13,7 +13,7 @@ use bytes::Bytes;
 use epochstore_index::GroupIndex;
 use epochstore_protocol::{
     ConfigurationId, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, ServerInstance,
-    Shortage, decode, encode,
+    Shortage, Threshold, decode, define_threshold, encode,
 };
 
 use self::link::RecentRecords;
@@ -29,7 +29,7 @@ use crate::state::{FreedStripes, GroupState};
 /// Version of the image format, which is its first byte.
 const IMAGE_FORMAT_VERSION: u8 = 1;
 /// Upper bound of the records that a backup keeps because an earlier one has not arrived.
-const REORDERED_RECORD_COUNT_MAX: usize = 32;
+const REORDERED_RECORD_COUNT_MAX: Threshold<usize> = define_threshold!(32, 0..=2);
 
 /// Returns the index of the most advanced among `copies` of one replica, which an interrupted move between a server's
 /// targets leaves. They are decoded only if there are several.
@@ -220,7 +220,7 @@ impl Replica {
     pub fn handle_append(&mut self, record: Bytes, context: &mut Context) -> Result<()> {
         let (position, _) = split_record(&record)?;
         if position > self.state.position.get_next() {
-            if self.reordered_records.len() < REORDERED_RECORD_COUNT_MAX {
+            if !REORDERED_RECORD_COUNT_MAX.is_reached_by(self.reordered_records.len()) {
                 self.reordered_records.insert(position, record);
             }
             return Ok(());

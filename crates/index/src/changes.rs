@@ -7,8 +7,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Change, ChunkBox, ChunkRegion, Epoch, Error, ObjectId, QueryResult, RESULT_ENTRY_COUNT_MAX, Result, Span, ValueKey,
-    decode, encode,
+    Change, ChunkBox, ChunkRegion, Epoch, Error, ObjectId, QueryResult, Result, Span, ValueKey, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +15,7 @@ use crate::bounds::{get_rows_from, subtract_holes};
 use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
 use crate::piece::{Filter, LAST_EPOCH, Piece};
-use crate::query::RESULT_BYTES_MAX;
+use crate::query::{PAGE_ENTRY_COUNT_MAX, RESULT_BYTES_MAX};
 use crate::values::{make_first_key, select_visible};
 
 /// The first position that a page has not covered. In each object the chunks precede the values.
@@ -34,13 +33,14 @@ struct Page {
 
 impl Page {
     fn is_full(&self) -> bool {
-        self.changes.len() >= RESULT_ENTRY_COUNT_MAX || self.key_bytes >= RESULT_BYTES_MAX
+        PAGE_ENTRY_COUNT_MAX.is_reached_by(self.changes.len()) || self.key_bytes >= RESULT_BYTES_MAX
     }
 
     /// Adds the changed `boxes` of a chunk, clipped to the rows that fit.
     fn add_boxes(&mut self, key: ChunkKey, mut boxes: Vec<ChunkBox>) -> ControlFlow<Cursor> {
         boxes.sort_unstable();
-        let mut end_row = boxes.get(RESULT_ENTRY_COUNT_MAX - self.changes.len()).map(|excluded| excluded.0[0].start);
+        let mut end_row =
+            boxes.get(PAGE_ENTRY_COUNT_MAX.get_value() - self.changes.len()).map(|excluded| excluded.0[0].start);
         if self.changes.is_empty() && end_row == boxes.first().map(|first| first.0[0].start) {
             // One row has more boxes than a page, and the cursor must still advance.
             end_row = end_row.map(|row| row + 1);

@@ -9,7 +9,7 @@
 
 use std::ops::ControlFlow;
 
-use epochstore_protocol::{Epoch, Span};
+use epochstore_protocol::{Epoch, Span, Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::get_rows_from;
@@ -21,16 +21,16 @@ use crate::records::MergeProgress;
 use crate::rewrite::PART_COUNT_MAX;
 
 /// A smaller piece is always worth copying to be merged. It is half of the smallest piece of a normal checkpoint.
-const SMALL_PIECE_BYTES: u64 = 32 << 10;
+const SMALL_PIECE_BYTES: Threshold<u64> = define_threshold!(32 << 10, 512..=4096);
 /// A regular pass needs this many small writes, and at least the chunk's latest piece count divided by `PASS_DIVISOR`.
-const PASS_WRITE_COUNT_MIN: u32 = 16;
+const PASS_WRITE_COUNT_MIN: Threshold<u32> = define_threshold!(16, 1..=4);
 const PASS_DIVISOR: usize = 8;
 /// What a small write adds to its chunk's budget, which bounds the write amplification of final passes.
 const BUDGET_BYTES_PER_WRITE: u32 = 16 << 10;
 /// What a final pass costs per piece that it scans.
 const BUDGET_BYTES_PER_PIECE: u32 = 1 << 10;
 /// A final pass starts only with this budget.
-const BUDGET_BYTES_MIN: u32 = 1 << 20;
+const BUDGET_BYTES_MIN: Threshold<u32> = define_threshold!(1 << 20, 16_384..=65_536);
 /// The search for a window's end examines this many pieces at a time.
 const SAMPLE_COUNT_MAX: usize = 4 * PART_COUNT_MAX;
 
@@ -89,7 +89,7 @@ impl Container {
 /// Scheduling.
 impl Container {
     pub fn count_write_for_merge(&mut self, chunk_slot: u32, byte_count: u64) {
-        if byte_count < SMALL_PIECE_BYTES {
+        if !SMALL_PIECE_BYTES.is_reached_by(byte_count) {
             let state = &mut self.chunks.slab[chunk_slot].merge;
             state.small_write_count = state.small_write_count.saturating_add(1);
             state.budget_bytes = state.budget_bytes.saturating_add(BUDGET_BYTES_PER_WRITE);
@@ -145,9 +145,13 @@ impl Container {
 
     fn schedule_merge_pass(&mut self, chunk_slot: u32) {
         let Chunk { merge, latest, last_epoch, .. } = &mut self.chunks.slab[chunk_slot];
-        let write_count_min = PASS_WRITE_COUNT_MIN.max((latest.get_piece_count() / PASS_DIVISOR) as u32);
+        let write_count_min = PASS_WRITE_COUNT_MIN
+            .get_value_for(merge.small_write_count)
+            .max((latest.get_piece_count() / PASS_DIVISOR) as u32);
         let is_final = merge.small_write_count < write_count_min;
-        if merge.pass.is_some() || (is_final && !(merge.is_unsettled && merge.budget_bytes >= BUDGET_BYTES_MIN)) {
+        if merge.pass.is_some()
+            || (is_final && !(merge.is_unsettled && BUDGET_BYTES_MIN.is_reached_by(merge.budget_bytes)))
+        {
             return;
         }
         if is_final {
@@ -204,7 +208,9 @@ impl Container {
         // Otherwise it is the remainder of a piece that a pin retains, and a copy would store its bytes twice.
         let owns_bytes = !piece.is_tombstone() && footprint.start <= self.round_up_to_readable(footprint.write_epoch);
         let is_rewritten = || self.stripes.get_stripe(piece.extent.slot).origin.is_rewrite();
-        owns_bytes && (footprint.bounds.get_byte_count() < SMALL_PIECE_BYTES || (pass.is_final && is_rewritten()))
+        owns_bytes
+            && (!SMALL_PIECE_BYTES.is_reached_by(footprint.bounds.get_byte_count())
+                || (pass.is_final && is_rewritten()))
     }
 
     /// Returns the runs of at least two of the sorted `pieces` that can share an extent, each within a plan's limits.

@@ -5,7 +5,7 @@ use std::ops::{Bound, ControlFlow};
 use bytes::Bytes;
 use epochstore_protocol::{
     ChunkBox, ChunkRegion, Epoch, Error, MESSAGE_BYTES_MAX, ObjectId, Query, QueryResult, RESULT_ENTRY_COUNT_MAX,
-    Result, ValueKey, VersionedValue, VisibleExtent,
+    Result, Threshold, ValueKey, VersionedValue, VisibleExtent, define_threshold,
 };
 use smallvec::SmallVec;
 
@@ -16,6 +16,8 @@ use crate::values::{StoredData, make_first_key, select_visible};
 
 /// Upper bound of the keys and inline values in one result, which leaves room for the rest of the message.
 pub const RESULT_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
+/// A listing continues in another page after this many entries, and the client splits a lookup with more extents.
+pub(crate) const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(RESULT_ENTRY_COUNT_MAX, 2..=8);
 
 impl Container {
     pub fn run_query(&self, query: &Query, epoch: Epoch) -> Result<QueryResult> {
@@ -40,7 +42,7 @@ impl Container {
             let (filter, view) = (Filter::select_visible(&region.bounds.0, epoch), chunk.find_view(epoch));
             let mut pieces = SmallVec::<[&Piece; 8]>::new();
             let mut add_piece = |piece| {
-                if extents.len() + pieces.len() == RESULT_ENTRY_COUNT_MAX {
+                if PAGE_ENTRY_COUNT_MAX.is_reached_by(extents.len() + pieces.len()) {
                     return ControlFlow::Break(());
                 }
                 pieces.push(piece);
@@ -105,7 +107,7 @@ impl Container {
             .filter(|(_, versions)| select_visible(versions, epoch).is_some());
         let (mut keys, mut key_bytes) = (Vec::new(), 0);
         for (key, _) in visible {
-            if keys.len() == RESULT_ENTRY_COUNT_MAX || key_bytes >= RESULT_BYTES_MAX {
+            if PAGE_ENTRY_COUNT_MAX.is_reached_by(keys.len()) || key_bytes >= RESULT_BYTES_MAX {
                 return QueryResult::Keys { keys, is_truncated: true };
             }
             key_bytes += key.dkey.len() + key.akey.len();

@@ -6,7 +6,9 @@
 
 use std::ops::Bound;
 
-use epochstore_protocol::{ContainerId, ContainerUsage, Epoch, ObjectId, Retention, StripeLocation, ValueKey};
+use epochstore_protocol::{
+    ContainerId, ContainerUsage, Epoch, ObjectId, Retention, StripeLocation, Threshold, ValueKey, define_threshold,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
@@ -16,9 +18,9 @@ use crate::piece::{Footprint, LAST_EPOCH};
 use crate::waste::clamp_data_count;
 
 /// The count of entries that one step examines.
-const STEP_ENTRY_COUNT: usize = 2048;
+const STEP_ENTRY_COUNT: Threshold<usize> = define_threshold!(2048, 2..=16);
 /// More sweeps than this are replaced by one that covers them all.
-const SWEEP_COUNT_MAX: usize = 256;
+const SWEEP_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 
 /// Something that ends at an epoch. The rare variants are boxed to keep the common one small.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,7 +85,7 @@ impl Container {
             self.stripes.set_data_count_max(data_count_max);
         }
         let mut examined_count = 0;
-        while examined_count < STEP_ENTRY_COUNT {
+        while !STEP_ENTRY_COUNT.is_reached_by(examined_count) {
             // Measuring last examines an extent once, however many of its pieces the sweeps drop.
             if let Some(expiry) = self.advance_sweep() {
                 self.expire_subject(expiry);
@@ -183,7 +185,7 @@ impl Container {
             Some(sweep) if sweep.last_epoch == after_epoch => sweep.last_epoch = last_epoch,
             _ => self.sweeps.push_back(Sweep { after: (after_epoch, Subject::Last), last_epoch }),
         }
-        if self.sweeps.len() > SWEEP_COUNT_MAX {
+        if SWEEP_COUNT_MAX.is_exceeded_by(self.sweeps.len()) {
             self.sweeps = [Sweep { after: (Epoch::ZERO, Subject::Last), last_epoch: self.retention.horizon }].into();
         }
     }

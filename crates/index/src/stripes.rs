@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use epochstore_protocol::{
     ChunkRegion, Epoch, Extent, FragmentId, InlineStripe, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeId,
-    StripeLocation, StripeShape,
+    StripeLocation, StripeShape, Threshold, define_threshold,
 };
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -21,7 +21,7 @@ use crate::waste::WasteTracker;
 use crate::{Relocation, StripeCursor, StripePage};
 
 /// Upper bound of the stripes that one page of a scan examines.
-const SCAN_STRIPE_COUNT_MAX: usize = 65_536;
+const SCAN_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 1..=8);
 
 /// Names an extent by its stripe's slot and its index in that stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -258,7 +258,7 @@ impl StripeTable {
             return page;
         }
         for (examined_count, (slot, stripe)) in self.slab.iter_from(cursor.0).enumerate() {
-            if page.stripes.len() >= limit.max(1) || examined_count == SCAN_STRIPE_COUNT_MAX {
+            if page.stripes.len() >= limit.max(1) || SCAN_STRIPE_COUNT_MAX.is_reached_by(examined_count) {
                 page.cursor = Some(StripeCursor(slot));
                 break;
             }

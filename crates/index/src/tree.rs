@@ -4,12 +4,13 @@
 
 use std::ops::ControlFlow;
 
+use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bounds::{Bounds, join_spans};
 use crate::piece::{Filter, Footprint, Piece};
 
-const CHILD_COUNT_MAX: usize = 24;
+const CHILD_COUNT_MAX: Threshold<usize> = define_threshold!(24, 8..=10);
 /// A leaf that shrinks below this is dissolved, which bounds the memory overhead per piece.
 const LEAF_PIECE_COUNT_MIN: usize = 4;
 /// Leaves grow by this many pieces instead of doubling, because they are a third of the index's memory.
@@ -245,7 +246,7 @@ fn choose_subtree(nodes: &[Node], footprint: &Footprint) -> usize {
 
 /// Moves half of too many `children` to a new node, along the axis that gives the smallest envelopes.
 fn split_if_full<T: Child>(children: &mut Vec<T>, envelope: &mut Footprint) -> Option<Node> {
-    if children.len() <= CHILD_COUNT_MAX {
+    if !CHILD_COUNT_MAX.is_exceeded_by(children.len()) {
         return None;
     }
     let half = children.len() / 2;

@@ -7,19 +7,19 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use epochstore_protocol::Epoch;
+use epochstore_protocol::{Epoch, Threshold, define_threshold};
 use parking_lot::Mutex;
 
 use crate::chunk::Chunk;
 use crate::piece::{Filter, Piece};
 use crate::tree::PieceTree;
 
-const VIEW_COUNT_MAX: usize = 4;
+const VIEW_COUNT_MAX: Threshold<usize> = define_threshold!(4, 1..=2);
 /// Bounds the time for which a lookup that builds a view delays other work.
-const VIEW_PIECE_COUNT_MAX: usize = 65_536;
+const VIEW_PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 1..=4);
 /// A chunk has views only if it has this many times more hidden pieces than latest ones, and at least the count below.
-const HISTORY_RATIO_MIN: usize = 4;
-const HISTORY_PIECE_COUNT_MIN: usize = 16;
+const HISTORY_RATIO_MIN: Threshold<usize> = define_threshold!(4, 0..=1);
+const HISTORY_PIECE_COUNT_MIN: Threshold<usize> = define_threshold!(16, 1..=2);
 /// The count of pieces that can be copied in the time that a view saves one lookup.
 const PIECES_PER_LOOKUP: usize = 8;
 
@@ -52,14 +52,18 @@ impl Chunk {
     /// Counts a lookup at `epoch`, and returns the pieces that are visible at it if they are cached.
     pub fn find_view(&self, epoch: Epoch) -> Option<Arc<PieceTree>> {
         let latest_count = self.latest.get_piece_count();
-        let history_count_min = HISTORY_PIECE_COUNT_MIN.max(HISTORY_RATIO_MIN * latest_count);
-        if epoch >= self.last_epoch || self.history.get_piece_count() < history_count_min {
+        let history_count = self.history.get_piece_count();
+        if epoch >= self.last_epoch
+            || !HISTORY_PIECE_COUNT_MIN.is_reached_by(history_count)
+            || !HISTORY_RATIO_MIN.is_reached_by(history_count / latest_count.max(1))
+        {
             return None;
         }
         let mut views = self.views.0.lock();
         let Some(view) = views.iter_mut().find(|view| view.epoch == epoch) else {
             views.sort_by_key(|view| std::cmp::Reverse(view.lookup_count));
-            views.truncate(VIEW_COUNT_MAX - 1);
+            let kept_count = VIEW_COUNT_MAX.limit_size(views.len() + 1) - 1;
+            views.truncate(kept_count);
             views.push(View { epoch, lookup_count: 1, tree: None, is_built: false });
             return None;
         };
@@ -73,7 +77,7 @@ impl Chunk {
     fn build_view(&self, epoch: Epoch) -> Option<Arc<PieceTree>> {
         let mut tree = PieceTree::default();
         let search = self.visit_pieces(&Filter::select_visible(&[], epoch), |piece| {
-            if tree.get_piece_count() == VIEW_PIECE_COUNT_MAX {
+            if VIEW_PIECE_COUNT_MAX.is_reached_by(tree.get_piece_count()) {
                 return ControlFlow::Break(());
             }
             tree.insert(Piece::new(piece.footprint.bounds.clone(), epoch, piece.extent));

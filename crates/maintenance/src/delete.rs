@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CopyId, FragmentId, FragmentRequest, Generation, GroupId, ServerId, StripeLocation, StripeScope,
+    CopyId, FragmentId, FragmentRequest, Generation, GroupId, ServerId, StripeLocation, StripeScope, Threshold,
+    define_threshold,
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -23,7 +24,7 @@ use crate::plan::is_reachable;
 /// Upper bound of the fragments that are queued or in flight.
 const PENDING_COUNT_MAX: u64 = 4 << 20;
 /// Upper bound of the copies in one request.
-const BATCH_COUNT_MAX: usize = 8192;
+const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(8192, 1..=4);
 /// How long deletes accumulate before a request is sent.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
 const ATTEMPT_COUNT_MAX: usize = 8;
@@ -88,7 +89,7 @@ async fn push_to_holder(context: &Context, holder: ServerId) -> ServerId {
     tokio::time::sleep(BATCH_DELAY).await;
     let scopes = context.deletes.state.lock().queues.remove(&holder).unwrap_or_default();
     for (scope, fragments) in scopes {
-        for batch in fragments.chunks(BATCH_COUNT_MAX) {
+        for batch in fragments.chunks(BATCH_COUNT_MAX.get_value_for(fragments.len())) {
             push_batch(context, holder, scope, batch).await;
             *context.deletes.state.lock().pending_counts.entry(scope.group).or_default() -= batch.len() as u64;
         }

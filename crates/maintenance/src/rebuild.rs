@@ -9,7 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_group::{MaintenanceCommand, Relocation};
-use epochstore_protocol::{ContainerId, Error, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeLocation, StripeScope};
+use epochstore_protocol::{
+    ContainerId, Error, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeLocation, StripeScope, Threshold,
+    define_threshold,
+};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -30,7 +33,7 @@ const GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Upper bound of one group's stripes in flight. The throttle bounds their bytes.
 const CONCURRENT_STRIPE_COUNT_MAX: usize = 256;
 /// Upper bound of the stripes whose relocations share a log entry.
-const BATCH_STRIPE_COUNT_MAX: usize = 256;
+const BATCH_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 /// How long a relocation waits for others to share its log entry, which costs a flush on every index replica.
 const BATCH_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A pass ends after this many failed stripes, because their cause is then probably common to all.
@@ -195,7 +198,7 @@ impl<'a> Rebuild<'a> {
             })
             .buffer_unordered(CONCURRENT_STRIPE_COUNT_MAX)
             .filter_map(|result| future::ready(result.transpose()));
-        let (sender, mut receiver) = mpsc::channel(BATCH_STRIPE_COUNT_MAX);
+        let (sender, mut receiver) = mpsc::channel(BATCH_STRIPE_COUNT_MAX.get_value());
         let store_all = async move {
             let mut repairs = pin!(repairs);
             while let Some(repair) = repairs.next().await
@@ -306,7 +309,7 @@ impl<'a> Rebuild<'a> {
 async fn receive_batch<T>(receiver: &mut mpsc::Receiver<T>) -> Option<Vec<T>> {
     let mut batch = vec![receiver.recv().await?];
     let deadline = Instant::now() + BATCH_DELAY_MAX;
-    while batch.len() < BATCH_STRIPE_COUNT_MAX
+    while !BATCH_STRIPE_COUNT_MAX.is_reached_by(batch.len())
         && let Ok(Some(item)) = timeout_at(deadline, receiver.recv()).await
     {
         batch.push(item);
@@ -320,12 +323,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_batch_ends_when_it_is_full_or_due_or_the_channel_ends() {
-        let (sender, mut receiver) = mpsc::channel(2 * BATCH_STRIPE_COUNT_MAX);
-        (0..=BATCH_STRIPE_COUNT_MAX).for_each(|item| sender.try_send(item).unwrap());
+        let (sender, mut receiver) = mpsc::channel(2 * BATCH_STRIPE_COUNT_MAX.get_value());
+        (0..=BATCH_STRIPE_COUNT_MAX.get_value()).for_each(|item| sender.try_send(item).unwrap());
         let start_time = Instant::now();
-        assert_eq!(receive_batch(&mut receiver).await.unwrap().len(), BATCH_STRIPE_COUNT_MAX);
+        assert_eq!(receive_batch(&mut receiver).await.unwrap().len(), BATCH_STRIPE_COUNT_MAX.get_value());
         assert_eq!(start_time.elapsed(), Duration::ZERO);
-        assert_eq!(receive_batch(&mut receiver).await, Some(vec![BATCH_STRIPE_COUNT_MAX]));
+        assert_eq!(receive_batch(&mut receiver).await, Some(vec![BATCH_STRIPE_COUNT_MAX.get_value()]));
         assert_eq!(start_time.elapsed(), BATCH_DELAY_MAX);
         sender.try_send(7).unwrap();
         drop(sender);

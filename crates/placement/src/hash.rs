@@ -1,13 +1,10 @@
 //! Hash functions with a fixed definition. Library hashers may change their output between releases; these cannot.
 
+use epochstore_protocol::mix_bits;
+
 /// Hashes `words` by chaining the SplitMix64 finalizer.
 pub(crate) fn hash_words(words: impl IntoIterator<Item = u64>) -> u64 {
-    words.into_iter().fold(0, |state: u64, word| {
-        let mut value = (state ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
-        value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        value ^ (value >> 31)
-    })
+    words.into_iter().fold(0, |state: u64, word| mix_bits((state ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15)))
 }
 
 /// Hashes `seed`, the length of `bytes`, and `bytes` as zero-padded little-endian words.

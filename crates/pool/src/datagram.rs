@@ -8,7 +8,9 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{ClockReading, Result, ServerInstance, WIRE_FORMAT_VERSION, decode, encode};
+use epochstore_protocol::{
+    ClockReading, Result, ServerInstance, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold, encode,
+};
 use epochstore_transport::resolve_address;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -21,7 +23,7 @@ use crate::node::Node;
 use crate::view::{LeaderHint, Update, Versions};
 
 /// A larger update is left out, so that a datagram fits into one Ethernet frame. The receiver fetches it over TCP.
-const DATAGRAM_BYTES_MAX: usize = 1400;
+const DATAGRAM_BYTES_MAX: Threshold<usize> = define_threshold!(1400, 0..=150);
 const RECEIVE_BUFFER_BYTES: usize = 2048;
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -123,7 +125,7 @@ fn seal_body(node: &Node, body: Body) -> Vec<u8> {
     };
     let mut bytes = encode(&datagram);
     if let Body::Announcement(update) = &mut datagram.body
-        && bytes.len() > DATAGRAM_BYTES_MAX
+        && DATAGRAM_BYTES_MAX.is_exceeded_by(bytes.len())
     {
         *update = Update::default();
         bytes = encode(&datagram);

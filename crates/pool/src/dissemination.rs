@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{PoolMap, Result};
+use epochstore_protocol::{PoolMap, Result, Threshold, define_threshold};
 
 use crate::datagram::{Body, send_to_all};
 use crate::message::{PeerRequest, call_peer};
@@ -17,7 +17,7 @@ use crate::view::LeaderHint;
 
 const SUCCESSOR_COUNT: usize = 4;
 /// Two failures can disconnect the de Bruijn graphs of 6, 8 and 12 servers, so in a small pool each tells all.
-const COMPLETE_GRAPH_SERVER_COUNT_MAX: usize = 12;
+const COMPLETE_GRAPH_SERVER_COUNT_MAX: Threshold<usize> = define_threshold!(12, 4..=4);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Upper bound of the connections that stay open for fetching.
 const SOURCE_COUNT_MAX: usize = SUCCESSOR_COUNT;
@@ -49,7 +49,8 @@ pub(crate) fn list_successors<'a>(map: &'a PoolMap, own_address: &str) -> Vec<&'
 }
 
 fn compute_successors(rank: usize, server_count: usize) -> impl Iterator<Item = usize> {
-    let successor_count = if server_count <= COMPLETE_GRAPH_SERVER_COUNT_MAX { server_count } else { SUCCESSOR_COUNT };
+    let successor_count =
+        if COMPLETE_GRAPH_SERVER_COUNT_MAX.is_exceeded_by(server_count) { SUCCESSOR_COUNT } else { server_count };
     (0..successor_count).map(move |digit| (rank * SUCCESSOR_COUNT + digit) % server_count)
 }
 

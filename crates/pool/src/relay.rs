@@ -8,7 +8,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PoolMap, PoolReply, PoolRequest, Result, ServerId, Ticket};
+use epochstore_protocol::{
+    Error, PoolMap, PoolReply, PoolRequest, Result, ServerId, Threshold, Ticket, define_threshold,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
@@ -21,7 +23,7 @@ use crate::message::{LeaderRequest, PeerRequest};
 use crate::node::Node;
 use crate::view::{Update, Versions, ViewState};
 
-const CHILD_COUNT_MAX: usize = 8;
+const CHILD_COUNT_MAX: Threshold<usize> = define_threshold!(8, 1..=2);
 /// The leader is asked directly if the parent has not answered within this time.
 pub(crate) const PARENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for horizons, which the leader delays on purpose.
@@ -30,7 +32,7 @@ const HORIZON_PARENT_TIMEOUT: Duration = Duration::from_secs(2);
 const MERGE_INTERVAL: Duration = Duration::from_millis(40);
 
 /// In a pool of up to this many servers, each asks the leader for tickets directly: a small job's flush waits for one.
-const DIRECT_TICKET_SERVER_COUNT_MAX: usize = 40;
+const DIRECT_TICKET_SERVER_COUNT_MAX: Threshold<usize> = define_threshold!(40, 0..=4);
 
 /// A request whose only result is a current view, or a new ticket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,7 +159,9 @@ fn get_tree_version(state: &ViewState) -> impl PartialEq + use<> {
 /// Returns this server's id and its parent's address, unless the parent is the leader.
 fn find_relay(node: &Node, request: &MergeableRequest) -> Option<(ServerId, String)> {
     let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
-    if matches!(request, MergeableRequest::DrawTicket) && map.servers.len() <= DIRECT_TICKET_SERVER_COUNT_MAX {
+    if matches!(request, MergeableRequest::DrawTicket)
+        && !DIRECT_TICKET_SERVER_COUNT_MAX.is_exceeded_by(map.servers.len())
+    {
         return None;
     }
     let leader = map.find_server(&node.view.get_leader()?.address)?.0;
@@ -172,7 +176,7 @@ fn find_parent(map: &PoolMap, leader: ServerId, server: ServerId) -> Option<Serv
     let leader_index = ranking.binary_search(&leader).ok()?;
     ranking.rotate_left(leader_index);
     let rank = ranking.iter().position(|&id| id == server)?;
-    Some(ranking[rank.checked_sub(1)? / CHILD_COUNT_MAX])
+    Some(ranking[rank.checked_sub(1)? / CHILD_COUNT_MAX.get_value_for(rank)])
 }
 
 #[cfg(test)]
@@ -200,7 +204,7 @@ mod tests {
             assert!(path.iter().all(|server| server.0 % 10 != 4), "path={path:?}");
             path.get(1).into_iter().for_each(|parent| child_counts[parent.0 as usize] += 1);
         }
-        assert_eq!(child_counts.into_iter().max(), Some(CHILD_COUNT_MAX));
+        assert_eq!(child_counts.into_iter().max(), Some(CHILD_COUNT_MAX.get_value()));
     }
 
     #[test]

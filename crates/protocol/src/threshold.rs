@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 pub use inventory::submit as register_threshold;
 use parking_lot::Mutex;
 
-use crate::compute_crc32c;
+use crate::{compute_crc32c, mix_bits};
 
 /// The environment variable with the seed of a whole process's [`TinyThresholds`].
 pub const THRESHOLD_SEED_VARIABLE: &str = "EPOCHSTORE_TEST_THRESHOLD_SEED";
@@ -128,12 +128,18 @@ impl<T: Copy + Ord + TryFrom<u64>> Threshold<T> {
         }
     }
 
-    /// Returns the value at which the caller splits, truncates or clamps `size`, and records whether `size` exceeds it.
+    /// Returns the value at which the caller splits or truncates `size`, and records whether `size` exceeds it.
     #[inline]
     pub fn get_value_for(self, size: T) -> T {
         let value = self.get_value();
         self.record_side(size > value);
         value
+    }
+
+    /// Returns the minimum of `size` and the value, and records whether `size` exceeds it.
+    #[inline]
+    pub fn limit_size(self, size: T) -> T {
+        size.min(self.get_value_for(size))
     }
 
     /// Returns and records whether `size` is greater than the value.
@@ -193,13 +199,6 @@ impl TinyThresholds {
                 .unwrap_or_else(|error| panic!("cannot append to {THRESHOLD_LOG_VARIABLE}={path:?}: {error}"));
         }
     }
-}
-
-/// The finalizer of SplitMix64.
-fn mix_bits(mut value: u64) -> u64 {
-    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
 }
 
 #[cfg(all(test, debug_assertions))]

@@ -10,7 +10,7 @@ use epochstore_maintenance::Maintenance;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Error, GroupId, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry, ServerId,
-    ServerInstance, UsageLevel,
+    ServerInstance, Threshold, UsageLevel, define_threshold,
 };
 use epochstore_storage::Target;
 use epochstore_transport::{Connector, Responder};
@@ -25,7 +25,7 @@ use crate::view::PoolView;
 /// Inputs that are handled between two flushes. Larger batches share more log appends, but hold the host longer.
 const BATCH_INPUT_COUNT_MAX: usize = 1024;
 /// A notification is sent once it has this many bytes, so that one more message cannot exceed the frame limit.
-const NOTIFICATION_BYTES_MAX: usize = 4 << 20;
+const NOTIFICATION_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 1..=512);
 /// How often an idle driver checks whether exhausted log space has been freed.
 const LOG_LEVEL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -246,7 +246,7 @@ impl GroupDriver {
                 let mut byte_count = 0;
                 let last_index = messages.iter().position(|(_, message)| {
                     byte_count += message.len();
-                    byte_count >= NOTIFICATION_BYTES_MAX
+                    NOTIFICATION_BYTES_MAX.is_reached_by(byte_count)
                 });
                 let rest = last_index.map(|index| messages.split_off(index + 1)).unwrap_or_default();
                 connector.send_notification(&entry.address, &Request::GroupPeer { sender: *sender, messages });

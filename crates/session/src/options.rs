@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::FRAGMENT_BYTES_MAX;
+use epochstore_protocol::{FRAGMENT_BYTES_MAX, Threshold, define_threshold};
 
 /// Stripes are cut to half the largest fragment size, so that they can be encoded again for a group that has lost up
 /// to half its members.
-pub(crate) const FRAGMENT_BYTES_TARGET: u32 = FRAGMENT_BYTES_MAX / 2;
+pub(crate) const FRAGMENT_BYTES_TARGET: Threshold<u32> = define_threshold!(FRAGMENT_BYTES_MAX / 2, 1024..=4096);
 
 /// The settings of a [`Session`](crate::Session). `journal/client-write-path.md` has the measurements behind them.
 #[derive(Clone, Debug, PartialEq, Eq)]

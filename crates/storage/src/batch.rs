@@ -9,7 +9,7 @@ use std::io::IoSlice;
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{ReplicaKey, Span};
+use epochstore_protocol::{ReplicaKey, Span, Threshold, define_threshold};
 
 use crate::format::{
     BLOCK_BYTES, BatchDirectory, DataEntry, ENTRY_BYTES, Entry, Record, ReplicaState, align_down, align_up,
@@ -20,7 +20,7 @@ use crate::segments::get_footprint;
 use crate::staging::StagingBuffer;
 
 /// Up to this many staged bytes are copied behind the directory, which saves a block of padding on average.
-const COPIED_FRAGMENT_BYTES_MAX: usize = 128 << 10;
+const COPIED_FRAGMENT_BYTES_MAX: Threshold<usize> = define_threshold!(128 << 10, 0..=4096);
 
 struct Payload {
     record: Record,
@@ -116,7 +116,7 @@ impl Batch {
         }
 
         let staged_bytes: usize = staged().map(|(buffer, count)| buffer.get_range(count).len()).sum();
-        let is_copied = staged_bytes <= COPIED_FRAGMENT_BYTES_MAX;
+        let is_copied = !COPIED_FRAGMENT_BYTES_MAX.is_exceeded_by(staged_bytes);
         let prefix_bytes = align_up(if is_copied { position + staged_bytes } else { position });
         if !is_copied {
             position = prefix_bytes;

@@ -1,7 +1,7 @@
 //! A queued read, and the ways in which its caller receives the outcome.
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, Result, Span};
+use epochstore_protocol::{Error, Result, Span, Threshold, define_threshold};
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -9,7 +9,7 @@ use crate::read_cache::{BufferLease, CacheKey};
 use crate::segments::SegmentPin;
 
 /// Copying fewer bytes is cheaper than keeping a page busy.
-const RETAINED_BYTES_MIN: usize = 32 << 10;
+const RETAINED_BYTES_MIN: Threshold<usize> = define_threshold!(32 << 10, 0..=8192);
 
 /// The bytes of a read, which may still be in the target's buffer.
 pub struct ReadBytes(Storage);
@@ -23,7 +23,7 @@ impl ReadBytes {
     /// Returns bytes that the receiver may keep. They are a copy if the target is short of buffers.
     pub fn into_bytes(self) -> Bytes {
         match self.0 {
-            Storage::Leased { lease, may_retain: true } if lease.as_ref().len() >= RETAINED_BYTES_MIN => {
+            Storage::Leased { lease, may_retain: true } if RETAINED_BYTES_MIN.is_reached_by(lease.as_ref().len()) => {
                 Bytes::from_owner(lease)
             }
             _ => self.into_vec().into(),

@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use epochstore_protocol::{ReplicaKey, ReplicaWrite, Result, compute_crc32c, draw_random_id};
+use epochstore_protocol::{
+    ReplicaKey, ReplicaWrite, Result, Threshold, compute_crc32c, define_threshold, draw_random_id,
+};
 
 use crate::batch::Batch;
 use crate::format::{ENTRY_BYTES, Entry, Record, ReplicaState};
 use crate::segments::get_footprint;
 
-const PART_BYTES_MAX: usize = 256 << 10;
+const PART_BYTES_MAX: Threshold<usize> = define_threshold!(256 << 10, 128..=2048);
 
 /// Called once all earlier replica writes are durable.
 pub type ReplicaCallback = Box<dyn FnOnce() + Send>;
@@ -83,7 +85,7 @@ impl ReplicaQueue {
     /// Adds the remaining parts of the partial write, and returns whether all fitted.
     fn continue_write(&mut self, batch: &mut Batch) -> bool {
         while let Some(write) = &mut self.partial_write {
-            let part_bytes = write.remaining.len().min(PART_BYTES_MAX);
+            let part_bytes = PART_BYTES_MAX.limit_size(write.remaining.len());
             if !batch.has_room(get_footprint(part_bytes) + ENTRY_BYTES) {
                 return false;
             }

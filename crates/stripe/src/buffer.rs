@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
+use epochstore_protocol::{Threshold, define_threshold};
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
@@ -18,7 +19,7 @@ const FREE_BYTES_MAX: usize = 256 << 20;
 const CLASSES_PER_DOUBLING: usize = 4;
 
 /// Buffers from this size on are mapped, so that freeing one returns it to the kernel whatever the host's allocator does.
-const MAPPED_BYTES_MIN: usize = 256 << 10;
+const MAPPED_BYTES_MIN: Threshold<usize> = define_threshold!(256 << 10, 8192..=16_384);
 
 enum Memory {
     Heap(Vec<u8>),
@@ -27,7 +28,7 @@ enum Memory {
 
 impl Memory {
     fn allocate(length: usize) -> Self {
-        let mapping = (length >= MAPPED_BYTES_MIN).then(|| MmapMut::map_anon(length).ok()).flatten();
+        let mapping = MAPPED_BYTES_MIN.is_reached_by(length).then(|| MmapMut::map_anon(length).ok()).flatten();
         let Some(mapping) = mapping else { return Self::Heap(vec![0; length]) };
         // Huge pages, or else one call for all pages, cost far less than a fault per page. A refusal only costs speed.
         let _ = mapping.advise(Advice::HugePage);

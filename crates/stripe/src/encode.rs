@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, StripeId, StripeShape, compute_crc32c};
+use epochstore_protocol::{
+    DATA_FRAGMENT_COUNT_MAX, MEMBER_COUNT_MAX, StripeId, StripeShape, Threshold, compute_crc32c, define_threshold,
+};
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
@@ -15,7 +17,7 @@ use crate::coding::compute_parity;
 use crate::format::{CHECKSUM_BYTES, Checksum, Geometry, HEADER_BYTES};
 
 /// A shorter body is copied, which costs less than one more part in a vectored write.
-const REFERENCED_BYTES_MIN: usize = 1024;
+const REFERENCED_BYTES_MIN: Threshold<usize> = define_threshold!(1024, 1..=4096);
 
 /// A fragment in its stored form.
 #[derive(Clone, Debug, Default)]
@@ -113,7 +115,7 @@ impl<'a> Encoder<'a> {
                     plan = BlockPlan { prefix_offset: plan.prefix_offset, ..plans[block] };
                 } else {
                     let part_bytes = payload.get(cursor.part).map_or(0, |part| part.len() - cursor.offset);
-                    if length > part_bytes || length < REFERENCED_BYTES_MIN {
+                    if length > part_bytes || !REFERENCED_BYTES_MIN.is_reached_by(length) {
                         plan.body_offset = Some(buffer_bytes);
                         buffer_bytes += length;
                     }

@@ -17,8 +17,8 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, FragmentId, GatherRequest, Result, Span, StridedSpan, StripeId, StripeShape, clip_spans, compute_crc32c,
-    count_span_bytes, validate_spans,
+    Error, FragmentId, GatherRequest, Result, Span, StridedSpan, StripeId, StripeShape, Threshold, clip_spans,
+    compute_crc32c, count_span_bytes, define_threshold, validate_spans,
 };
 use smallvec::SmallVec;
 
@@ -26,8 +26,8 @@ use crate::coding::{compute_decoding_factors, multiply_block};
 use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, create_corrupt_error, iter_blocks};
 
 /// These bound the size of a request, and the holder's work for it.
-const SPAN_COUNT_MAX: usize = 8 << 10;
-const RUN_COUNT_MAX: u64 = 64 << 10;
+const SPAN_COUNT_MAX: Threshold<usize> = define_threshold!(8 << 10, 1..=3);
+const RUN_COUNT_MAX: Threshold<u64> = define_threshold!(64 << 10, 3..=16);
 /// Selecting a run at the holder, and describing a span, cost about as much as sending this many bytes.
 const RUN_COST_BYTES: u64 = 8;
 const SPAN_COST_BYTES: u64 = 32;
@@ -54,8 +54,10 @@ impl HolderGather {
         validate_spans(spans, shape.get_fragment_bytes().into())?;
         if usize::from(fragment.index) >= shape.get_width() || spans.is_empty() || !is_within_limits(spans) {
             return Err(Error::InvalidArgument(format!(
-                "a gather needs a fragment of {shape:?} and 1 to {SPAN_COUNT_MAX} spans with up to {RUN_COUNT_MAX} runs, \
+                "a gather needs a fragment of {shape:?} and 1 to {} spans with up to {} runs, \
                  got fragment {} and {} spans with {} runs",
+                SPAN_COUNT_MAX.get_value(),
+                RUN_COUNT_MAX.get_value(),
                 fragment.index,
                 spans.len(),
                 count_runs(spans)
@@ -304,7 +306,7 @@ fn add_bytes(sum: &mut [u8], term: &[u8]) {
 }
 
 fn is_within_limits(spans: &[StridedSpan]) -> bool {
-    spans.len() <= SPAN_COUNT_MAX && count_runs(spans) <= RUN_COUNT_MAX
+    !SPAN_COUNT_MAX.is_exceeded_by(spans.len()) && !RUN_COUNT_MAX.is_exceeded_by(count_runs(spans))
 }
 
 fn count_runs(spans: &[StridedSpan]) -> u64 {

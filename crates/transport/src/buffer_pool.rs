@@ -8,12 +8,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochstore_protocol::{Threshold, define_threshold};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 /// The allocator reuses smaller blocks well.
-const POOLED_BUFFER_BYTES_MIN: usize = 16 << 10;
+const POOLED_BUFFER_BYTES_MIN: Threshold<usize> = define_threshold!(16 << 10, 64..=4096);
 const FREE_BYTES_MAX: usize = 128 << 20;
 /// A buffer that nobody took during a whole interval is freed.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -53,7 +54,7 @@ impl BufferPool {
 
     /// Returns a buffer of at least `length` bytes, and at most a quarter more.
     pub(crate) fn take_buffer(self: &Arc<Self>, length: usize) -> Buffer {
-        if length < POOLED_BUFFER_BYTES_MIN {
+        if !POOLED_BUFFER_BYTES_MIN.is_reached_by(length) {
             return Buffer::from(vec![0; length]);
         }
         let capacity = length.next_multiple_of(length.next_power_of_two() / 8);
@@ -63,7 +64,7 @@ impl BufferPool {
 
     /// Copies `source` into a buffer that returns to the pool when the last reference to it is dropped.
     pub(crate) fn copy_bytes(self: &Arc<Self>, source: &[u8]) -> Bytes {
-        if source.len() < POOLED_BUFFER_BYTES_MIN {
+        if !POOLED_BUFFER_BYTES_MIN.is_reached_by(source.len()) {
             return Bytes::copy_from_slice(source);
         }
         let mut buffer = self.take_buffer(source.len());

@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::task::{Context, Poll, Waker};
 
-use epochstore_protocol::Result;
+use epochstore_protocol::{Result, Threshold, define_threshold};
 use parking_lot::Mutex;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tokio::io::Interest;
@@ -19,10 +19,10 @@ use crate::frame::EncodedFrame;
 use crate::socket::convert_io_error;
 
 /// A batch ends with the frame that reaches this size. Nothing can overtake a frame that is in a batch.
-const BATCH_BYTES: usize = 256 << 10;
+const BATCH_BYTES: Threshold<usize> = define_threshold!(256 << 10, 1..=512);
 const BATCH_FRAME_COUNT_MAX: usize = 256;
 /// The kernel's `IOV_MAX`.
-const SLICE_COUNT_MAX: usize = 1024;
+const SLICE_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 1..=3);
 /// An empty queue keeps at most this capacity, so that idle connections stay small.
 const IDLE_QUEUE_CAPACITY: usize = 16;
 
@@ -179,7 +179,7 @@ impl<T> Outbox<T> {
         }
         let mut batch = Vec::with_capacity(frame_count);
         let mut batch_bytes = 0;
-        while batch.len() < frame_count && batch_bytes < BATCH_BYTES {
+        while batch.len() < frame_count && !BATCH_BYTES.is_reached_by(batch_bytes) {
             let control = state.control.pop_front().inspect(|(frame, _)| state.control_bytes -= frame.frame_bytes);
             let Some(entry) = control.or_else(|| state.bulk.pop_front()) else { break };
             batch_bytes += entry.0.frame_bytes;
@@ -196,7 +196,7 @@ async fn send_all_slices<F: Future<Output = Result<()>>>(
     wait_until_writable: impl Fn() -> F,
 ) -> Result<()> {
     while !unsent.is_empty() {
-        match send_slices(stream, &unsent[..unsent.len().min(SLICE_COUNT_MAX)]) {
+        match send_slices(stream, &unsent[..SLICE_COUNT_MAX.limit_size(unsent.len())]) {
             Ok(byte_count) => IoSlice::advance_slices(unsent, byte_count),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => wait_until_writable().await?,
             Err(error) => return Err(convert_io_error(error)),

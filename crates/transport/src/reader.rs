@@ -14,7 +14,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use epochstore_protocol::{PAYLOAD_BYTES_MAX, Result};
+use epochstore_protocol::{PAYLOAD_BYTES_MAX, Result, Threshold, define_threshold};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::ReadHalf;
 use tokio::sync::OwnedSemaphorePermit;
@@ -31,13 +31,13 @@ const BATCH_BYTES: usize = 192 << 10;
 const BATCH_BUFFER_BYTES: usize = 512 << 10;
 /// While a server's readers hold this much, further ones get smaller buffers. Each keeps its buffer while it waits for
 /// the disk or for the rest of a frame, so the memory grows with the client count. See `journal/separate-machines.md`.
-const UNCONTENDED_BYTES_MAX: usize = 16 * BATCH_BUFFER_BYTES;
+const UNCONTENDED_BYTES_MAX: Threshold<usize> = define_threshold!(16 * BATCH_BUFFER_BYTES, 0..=65_536);
 const CONTENDED_BUFFER_BYTES: usize = 32 << 10;
 /// The size of a buffer that needs no budget, and of the read past the end of a large frame.
 const SMALL_BUFFER_BYTES: usize = 2 << 10;
 
 /// A payload of this size is worth system calls of its own.
-const BULK_PAYLOAD_BYTES_MIN: usize = 32 << 10;
+const BULK_PAYLOAD_BYTES_MIN: Threshold<usize> = define_threshold!(32 << 10, 2049..=4096);
 
 pub(crate) struct FrameReader<'a> {
     stream: ReadHalf<'a>,
@@ -187,7 +187,8 @@ impl<'a> FrameReader<'a> {
     }
 
     async fn grow_buffer(&mut self, frame_bytes: usize) -> Result<()> {
-        let is_contended = self.budget.is_some_and(|budget| budget.get_used_amount() >= UNCONTENDED_BYTES_MAX);
+        let is_contended =
+            self.budget.is_some_and(|budget| UNCONTENDED_BYTES_MAX.is_reached_by(budget.get_used_amount()));
         let preferred_bytes = (frame_bytes + SMALL_BUFFER_BYTES).max(if is_contended {
             CONTENDED_BUFFER_BYTES
         } else {
@@ -226,5 +227,5 @@ impl<'a> FrameReader<'a> {
 }
 
 fn is_bulk(header: &Header) -> bool {
-    header.payload_bytes >= BULK_PAYLOAD_BYTES_MIN
+    BULK_PAYLOAD_BYTES_MIN.is_reached_by(header.payload_bytes)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochstore_protocol::{
     ChunkBox, ChunkRegion, Error, GroupId, InlineStripe, Query, QueryResult, Result, StripeId, StripeLocation,
-    VisibleExtent,
+    Threshold, VisibleExtent, define_threshold,
 };
 use foldhash::HashMap;
 
@@ -15,9 +15,9 @@ use crate::support::reject_reply;
 use crate::view::View;
 
 /// Upper bound of the regions in one query, so that one extent per region is well within the result limit.
-const QUERY_REGION_COUNT_MAX: usize = 16_384;
+const QUERY_REGION_COUNT_MAX: Threshold<usize> = define_threshold!(16_384, 1..=8);
 /// Upper bound of the chunks in one page of a size query.
-const SIZE_PAGE_CHUNK_COUNT_MAX: u64 = 4096;
+const SIZE_PAGE_CHUNK_COUNT_MAX: Threshold<u64> = define_threshold!(4096, 1..=3);
 
 /// What a read needs from one stripe.
 pub(super) struct StripeRead {
@@ -41,8 +41,8 @@ impl Array {
     pub(super) async fn look_up_pieces(&self, view: &mut View<'_>, pieces: Vec<Piece>) -> Result<Vec<StripeRead>> {
         let mut batches = Vec::new();
         for (group, mut pieces) in self.partition_pieces(pieces) {
-            while pieces.len() > QUERY_REGION_COUNT_MAX {
-                batches.push((group, pieces.split_off(pieces.len() - QUERY_REGION_COUNT_MAX)));
+            while QUERY_REGION_COUNT_MAX.is_exceeded_by(pieces.len()) {
+                batches.push((group, pieces.split_off(pieces.len() - QUERY_REGION_COUNT_MAX.get_value())));
             }
             batches.push((group, pieces));
         }
@@ -115,7 +115,7 @@ impl Array {
         let (definition, object) = (self.get_definition(), self.get_object());
         // Any chunk of the highest row of chunks can reach furthest.
         let row_chunk_count = definition.get_grid()[1..].iter().product::<u64>().max(1);
-        let limit = row_chunk_count.min(SIZE_PAGE_CHUNK_COUNT_MAX) as u32;
+        let limit = SIZE_PAGE_CHUNK_COUNT_MAX.limit_size(row_chunk_count) as u32;
         let groups = self.get_container().list_array_groups(self.get_record()).into_iter();
         let mut queries: Vec<_> =
             groups.map(|group| (group, Query::ListChunks { object, before: None, limit })).collect();

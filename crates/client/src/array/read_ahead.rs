@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, GroupId, Result, StripeId};
+use epochstore_protocol::{Epoch, GroupId, Result, StripeId, Threshold, define_threshold};
 use epochstore_session::SessionOptions;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
@@ -27,7 +27,7 @@ use crate::ReadPosition;
 /// Upper bound of the sequences that one handle tracks. The least recently used is replaced.
 const SEQUENCE_COUNT_MAX: usize = 16;
 /// A larger read gains little, because its bytes cost more than its round trips.
-const READ_BYTES_MAX: u64 = 2 << 20;
+const READ_BYTES_MAX: Threshold<u64> = define_threshold!(2 << 20, 16..=512);
 /// The windows of a process may hold the session's memory bound divided by this.
 const MEMORY_DIVISOR: usize = 8;
 /// A window is released this long after its bytes have arrived, even if its reads never come.
@@ -96,7 +96,9 @@ impl Array {
     /// Records a read of the valid `selection` at `epoch`, or of the latest state, and starts any window that is due.
     pub(super) fn advance_read_ahead(&self, selection: &Selection, epoch: Option<Epoch>) -> Windows {
         let (definition, element_count) = (self.get_definition(), selection.get_element_count());
-        if !(1..=READ_BYTES_MAX).contains(&(element_count * u64::from(definition.get_element_bytes()))) {
+        if element_count == 0
+            || READ_BYTES_MAX.is_exceeded_by(element_count * u64::from(definition.get_element_bytes()))
+        {
             return Windows::default();
         }
         let mut sequences = self.shared.read_ahead.0.lock();

@@ -6,7 +6,9 @@
 
 use std::sync::{Arc, Weak};
 
-use epochstore_protocol::{Result, Span, StripeId, StripeLocation, StripeScope, StripeShape};
+use epochstore_protocol::{
+    Result, Span, StripeId, StripeLocation, StripeScope, StripeShape, Threshold, define_threshold,
+};
 use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
 use foldhash::HashMap;
@@ -18,7 +20,7 @@ use super::fetch::Fetched;
 use super::read_ahead::ReadAheadBudget;
 
 /// The table is cleared of ended fetches when it has doubled, and has at least this many stripes.
-const SWEEP_STRIPE_COUNT_MIN: usize = 1024;
+const SWEEP_STRIPE_COUNT_MIN: Threshold<usize> = define_threshold!(1024, 1..=4);
 
 #[derive(Default)]
 pub(crate) struct SharedFetches {
@@ -81,7 +83,8 @@ impl SharedFetches {
 
 impl Table {
     fn sweep_if_grown(&mut self) {
-        if self.stripes.len() >= SWEEP_STRIPE_COUNT_MIN.max(2 * self.swept_stripe_count) {
+        if SWEEP_STRIPE_COUNT_MIN.is_reached_by(self.stripes.len()) && self.stripes.len() >= 2 * self.swept_stripe_count
+        {
             self.stripes.retain(|_, fetches| fetches.iter().any(|fetch| fetch.strong_count() > 0));
             self.swept_stripe_count = self.stripes.len();
         }

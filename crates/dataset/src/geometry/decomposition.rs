@@ -4,6 +4,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use epochstore_client::{Coordinates, Error, Result, Selection};
+use epochstore_protocol::{Threshold, define_threshold};
 use parking_lot::Mutex;
 
 use super::memory::copy_elements;
@@ -11,10 +12,10 @@ use super::pattern::{ElementRun, RunList, compute_flat_index, count_elements};
 use super::{Fingerprint, Hyperslab, Pattern, Strides, convert_scalar_selection};
 
 /// Boxes with fewer elements than this on average become one list of runs.
-const BOX_ELEMENT_COUNT_MIN: u64 = 512;
+const BOX_ELEMENT_COUNT_MIN: Threshold<u64> = define_threshold!(512, 2..=8);
 /// Upper bounds of the lists that a [`DecompositionCache`] recognizes, and of their total length in coordinates.
-const CACHED_LIST_COUNT_MAX: usize = 32;
-const CACHED_COORDINATE_COUNT_MAX: usize = 8 << 20;
+const CACHED_LIST_COUNT_MAX: Threshold<usize> = define_threshold!(32, 1..=3);
+const CACHED_COORDINATE_COUNT_MAX: Threshold<usize> = define_threshold!(8 << 20, 0..=64);
 
 /// Boxes of a variable. Their buffer is the concatenation of their row-major elements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +87,8 @@ impl Decomposition {
     /// Prepares `boxes` for variables of `shape`. Where boxes overlap, a put stores the later one.
     pub fn new(shape: &[u64], boxes: BoxList<'_>) -> Result<Self> {
         let element_count = boxes.validate(shape)?;
-        let is_scattered = element_count / BOX_ELEMENT_COUNT_MIN < boxes.box_count as u64 && boxes.box_count > 1;
+        let is_scattered =
+            boxes.box_count > 1 && !BOX_ELEMENT_COUNT_MIN.is_reached_by(element_count / boxes.box_count as u64);
         let targets = if is_scattered && element_count > 0 && !shape.is_empty() && count_elements(shape).is_some() {
             vec![Target::Runs(ScatteredRuns::new(boxes.list_runs(shape)))]
         } else {
@@ -313,8 +315,9 @@ impl DecompositionCache {
             error => error,
         })?;
         let mut lists = self.0.lock();
-        lists.truncate(CACHED_LIST_COUNT_MAX - 1);
-        while lists.iter().map(|cached| cached.0.boxes.starts.len()).sum::<usize>() > CACHED_COORDINATE_COUNT_MAX {
+        let kept_count = CACHED_LIST_COUNT_MAX.limit_size(lists.len() + 1) - 1;
+        lists.truncate(kept_count);
+        while CACHED_COORDINATE_COUNT_MAX.is_exceeded_by(lists.iter().map(|cached| cached.0.boxes.starts.len()).sum()) {
             lists.pop_back();
         }
         lists.push_front(decomposition.clone());

@@ -8,6 +8,7 @@
 use std::iter::Sum;
 use std::ops::{Add, Mul, Sub};
 
+use epochstore_protocol::mix_bits;
 use serde::{Deserialize, Serialize};
 
 use super::pattern::split_flat_index;
@@ -41,14 +42,9 @@ impl Fingerprint {
 
 /// Sums the indexes `start..end` of `dimension`.
 fn sum_interval(dimension: usize, start: u64, end: u64) -> Fingerprint {
-    // The finalizer of SplitMix64. The second round keeps the dimensions independent.
-    let mix = |mut value: u64| {
-        value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        value ^ value >> 31
-    };
     let seed = (dimension as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let hash_index = |index: u64| Fingerprint(mix(mix(index.wrapping_add(seed)) ^ seed) % PRIME);
+    // The second round keeps the dimensions independent.
+    let hash_index = |index: u64| Fingerprint(mix_bits(mix_bits(index.wrapping_add(seed)) ^ seed) % PRIME);
     hash_index(end) - hash_index(start)
 }
 

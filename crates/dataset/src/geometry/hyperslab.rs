@@ -1,12 +1,13 @@
 //! Regular selections of a variable's elements, and how they are cut into slabs of bounded size.
 
 use epochstore_client::{Coordinates, Error, Result, Selection};
+use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 
 /// Upper bound of the bytes that one put or get copies at once.
-pub(crate) const SLAB_BYTES_MAX: u64 = 32 << 20;
+pub(crate) const SLAB_BYTES_MAX: Threshold<u64> = define_threshold!(32 << 20, 64..=2048);
 /// Upper bound of the boxes of one write or lookup, cut at chunks, which keeps it within the message limit.
-pub(crate) const PIECE_COUNT_MAX: u64 = 65_536;
+pub(crate) const PIECE_COUNT_MAX: Threshold<u64> = define_threshold!(65_536, 1..=8);
 
 /// In each dimension, `count` indexes from `start`, `step` apart. A scalar's hyperslab has no dimensions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

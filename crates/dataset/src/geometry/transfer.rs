@@ -1,7 +1,7 @@
 //! Which bytes of a stored piece a get needs, and where they belong in its buffer.
 
 use epochstore_client::Coordinates;
-use epochstore_protocol::StridedSpan;
+use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
 use num_integer::Integer;
 
 use super::memory::copy_elements;
@@ -9,9 +9,9 @@ use super::pattern::{ElementRun, split_flat_index};
 use super::{ByteCursor, Hyperslab, Pattern, Strides, Target};
 
 /// Upper bound of the bytes of one transfer, which bounds the memory of a get of any size.
-const TRANSFER_BYTES_MAX: u64 = 8 << 20;
+const TRANSFER_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 32..=1024);
 /// Scattered runs that are at most this far apart are fetched as one span, which costs less than describing both.
-const GAP_BYTES_MAX: u64 = 256;
+const GAP_BYTES_MAX: Threshold<u64> = define_threshold!(256, 0..=32);
 
 /// The elements that a target has in common with a piece, or a part of them.
 #[derive(Debug)]
@@ -31,10 +31,11 @@ enum TransferKind {
 
 /// Returns the transfers from a piece of `pattern` to `target`.
 pub(crate) fn plan_transfers(pattern: &Pattern, target: &Target, shape: &[u64], element_bytes: u64) -> Vec<Transfer> {
-    let element_count_max = (TRANSFER_BYTES_MAX / element_bytes).max(1);
+    let piece_bytes = pattern.get_element_count().saturating_mul(element_bytes);
+    let element_count_max = (TRANSFER_BYTES_MAX.get_value_for(piece_bytes) / element_bytes).max(1);
     let kinds = match (pattern, target) {
         (Pattern::Slab(piece), Target::Slab(target)) => plan_slabs(piece, target, element_count_max),
-        _ => group_copies(list_copies(pattern, target, shape), GAP_BYTES_MAX / element_bytes, element_count_max),
+        _ => group_copies(list_copies(pattern, target, shape), element_bytes, element_count_max),
     };
     let count_delivered = |kind: &TransferKind| match kind {
         TransferKind::Slab { source, .. } => source.get_element_count(),
@@ -138,7 +139,7 @@ pub(super) fn list_copies(pattern: &Pattern, target: &Target, shape: &[u64]) -> 
     copies
 }
 
-fn group_copies(copies: Vec<ElementRun>, gap_max: u64, element_count_max: u64) -> Vec<TransferKind> {
+fn group_copies(copies: Vec<ElementRun>, element_bytes: u64, element_count_max: u64) -> Vec<TransferKind> {
     let split_copy = |copy: ElementRun| {
         (0..copy.length).step_by(element_count_max as usize).map(move |offset| ElementRun {
             start: copy.start + offset,
@@ -156,7 +157,8 @@ fn group_copies(copies: Vec<ElementRun>, gap_max: u64, element_count_max: u64) -
                 copies: std::mem::take(&mut copies),
             });
         }
-        if fetched.last().is_none_or(|last| copy.start > last.get_end() + gap_max) {
+        let gap = fetched.last().map(|last| copy.start.saturating_sub(last.get_end()));
+        if gap.is_none_or(|gap| GAP_BYTES_MAX.is_exceeded_by(gap.saturating_mul(element_bytes))) {
             fetched.push(ElementRun { start: copy.start, position: count_fetched(&fetched), length: 0 });
         }
         let last = fetched.last_mut().expect("a run was just added if there was none");

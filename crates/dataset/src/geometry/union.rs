@@ -1,13 +1,14 @@
 //! Measures the union of patterns that may overlap or leave gaps.
 
 use epochstore_client::Selection;
+use epochstore_protocol::{Threshold, define_threshold};
 
 use super::pattern::ElementRun;
 use super::transfer::{intersect_slabs, list_copies};
 use super::{Hyperslab, Pattern, Target, do_boxes_overlap};
 
 /// Upper bound of the runs that are sorted at once.
-const SORTED_RUN_COUNT_MAX: u64 = 1 << 22;
+const SORTED_RUN_COUNT_MAX: Threshold<u64> = define_threshold!(1 << 22, 4..=64);
 
 /// How much of a variable some patterns cover.
 #[derive(Clone, Debug, Default)]
@@ -41,7 +42,7 @@ pub(crate) fn measure_union(patterns: &[Pattern], shape: &[u64], whole: Selectio
                 union.gap.get_or_insert(region);
                 continue;
             }
-            if run_count > SORTED_RUN_COUNT_MAX || region.get_element_count() > isize::MAX as u64 {
+            if SORTED_RUN_COUNT_MAX.is_exceeded_by(run_count) || region.get_element_count() > isize::MAX as u64 {
                 let dimension = region.count.iter().position(|&count| count > 1);
                 cut = dimension.map(|dimension| (dimension, region.count[dimension] / 2));
             }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Result};
+use epochstore_protocol::{Threshold, define_threshold};
 use foldhash::{HashMap, HashSet};
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
@@ -18,11 +19,11 @@ use super::plan::{Planner, ReadPlan};
 use crate::Decomposition;
 
 /// A track's window starts at this size, and grows by this factor with each get that it has served.
-const FIRST_WINDOW_BYTES: u64 = 512 << 10;
+const FIRST_WINDOW_BYTES: Threshold<u64> = define_threshold!(512 << 10, 0..=30_000);
 const WINDOW_GROWTH: u64 = 32;
 /// Each get counts as at least this much, since it may cost a device read.
 const GET_BYTES_MIN: u64 = 16 << 10;
-const TRACK_COUNT_MAX: usize = 256;
+const TRACK_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 
 /// A checkpoint whose variables are stored in streams.
 pub(crate) struct StreamedCheckpoint {
@@ -101,7 +102,8 @@ impl StreamedCheckpoint {
         } else if !track.visited.contains(&variable) {
             // A get in any other order restarts with a window that only small variables fit in.
             let is_next = self.iter_candidates(&track, is_descending).next() == Some(variable);
-            track.window_bytes = FIRST_WINDOW_BYTES.max(if is_next { get_bytes.saturating_mul(2) } else { 0 });
+            let window_bytes = if is_next { get_bytes.saturating_mul(2) } else { 0 };
+            track.window_bytes = FIRST_WINDOW_BYTES.get_value_for(window_bytes).max(window_bytes);
             track.visited.insert(variable);
             let is_full = tracks.iter().map(|other| other.pending_bytes).sum::<u64>() > self.ahead_bytes_max / 2;
             if let Some(oldest) = tracks.iter_mut().rfind(|other| is_full && other.pending_bytes > 0) {
@@ -121,7 +123,8 @@ impl StreamedCheckpoint {
             }
         }
         let planner = track.planner.clone();
-        tracks.truncate(TRACK_COUNT_MAX - 1);
+        let kept_count = TRACK_COUNT_MAX.limit_size(tracks.len() + 1) - 1;
+        tracks.truncate(kept_count);
         tracks.push_front(track);
         (planner, pending)
     }
@@ -151,7 +154,7 @@ impl StreamedCheckpoint {
                 is_exhausted = false;
                 break;
             }
-            let batch_index = (byte_count / BATCH_BYTES_MAX) as usize;
+            let batch_index = (byte_count / BATCH_BYTES_MAX.get_value()) as usize;
             batches.resize(batch_index + 1, Vec::new());
             batches[batch_index].push(variable);
             byte_count += get_bytes;

@@ -1,6 +1,7 @@
 //! Gets of a variable that is stored as an array: an incremental one, or any in a checkpoint of disk format 1 or 2.
 
 use epochstore_client::{Array, Error, ReadPosition, Result, Selection};
+use epochstore_protocol::{Threshold, define_threshold};
 
 use crate::geometry::{ByteCursor, PIECE_COUNT_MAX, Pattern, SLAB_BYTES_MAX, Slab, Strides, Union, measure_union};
 use crate::{Hyperslab, VariableDefinition};
@@ -8,12 +9,12 @@ use crate::{Hyperslab, VariableDefinition};
 /// Upper bound of the chunks that a count looks up. With default chunks, that is 2 PiB or more.
 const CHUNK_COUNT_MAX: u64 = 1 << 28;
 /// A stepped slab is read whole if it has at most this many bytes per selected element or this ratio of excess.
-const EXCESS_BYTES_MAX: u64 = 16 << 10;
+const EXCESS_BYTES_MAX: Threshold<u64> = define_threshold!(16 << 10, 0..=16);
 const EXCESS_RATIO_MAX: u64 = 4;
 /// Upper bound of the slabs in one read.
-const SLAB_COUNT_MAX: usize = 16_384;
+const SLAB_COUNT_MAX: Threshold<usize> = define_threshold!(16_384, 2..=8);
 /// Upper bound of the boxes in one read, which keeps it below the client's limit of chunk accesses.
-const BOX_COUNT_MAX: usize = 65_536;
+const BOX_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 2..=32);
 
 pub(crate) struct ArrayReader<'a> {
     pub(crate) array: &'a Array,
@@ -59,14 +60,16 @@ impl ArrayReader<'_> {
     fn iter_lookup_regions(&self) -> impl Iterator<Item = Selection> + Send {
         let definition = self.array.get_definition();
         let (shape, chunk_shape) = (definition.get_shape(), definition.get_chunk_shape());
-        self.select_chunks().iter_slabs(|part| part.get_element_count() <= PIECE_COUNT_MAX).map(move |slab| {
-            let mut region = slab.part.get_bounds();
-            for (dimension, (start, count)) in region.start.iter_mut().zip(&mut region.count).enumerate() {
-                *start *= chunk_shape[dimension];
-                *count = count.saturating_mul(chunk_shape[dimension]).min(shape[dimension] - *start);
-            }
-            region
-        })
+        self.select_chunks().iter_slabs(|part| !PIECE_COUNT_MAX.is_exceeded_by(part.get_element_count())).map(
+            move |slab| {
+                let mut region = slab.part.get_bounds();
+                for (dimension, (start, count)) in region.start.iter_mut().zip(&mut region.count).enumerate() {
+                    *start *= chunk_shape[dimension];
+                    *count = count.saturating_mul(chunk_shape[dimension]).min(shape[dimension] - *start);
+                }
+                region
+            },
+        )
     }
 
     /// Reads a valid, non-empty hyperslab into `buffer`, where it has the layout `strides`.
@@ -86,15 +89,22 @@ impl ArrayReader<'_> {
         let is_efficient = |part: &Hyperslab| {
             let bytes_per_element = EXCESS_RATIO_MAX * element_bytes as u64;
             let is_row = part.count.iter().rev().skip(1).all(|&count| count == 1);
-            let allowed_bytes = if is_row { EXCESS_BYTES_MAX.max(bytes_per_element) } else { bytes_per_element };
-            count_bytes(part) <= SLAB_BYTES_MAX.min(part.get_element_count().saturating_mul(allowed_bytes))
+            let allowed_bytes = if is_row {
+                EXCESS_BYTES_MAX.get_value_for(count_bytes(part) / part.get_element_count()).max(bytes_per_element)
+            } else {
+                bytes_per_element
+            };
+            count_bytes(part) <= SLAB_BYTES_MAX.get_value().min(part.get_element_count().saturating_mul(allowed_bytes))
         };
         let (mut slabs, mut byte_count) = (Vec::new(), 0);
         let mut remaining = hyperslab.iter_slabs(is_efficient).peekable();
         while let Some(slab) = remaining.next() {
             byte_count += count_bytes(&slab.part);
             slabs.push(slab);
-            if byte_count >= SLAB_BYTES_MAX || slabs.len() >= SLAB_COUNT_MAX || remaining.peek().is_none() {
+            if SLAB_BYTES_MAX.is_reached_by(byte_count)
+                || SLAB_COUNT_MAX.is_reached_by(slabs.len())
+                || remaining.peek().is_none()
+            {
                 self.read_slabs(&std::mem::take(&mut slabs), std::mem::take(&mut byte_count), &strides, buffer).await?;
             }
         }
@@ -126,7 +136,7 @@ impl ArrayReader<'_> {
     }
 
     pub(crate) async fn read_boxes(&self, boxes: &[Selection], mut buffer: &mut [u8]) -> Result<()> {
-        for boxes in boxes.chunks(BOX_COUNT_MAX) {
+        for boxes in boxes.chunks(BOX_COUNT_MAX.get_value_for(boxes.len())) {
             let element_count: u64 = boxes.iter().map(Selection::get_element_count).sum();
             let byte_count = element_count as usize * self.definition.get_element_bytes();
             let output = buffer.split_off_mut(..byte_count).expect("the buffer has the size of the boxes");

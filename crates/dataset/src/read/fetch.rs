@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use epochstore_client::{Coordinates, Result};
-use epochstore_protocol::StridedSpan;
+use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
 use futures::future::{RemoteHandle, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use smallvec::SmallVec;
@@ -13,8 +13,8 @@ use super::plan::{ReadPlan, Step};
 use crate::geometry::{ByteCursor, Strides};
 
 /// Steps are fetched in batches of up to this size.
-pub(super) const BATCH_BYTES_MAX: u64 = 8 << 20;
-pub(super) const BATCH_STEP_COUNT_MAX: usize = 4096;
+pub(super) const BATCH_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
+pub(super) const BATCH_STEP_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=4);
 
 /// The fetched bytes of one step.
 pub(super) type StepData = SmallVec<[Bytes; 2]>;
@@ -47,14 +47,15 @@ impl Destination<'_> {
         let mut steps = plan.steps.into_iter().peekable();
         let batches = std::iter::from_fn(move || {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
-            while let Some(step) = steps.next_if(|_| byte_count < BATCH_BYTES_MAX && batch.len() < BATCH_STEP_COUNT_MAX)
-            {
+            while let Some(step) = steps.next_if(|_| {
+                !BATCH_BYTES_MAX.is_reached_by(byte_count) && !BATCH_STEP_COUNT_MAX.is_reached_by(batch.len())
+            }) {
                 byte_count += step.transfer.get_fetched_bytes();
                 batch.push(step);
             }
             (!batch.is_empty()).then(|| spawn_task(fetch_batch(batch)))
         });
-        let mut results = stream::iter(batches).buffered(limit_bytes.div_ceil(BATCH_BYTES_MAX) as usize);
+        let mut results = stream::iter(batches).buffered(limit_bytes.div_ceil(BATCH_BYTES_MAX.get_value()) as usize);
         while let Some(result) = results.next().await {
             let (steps, data) = result?;
             self.deliver_steps(&steps, &data);

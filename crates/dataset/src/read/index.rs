@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamId, StreamReader};
-use epochstore_protocol::{Ticket, draw_random_id};
+use epochstore_protocol::{Threshold, Ticket, define_threshold, draw_random_id};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use crate::geometry::{Pattern, Union, measure_union};
 use crate::{Attribute, Hyperslab};
 
 /// Upper bound of the memory of the cached pages, and of the cached tables.
-const CACHE_BYTES_MAX: usize = 256 << 20;
+const CACHE_BYTES_MAX: Threshold<usize> = define_threshold!(256 << 20, 0..=2048);
 const CONCURRENT_LOAD_COUNT: usize = 512;
 
 pub(crate) struct CheckpointIndex {
@@ -64,7 +64,7 @@ impl<K: Eq + Hash, V: Clone> LoadCache<K, V> {
         let load_and_count = async {
             let (value, byte_count) = load.await?;
             let (cells, cached_bytes) = &mut *self.0.lock();
-            if *cached_bytes > CACHE_BYTES_MAX {
+            if CACHE_BYTES_MAX.is_exceeded_by(*cached_bytes) {
                 (*cells, *cached_bytes) = Default::default();
             }
             *cached_bytes += byte_count;

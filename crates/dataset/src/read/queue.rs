@@ -8,6 +8,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Result};
+use epochstore_protocol::{Threshold, define_threshold};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use crate::variable_reader::{PreparedGet, Storage};
 use crate::{Decomposition, VariableReader};
 
 /// Upper bound of the decompositions whose plans are kept for later gets.
-const PLANNER_COUNT_MAX: usize = 256;
+const PLANNER_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 
 /// The unfinished non-blocking gets of one open checkpoint.
 #[derive(Default)]
@@ -141,7 +142,7 @@ impl Worker {
     async fn run_gets(mut self, queue: &GetQueue, limit_bytes: u64) -> Result<()> {
         loop {
             while let Some(free_bytes @ 1..) = limit_bytes.checked_sub(self.batches.iter().map(|batch| batch.1).sum())
-                && self.start_batch(queue, free_bytes.min(BATCH_BYTES_MAX)).await?
+                && self.start_batch(queue, free_bytes.min(BATCH_BYTES_MAX.get_value())).await?
             {}
             if let Some((batch, _)) = self.batches.pop_front() {
                 let (steps, data) = batch.await?;
@@ -161,7 +162,7 @@ impl Worker {
     /// Fetches the next steps, until they have `batch_bytes`. Returns whether there were any.
     async fn start_batch(&mut self, queue: &GetQueue, batch_bytes: u64) -> Result<bool> {
         let (mut steps, mut byte_count) = (Vec::new(), 0);
-        while byte_count < batch_bytes && steps.len() < BATCH_STEP_COUNT_MAX {
+        while byte_count < batch_bytes && !BATCH_STEP_COUNT_MAX.is_reached_by(steps.len()) {
             if let Some(step) = self.unfetched.next() {
                 byte_count += step.transfer.get_fetched_bytes();
                 steps.push(step);
@@ -190,7 +191,7 @@ impl Worker {
     fn find_planner(&mut self, checkpoint: &StreamedCheckpoint, decomposition: &Decomposition) -> &Planner {
         let position = self.planners.iter().position(|planner| planner.decomposition.is_same(decomposition));
         let planner = position.and_then(|position| self.planners.remove(position));
-        self.planners.truncate(PLANNER_COUNT_MAX - 1);
+        self.planners.truncate(PLANNER_COUNT_MAX.get_value_for(self.planners.len() + 1) - 1);
         self.planners
             .push_front(planner.unwrap_or_else(|| Planner::new(checkpoint.index.clone(), decomposition.clone())));
         &self.planners[0]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochstore_client::{Array, Result, Selection};
+use epochstore_protocol::{Threshold, define_threshold};
 use epochstore_stripe::Buffer;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -13,7 +14,7 @@ use crate::Hyperslab;
 use crate::geometry::{SLAB_BYTES_MAX, Slab, Strides, count_chunks};
 
 /// Upper bound of the extents of one write, which a server applies in a few ms without serving other requests.
-const EXTENT_COUNT_MAX: u64 = 1024;
+const EXTENT_COUNT_MAX: Threshold<u64> = define_threshold!(1024, 2..=32);
 /// What the descriptors of one extent take while its write is queued.
 const EXTENT_MEMORY_BYTES: usize = 256;
 
@@ -39,12 +40,12 @@ impl<'a> ArrayWriter<'a> {
     /// Copies the elements chunk by chunk, so that the client has nothing to copy again.
     pub(crate) async fn queue_elements(&self, hyperslab: &Hyperslab, buffer: &[u8], strides: &Strides) -> Result<()> {
         let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(self.element_bytes as u64);
-        for slab in hyperslab.iter_slabs(|part| count_bytes(part) <= SLAB_BYTES_MAX) {
+        for slab in hyperslab.iter_slabs(|part| !SLAB_BYTES_MAX.is_exceeded_by(count_bytes(part))) {
             let strides = strides.move_to(&slab.origin);
             let mut remaining =
                 slab.part.iter_dense_slabs().flat_map(|dense| dense.split_at_chunks(self.get_chunk_shape())).peekable();
             while remaining.peek().is_some() {
-                let pieces: Vec<Slab> = remaining.by_ref().take(EXTENT_COUNT_MAX as usize).collect();
+                let pieces: Vec<Slab> = remaining.by_ref().take(EXTENT_COUNT_MAX.get_value() as usize).collect();
                 let byte_count = pieces.iter().map(|piece| count_bytes(&piece.part) as usize).sum();
                 let permit = self.queue.reserve_bytes(byte_count + pieces.len() * EXTENT_MEMORY_BYTES).await;
                 let data = create_copy(byte_count, |mut output| {
@@ -133,7 +134,7 @@ fn compute_bounds(selections: &[Selection]) -> Selection {
 }
 
 fn is_bounded((byte_count, piece_count): (u64, u64)) -> bool {
-    byte_count <= SLAB_BYTES_MAX && piece_count <= EXTENT_COUNT_MAX
+    !SLAB_BYTES_MAX.is_exceeded_by(byte_count) && !EXTENT_COUNT_MAX.is_exceeded_by(piece_count)
 }
 
 /// Returns `byte_count` bytes that `fill` has written. The buffer is pooled, since page faults cost more than the copy.

@@ -1,16 +1,16 @@
 //! Builds the directory of one decomposition from the regions of all streams. No I/O.
 
 use epochstore_client::{Error, Result};
-use epochstore_protocol::Ticket;
+use epochstore_protocol::{Threshold, Ticket, define_threshold};
 use foldhash::HashMap;
 
 use crate::format::{Directory, DirectoryEntry, Page, Tiling, compress_record};
 use crate::geometry::{Fingerprint, Hull};
 
 /// Upper bound of a page's entries.
-const PAGE_ENTRY_COUNT_MAX: usize = 128;
+const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(128, 1..=4);
 /// A manifest holds up to this many entries itself, so that a small job's reader needs no page.
-const INLINE_ENTRY_COUNT_MAX: usize = 256;
+const INLINE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(256, 0..=8);
 
 /// An entry with the last ticket of its pieces.
 pub(super) type RankedEntry = (Ticket, DirectoryEntry);
@@ -56,7 +56,7 @@ pub(super) fn build_directory(
     let (mut pages, mut stack) = (Vec::new(), vec![&mut entries[..]]);
     while let Some(entries) = stack.pop().filter(|entries| !entries.is_empty()) {
         let hull = Hull::enclose_hulls(entries.iter().map(|entry| &entry.region.hull));
-        if entries.len() <= PAGE_ENTRY_COUNT_MAX {
+        if !PAGE_ENTRY_COUNT_MAX.is_exceeded_by(entries.len()) {
             pages.push((hull, streams.add_page(entries)));
             continue;
         }
@@ -85,7 +85,7 @@ impl PageStreams {
     }
 
     fn add_page(&mut self, entries: &[DirectoryEntry]) -> Page {
-        if self.inline_entry_count + entries.len() <= INLINE_ENTRY_COUNT_MAX {
+        if !INLINE_ENTRY_COUNT_MAX.is_exceeded_by(self.inline_entry_count + entries.len()) {
             self.inline_entry_count += entries.len();
             return Page::Inline(entries.into());
         }

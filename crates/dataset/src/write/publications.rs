@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
-use epochstore_protocol::draw_random_id;
+use epochstore_protocol::{Threshold, define_threshold, draw_random_id};
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -26,7 +26,7 @@ const MARKER_IDLE_DURATION: Duration = Duration::from_millis(20);
 const LOOKUP_DELAY_MIN: Duration = Duration::from_millis(1);
 const LOOKUP_DELAY_MAX: Duration = Duration::from_millis(500);
 /// A pool of at least this many groups has this many copies.
-const COPIED_GROUP_COUNT_MIN: u16 = 128;
+const COPIED_GROUP_COUNT_MIN: Threshold<u16> = define_threshold!(128, 1..=20);
 const COPY_COUNT: u64 = 16;
 /// A rank looks at its copy after each of these delays, in milliseconds, before it asks for the publications themselves.
 const COPY_LOOKUP_DELAYS: [u64; 4] = [0, 40, 80, 160];
@@ -91,7 +91,7 @@ impl Publisher {
         };
         let publications = self.output.queue.wait_for_writes();
         self.output.check_open()?;
-        if let Some(copy) = copy.filter(|copy| copy.len() <= INLINE_PARTS_BYTES_MAX) {
+        if let Some(copy) = copy.filter(|copy| !INLINE_PARTS_BYTES_MAX.is_exceeded_by(copy.len())) {
             // The marker must be removed in any case.
             let _ = try_join_all(Vec::from_iter((0..COPY_COUNT).map(|index| store_copy(object, index, &copy)))).await;
         }
@@ -132,8 +132,8 @@ pub(super) async fn load_publications(output: &Output, learn_schemas: impl Fn(Ve
 }
 
 fn has_copies(object: &Object) -> bool {
-    object.get_container().get_pool().get_session().get_placement().get_map().parameters.group_count
-        >= COPIED_GROUP_COUNT_MIN
+    let placement = object.get_container().get_pool().get_session().get_placement();
+    COPIED_GROUP_COUNT_MIN.is_reached_by(placement.get_map().parameters.group_count)
 }
 
 fn format_copy_dkey(index: u64) -> String {

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use epochstore_client::{Object, ReadPosition, Result};
+use epochstore_protocol::{Threshold, define_threshold};
 use futures::future::try_join_all;
 
 use crate::format::Manifest;
@@ -12,9 +13,9 @@ use crate::read::{CheckpointIndex, Destination, StreamedCheckpoint};
 use crate::{Decomposition, Hyperslab};
 
 /// Upper bound of the total size of the replicated variables.
-const REPLICATED_BYTES_MAX: u64 = 256 << 10;
+const REPLICATED_BYTES_MAX: Threshold<u64> = define_threshold!(256 << 10, 8..=2048);
 /// The readers of a variable with more regions than this are spread over its writers' groups already.
-const ENTRY_COUNT_MAX: usize = 16;
+const ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(16, 1..=4);
 
 /// Returns the smallest variables that few streams have.
 pub(super) fn choose_variables(manifest: &Manifest) -> Vec<u32> {
@@ -22,12 +23,12 @@ pub(super) fn choose_variables(manifest: &Manifest) -> Vec<u32> {
     let count_entries =
         |index: &u32| manifest.directories[manifest.variables[*index as usize].directory as usize].entry_count;
     let mut indexes = Vec::from_iter(0..manifest.variables.len() as u32);
-    indexes.retain(|index| (1..=ENTRY_COUNT_MAX).contains(&count_entries(index)));
+    indexes.retain(|index| count_entries(index) > 0 && !ENTRY_COUNT_MAX.is_exceeded_by(count_entries(index)));
     indexes.sort_by_cached_key(get_bytes);
     let mut byte_count = 0u64;
     indexes.retain(|index| {
         byte_count = byte_count.saturating_add(get_bytes(index));
-        byte_count <= REPLICATED_BYTES_MAX
+        !REPLICATED_BYTES_MAX.is_exceeded_by(byte_count)
     });
     indexes
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochstore_protocol::Ticket;
+use epochstore_protocol::{Threshold, Ticket, define_threshold};
 use foldhash::HashMap;
 use indexmap::{IndexMap, IndexSet};
 
@@ -11,10 +11,10 @@ use crate::geometry::{Fingerprint, Hull, Pattern};
 use crate::{Attribute, Hyperslab, VariableDefinition};
 
 /// A footprint has a region for each pattern, unless that exceeds both the minimum count and one per this many bytes.
-const REGION_BYTES_MIN: u64 = 32 << 10;
-const REGION_COUNT_MIN: usize = 8;
+const REGION_BYTES_MIN: Threshold<u64> = define_threshold!(32 << 10, 16..=512);
+const REGION_COUNT_MIN: Threshold<usize> = define_threshold!(8, 1..=2);
 /// Upper bound of a stream's regions beyond the minimum of each footprint, which bounds the work of the commit.
-const REGION_COUNT_MAX: usize = 4096;
+const REGION_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=4);
 
 #[derive(Default)]
 pub(super) struct TableBuilder {
@@ -88,11 +88,14 @@ impl TableBuilder {
             *entry.or_default() += byte_count;
         }
 
-        let region_bytes = REGION_BYTES_MIN.max(pattern_sets.values().sum::<u64>() / REGION_COUNT_MAX as u64);
+        let stream_bytes = pattern_sets.values().sum::<u64>();
+        let region_bytes_min = REGION_BYTES_MIN.get_value_for(stream_bytes);
+        let region_count_max = REGION_COUNT_MAX.get_value_for((stream_bytes / region_bytes_min) as usize);
+        let region_bytes = region_bytes_min.max(stream_bytes / region_count_max as u64);
         let (mut footprints, mut region_indexes) = (Vec::new(), HashMap::default());
         for (footprint_index, (mut patterns, byte_count)) in (0u32..).zip(pattern_sets) {
             patterns.sort_by_cached_key(|&pattern| self.get_first_index(pattern));
-            let region_count = REGION_COUNT_MIN.max((byte_count / region_bytes) as usize);
+            let region_count = REGION_COUNT_MIN.get_value_for(patterns.len()).max((byte_count / region_bytes) as usize);
             let mut regions = Vec::new();
             for members in patterns.chunks(patterns.len().div_ceil(region_count).max(1)) {
                 region_indexes

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ConfigurationId, Error, GroupId, LOG_ENTRY_BYTES_MAX, Result, ServerId, ServerInstance, UsageLevels, encode_into,
+    ConfigurationId, Error, GroupId, LOG_ENTRY_BYTES_MAX, Result, ServerId, ServerInstance, Threshold, UsageLevels,
+    define_threshold, encode_into,
 };
 
 use super::{Leader, Waiter};
@@ -22,18 +23,18 @@ use crate::replica::Replica;
 use crate::timer::find_earliest;
 
 /// A batch of this size is sent without waiting for the flush.
-const BATCH_BYTES_MAX: usize = 1 << 20;
+const BATCH_BYTES_MAX: Threshold<usize> = define_threshold!(1 << 20, 64..=1024);
 /// Initial capacity of a batch, which fits a few commits.
 const BATCH_BYTES_INITIAL: usize = 512;
 /// With this many uncommitted records, further entries share the next one.
-const PIPELINE_DEPTH_MAX: usize = 16;
+const PIPELINE_DEPTH_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
 /// With this many uncommitted bytes, or requests that wait for a probe, new requests are refused.
 const PENDING_BYTES_MAX: usize = 32 << 20;
 const CONFIRMATION_COUNT_MAX: usize = 1 << 16;
 /// How long a record or a confirmation may be outstanding before the backups are probed, and again after that.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Upper bound of the bytes that one probe's answer retransmits, beyond the first record.
-const RETRANSMISSION_BYTES_MAX: usize = 4 << 20;
+const RETRANSMISSION_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 0..=512);
 
 pub(super) struct ReplicatedLog {
     group: GroupId,
@@ -147,7 +148,7 @@ impl ReplicatedLog {
             return Some((waiter, Error::InvalidArgument(message)));
         }
         self.open_entries.push((entry, waiter));
-        if self.open_buffer.len() >= BATCH_BYTES_MAX {
+        if BATCH_BYTES_MAX.is_reached_by(self.open_buffer.len()) {
             self.send_batch(replica, context);
         }
         None
@@ -160,7 +161,7 @@ impl ReplicatedLog {
 
     /// Sends the open batch and one probe for all new confirmations.
     pub fn flush(&mut self, replica: &mut Replica, context: &mut Context) {
-        if !self.open_entries.is_empty() && self.batches.len() < PIPELINE_DEPTH_MAX {
+        if !self.open_entries.is_empty() && !PIPELINE_DEPTH_MAX.is_reached_by(self.batches.len()) {
             self.send_batch(replica, context);
         }
         if self.confirmations.back().is_some_and(|confirmation| confirmation.round > self.round) {
@@ -216,7 +217,7 @@ impl ReplicatedLog {
             context.count_rare_event("lost record sent again");
             context.send_encoded(sender.server, self.group, batch.message.clone());
             sent_bytes += batch.message.len();
-            if sent_bytes > RETRANSMISSION_BYTES_MAX {
+            if RETRANSMISSION_BYTES_MAX.is_exceeded_by(sent_bytes) {
                 break;
             }
         }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use epochstore_protocol::{GroupConfiguration, Result, ServerInstance};
+use epochstore_protocol::{GroupConfiguration, Result, ServerInstance, Threshold, define_threshold};
 
 use super::{Replica, encode_marker};
 use crate::HostOptions;
@@ -18,8 +18,8 @@ use crate::state::FreedStripes;
 
 /// Bounds of the records that a replica keeps for other survivors. Logs differ only in uncommitted records, of which
 /// there are normally at most 16. After a larger difference, the failover installs images.
-const RECENT_RECORD_COUNT_MAX: usize = 32;
-const RECENT_BYTES_MAX: usize = 4 << 20;
+const RECENT_RECORD_COUNT_MAX: Threshold<usize> = define_threshold!(32, 1..=4);
+const RECENT_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 256..=4096);
 
 #[derive(Default)]
 pub(super) struct RecentRecords {
@@ -46,7 +46,7 @@ impl Replica {
         let RecentRecords { records, byte_count } = &mut self.recent_records;
         records.push_back((self.state.position, record.clone()));
         *byte_count += record.len();
-        while records.len() > RECENT_RECORD_COUNT_MAX || *byte_count > RECENT_BYTES_MAX {
+        while RECENT_RECORD_COUNT_MAX.is_exceeded_by(records.len()) || RECENT_BYTES_MAX.is_exceeded_by(*byte_count) {
             *byte_count -= records.pop_front().map_or(0, |(_, record)| record.len());
         }
     }

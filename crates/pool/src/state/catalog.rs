@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    Catalog, CatalogVersion, ContainerId, ContainerRecord, CredentialId, Error, PoolReply, Result,
+    Catalog, CatalogVersion, ContainerId, ContainerRecord, CredentialId, Error, PoolReply, Result, Threshold,
+    define_threshold,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Cache, RecordEdit};
 
 /// A holder that lacks more versions receives whole records.
-const RECENT_EDIT_COUNT_MAX: usize = 32;
+const RECENT_EDIT_COUNT_MAX: Threshold<usize> = define_threshold!(32, 1..=3);
 /// How many catalog versions and container ids a recovery takes for used by the log entries that were lost.
 const LOST_VERSION_COUNT: u64 = 1 << 32;
 const LOST_CONTAINER_COUNT: u32 = 1 << 16;
@@ -82,7 +83,7 @@ impl VersionedCatalog {
         let previous = catalog.containers.insert(record.id, record.clone());
         if let Some(edit) = previous.and_then(|old| RecordEdit::compare_records(catalog.version, &old, &record)) {
             let edits = &mut self.recent_edits.0;
-            if edits.len() == RECENT_EDIT_COUNT_MAX {
+            if RECENT_EDIT_COUNT_MAX.is_reached_by(edits.len()) {
                 edits.pop_front();
             }
             edits.push_back(Arc::new(edit));

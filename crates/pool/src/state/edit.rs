@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use epochstore_protocol::{CatalogVersion, ContainerId, ContainerRecord, Epoch, Snapshot};
+use epochstore_protocol::{CatalogVersion, ContainerId, ContainerRecord, Epoch, Snapshot, Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 
 /// A change that inserts more snapshots travels as the whole record.
-const INSERTED_COUNT_MAX: usize = 4;
+const INSERTED_COUNT_MAX: Threshold<usize> = define_threshold!(4, 0..=0);
 
 /// Turns the catalog of the version before `version` into that of `version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,13 +31,14 @@ impl RecordEdit {
         let (old_tail, new_tail) = (&old.snapshots[start..], &new.snapshots[start..]);
         let suffix_length = old_tail.iter().rev().zip(new_tail.iter().rev()).take_while(is_equal).count();
         let inserted = &new_tail[..new_tail.len() - suffix_length];
-        (inserted.len() <= INSERTED_COUNT_MAX && (&old.name, old.options) == (&new.name, new.options)).then(|| Self {
-            version,
-            container: new.id,
-            horizon: new.retention.horizon,
-            replaced: start..old.snapshots.len() - suffix_length,
-            inserted: inserted.to_vec(),
-        })
+        (!INSERTED_COUNT_MAX.is_exceeded_by(inserted.len()) && (&old.name, old.options) == (&new.name, new.options))
+            .then(|| Self {
+                version,
+                container: new.id,
+                horizon: new.retention.horizon,
+                replaced: start..old.snapshots.len() - suffix_length,
+                inserted: inserted.to_vec(),
+            })
     }
 
     /// Returns the edited record, whose pins are still the old ones, or `None` if the edit does not fit `old`.

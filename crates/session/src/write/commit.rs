@@ -202,7 +202,7 @@ impl Session {
         };
         let [operations] = &batch.writes[..] else { return Ok(None) };
         let extent_count: usize = operations.iter().map(count_extents).sum();
-        if extent_count <= WRITE_EXTENT_COUNT_MAX {
+        if !WRITE_EXTENT_COUNT_MAX.is_exceeded_by(extent_count) {
             return Ok(None);
         }
         let enqueue_time = self.shared.watchdog.get_active_time();

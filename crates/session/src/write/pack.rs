@@ -8,7 +8,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, Result};
+use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, Result, Threshold, define_threshold};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -23,13 +23,13 @@ use crate::Session;
 use crate::budget::QueueHead;
 
 /// Bounds the size of a pack's commit, and the work to repeat if the commit is refused.
-const PACK_EXTENT_COUNT_MAX: usize = 1024;
+const PACK_EXTENT_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 8..=16);
 /// A write with more extents is *fragmented*: it is paced, and not packed.
-pub(super) const WRITE_EXTENT_COUNT_MAX: usize = 256;
+pub(super) const WRITE_EXTENT_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=8);
 /// A box at a corner of three-dimensional chunks has this many groups.
 const PACK_GROUP_COUNT_MAX: usize = 8;
 /// A pack of this size has fragments of 64 KiB, whose bytes cost more than their messages. It needs no slot.
-const LARGE_PACK_BYTES: usize = 1 << 20;
+const LARGE_PACK_BYTES: Threshold<usize> = define_threshold!(1 << 20, 64..=2048);
 /// A session has one slot for a small pack per this many servers, and at least [`SLOT_COUNT_MIN`].
 const SERVERS_PER_SLOT: usize = 4;
 const SLOT_COUNT_MIN: usize = 24;
@@ -77,13 +77,13 @@ impl Session {
     pub(super) fn measure_packable(&self, batch: &Batch) -> Option<ExtentTotals> {
         batch.measure_extents(&self.get_placement(), |totals| {
             totals.groups.len() <= PACK_GROUP_COUNT_MAX
-                && totals.extent_count <= WRITE_EXTENT_COUNT_MAX
+                && !WRITE_EXTENT_COUNT_MAX.is_exceeded_by(totals.extent_count)
                 && self.is_within_pack_limits(totals.byte_count, totals.extent_count)
         })
     }
 
     fn is_within_pack_limits(&self, byte_count: usize, extent_count: usize) -> bool {
-        byte_count <= self.shared.options.pack_bytes_max as usize && extent_count <= PACK_EXTENT_COUNT_MAX
+        byte_count <= self.shared.options.pack_bytes_max as usize && !PACK_EXTENT_COUNT_MAX.is_exceeded_by(extent_count)
     }
 
     /// Adds the batch's only write to an open pack or to a new one, and waits for its result.
@@ -114,7 +114,7 @@ impl Session {
         open.pack.writes.lock().push(write);
         open.byte_count += byte_count;
         open.extent_count += extent_count;
-        if open.byte_count >= LARGE_PACK_BYTES {
+        if LARGE_PACK_BYTES.is_reached_by(open.byte_count) {
             open.pack.filled.notify_one();
         }
     }

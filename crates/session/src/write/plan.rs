@@ -5,7 +5,7 @@ use epochstore_placement::{Placement, locate_chunk, locate_dkey};
 use epochstore_protocol::{
     ChunkBox, ChunkRegion, CommitPart, ContainerId, Epoch, Error, Extent, GroupId, INLINE_STRIPE_BYTES_MAX,
     INLINE_VALUE_BYTES_MAX, InlineStripe, LOG_ENTRY_BYTES_MAX, Mutation, ObjectId, Result, Span, StripeId, StripeScope,
-    StripeSlice, Value, ValueData, ValueKey,
+    StripeSlice, Threshold, Value, ValueData, ValueKey, define_threshold,
 };
 use foldhash::HashMap;
 use serde::Serialize;
@@ -22,6 +22,8 @@ use crate::options::FRAGMENT_BYTES_TARGET;
 const STRIPE_RECORD_BYTES: usize = 160;
 const REFERENCE_RECORD_BYTES: usize = 26;
 const MUTATION_RECORD_BYTES: usize = 48;
+/// A write to one group of up to this many bytes is an inline stripe.
+const INLINED_WRITE_BYTES_MAX: Threshold<usize> = define_threshold!(INLINE_STRIPE_BYTES_MAX, 0..=2048);
 
 /// A byte range of one of a part's stripes, whose id is not known yet.
 #[derive(Clone, Copy)]
@@ -135,8 +137,9 @@ impl Batch {
 
     /// Returns whether the batch's data can be one inline stripe.
     pub fn fits_inline(&self, placement: &Placement) -> bool {
-        let is_allowed =
-            |totals: &ExtentTotals| totals.groups.len() == 1 && totals.byte_count <= INLINE_STRIPE_BYTES_MAX;
+        let is_allowed = |totals: &ExtentTotals| {
+            totals.groups.len() == 1 && !INLINED_WRITE_BYTES_MAX.is_exceeded_by(totals.byte_count)
+        };
         self.measure_extents(placement, is_allowed).is_some()
     }
 }
@@ -238,7 +241,7 @@ impl Planner<'_> {
         };
         if part_index == self.plan.parts.len() {
             let data_count = get_data_count_max(self.batch.redundancy, find_layout(self.placement, group)?);
-            let stripe_bytes_max = u32::from(data_count) * FRAGMENT_BYTES_TARGET;
+            let stripe_bytes_max = u32::from(data_count) * FRAGMENT_BYTES_TARGET.get_value();
             let part = PlannedPart { group, stripe_bytes_max, stripe_indexes: Vec::new(), mutations: Vec::new() };
             self.plan.parts.push(part);
         }

@@ -104,7 +104,7 @@ impl PendingStripe {
     }
 
     fn choose_shape(&self, session: &Session, layout: &GroupLayout) -> StripeShape {
-        let fragment_bytes_min = session.shared.options.fragment_bytes_min.min(FRAGMENT_BYTES_TARGET);
+        let fragment_bytes_min = FRAGMENT_BYTES_TARGET.limit_size(session.shared.options.fragment_bytes_min);
         choose_shape(self.payload_bytes, get_data_count_max(self.redundancy, layout), fragment_bytes_min)
     }
 }
