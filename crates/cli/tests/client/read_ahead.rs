@@ -1,6 +1,8 @@
 //! Sequential and strided reads, which the client reads ahead of.
 
-use epochstore_client::{Array, ArrayDefinition, Pool, ReadPosition, Selection};
+use std::time::Duration;
+
+use epochstore_client::{Array, ArrayDefinition, Pool, PoolFile, ReadPosition, Selection, SessionOptions};
 use epochstore_local_cluster::LocalCluster;
 
 use crate::common::generate_bytes;
@@ -65,4 +67,46 @@ async fn predicted_reads_see_every_acknowledged_write_and_unchanged_snapshots() 
         check_reads(&cluster, "rows", &matrix, list_reads(|index| Selection::new(&[index, 5], &[1, 9000]))),
         check_reads(&cluster, "columns", &matrix, list_reads(|index| Selection::new(&[3, index * 160], &[50, 150]))),
     );
+}
+
+/// Bulk reads fill the fetch budget, a sequential read waits for its window, and random reads evict that window.
+#[tokio::test]
+async fn evicting_a_window_whose_fetches_are_queued_blocks_no_read() {
+    const PIECE_BYTES: u64 = 16 << 10;
+    const PIECE_COUNT: u64 = 256;
+    const BULK_BYTES: u64 = 48 << 20;
+    let cluster = start_cluster(6);
+    let options = SessionOptions { memory_bytes_max: 8 << 20, ..Default::default() };
+    let pool = Pool::connect_with(PoolFile::load(&cluster.get_pool_path()).unwrap(), options).await.unwrap();
+    let container = pool.create_container("c", Default::default()).await.unwrap();
+    let open_byte_array = async |name| container.open_or_create_byte_array(name).await.unwrap();
+    let (array, bulk_array) = (open_byte_array("pieces").await, open_byte_array("bulk").await);
+    bulk_array.write_bytes(0, vec![1; BULK_BYTES as usize]).await.unwrap();
+    for index in (0..PIECE_COUNT).rev() {
+        array.write_bytes(index * PIECE_BYTES, vec![1; PIECE_BYTES as usize]).await.unwrap();
+    }
+    let position = ReadPosition::Epoch(container.create_snapshot("input").await.unwrap().epoch);
+    let spawn_read = |array: &Array, start, length| {
+        let (array, position) = (array.clone(), position.clone());
+        tokio::spawn(
+            async move { assert!(!array.read(start..start + length, &position).await.unwrap().value.contains(&0)) },
+        )
+    };
+    for _ in 0..3 {
+        let (array, mut tasks) = (open_byte_array("pieces").await, Vec::new());
+        for index in 0..PIECE_COUNT {
+            if index == 64 {
+                tasks.extend((0..3).map(|_| spawn_read(&bulk_array, 0, BULK_BYTES)));
+            }
+            let mut task = spawn_read(&array, index * PIECE_BYTES, PIECE_BYTES);
+            let delay_max = Duration::from_millis(if index < 64 { 10_000 } else { 25 });
+            if tokio::time::timeout(delay_max, &mut task).await.is_err() {
+                tasks.push(task);
+                break;
+            }
+        }
+        tasks.extend((0..24).map(|index| spawn_read(&array, index * index * 37 % 64 * PIECE_BYTES, PIECE_BYTES)));
+        let reads = tokio::time::timeout(Duration::from_secs(60), futures::future::try_join_all(tasks));
+        reads.await.expect("the reads are deadlocked").unwrap();
+    }
 }

@@ -9,6 +9,7 @@ use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::lookup::{StoredPiece, StripeRead};
 use super::pieces::visit_runs;
@@ -55,7 +56,9 @@ impl Prefetch {
             round_to_blocks(read.location.shape, &ranges).iter().map(|range| u64::from(range.length)).sum();
         let (session, scope) = (container.get_session().clone(), container.get_scope(read.group));
         let (location, loaded_ranges) = (read.location.clone(), ranges.clone());
-        let result = async move { Fetched::load(&session, scope, &location, &loaded_ranges).await.ok().map(Arc::new) };
+        let load = async move { Fetched::load(&session, scope, &location, &loaded_ranges).await.ok().map(Arc::new) };
+        // A started fetch has a position in the session's queue, so it must run even while no read polls it.
+        let result = async move { AbortOnDropHandle::new(tokio::spawn(load)).await.ok().flatten() };
         Ok((Arc::new(Self { ranges, result: result.boxed().shared() }), memory_bytes))
     }
 
