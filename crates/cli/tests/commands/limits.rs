@@ -80,3 +80,15 @@ fn status_names_the_servers_that_a_blocked_rebuild_needs() {
     shell.get_text(&format!("pool exclude {},{}", servers[0], servers[1]));
     shell.assert_failure(&format!("pool exclude {}", servers[2]), "only 2 losses");
 }
+
+#[test]
+fn three_drained_servers_are_excluded_at_once() {
+    let cluster = start_cluster(8);
+    let (shell, data) = (Shell(cluster.get_directory()), generate_bytes(1, 4 << 20));
+    shell.put_bytes("storm/data", &data);
+    shell.get_text("pool drain 5,6,7");
+    shell.get_text("wait --timeout 120");
+    shell.get_text("pool exclude 5,6,7");
+    assert_eq!(shell.get_status()["servers_excluded"], 3);
+    assert!(shell.get_bytes("get storm/data") == data);
+}

@@ -46,7 +46,9 @@ impl Leader {
                 groups.len() == usize::from(map.parameters.group_count) && self.get_map()?.version == map.version;
             let verdict = groups.iter().try_for_each(|group| check_group(&map, &servers, group));
             if is_complete && verdict.is_ok() {
-                break;
+                let (unused, used) = servers.iter().partition::<Vec<_>, _>(|&&server| is_unused(&map, &groups, server));
+                commit_exclusion(used).await?;
+                return self.commit_operation(Operation::ExcludeUnused(unused)).await;
             }
             if Instant::now() >= deadline {
                 verdict.and(check_unreported_groups(&*self.get_map()?, &servers))?;
@@ -79,6 +81,12 @@ fn is_reachable(map: &PoolMap, server: ServerId) -> bool {
 
 fn is_excluded(map: &PoolMap, server: ServerId) -> bool {
     map.get_server(server).is_some_and(|entry| entry.state == ServerState::Excluded)
+}
+
+/// Returns whether `server` is drained or rebuilt, and receives no new fragments.
+fn is_unused(map: &PoolMap, groups: &[GroupStatus], server: ServerId) -> bool {
+    map.get_server(server).is_some_and(|entry| matches!(entry.state, ServerState::Draining | ServerState::Down))
+        && groups.iter().all(|group| !group.holders.contains(&server))
 }
 
 /// Refuses to make data of `group` unreadable, or to keep out a `Down` server whose return would make it readable.

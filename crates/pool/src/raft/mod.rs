@@ -56,6 +56,8 @@ pub(crate) enum Operation {
     RebaseClock,
     /// The first entry after a loss of the quorum, with the newest catalog that a server had cached.
     Recover(Option<CatalogDelta>),
+    /// Excludes any number of servers, on which no group has reported a fragment or a replica.
+    ExcludeUnused(Vec<epochstore_protocol::ServerId>),
 }
 
 impl fmt::Display for Command {

@@ -65,6 +65,7 @@ impl ServiceState {
                 }
             }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
+            Operation::ExcludeUnused(servers) => result = self.pool.exclude_unused_servers(&servers).and(result),
             Operation::ExpirePins => self.pool.expire_pins(time),
             Operation::RebaseClock => {}
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),

@@ -138,6 +138,10 @@ impl PoolState {
         self.prune_owners();
     }
 
+    pub(crate) fn exclude_unused_servers(&mut self, servers: &[epochstore_protocol::ServerId]) -> Result<()> {
+        self.get_servers_mut()?.exclude_unused_servers(servers)
+    }
+
     /// Applies registrations, failures and readmissions as one map version. Stale changes are skipped.
     pub fn change_membership(&mut self, changes: &[MembershipChange]) {
         if let Some(servers) = &mut self.servers {

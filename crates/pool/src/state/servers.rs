@@ -176,6 +176,18 @@ impl ServerTable {
         Ok(())
     }
 
+    /// Like [`Self::exclude_servers`], for servers that hold no data and so cause no losses.
+    pub fn exclude_unused_servers(&mut self, servers: &[ServerId]) -> Result<()> {
+        let indexes = self.resolve_servers(servers)?;
+        // A server that has come up since the groups reported may have received fragments.
+        if indexes.iter().any(|&index| self.map.servers[index].state == ServerState::Up) {
+            return self.exclude_servers(servers);
+        }
+        self.verify_remaining_servers(&indexes)?;
+        self.assign_state(&indexes, ServerState::Excluded);
+        Ok(())
+    }
+
     pub fn reintegrate_servers(&mut self, servers: &[ServerId]) -> Result<()> {
         let indexes = self.resolve_servers(servers)?;
         self.assign_state(&indexes, ServerState::Up);
