@@ -1,10 +1,12 @@
-//! The operating system's clocks and random source. Deterministic state machines take them as parameters instead.
+//! The operating system's clocks, random source and descriptors. Deterministic state machines use none of them.
 
 use std::cell::Cell;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::RwLock;
+use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Error, LocalTime, PoolClock, Result};
@@ -90,4 +92,21 @@ pub fn draw_random_bytes<const LENGTH: usize>() -> Result<[u8; LENGTH]> {
 /// Returns a 64-bit id or token from [`draw_random_bytes`].
 pub fn draw_random_id() -> Result<u64> {
     draw_random_bytes().map(u64::from_le_bytes)
+}
+
+/// Repeats `open`, blocking, while the process or the host lacks descriptors or memory. Such a shortage says nothing about
+/// the device, and arises on many servers at once, so it must not count as a failure.
+pub fn retry_on_resource_shortage<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+    loop {
+        match open() {
+            Err(error) if is_resource_shortage(&error) => std::thread::sleep(RETRY_INTERVAL),
+            result => return result,
+        }
+    }
+}
+
+/// Returns whether `error` reports a lack of descriptors or kernel memory.
+pub fn is_resource_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS))
 }

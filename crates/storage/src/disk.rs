@@ -1,7 +1,8 @@
 //! A target's directory and all system calls on its files, which makes this the one place with durability rules.
 //!
-//! Errors are classified here: `NoSpace` for a full file system, `Corrupt` for a file that does not exist, and `Io` for
-//! everything else. Only `Corrupt` lets a caller give up stored data: the bytes behind a failed read may be intact.
+//! Errors are classified here: `NoSpace` for a full file system, `Corrupt` for a file that does not exist,
+//! `Unavailable` for a read that lacks descriptors or memory, and `Io` for everything else. Writes wait for those
+//! resources instead. Only `Corrupt` lets a caller give up stored data: the bytes behind a failed read may be intact.
 
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
@@ -10,7 +11,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochstore_protocol::{Error, Result, describe_io_error};
+use epochstore_protocol::{Error, Result, describe_io_error, is_resource_shortage, retry_on_resource_shortage};
 use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
@@ -184,7 +185,12 @@ impl Disk {
 
     fn open_file(&self, id: FileId, flags: OFlags) -> Result<DiskFile> {
         let flags = flags | OFlags::DIRECT | OFlags::CLOEXEC;
-        match retry_on_intr(|| rustix::fs::openat(&self.directory, id.get_name(), flags, Mode::RUSR | Mode::WUSR)) {
+        let open = || {
+            Ok(retry_on_intr(|| rustix::fs::openat(&self.directory, id.get_name(), flags, Mode::RUSR | Mode::WUSR))?)
+        };
+        // The reader thread must not wait, because its reads in flight hold descriptors.
+        let result = if flags.contains(OFlags::RDWR) { retry_on_resource_shortage(open) } else { open() };
+        match result.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO)) {
             Ok(descriptor) => Ok(DiskFile { id, file: descriptor.into() }),
             Err(Errno::INVAL) => Err(Error::Io(format!(
                 "the file system of data directory {} does not support O_DIRECT; use a directory on ext4 or XFS",
@@ -235,9 +241,10 @@ impl Disk {
             return Ok(());
         }
         while !slices.is_empty() {
-            let written_bytes = match retry_on_intr(|| rustix::io::pwritev(&file.file, slices, offset)) {
+            let write = || Ok(retry_on_intr(|| rustix::io::pwritev(&file.file, slices, offset))?);
+            let written_bytes = match retry_on_resource_shortage(write) {
                 Ok(0) => return Err(convert(io::ErrorKind::WriteZero.into())),
-                result => result.map_err(|error| convert(error.into()))?,
+                result => result.map_err(convert)?,
             };
             self.counters.write_bytes.fetch_add(written_bytes as u64, Ordering::Relaxed);
             offset += written_bytes as u64;
@@ -305,6 +312,7 @@ impl Disk {
         let message = format!("cannot {action} {}/{name}: {error}", self.path.display());
         match Errno::from_io_error(&error) {
             Some(Errno::NOSPC | Errno::DQUOT) => Error::NoSpace(message),
+            _ if is_resource_shortage(&error) => Error::Unavailable(message),
             _ => Error::Io(message),
         }
     }

@@ -25,6 +25,7 @@ use self::simulated::SIMULATED_NETWORK;
 pub use self::simulated::{SimulatedConnection, SimulatedNetwork, set_simulated_network};
 use crate::buffer_pool::BufferPool;
 use crate::credential::Credential;
+use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
 use crate::outbox::Outbox;
@@ -314,6 +315,7 @@ impl ConnectionTask {
         if let Some(open_connection) = SIMULATED_NETWORK.get() {
             return Box::pin(open_connection(&self.connection.address)?.exchange_frames(&self.connection)).await;
         }
+        let _permits = (OPEN_SOCKETS.add_socket(), LASTING_SOCKETS.add_socket());
         // Boxed, so that an idle connection does not keep the handshake's state.
         let mut stream = Box::pin(self.open_stream()).await?;
         let (read_half, write_half) = stream.split();

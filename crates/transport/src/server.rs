@@ -24,12 +24,13 @@ use crate::authorization::authorize;
 use crate::budget::Budget;
 use crate::buffer_pool::BufferPool;
 use crate::credential::{Credential, Identity};
+use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS, SocketPermit, get_open_file_limit};
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{Endpoint, HANDSHAKE_TIMEOUT, authenticate_client};
 use crate::payload_queue::PayloadQueue;
 use crate::reader::FrameReader;
 use crate::responder::{ReplyChannel, Responder};
-use crate::socket::{count_received_bytes, get_open_file_limit};
+use crate::socket::count_received_bytes;
 use crate::unread_payload::UnreadPayload;
 
 /// Bound of the receive buffers of all clients. Peer servers have the same again.
@@ -117,7 +118,8 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
         listen_time: Instant::now(),
         pool: BufferPool::new(),
         handshakes: Budget::new("budget for handshakes", open_file_limit / 2),
-        // An eighth of the descriptors is reserved for peers and files.
+        // A sixteenth of the descriptors is reserved for files, and another for peers, handshakes and refusals.
+        socket_count_max: open_file_limit - open_file_limit / 16,
         clients: PeerClass::new(open_file_limit - open_file_limit / 8),
         servers: PeerClass::new(open_file_limit),
     });
@@ -136,6 +138,7 @@ struct Server<S> {
     listen_time: Instant,
     pool: Arc<BufferPool>,
     handshakes: Budget,
+    socket_count_max: usize,
     clients: PeerClass,
     servers: PeerClass,
 }
@@ -182,6 +185,14 @@ impl<S: Service> Server<S> {
         let mut is_failing = false;
         loop {
             let permit = self.handshakes.acquire_permit(1).await;
+            let Some(socket) = OPEN_SOCKETS.try_add_socket(self.socket_count_max) else {
+                // Further connections wait in the listener's backlog, where they need no descriptor.
+                tokio::select! {
+                    Some(_) = tasks.join_next() => {}
+                    () = sleep(ACCEPT_RETRY_DELAY) => {}
+                }
+                continue;
+            };
             let accepted = tokio::select! {
                 accepted = listener.accept() => accepted,
                 Some(_) = tasks.join_next() => continue,
@@ -189,7 +200,7 @@ impl<S: Service> Server<S> {
             match accepted {
                 Ok((stream, peer)) => {
                     is_failing = false;
-                    tasks.spawn(self.clone().run_connection(stream, peer, permit));
+                    tasks.spawn(self.clone().run_connection(stream, peer, permit, socket));
                 }
                 Err(error) => {
                     if !std::mem::replace(&mut is_failing, true) {
@@ -201,7 +212,13 @@ impl<S: Service> Server<S> {
         }
     }
 
-    async fn run_connection(self: Arc<Self>, mut stream: TcpStream, peer: SocketAddr, permit: OwnedSemaphorePermit) {
+    async fn run_connection(
+        self: Arc<Self>,
+        mut stream: TcpStream,
+        peer: SocketAddr,
+        permit: OwnedSemaphorePermit,
+        _socket: SocketPermit,
+    ) {
         // Boxed, so that an idle connection does not keep the handshake's state.
         let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
             Ok(identity) => self.serve_connection(&mut stream, identity).await,
@@ -256,8 +273,9 @@ struct Connection<'a, S> {
 
 impl<S: Service> Connection<'_, S> {
     async fn receive_requests(&self, mut reader: FrameReader<'_>, stream: &TcpStream) -> Result<Infallible> {
-        let _permit = self.class.connections.try_acquire().map_err(|_| {
-            let limit = self.class.connection_count_max;
+        let limit = self.class.connection_count_max;
+        let permits = self.class.connections.try_acquire().ok().zip(LASTING_SOCKETS.try_add_socket(limit));
+        let _permits = permits.ok_or_else(|| {
             Error::Unavailable(format!("the server has reached its limit of {limit} connections; raise RLIMIT_NOFILE"))
         })?;
         loop {

@@ -1,4 +1,4 @@
-//! Socket options and the process's file descriptor limit.
+//! Socket options.
 
 use std::io;
 use std::net::SocketAddr;
@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use epochstore_protocol::{Error, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -37,18 +36,6 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind().map_err(|error| Error::Io(format!("cannot listen on {address}: {error}")))
-}
-
-/// Raises this process's soft limit of open files to its hard limit. Each connection needs one descriptor.
-pub fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, ?maximum, "cannot raise RLIMIT_NOFILE");
-    }
-}
-
-pub(crate) fn get_open_file_limit() -> usize {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize
 }
 
 /// Sets the socket options of every connection.

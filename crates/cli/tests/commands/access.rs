@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use epochstore_client::{Pool, PoolFile};
 use epochstore_dataset::Run;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
 use crate::support::{Shell, start_cluster, wait_until};
@@ -165,4 +165,29 @@ fn server_survives_running_out_of_file_descriptors() {
     drop(streams);
     assert!(shell.get_status()["servers"][0]["storage"].is_object());
     assert_eq!(cluster.find_pid(0).unwrap(), Some(pid));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_wait_for_a_descriptor_instead_of_failing_the_devices() {
+    let cluster = start_cluster(5);
+    let pool = epochstore_client::Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let array = pool.open_container("storm").await.unwrap().open_or_create_byte_array("field").await.unwrap();
+    // This opens every connection, and the second write needs new segments.
+    let data = crate::common::generate_bytes(1, 48 << 20);
+    array.write_bytes(0, data[..1 << 20].to_vec()).await.unwrap();
+    let pids = Vec::from_iter((0..5).map(|server| cluster.find_pid(server).unwrap()));
+    let set_limits = |current| {
+        let limit = Rlimit { current, ..getrlimit(Resource::Nofile) };
+        for pid in pids.iter().flatten() {
+            prlimit(Pid::from_raw(*pid as i32), Resource::Nofile, limit).unwrap();
+        }
+    };
+    set_limits(Some(0));
+    let restore_limits = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        set_limits(getrlimit(Resource::Nofile).maximum);
+    };
+    tokio::join!(array.write_bytes(0, data.clone()), restore_limits).0.unwrap();
+    assert!(Shell(cluster.get_directory()).get_bytes("get storm/field") == data);
+    assert_eq!(Vec::from_iter((0..5).map(|server| cluster.find_pid(server).unwrap())), pids);
 }
