@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochstore_protocol::{Epoch, Error, GroupId, Mutation, Result, ValueKey};
-use epochstore_session::WriteOperation;
+use epochstore_session::{Predecessor, WriteOperation};
 
 use crate::array::ArrayWrite;
 use crate::directory::{DIRECTORY_DKEY_COUNT, DIRECTORY_OBJECT};
@@ -151,12 +151,17 @@ impl Batch<'_> {
 
     /// Commits the batch and returns its epoch. An empty batch returns the highest epoch that this client has seen.
     pub async fn commit(self) -> Result<Epoch> {
+        self.commit_after(None).await
+    }
+
+    /// Like [`Self::commit`]. The data is sent at once, but takes effect only after `predecessor` has succeeded.
+    pub async fn commit_after(self, predecessor: Option<Predecessor>) -> Result<Epoch> {
         let pool = self.container.get_pool();
         let gather_bytes = self.iter_array_writes().map(ArrayWrite::get_gather_bytes).sum();
         let _permit = pool.reserve_gather_bytes(gather_bytes).await;
         let mut timer = pool.start_retry_timer();
         loop {
-            match self.container.commit_operations(self.build_operations()).await {
+            match self.container.commit_after(self.build_operations(), predecessor.clone()).await {
                 Err(Error::StaleHandle { minimum_epoch }) => self.validate_arrays(minimum_epoch).await?,
                 Err(error @ Error::NotFound(_)) => {
                     // A group knows only object ids, so this finds the name of the deleted array.

@@ -7,7 +7,7 @@ use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, Mutation, ObjectId, PoolId, Redundancy,
     Result, StripeScope,
 };
-use epochstore_session::{Session, Write, WriteOperation};
+use epochstore_session::{Predecessor, Session, Write, WriteOperation};
 use serde::{Deserialize, Serialize};
 
 use crate::Pool;
@@ -93,8 +93,17 @@ impl Container {
 
     /// Commits `operations` atomically. An empty list changes nothing and returns the highest epoch seen so far.
     pub(crate) async fn commit_operations(&self, operations: Vec<WriteOperation>) -> Result<Epoch> {
+        self.commit_after(operations, None).await
+    }
+
+    pub(crate) async fn commit_after(
+        &self,
+        operations: Vec<WriteOperation>,
+        predecessor: Option<Predecessor>,
+    ) -> Result<Epoch> {
         let byte_count = operations.iter().map(WriteOperation::get_data_bytes).sum();
-        self.commit_with_redundancy(operations, self.handle.options.choose_redundancy(byte_count)).await
+        let write = self.build_write(operations, self.handle.options.choose_redundancy(byte_count));
+        self.get_session().write_after(write, predecessor).await
     }
 
     pub(crate) async fn commit_with_redundancy(
@@ -102,8 +111,11 @@ impl Container {
         operations: Vec<WriteOperation>,
         redundancy: Redundancy,
     ) -> Result<Epoch> {
-        let ContainerHandle { id, fence_token, .. } = *self.handle;
-        self.get_session().write(Write { container: id, redundancy, fence_token, operations }).await
+        self.get_session().write(self.build_write(operations, redundancy)).await
+    }
+
+    fn build_write(&self, operations: Vec<WriteOperation>, redundancy: Redundancy) -> Write {
+        Write { container: self.handle.id, redundancy, fence_token: self.handle.fence_token, operations }
     }
 
     /// Returns the operations that apply `mutation` in every group.

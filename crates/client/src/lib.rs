@@ -52,7 +52,7 @@ pub use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, Error, NewServer,
     ObjectId, Redundancy, Result, ServerId, ServerState, Snapshot, ValueKey,
 };
-pub use epochstore_session::SessionOptions;
+pub use epochstore_session::{Predecessor, SessionOptions};
 pub use epochstore_transport::PoolFile;
 pub use history::Difference;
 pub use host::{HostStateGuard, start_runtime};

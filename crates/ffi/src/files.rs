@@ -308,8 +308,9 @@ pub unsafe extern "C" fn epochstore_read_file(
         let (file, spans) = (get_file(file)?, unsafe { read_slice("spans", spans, span_count) }?);
         // SAFETY: the spans state the length of `buffer`.
         let buffer = unsafe { borrow_output("buffer", buffer.cast::<u8>(), count_bytes(spans)?) }?;
+        let mut file_end = None;
         visit_runs(spans, |ranges, part| {
-            *read_bytes += file.block_on(file.read_ranges(ranges, &mut buffer[part]))?;
+            *read_bytes += file.block_on(file.continue_read(ranges, &mut buffer[part], &mut file_end))?;
             Ok(())
         })
     })

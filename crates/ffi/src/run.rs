@@ -77,6 +77,13 @@ fn convert_options(options: Options) -> Result<(SessionOptions, usize)> {
             *setting = value.try_into().map_err(|_| reject_argument(format!("{name}={value} is negative")))?;
         }
     }
+    if let Some(text) = std::env::var_os("EPOCHSTORE_TIMEOUT").filter(|text| !text.is_empty()) {
+        let seconds =
+            text.to_str().and_then(|text| text.parse().ok()).filter(|&seconds| seconds > 0.0 && seconds <= 1e9);
+        session.timeout = seconds.map(std::time::Duration::from_secs_f64).ok_or_else(|| {
+            reject_argument(format!("EPOCHSTORE_TIMEOUT={text:?} is not a count of seconds above 0 and at most 1e9"))
+        })?;
+    }
     Ok((session, thread_count))
 }
 

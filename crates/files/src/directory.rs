@@ -7,11 +7,12 @@ use futures::future::try_join_all;
 
 use crate::error::{quote_name, reject_argument};
 use crate::format::{
-    CHANGE_AKEY, Key, MODE_MASK, ModificationTime, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY,
-    Record, Shard, decode_value,
+    CHANGE_AKEY, Key, ModificationTime, NAME_BYTES_MAX, NAME_LOWER_BOUND, Node, NodeKind, PRESENCE_AKEY, Record, Shard,
+    decode_value,
 };
 use crate::transaction::Transaction;
-use crate::{FileError, FileSystem, Result};
+use crate::unlinked::build_unlinked_key;
+use crate::{Creator, FileError, FileSystem, Result};
 
 const CHUNK_BYTES_MIN: u64 = 4096;
 /// Chunks are large so that each of many interleaving writers has a wide stripe in each. See `journal/files.md`.
@@ -104,10 +105,19 @@ impl FileSystem {
         Ok(pages.into_iter().flat_map(|page| page.keys).collect())
     }
 
-    /// Creates a node with the permission bits `mode`. Of concurrent calls for one name exactly one succeeds, and the
+    /// Creates a node. Of concurrent calls for one name exactly one succeeds, and the
     /// others fail with [`FileError::AlreadyExists`].
-    pub async fn create_entry(&self, directory: Node, name: &[u8], new_node: NewNode, mode: u16) -> Result<Node> {
-        let base = Record { mode: mode & MODE_MASK, ..Record::default() };
+    pub async fn create_entry(
+        &self,
+        directory: Node,
+        name: &[u8],
+        new_node: NewNode,
+        creator: Creator,
+    ) -> Result<Node> {
+        self.check_writable()?;
+        // The commit has no condition on this record, which would add the parent's group to every creation.
+        let parent = self.read_record(directory).await?.value;
+        let base = creator.build_record(&parent, matches!(new_node, NewNode::Directory));
         let (kind, record) = match new_node {
             NewNode::File { chunk_bytes } => {
                 let chunk_bytes = self.choose_chunk_bytes(chunk_bytes)?;
@@ -148,42 +158,62 @@ impl FileSystem {
 
     /// Removes an empty directory if `is_directory`, and otherwise a file or a symbolic link. The same commit frees a
     /// file's data, so its open handles fail with [`FileError::Removed`] from then on.
-    pub async fn remove_entry(&self, directory: Node, name: &[u8], is_directory: bool) -> Result<()> {
+    ///
+    /// A file for which `is_open` holds loses only its name, and is returned. The caller must then call
+    /// [`Self::renew_unlinked`] periodically, and [`Self::destroy_unlinked`] at the last close.
+    pub async fn remove_entry(
+        &self,
+        directory: Node,
+        name: &[u8],
+        is_directory: bool,
+        is_open: impl Fn(Node) -> bool,
+    ) -> Result<Option<Node>> {
         self.retry_conflicts(|| async {
             let mut transaction = self.begin_transaction()?;
             let node = transaction.read_entry(directory, name).await?;
             let node = node.ok_or_else(|| FileError::NotFound(quote_name(name)))?;
-            transaction.destroy_node(node, name, is_directory).await?;
+            let unlinked = transaction.unlink_node(node, name, is_directory, is_open(node)).await?;
             transaction.remove_entry(directory, name, node)?;
-            transaction.commit().await.map(drop)
+            transaction.commit().await.and(Ok(unlinked))
         })
         .await
     }
 
     /// Moves a node atomically from one (directory, name) to another. If `may_replace`, it replaces a file or an empty
-    /// directory there.
-    pub async fn rename_entry(&self, source: (Node, &[u8]), target: (Node, &[u8]), may_replace: bool) -> Result<()> {
+    /// directory there; `is_open` and the result are those of [`Self::remove_entry`] for the replaced file.
+    ///
+    /// It first commits the writes that handles of this file system have queued for the node, and fails if they do.
+    pub async fn rename_entry(
+        &self,
+        source: (Node, &[u8]),
+        target: (Node, &[u8]),
+        may_replace: bool,
+        is_open: impl Fn(Node) -> bool,
+    ) -> Result<Option<Node>> {
         let ((source_directory, source_name), (target_directory, target_name)) = (source, target);
         self.retry_conflicts(|| async {
             let mut transaction = self.begin_transaction()?;
             let node = transaction.read_entry(source_directory, source_name).await?;
             let node = node.ok_or_else(|| FileError::NotFound(quote_name(source_name)))?;
-            match transaction.read_entry(target_directory, target_name).await? {
+            self.commit_before_rename(node).await?;
+            let unlinked = match transaction.read_entry(target_directory, target_name).await? {
                 Some(_) if !may_replace => return Err(FileError::AlreadyExists(quote_name(target_name))),
-                Some(_) if source == target => return Ok(()),
+                Some(_) if source == target => return Ok(None),
                 // A concurrent call has done this rename between the two reads.
                 Some(replaced) if replaced == node => return Err(FileError::NotFound(quote_name(source_name))),
                 Some(replaced) => {
-                    transaction.destroy_node(replaced, target_name, node.kind == NodeKind::Directory).await?
+                    transaction
+                        .unlink_node(replaced, target_name, node.kind == NodeKind::Directory, is_open(replaced))
+                        .await?
                 }
-                None => {}
-            }
+                None => None,
+            };
             if node.kind == NodeKind::Directory && source_directory != target_directory {
                 transaction.change_parent(node, source_name, target_directory).await?;
             }
             transaction.remove_entry(source_directory, source_name, node)?;
             transaction.put_entry(target_directory, target_name, node)?;
-            transaction.commit().await.map(drop)
+            transaction.commit().await.and(Ok(unlinked))
         })
         .await
     }
@@ -206,16 +236,31 @@ impl Transaction<'_> {
         self.put_value(&directory.locate_name(name).build_key(CHANGE_AKEY), &())
     }
 
-    /// Removes everything of a node but its name.
-    async fn destroy_node(&mut self, node: Node, name: &[u8], is_directory_expected: bool) -> Result<()> {
+    /// Destroys a node that loses its name. An open file is instead recorded as unlinked, and returned.
+    async fn unlink_node(
+        &mut self,
+        node: Node,
+        name: &[u8],
+        is_directory_expected: bool,
+        is_open: bool,
+    ) -> Result<Option<Node>> {
         match (node.kind == NodeKind::Directory, is_directory_expected) {
             (true, false) => return Err(FileError::IsDirectory(quote_name(name))),
             (false, true) => return Err(FileError::NotDirectory(quote_name(name))),
             _ => {}
         }
+        match node.kind {
+            NodeKind::File if is_open => self.put_value(&build_unlinked_key(node), &node).and(Ok(Some(node))),
+            _ => self.destroy_node(node, name).await.and(Ok(None)),
+        }
+    }
+
+    /// Removes everything of a node but its name.
+    pub(crate) async fn destroy_node(&mut self, node: Node, name: &[u8]) -> Result<()> {
         let record = self.read_record(node).await.map_err(convert_removal_to_conflict)?;
         match node.kind {
             NodeKind::File => {
+                self.remove_values(&[node.build_append_key()])?;
                 self.destroy_array(&self.file_system.attach_reserved_data(node, &record, Default::default())?)?
             }
             NodeKind::Directory => {

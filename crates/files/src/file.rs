@@ -1,7 +1,7 @@
 //! Open files.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
@@ -9,13 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
-use crate::format::{FILE_BYTES_MAX, Record, decode_value, encode_value};
+use crate::format::{FILE_BYTES_MAX, Record, SET_ID_BITS, decode_value, encode_value};
+use crate::open_files::SharedState;
 use crate::read::ReadCache;
-use crate::write_queue::WriteQueue;
-use crate::{BufferLimits, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, Result};
-
-/// A write beyond the reserved range reserves this many times its end, so a growing file rarely updates its record.
-const RESERVATION_FACTOR: u64 = 8;
+use crate::size::FileSize;
+use crate::write_queue::{WriteQueue, copy_bytes};
+use crate::{BufferLimits, Creator, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, Result};
 
 /// Whether opening a file creates it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +36,7 @@ pub struct OpenOptions {
     pub creation: Creation,
     /// Whether an existing file is truncated to 0 bytes.
     pub is_truncated: bool,
-    /// The permission bits of a new file.
+    /// The permission bits of a new file, before the umask of the process is applied.
     pub mode: u16,
     /// The chunk size of a new file; see [`NewNode::File`].
     pub chunk_bytes: Option<u64>,
@@ -46,15 +45,15 @@ pub struct OpenOptions {
 impl OpenOptions {
     /// Opens an existing file for reading.
     pub const READ: Self =
-        Self { is_writable: false, creation: Creation::Never, is_truncated: false, mode: 0o644, chunk_bytes: None };
+        Self { is_writable: false, creation: Creation::Never, is_truncated: false, mode: 0o666, chunk_bytes: None };
     /// Opens a file for reading and writing, and creates it if it does not exist.
     pub const CREATE: Self = Self { is_writable: true, creation: Creation::IfMissing, ..Self::READ };
 }
 
 /// An open file. Clones share one write queue, and may be used concurrently.
 ///
-/// It reads its own writes, and those that other handles synced before it was opened or last synced. Queued writes are
-/// lost if it is dropped without [`Self::sync_writes`].
+/// It reads its own writes, and those that other handles synced before it was opened or last synced, or more than
+/// [`CACHE_LIFETIME`](crate::CACHE_LIFETIME) ago. Queued writes are lost if it is dropped without [`Self::sync_writes`].
 #[derive(Clone)]
 pub struct File(pub(crate) Arc<OpenFile>);
 
@@ -65,14 +64,21 @@ pub(crate) struct OpenFile {
     /// The first failure of a queued write, which every later call returns.
     pub(crate) write_error: OnceLock<FileError>,
     pub(crate) cache: parking_lot::Mutex<ReadCache>,
-    /// Incremented whenever the cache becomes invalid.
-    pub(crate) cache_version: AtomicU64,
+    pub(crate) shared: Arc<SharedState>,
     handle: FileHandle,
     reserved_bytes: tokio::sync::Mutex<u64>,
     /// An attached handle leaves the modification time to its exporter, so that ranks do not all update one key.
     is_attached: bool,
     is_exported: AtomicBool,
     is_modified: AtomicBool,
+    /// Whether the next write must first clear the set-ID bits that the file had when it was opened.
+    has_set_id_bits: AtomicBool,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.file_system.open_files.remove_closed(self.handle.node);
+    }
 }
 
 /// What another process needs for [`File::attach`]. It contains no secret.
@@ -86,7 +92,9 @@ pub struct FileHandle {
     chunk_bytes: u64,
     reserved_bytes: u64,
     validated_epoch: Epoch,
-    size: Option<u64>,
+    size: Option<FileSize>,
+    clears_set_id_bits: bool,
+    has_set_id_bits: bool,
 }
 
 impl FileHandle {
@@ -113,13 +121,16 @@ impl FileSystem {
                     (Err(FileError::NotFound(_)), Creation::IfMissing | Creation::Exclusive) => {}
                     (result, _) => break (result?, false),
                 }
-                match self.create_entry(directory, name, NewNode::File { chunk_bytes }, mode).await {
+                match self
+                    .create_entry(directory, name, NewNode::File { chunk_bytes }, Creator::from_process(mode))
+                    .await
+                {
                     Err(FileError::AlreadyExists(_)) => {}
                     result => break (result?, true),
                 }
             };
             let label = format!("file {}", quote_name(name));
-            let file = self.open_labelled(node, label, is_writable).await.map_err(convert_removal_to_conflict)?;
+            let file = self.open_labelled(node, label, is_writable, true).await.map_err(convert_removal_to_conflict)?;
             if is_truncated && !is_new {
                 file.set_size(0).await.map_err(convert_removal_to_conflict)?;
             }
@@ -128,12 +139,19 @@ impl FileSystem {
         self.retry_conflicts(open_or_create).await
     }
 
-    /// Opens a file that has been looked up.
+    /// Opens a file that has been looked up. Its writes keep the set-ID bits, because a mount learns from the kernel
+    /// which writers are privileged.
     pub async fn open_node(&self, node: Node, is_writable: bool) -> Result<File> {
-        self.open_labelled(node, node.describe(), is_writable).await
+        self.open_labelled(node, node.describe(), is_writable, false).await
     }
 
-    async fn open_labelled(&self, node: Node, label: String, is_writable: bool) -> Result<File> {
+    async fn open_labelled(
+        &self,
+        node: Node,
+        label: String,
+        is_writable: bool,
+        clears_set_id_bits: bool,
+    ) -> Result<File> {
         match node.kind {
             NodeKind::File if is_writable => self.check_writable()?,
             NodeKind::File => {}
@@ -149,8 +167,10 @@ impl FileSystem {
             is_writable,
             chunk_bytes: record.value.chunk_bytes,
             reserved_bytes: record.value.reserved_bytes,
-            validated_epoch: record.epoch,
+            validated_epoch: record.read_epoch,
             size: None,
+            clears_set_id_bits,
+            has_set_id_bits: clears_set_id_bits && record.value.mode & SET_ID_BITS != 0,
         };
         File::new(self.clone(), handle, false)
     }
@@ -165,19 +185,21 @@ impl FileSystem {
 impl File {
     fn new(file_system: FileSystem, handle: FileHandle, is_attached: bool) -> Result<Self> {
         let FileHandle { node, ref label, chunk_bytes, validated_epoch, .. } = handle;
-        Ok(Self(Arc::new(OpenFile {
-            data: file_system.attach_data(node, label.clone(), chunk_bytes, FILE_BYTES_MAX, validated_epoch)?,
+        let data = file_system.attach_data(node, label.clone(), chunk_bytes, FILE_BYTES_MAX, validated_epoch)?;
+        Ok(file_system.open_files.clone().add_file(node, |shared| OpenFile {
+            data,
             file_system,
             queue: Default::default(),
             write_error: OnceLock::new(),
-            cache: ReadCache::new(0, handle.size).into(),
-            cache_version: AtomicU64::new(0),
+            cache: ReadCache::new(shared.cache_version.load(Ordering::SeqCst), handle.size).into(),
+            shared,
+            has_set_id_bits: handle.has_set_id_bits.into(),
             reserved_bytes: handle.reserved_bytes.into(),
             handle,
             is_attached,
             is_exported: AtomicBool::new(false),
             is_modified: AtomicBool::new(false),
-        })))
+        }))
     }
 
     /// Opens a file that another process exported, with the same access, without any request.
@@ -191,10 +213,10 @@ impl File {
             self.reserve_bytes(FILE_BYTES_MAX).await?;
             self.0.is_exported.store(true, Ordering::SeqCst);
         }
-        let validated_epoch = self.0.file_system.read_record(self.get_node()).await?.epoch;
         self.wait_for_writes().await?;
-        let (size, reserved_bytes) = (Some(self.get_size().await?), *self.0.reserved_bytes.lock().await);
-        Ok(FileHandle { size, reserved_bytes, validated_epoch, ..self.0.handle.clone() })
+        let (size, reserved_bytes) = (self.refresh_size().await?, *self.0.reserved_bytes.lock().await);
+        let validated_epoch = size.epoch.max(self.0.handle.validated_epoch);
+        Ok(FileHandle { size: Some(size), reserved_bytes, validated_epoch, ..self.0.handle.clone() })
     }
 
     /// Returns the node.
@@ -202,11 +224,16 @@ impl File {
         self.0.handle.node
     }
 
-    /// Like [`FileSystem::get_metadata`], but the size includes this handle's queued writes.
+    /// Like [`FileSystem::get_metadata`], but the size includes this handle's queued writes. Later reads agree
+    /// with that size.
     pub async fn get_metadata(&self) -> Result<Metadata> {
         // A write leaves the queue only after its commit, so this order misses none.
         let queued_end = self.0.queue.lock().await.find_end();
-        let metadata = self.0.file_system.get_metadata(self.get_node()).await?;
+        let cache_token = self.begin_cache_update();
+        let (metadata, size) = self.0.file_system.read_metadata(self.get_node()).await?;
+        if let Some(size) = size {
+            self.store_size(cache_token, size);
+        }
         Ok(Metadata { size: metadata.size.max(queued_end), ..metadata })
     }
 
@@ -215,10 +242,11 @@ impl File {
         Ok(self.get_metadata().await?.size)
     }
 
-    /// Truncates the file, or extends it with zeros, after this handle's queued writes.
+    /// Truncates the file, or extends it with zeros, after the writes that this file system has queued for it.
     pub async fn set_size(&self, size: u64) -> Result<()> {
         self.check_writable()?;
-        self.wait_for_writes().await?;
+        self.wait_for_all_handles().await?;
+        self.clear_set_id_bits().await?;
         let result = self.0.file_system.truncate_node(self.get_node(), size).await;
         self.invalidate_cache();
         result
@@ -237,21 +265,41 @@ impl File {
         if !data.is_empty() {
             self.queue_writes(ranges, data).await?;
             self.0.is_modified.store(true, Ordering::SeqCst);
-            self.invalidate_cache();
         }
         Ok(())
+    }
+
+    /// Writes `data` at `offset` in one commit, which is durable and visible when this returns. Unlike that of a queued
+    /// write, a failure does not affect later calls.
+    pub async fn write_through(&self, offset: u64, data: &[u8]) -> Result<()> {
+        let range = offset..offset.saturating_add(data.len() as u64);
+        self.check_writable()?;
+        self.check_ranges(std::slice::from_ref(&range), data.len())?;
+        if data.is_empty() {
+            return Ok(());
+        }
+        self.wait_for_writes().await?;
+        self.prepare_write(range.end).await?;
+        let result = self.commit_pieces(vec![(offset, copy_bytes(data))], None).await;
+        self.0.is_modified.fetch_or(result.is_ok(), Ordering::SeqCst);
+        result
     }
 
     /// Makes all earlier writes durable, or returns the first failure among them. Later reads see everything that
     /// other handles have synced by now. Call it before the handle is dropped.
     pub async fn sync_writes(&self) -> Result<()> {
-        let is_modified = self.0.is_modified.swap(false, Ordering::SeqCst) || self.0.is_exported.load(Ordering::SeqCst);
+        let is_modified = self.0.is_modified.swap(false, Ordering::SeqCst);
         self.wait_for_writes().await?;
         self.invalidate_cache();
-        if is_modified && !self.0.is_attached {
+        if (is_modified || self.0.is_exported.load(Ordering::SeqCst)) && !self.0.is_attached {
             // A rollback of the container may have lowered the reservation.
             let reserved_bytes = *self.0.reserved_bytes.lock().await;
-            let update = |record: &mut Record| record.reserved_bytes = record.reserved_bytes.max(reserved_bytes);
+            let update = |record: &mut Record| {
+                record.reserved_bytes = record.reserved_bytes.max(reserved_bytes);
+                if is_modified && self.0.handle.clears_set_id_bits {
+                    record.mode &= !SET_ID_BITS;
+                }
+            };
             let result = self.0.file_system.update_record(self.get_node(), Some(None), update).await;
             self.0.is_modified.fetch_or(result.is_err(), Ordering::SeqCst);
             result?;
@@ -261,18 +309,28 @@ impl File {
 
     /// Makes later reads see everything that other handles have synced by now.
     pub fn invalidate_cache(&self) {
-        self.0.cache_version.fetch_add(1, Ordering::SeqCst);
+        self.0.shared.cache_version.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Updates the record as is needed before data is written below `end`.
+    pub(crate) async fn prepare_write(&self, end: u64) -> Result<()> {
+        self.clear_set_id_bits().await?;
+        self.reserve_bytes(end).await
+    }
+
+    pub(crate) async fn clear_set_id_bits(&self) -> Result<()> {
+        if self.0.has_set_id_bits.load(Ordering::SeqCst) {
+            self.0.file_system.update_record(self.get_node(), None, |record| record.mode &= !SET_ID_BITS).await?;
+            self.0.has_set_id_bits.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// Records that the file may have data below `end`. This precedes the data, so a removal frees all of it.
-    pub(crate) async fn reserve_bytes(&self, end: u64) -> Result<()> {
+    async fn reserve_bytes(&self, end: u64) -> Result<()> {
         let mut reserved_bytes = self.0.reserved_bytes.lock().await;
         if *reserved_bytes < end {
-            let update = |record: &mut Record| {
-                if record.reserved_bytes < end {
-                    record.reserved_bytes = end.saturating_mul(RESERVATION_FACTOR).min(FILE_BYTES_MAX);
-                }
-            };
+            let update = |record: &mut Record| record.reserve_bytes(end);
             *reserved_bytes = self.0.file_system.update_record(self.get_node(), None, update).await?.reserved_bytes;
         }
         Ok(())
@@ -293,7 +351,7 @@ impl File {
         }
     }
 
-    fn check_writable(&self) -> Result<()> {
+    pub(crate) fn check_writable(&self) -> Result<()> {
         match self.0.handle.is_writable {
             true => Ok(()),
             false => Err(reject_argument(format!("{} is not open for writing", self.0.handle.label))),

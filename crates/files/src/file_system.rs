@@ -7,6 +7,7 @@ use epochstore_client::{Container, Epoch, Object, ReadPosition, Versioned};
 use tokio::sync::Semaphore;
 
 use crate::format::Key;
+use crate::open_files::OpenFiles;
 use crate::write_queue::BLOCK_COST_MAX;
 use crate::{FileError, Result};
 
@@ -34,6 +35,7 @@ pub struct FileSystem {
     pub(crate) filling_budget: Arc<Semaphore>,
     pub(crate) in_flight_budget: Arc<Semaphore>,
     pub(crate) read_budget: Arc<Semaphore>,
+    pub(crate) open_files: Arc<OpenFiles>,
 }
 
 impl FileSystem {
@@ -54,6 +56,7 @@ impl FileSystem {
             filling_budget: create_budget(limits.write_bytes),
             in_flight_budget: create_budget(limits.write_bytes.max(BLOCK_COST_MAX)),
             read_budget: create_budget(limits.read_bytes),
+            open_files: Arc::default(),
         }
     }
 

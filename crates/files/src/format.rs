@@ -9,6 +9,9 @@
 //! | [`CHANGE_AKEY`] | empty; put by every change of the shard's names |
 //! | NUL, `r`, node id | the [`Record`] of a node that was created in this shard, wherever it has moved since |
 //! | NUL, `t`, node id | that node's [`ModificationTime`] |
+//! | NUL, `a`, node id | empty; put by every append to that file |
+//!
+//! The files that are open without a name are the entries of [`Node::UNLINKED`].
 
 use std::time::SystemTime;
 
@@ -28,6 +31,9 @@ pub(crate) const CHANGE_AKEY: &[u8] = b"\0c";
 /// Below every name, and above every other akey.
 pub(crate) const NAME_LOWER_BOUND: &[u8] = b"\0\xff";
 pub(crate) const MODE_MASK: u16 = 0o7777;
+pub(crate) const SET_USER_ID_BIT: u16 = 0o4000;
+pub(crate) const SET_GROUP_ID_BIT: u16 = 0o2000;
+pub(crate) const SET_ID_BITS: u16 = SET_USER_ID_BIT | SET_GROUP_ID_BIT;
 const FORMAT_VERSION: u8 = 1;
 
 /// The type of a node.
@@ -79,9 +85,23 @@ pub(crate) struct Record {
     pub(crate) link_target: Bytes,
 }
 
+impl Record {
+    /// Raises `reserved_bytes` to at least `end`.
+    pub(crate) fn reserve_bytes(&mut self, end: u64) {
+        /// With this margin a growing file rarely updates its record.
+        const RESERVATION_FACTOR: u64 = 8;
+        if self.reserved_bytes < end {
+            self.reserved_bytes = end.saturating_mul(RESERVATION_FACTOR).min(FILE_BYTES_MAX);
+        }
+    }
+}
+
 impl Node {
     /// The root directory.
     pub const ROOT: Self = Self { id: 1, kind: NodeKind::Directory, record_shard: Shard { directory_id: 1, index: 0 } };
+
+    /// A directory without a name or a record. The akeys of its entries are node ids.
+    pub(crate) const UNLINKED: Self = Self { id: 2, ..Self::ROOT };
 
     /// Returns the type.
     pub fn get_kind(self) -> NodeKind {
@@ -123,6 +143,10 @@ impl Node {
 
     pub(crate) fn build_record_key(self) -> Key {
         self.record_shard.build_key(&[b"\0r", &self.id.to_le_bytes()[..]].concat())
+    }
+
+    pub(crate) fn build_append_key(self) -> Key {
+        self.record_shard.build_key(&[b"\0a", &self.id.to_le_bytes()[..]].concat())
     }
 
     pub(crate) fn build_time_key(self) -> Key {

@@ -16,6 +16,8 @@
 //! # }
 //! ```
 
+mod append;
+mod creator;
 mod directory;
 mod error;
 mod file;
@@ -23,12 +25,16 @@ mod file_system;
 mod format;
 mod metadata;
 mod mount_source;
+mod open_files;
 mod paths;
 mod read;
 mod read_ahead;
+mod size;
 mod transaction;
+mod unlinked;
 mod write_queue;
 
+pub use creator::Creator;
 pub use directory::{DirectoryEntry, NewNode};
 pub use error::{FileError, Result};
 pub use file::{Creation, File, FileHandle, OpenOptions};
@@ -36,3 +42,6 @@ pub use file_system::{BufferLimits, FileSystem};
 pub use format::{FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind};
 pub use metadata::{AttributeChanges, Metadata};
 pub use mount_source::MountSource;
+pub use read::CACHE_LIFETIME;
+pub use unlinked::UNLINKED_RENEWAL_INTERVAL;
+pub use write_queue::ATOMIC_WRITE_BYTES_MAX;

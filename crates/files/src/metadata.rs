@@ -3,15 +3,13 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use epochstore_client::{Array, ArrayDefinition, Epoch, Error, OwnedArray, ValueKey, Versioned};
+use epochstore_client::{Array, ArrayDefinition, Epoch, Error, OwnedArray, ReadPosition, ValueKey, Versioned};
 use futures::future::try_join_all;
 
 use crate::error::reject_argument;
-use crate::format::{CHANGE_AKEY, FILE_BYTES_MAX, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_value};
+use crate::format::{CHANGE_AKEY, MODE_MASK, ModificationTime, Node, NodeKind, Record, decode_value};
+use crate::size::FileSize;
 use crate::{FileError, FileSystem, Result};
-
-/// Upper bound of the chunks that one commit of a truncation punches.
-const PUNCH_CHUNK_COUNT_MAX: u64 = 1 << 16;
 
 /// The properties of a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,9 +45,29 @@ pub struct AttributeChanges {
     pub modification_time: Option<SystemTime>,
 }
 
+/// A record, which the node had at every epoch from `write_epoch` to `read_epoch`.
+#[derive(Clone)]
+pub(crate) struct StoredRecord {
+    pub(crate) value: Record,
+    pub(crate) write_epoch: Epoch,
+    pub(crate) read_epoch: Epoch,
+}
+
+impl StoredRecord {
+    pub(crate) fn decode(node: Node, read_epoch: Epoch, stored: Option<&Versioned<Bytes>>) -> Result<Self> {
+        let write_epoch = stored.map_or(Epoch::ZERO, |stored| stored.epoch);
+        Ok(Self { value: decode_record(node, stored)?, write_epoch, read_epoch })
+    }
+}
+
 impl FileSystem {
     /// Returns the stored properties of a node. The size of a file costs a request to each group that may hold its data.
     pub async fn get_metadata(&self, node: Node) -> Result<Metadata> {
+        Ok(self.read_metadata(node).await?.0)
+    }
+
+    /// Also returns the epochs of a file's size.
+    pub(crate) async fn read_metadata(&self, node: Node) -> Result<(Metadata, Option<FileSize>)> {
         let keys = [node.build_record_key(), node.build_time_key()];
         let change_keys =
             if node.kind == NodeKind::Directory { node.build_shard_keys(CHANGE_AKEY) } else { Vec::new() };
@@ -58,11 +76,12 @@ impl FileSystem {
         let (Versioned { epoch, value: mut values }, changes) =
             tokio::try_join!(self.read_values(&keys), change_reads)?;
         values.extend(changes.into_iter().flat_map(|change| change.value));
-        let record = decode_record(node, values[0].as_ref())?;
-        let size = match node.kind {
-            NodeKind::File => self.find_size(node, Versioned { epoch, value: record.clone() }).await?,
-            NodeKind::Directory | NodeKind::SymbolicLink => record.link_target.len() as u64,
+        let record = StoredRecord::decode(node, epoch, values[0].as_ref())?;
+        let file_size = match node.kind {
+            NodeKind::File => Some(self.find_size(node, record.clone(), Epoch::ZERO).await?),
+            NodeKind::Directory | NodeKind::SymbolicLink => None,
         };
+        let size = file_size.map_or(record.value.link_target.len() as u64, |size| size.byte_count);
         let find_last_epoch = |values: &[Option<Versioned<Bytes>>]| {
             values.iter().flatten().map(|stored| stored.epoch).max().unwrap_or_default()
         };
@@ -73,23 +92,8 @@ impl FileSystem {
         };
         let modification_time = explicit_time.unwrap_or(UNIX_EPOCH + modification_epoch.to_unix_time());
         let change_time = UNIX_EPOCH + find_last_epoch(&values).to_unix_time();
-        let Record { mode, user_id, group_id, link_target, .. } = record;
-        Ok(Metadata { node, size, mode, user_id, group_id, modification_time, change_time, link_target })
-    }
-
-    async fn find_size(&self, node: Node, mut record: Versioned<Record>) -> Result<u64> {
-        loop {
-            let data_end = self.find_data_end(&self.attach_reserved_data(node, &record.value, record.epoch)?).await?;
-            // A truncation between the two reads could yield a size that the file never had.
-            let previous = std::mem::replace(&mut record, self.read_record(node).await?);
-            if previous.value.size_min == record.value.size_min {
-                return Ok(data_end.max(record.value.size_min));
-            }
-        }
-    }
-
-    async fn find_data_end(&self, data: &Array) -> Result<u64> {
-        Ok(data.get_size(&self.get_position()).await.map_err(|error| convert_data_error(data, error))?.value)
+        let Record { mode, user_id, group_id, link_target, .. } = record.value;
+        Ok((Metadata { node, size, mode, user_id, group_id, modification_time, change_time, link_target }, file_size))
     }
 
     /// Changes attributes atomically.
@@ -131,40 +135,14 @@ impl FileSystem {
         .await
     }
 
-    /// Sets a file's size, and punches its data beyond in the same commit.
-    pub(crate) async fn truncate_node(&self, node: Node, size: u64) -> Result<()> {
-        if size > FILE_BYTES_MAX {
-            return Err(reject_argument(format!("size={size} exceeds {FILE_BYTES_MAX}")));
-        }
-        while !self.retry_conflicts(|| self.try_truncate(node, size)).await? {}
-        Ok(())
+    pub(crate) async fn read_record(&self, node: Node) -> Result<StoredRecord> {
+        self.read_record_at(node, &self.get_position()).await
     }
 
-    /// Returns `false` after punching only the last [`PUNCH_CHUNK_COUNT_MAX`] chunks of a longer tail.
-    async fn try_truncate(&self, node: Node, size: u64) -> Result<bool> {
-        let mut transaction = self.begin_transaction()?;
-        let record = transaction.read_record(node).await?;
-        let data = self.attach_reserved_data(node, &record, Epoch::ZERO)?;
-        let data_end = self.find_data_end(&data).await?;
-        let mut punch_start = size;
-        // Without a tail nothing is punched, so that extending a file cannot erase a concurrent write.
-        if data_end > size && size == 0 {
-            transaction.punch_array(&data, data.get_definition().select_all())?;
-        } else if data_end > size {
-            punch_start = size.max(data_end.saturating_sub(PUNCH_CHUNK_COUNT_MAX * record.chunk_bytes));
-            transaction.punch_array(&data, (punch_start..data_end).into())?;
-        }
-        if record.size_min != size {
-            transaction.put_value(&node.build_record_key(), &Record { size_min: size, ..record })?;
-        }
-        transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
-        transaction.commit().await.and(Ok(punch_start == size))
-    }
-
-    /// Returns a node's record, with the epoch of the read.
-    pub(crate) async fn read_record(&self, node: Node) -> Result<Versioned<Record>> {
-        let Versioned { epoch, value } = self.read_values(&[node.build_record_key()]).await?;
-        Ok(Versioned { epoch, value: decode_record(node, value[0].as_ref())? })
+    pub(crate) async fn read_record_at(&self, node: Node, position: &ReadPosition) -> Result<StoredRecord> {
+        let (dkey, akey) = node.build_record_key();
+        let Versioned { epoch, value } = self.tree.get(&dkey, &akey, position).await?;
+        StoredRecord::decode(node, epoch, value.as_ref())
     }
 
     /// Returns the part of a file's array that may have data.

@@ -2,9 +2,9 @@
 
 use crate::directory::convert_removal_to_conflict;
 use crate::error::{quote_name, reject_argument};
-use crate::{DirectoryEntry, File, FileError, FileSystem, Metadata, NewNode, Node, OpenOptions, Result};
+use crate::{Creator, DirectoryEntry, File, FileError, FileSystem, Metadata, NewNode, Node, OpenOptions, Result};
 
-const DIRECTORY_MODE: u16 = 0o755;
+const DIRECTORY_MODE: u16 = 0o777;
 
 impl FileSystem {
     /// Returns the node at `path`.
@@ -45,7 +45,8 @@ impl FileSystem {
             return Err(FileError::AlreadyExists(quote_name(path)));
         }
         let (directory, name) = self.resolve_parent(path).await?;
-        let result = self.create_entry(directory, name, NewNode::Directory, DIRECTORY_MODE).await;
+        let result =
+            self.create_entry(directory, name, NewNode::Directory, Creator::from_process(DIRECTORY_MODE)).await;
         result.map_err(|error| self.add_path(error, path))
     }
 
@@ -55,7 +56,8 @@ impl FileSystem {
         for name in split_path(path) {
             let mut result = self.look_up_subdirectory(directory, name).await;
             if let Err(FileError::NotFound(_)) = result {
-                result = self.create_entry(directory, name, NewNode::Directory, DIRECTORY_MODE).await;
+                result =
+                    self.create_entry(directory, name, NewNode::Directory, Creator::from_process(DIRECTORY_MODE)).await;
             }
             if let Err(FileError::AlreadyExists(_)) = result {
                 result = self.look_up_subdirectory(directory, name).await;
@@ -68,14 +70,18 @@ impl FileSystem {
     /// Like [`Self::remove_entry`].
     pub async fn remove_path(&self, path: &[u8], is_directory: bool) -> Result<()> {
         let (directory, name) = self.resolve_parent(path).await?;
-        self.remove_entry(directory, name, is_directory).await.map_err(|error| self.add_path(error, path))
+        self.remove_entry(directory, name, is_directory, |_| false)
+            .await
+            .map(drop)
+            .map_err(|error| self.add_path(error, path))
     }
 
     /// Moves a node atomically, and replaces a file or an empty directory at `target`.
     pub async fn rename_path(&self, source: &[u8], target: &[u8]) -> Result<()> {
-        let result =
-            self.rename_entry(self.resolve_parent(source).await?, self.resolve_parent(target).await?, true).await;
-        result.map_err(|error| match error {
+        let result = self
+            .rename_entry(self.resolve_parent(source).await?, self.resolve_parent(target).await?, true, |_| false)
+            .await;
+        result.map(drop).map_err(|error| match error {
             FileError::NotFound(_) => self.add_path(error, source),
             _ => self.add_path(error, target),
         })

@@ -1,32 +1,56 @@
-//! Reads of files.
+//! Reads of files. A read takes the file's existence, size and bytes at one epoch.
 //!
 //! A read whose last byte is written needs no file size, which would cost a request to many groups. Any other read must
-//! tell a hole from the end of the file. It uses a size that was determined before the data was fetched, so bytes that
-//! another host has appended since never read as zeros.
+//! tell a hole from the end of the file. A size from an earlier epoch is a lower bound if the record has not been put
+//! since, which one group confirms. Without one, the read determines the size and fetches again at that epoch.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use epochstore_client::Selection;
+use epochstore_client::{Epoch, Error, ReadPosition, Selection, Versioned};
 use parking_lot::MutexGuard;
+use tokio::time::Instant;
 
 use crate::metadata::convert_data_error;
-use crate::read_ahead::{ReadAhead, copy_from_windows};
-use crate::{File, Result};
+use crate::read_ahead::ReadAhead;
+use crate::size::FileSize;
+use crate::{File, FileError, Result};
 
-/// Upper bound of the ranges of one array read.
+/// A read sees every commit that was acknowledged this long before it began.
+pub const CACHE_LIFETIME: Duration = Duration::from_secs(1);
+/// Upper bound of the ranges that are read at one epoch.
 const RANGE_COUNT_MAX: usize = 1 << 16;
 
 /// What a handle has learned since its `cache_version` became `version`.
 pub(crate) struct ReadCache {
     version: u64,
-    size: Option<u64>,
-    ahead: ReadAhead,
+    size: Option<CachedSize>,
+    pub(crate) ahead: ReadAhead,
 }
 
+#[derive(Clone, Copy)]
+struct CachedSize {
+    size: FileSize,
+    lookup_time: Instant,
+    /// The highest epoch at which the record is known to be unchanged.
+    confirmed_epoch: Epoch,
+    confirmation_time: Instant,
+}
+
+/// The cache version and the time before a lookup whose result is going to be cached.
+#[derive(Clone, Copy)]
+pub(crate) struct CacheToken(u64, Instant);
+
 impl ReadCache {
-    pub(crate) fn new(version: u64, size: Option<u64>) -> Self {
-        Self { version, size, ahead: ReadAhead::default() }
+    pub(crate) fn new(version: u64, size: Option<FileSize>) -> Self {
+        Self { version, size: size.map(|size| CachedSize::new(size, Instant::now())), ahead: ReadAhead::default() }
+    }
+}
+
+impl CachedSize {
+    fn new(size: FileSize, lookup_time: Instant) -> Self {
+        Self { size, lookup_time, confirmed_epoch: size.epoch, confirmation_time: lookup_time }
     }
 }
 
@@ -38,56 +62,166 @@ impl File {
         self.read_ranges(std::slice::from_ref(&range), buffer).await
     }
 
-    /// Like [`Self::read_at`] for many ranges in any order, whose bytes are concatenated in `buffer`.
+    /// Like [`Self::read_at`] for many ranges in any order, whose bytes are concatenated in `buffer`. Each 65,536
+    /// ranges are read at one epoch.
     pub async fn read_ranges(&self, ranges: &[Range<u64>], buffer: &mut [u8]) -> Result<usize> {
+        self.continue_read(ranges, buffer, &mut None).await
+    }
+
+    /// Like [`Self::read_ranges`] for one part of a longer list. `file_end` starts as `None`. Once a part has reached the
+    /// end of the file, later parts end there too, so the total never counts zeros as data if the file grows meanwhile.
+    pub async fn continue_read(
+        &self,
+        ranges: &[Range<u64>],
+        mut buffer: &mut [u8],
+        file_end: &mut Option<u64>,
+    ) -> Result<usize> {
         self.check_ranges(ranges, buffer.len())?;
-        let Some(end) = ranges.iter().filter(|range| !range.is_empty()).map(|range| range.end).max() else {
-            return Ok(0);
-        };
-        // A write is queued before it increments the version, so the wait covers every write of this version.
-        let version = self.0.cache_version.load(Ordering::SeqCst);
-        self.wait_for_writes().await?;
-        let (mut size, windows) = {
-            let cache = &mut *self.lock_cache(version);
-            (cache.size, if let [range] = ranges { cache.ahead.plan_read(self, range, cache.size) } else { None })
-        };
-        // After a failure the direct read below tries again, and reports the cause.
-        if let Some(windows) = windows
-            && let Ok(written_bytes) = copy_from_windows(&windows, ranges[0].start, buffer).await
-            && (written_bytes == buffer.len() || Some(end) <= size)
-        {
-            return Ok(buffer.len());
-        }
-        let mut data_end = self.fetch_ranges(ranges, buffer).await?;
-        if data_end < end && size.is_none() {
-            size = Some(self.0.file_system.get_metadata(self.get_node()).await?.size);
-            *self.0.cache.lock() = ReadCache::new(version, size);
-            if size > Some(data_end) && ranges.iter().any(|range| Some(range.start) < size) {
-                data_end = self.fetch_ranges(ranges, buffer).await?;
-            }
-        }
-        let file_end = data_end.max(size.unwrap_or(0));
-        Ok(ranges.iter().map(|range| range.end.min(file_end).saturating_sub(range.start) as usize).sum())
-    }
-
-    /// Returns the highest end of the written bytes in `ranges`, or 0.
-    async fn fetch_ranges(&self, ranges: &[Range<u64>], mut buffer: &mut [u8]) -> Result<u64> {
-        let (data, position, mut data_end) = (&self.0.data, self.0.file_system.get_position(), 0);
+        let mut read_bytes = 0;
         for batch in ranges.chunks(RANGE_COUNT_MAX) {
-            let selections = Vec::from_iter(batch.iter().cloned().map(Selection::from));
-            let byte_count = selections.iter().map(Selection::get_element_count).sum::<u64>();
-            let (target, remainder) = buffer.split_at_mut(byte_count as usize);
-            let result = data.read_into(&selections, &position, target, &[0]).await;
-            for written in result.map_err(|error| convert_data_error(data, error))?.written {
-                data_end = data_end.max(written.start[0] + written.count[0]);
+            let Some(end) = batch.iter().filter(|range| !range.is_empty()).map(|range| range.end).max() else {
+                continue;
+            };
+            let batch_bytes = batch.iter().map(|range| range.end - range.start).sum::<u64>() as usize;
+            let size_min = self.read_batch(batch, end, &mut buffer[..batch_bytes]).await?;
+            let valid_end = size_min.min(file_end.unwrap_or(u64::MAX));
+            if valid_end < end {
+                *file_end = Some(valid_end);
             }
-            buffer = remainder;
+            for range in batch {
+                let (target, remainder) = buffer.split_at_mut((range.end - range.start) as usize);
+                let byte_count = range.end.min(valid_end).saturating_sub(range.start) as usize;
+                target[byte_count..].fill(0);
+                (read_bytes, buffer) = (read_bytes + byte_count, remainder);
+            }
         }
-        Ok(data_end)
+        Ok(read_bytes)
     }
 
-    fn lock_cache(&self, version: u64) -> MutexGuard<'_, ReadCache> {
+    /// Reads `ranges`, whose highest end is `end`. Returns the file's size, or a lower bound of it that is at least `end`.
+    async fn read_batch(&self, ranges: &[Range<u64>], end: u64, buffer: &mut [u8]) -> Result<u64> {
+        // Each commit increments the cache version before it counts as complete.
+        self.wait_for_writes().await?;
+        let read_time = Instant::now();
+        let (cached, windows) = {
+            let cache = &mut *self.lock_cache();
+            let size = cache.size.map(|cached| cached.size.byte_count);
+            (cache.size, if let [range] = ranges { cache.ahead.plan_read(self, range, size) } else { None })
+        };
+        if let Some(windows) = windows
+            && let Some(data_end) = self.read_windows(&windows, ranges[0].start, buffer).await
+        {
+            let earlier_size = cached.filter(|cached| cached.size.epoch <= data_end.epoch);
+            if let Some(size) = self.infer_size(&data_end, end, earlier_size, read_time).await? {
+                return Ok(size);
+            }
+        }
+        let position = self.0.file_system.get_position();
+        let data_end = self.fetch_ranges(ranges, &position, buffer).await?;
+        if let Some(size) = self.infer_size(&data_end, end, cached, read_time).await? {
+            return Ok(size);
+        }
+        let mut size = self.refresh_size().await?;
+        if (size.record_epoch..=size.epoch).contains(&data_end.epoch) && size.byte_count == data_end.value {
+            return Ok(size.byte_count);
+        }
+        let mut restart_count = 0;
+        while ranges.iter().any(|range| range.start < size.byte_count) {
+            match self.fetch_ranges(ranges, &ReadPosition::Epoch(size.epoch), buffer).await {
+                Err(FileError::Store(error)) if position.allows_restart(&error, restart_count) => {
+                    (size, restart_count) = (self.refresh_size().await?, restart_count + 1);
+                }
+                result => return result.and(Ok(size.byte_count)),
+            }
+        }
+        Ok(size.byte_count)
+    }
+
+    /// Returns the result of [`Self::read_batch`], if it follows from the fetched data and from an earlier size.
+    async fn infer_size(
+        &self,
+        data_end: &Versioned<u64>,
+        end: u64,
+        cached: Option<CachedSize>,
+        read_time: Instant,
+    ) -> Result<Option<u64>> {
+        let is_outdated = |cached: &CachedSize| cached.size.byte_count < data_end.value;
+        self.0.cache.lock().size.take_if(|cached| is_outdated(cached));
+        match cached {
+            _ if data_end.value >= end => Ok(Some(data_end.value)),
+            Some(cached) if cached.size.byte_count < end && self.is_expired(cached.lookup_time, read_time) => Ok(None),
+            Some(cached) if !is_outdated(&cached) => match self.confirm_size(cached, data_end.epoch, read_time).await {
+                Err(FileError::Store(Error::EpochReclaimed { .. })) => Ok(None),
+                result => Ok(result?.then_some(cached.size.byte_count)),
+            },
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns whether the record is unchanged at `epoch`, so that the file is at least as long as `cached`.
+    async fn confirm_size(&self, cached: CachedSize, epoch: Epoch, read_time: Instant) -> Result<bool> {
+        if epoch <= cached.confirmed_epoch && !self.is_expired(cached.confirmation_time, read_time) {
+            return Ok(true);
+        }
+        let (file_system, lookup_time) = (&self.0.file_system, Instant::now());
+        let mut record = file_system.read_record(self.get_node()).await?;
+        if record.read_epoch < epoch {
+            record = file_system.read_record_at(self.get_node(), &ReadPosition::Epoch(epoch)).await?;
+        }
+        if let Some(current) =
+            self.0.cache.lock().size.as_mut().filter(|current| current.size.record_epoch == record.write_epoch)
+        {
+            (current.confirmed_epoch, current.confirmation_time) = (record.read_epoch, lookup_time);
+        }
+        Ok(record.write_epoch == cached.size.record_epoch)
+    }
+
+    /// Returns the epoch of the read, and the highest end of the written bytes in `ranges`, or 0.
+    async fn fetch_ranges(
+        &self,
+        ranges: &[Range<u64>],
+        position: &ReadPosition,
+        buffer: &mut [u8],
+    ) -> Result<Versioned<u64>> {
+        let (data, selections) = (&self.0.data, Vec::from_iter(ranges.iter().cloned().map(Selection::from)));
+        let result = data.read_into(&selections, position, buffer, &[0]).await;
+        let summary = result.map_err(|error| convert_data_error(data, error))?;
+        let data_end = summary.written.iter().map(|written| written.start[0] + written.count[0]).max();
+        Ok(Versioned { epoch: summary.epoch, value: data_end.unwrap_or(0) })
+    }
+
+    /// Determines the committed size, and caches it.
+    pub(crate) async fn refresh_size(&self) -> Result<FileSize> {
+        let (file_system, node, cache_token) = (&self.0.file_system, self.get_node(), self.begin_cache_update());
+        let size = file_system.find_size(node, file_system.read_record(node).await?, Epoch::ZERO).await?;
+        self.store_size(cache_token, size);
+        Ok(size)
+    }
+
+    pub(crate) fn begin_cache_update(&self) -> CacheToken {
+        CacheToken(self.lock_cache().version, Instant::now())
+    }
+
+    pub(crate) fn store_size(&self, CacheToken(version, lookup_time): CacheToken, size: FileSize) {
+        let mut cache = self.lock_cache();
+        let previous = cache.size.take();
+        // The windows may have truncated bytes.
+        if previous.is_some_and(|previous| previous.size.record_epoch != size.record_epoch) {
+            cache.ahead = ReadAhead::default();
+        }
+        // Of two concurrent lookups, the one with the lower epoch may end last.
+        let newer = previous.filter(|previous| previous.size.epoch > size.epoch);
+        cache.size = newer.or((cache.version == version).then(|| CachedSize::new(size, lookup_time)));
+    }
+
+    /// Returns whether the result of a lookup that began at `lookup_time` is too old for a read.
+    pub(crate) fn is_expired(&self, lookup_time: Instant, read_time: Instant) -> bool {
+        self.0.file_system.snapshot_epoch.is_none() && lookup_time + CACHE_LIFETIME <= read_time
+    }
+
+    fn lock_cache(&self) -> MutexGuard<'_, ReadCache> {
         let mut cache = self.0.cache.lock();
+        let version = self.0.shared.cache_version.load(Ordering::SeqCst);
         if cache.version != version {
             *cache = ReadCache::new(version, None);
         }

@@ -2,13 +2,16 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use epochstore_client::{Error, Result, Segment, Selection};
+use epochstore_client::{Epoch, Error, Result, Segment, Selection, Versioned};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{FILE_BYTES_MAX, File};
 
@@ -26,6 +29,10 @@ const WASTE_DIVISOR: u64 = 8;
 const DISTANCE_MAX: u64 = 48 << 20;
 /// Windows are kept this far behind a read, because the kernel's concurrent reads arrive in any order.
 const REORDER_BYTES: u64 = 1 << 20;
+/// Reads wait for a window for the session's timeout divided by this. A window may need servers that a read does not, so
+/// its failure is never the read's result.
+const TIMEOUT_DIVISOR: u32 = 4;
+const WAIT_DURATION_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct ReadAhead {
@@ -38,11 +45,18 @@ pub(crate) struct ReadAhead {
     windows: VecDeque<Arc<Window>>,
 }
 
+/// The written bytes in ascending order, with offsets in the file.
+type WindowContents = Versioned<Arc<[Segment]>>;
+
 /// Ranges of equal length that one task fetches.
 pub(crate) struct Window {
     ranges: Vec<Range<u64>>,
-    /// The written bytes in ascending order, with offsets in the file.
-    segments: Shared<BoxFuture<'static, Result<Arc<[Segment]>>>>,
+    segments: Shared<BoxFuture<'static, Result<WindowContents>>>,
+    start_time: Instant,
+    /// A later epoch with the same contents, and the start time of the lookup that returned it.
+    revalidation: Mutex<Option<(Epoch, Instant)>>,
+    /// Set by the first read that waits for `segments`.
+    wait_deadline: OnceLock<Instant>,
     task: AbortHandle,
     _permit: OwnedSemaphorePermit,
 }
@@ -83,6 +97,8 @@ impl ReadAhead {
         }
         let window_bytes = distance.div_ceil(2).min(WINDOW_BYTES_MAX);
         let (range_bytes, range_count) = match self.gap {
+            // Reads of equal length then do not span two windows, which may have different epochs.
+            0 if length <= window_bytes => (window_bytes / length * length, 1),
             0 => (window_bytes, 1),
             _ => (length, (window_bytes / length).clamp(1, WINDOW_RANGE_COUNT_MAX)),
         };
@@ -107,9 +123,11 @@ impl Window {
         let permit = budget.try_acquire_many_owned((range_bytes * ranges.len() as u64) as u32).ok()?;
         let selections = Vec::from_iter(ranges.iter().cloned().map(Selection::from));
         let (data, position) = (file.0.data.clone(), file.0.file_system.get_position());
+        let start_time = Instant::now();
         let task = tokio::spawn(async move {
             let mut segments = Vec::new();
-            for Segment { mut offset, mut bytes } in data.read_segments(&selections, &position).await?.value {
+            let Versioned { epoch, value } = data.read_segments(&selections, &position).await?;
+            for Segment { mut offset, mut bytes } in value {
                 while !bytes.is_empty() {
                     let (index, skipped_bytes) = ((offset / range_bytes) as usize, offset % range_bytes);
                     let part = bytes.split_to(bytes.len().min((range_bytes - skipped_bytes) as usize));
@@ -117,12 +135,20 @@ impl Window {
                     segments.push(Segment { offset: selections[index].start[0] + skipped_bytes, bytes: part });
                 }
             }
-            Ok(segments.into())
+            Ok(Versioned { epoch, value: segments.into() })
         });
         let abort_handle = task.abort_handle();
         let segments =
             task.map(|result| result.map_err(|error| Error::Io(format!("a read-ahead task failed: {error}")))?);
-        Some(Self { ranges, segments: segments.boxed().shared(), task: abort_handle, _permit: permit })
+        Some(Self {
+            ranges,
+            segments: segments.boxed().shared(),
+            start_time,
+            revalidation: Mutex::default(),
+            wait_deadline: OnceLock::new(),
+            task: abort_handle,
+            _permit: permit,
+        })
     }
 
     fn get_end(&self) -> u64 {
@@ -146,12 +172,56 @@ impl Drop for Window {
     }
 }
 
-/// Fills `buffer` with the bytes at `offset`, which `windows` cover. Returns how many are written; the others are zero.
-pub(crate) async fn copy_from_windows(windows: &[Arc<Window>], offset: u64, buffer: &mut [u8]) -> Result<usize> {
-    let end = offset + buffer.len() as u64;
-    let (mut filled_bytes, mut written_bytes) = (0, 0);
-    for window in windows {
-        let segments = window.segments.clone().await?;
+impl File {
+    /// Fills `buffer` with the bytes at `offset`, which `windows` cover. Returns their epoch and the highest end of the
+    /// windows' written bytes, or `None` if the windows are unusable.
+    pub(crate) async fn read_windows(
+        &self,
+        windows: &[Arc<Window>],
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Option<Versioned<u64>> {
+        let read_time = Instant::now();
+        let timeout = self.0.data.get_container().get_pool().get_session().get_options().timeout;
+        let deadline = read_time + (timeout / TIMEOUT_DIVISOR).min(WAIT_DURATION_MAX);
+        let (mut contents, mut is_expired) = (Vec::new(), false);
+        for window in windows {
+            let deadline = *window.wait_deadline.get_or_init(|| deadline);
+            let Versioned { epoch, value } = timeout_at(deadline, window.segments.clone()).await.ok()?.ok()?;
+            let (epoch, lookup_time) = window.revalidation.lock().unwrap_or((epoch, window.start_time));
+            is_expired |= self.is_expired(lookup_time, read_time);
+            contents.push(Versioned { epoch, value });
+        }
+        let mut epoch = contents.first()?.epoch;
+        if is_expired || contents.iter().any(|segments| segments.epoch != epoch) {
+            // A lookup renews the windows. In a saturated pool they expire in flight, and must not be fetched twice.
+            let reads = Vec::from_iter(windows.iter().zip(&contents).map(|(window, segments)| Versioned {
+                epoch: segments.epoch,
+                value: window.ranges.iter().cloned().map(Selection::from).collect(),
+            }));
+            let lookup_time = Instant::now();
+            let Ok(Ok(Some(latest_epoch))) = timeout_at(deadline, self.0.data.revalidate_reads(&reads)).await else {
+                self.0
+                    .cache
+                    .lock()
+                    .ahead
+                    .windows
+                    .retain(|window| !windows.iter().any(|stale| Arc::ptr_eq(stale, window)));
+                return None;
+            };
+            epoch = latest_epoch;
+            windows.iter().for_each(|window| *window.revalidation.lock() = Some((epoch, lookup_time)));
+        }
+        copy_segments(&contents, offset, buffer);
+        let last_segment = contents.iter().rev().find_map(|segments| segments.value.last());
+        Some(Versioned { epoch, value: last_segment.map_or(0, |last| last.offset + last.bytes.len() as u64) })
+    }
+}
+
+/// Fills `buffer` with the bytes at `offset`. Unwritten bytes are zero.
+fn copy_segments(contents: &[WindowContents], offset: u64, buffer: &mut [u8]) {
+    let (end, mut filled_bytes) = (offset + buffer.len() as u64, 0);
+    for Versioned { value: segments, .. } in contents {
         let first_index = segments.partition_point(|segment| segment.offset + segment.bytes.len() as u64 <= offset);
         for segment in segments[first_index..].iter().take_while(|segment| segment.offset < end) {
             let start = segment.offset.max(offset);
@@ -160,9 +230,7 @@ pub(crate) async fn copy_from_windows(windows: &[Arc<Window>], offset: u64, buff
             buffer[filled_bytes..target_start].fill(0);
             filled_bytes = target_start + byte_count;
             buffer[target_start..filled_bytes].copy_from_slice(&source[..byte_count]);
-            written_bytes += byte_count;
         }
     }
     buffer[filled_bytes..].fill(0);
-    Ok(written_bytes)
 }

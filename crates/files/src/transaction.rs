@@ -35,11 +35,16 @@ impl Transaction<'_> {
     /// Reads values, and makes the commit fail if one of them changes.
     pub(crate) async fn read_values(&mut self, keys: &[Key]) -> Result<Vec<Option<Versioned<Bytes>>>> {
         let values = self.file_system.read_values(keys).await?.value;
-        for ((dkey, akey), value) in keys.iter().zip(&values) {
-            let epoch = value.as_ref().map(|value| value.epoch);
-            self.batch.require_value_of_any_dkey(&self.file_system.tree, dkey, akey, epoch)?;
+        for (key, value) in keys.iter().zip(&values) {
+            self.require_value(key, value.as_ref().map(|value| value.epoch))?;
         }
         Ok(values)
+    }
+
+    /// Makes the commit fail unless the key's value was put at `epoch`, or, for `None`, there is none.
+    pub(crate) fn require_value(&mut self, (dkey, akey): &Key, epoch: Option<Epoch>) -> Result<()> {
+        self.batch.require_value_of_any_dkey(&self.file_system.tree, dkey, akey, epoch)?;
+        Ok(())
     }
 
     pub(crate) async fn read_record(&mut self, node: Node) -> Result<Record> {
@@ -55,6 +60,11 @@ impl Transaction<'_> {
         for (dkey, akey) in keys {
             self.batch.punch_akey(&self.file_system.tree, dkey, akey)?;
         }
+        Ok(())
+    }
+
+    pub(crate) fn write_array(&mut self, array: &Array, selection: Selection, bytes: Bytes) -> Result<()> {
+        self.batch.write_array(array, &[selection], bytes)?;
         Ok(())
     }
 

@@ -1,13 +1,14 @@
 //! Copies writes into blocks, and commits each block in the background.
 //!
 //! A block holds the bytes of consecutive calls, wherever they go in the file. Its share of each chunk becomes one stripe
-//! and one commit. Only written bytes are sent, so writers that share a page do not disturb each other.
+//! and one commit, and chunks that a range spans share that commit. Only written bytes are sent, so writers that share a
+//! page do not disturb each other. Blocks are transferred concurrently, but one that overlaps or continues an earlier
+//! block commits after it, so a reader sees a prefix of sequential writes.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_client::Error;
+use epochstore_client::{Error, Predecessor};
 use epochstore_stripe::Buffer;
 use futures::future::{BoxFuture, Shared, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -16,6 +17,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::metadata::convert_data_error;
 use crate::{File, Result};
 
+/// A queued range of up to this length is never divided between commits.
+pub const ATOMIC_WRITE_BYTES_MAX: usize = 16 << 20;
+/// Only a block that has a single atomic range is longer.
 const BLOCK_BYTES_MAX: usize = 4 << 20;
 /// A file's first block starts at this size and grows, so that small files take little memory.
 const BLOCK_BYTES_MIN: usize = 16 << 10;
@@ -23,7 +27,7 @@ const BLOCK_BYTES_MIN: usize = 16 << 10;
 const BLOCK_RANGE_COUNT_MAX: usize = 8192;
 /// An estimate of the memory for one range of a block in flight.
 const RANGE_COST_BYTES: usize = 256;
-pub(crate) const BLOCK_COST_MAX: usize = BLOCK_BYTES_MAX + BLOCK_RANGE_COUNT_MAX * RANGE_COST_BYTES;
+pub(crate) const BLOCK_COST_MAX: usize = ATOMIC_WRITE_BYTES_MAX;
 /// Upper bound of the commits that one block has in flight.
 const COMMIT_CONCURRENCY_MAX: usize = 256;
 
@@ -65,44 +69,48 @@ impl WriteQueue {
 
 impl Block {
     fn new(capacity: usize) -> Self {
-        let buffer = Buffer::allocate(capacity.clamp(BLOCK_BYTES_MIN, BLOCK_BYTES_MAX));
+        let buffer = Buffer::allocate(capacity);
         Self { buffer, length: 0, ranges: Vec::new(), permit: None }
     }
 
     fn get_capacity(&self) -> usize {
-        self.buffer.as_ref().len().min(BLOCK_BYTES_MAX)
+        self.buffer.as_ref().len().min(BLOCK_BYTES_MAX.max(self.length))
     }
 
-    /// Appends as much of `data` as fits, and returns that length.
-    fn append_bytes(&mut self, offset: u64, data: &[u8]) -> usize {
-        let byte_count = data.len().min(BLOCK_BYTES_MAX - self.length);
+    fn append_bytes(&mut self, offset: u64, data: &[u8]) {
+        let byte_count = data.len();
         let new_length = self.length + byte_count;
-        if new_length > self.get_capacity() {
+        if new_length > self.buffer.as_ref().len() {
             let mut buffer = Buffer::allocate((new_length * 8).min(BLOCK_BYTES_MAX));
             buffer.as_mut()[..self.length].copy_from_slice(&self.buffer.as_ref()[..self.length]);
             (self.buffer, self.permit) = (buffer, None);
         }
-        self.buffer.as_mut()[self.length..new_length].copy_from_slice(&data[..byte_count]);
+        self.buffer.as_mut()[self.length..new_length].copy_from_slice(data);
         self.length = new_length;
         match self.ranges.last_mut() {
             Some(last) if last.end == offset => last.end += byte_count as u64,
             _ => self.ranges.push(offset..offset + byte_count as u64),
         }
-        byte_count
     }
 
-    /// Returns the offsets and bytes of each chunk, in the order of the calls.
-    fn partition_by_chunk(self, chunk_bytes: u64) -> Vec<Vec<(u64, Bytes)>> {
-        let mut bytes = self.buffer.freeze();
-        let mut chunks = BTreeMap::<u64, Vec<_>>::new();
-        for Range { mut start, end } in self.ranges {
-            while start < end {
-                let length = (end - start).min(chunk_bytes - start % chunk_bytes);
-                chunks.entry(start / chunk_bytes).or_default().push((start, bytes.split_to(length as usize)));
-                start += length;
+    /// Returns the offsets and bytes of each commit, in the order of the calls.
+    fn partition_by_commit(self, chunk_bytes: u64) -> Vec<Vec<(u64, Bytes)>> {
+        let mut chunk_spans =
+            Vec::from_iter(self.ranges.iter().map(|range| range.start / chunk_bytes..range.end.div_ceil(chunk_bytes)));
+        chunk_spans.sort_unstable_by_key(|span| span.start);
+        chunk_spans.dedup_by(|span, merged| {
+            let shares_chunk = span.start < merged.end;
+            if shares_chunk {
+                merged.end = merged.end.max(span.end);
             }
+            shares_chunk
+        });
+        let (mut bytes, mut commits) = (self.buffer.freeze(), vec![Vec::new(); chunk_spans.len()]);
+        for Range { start, end } in self.ranges {
+            let index = chunk_spans.partition_point(|span| span.end <= start / chunk_bytes);
+            commits[index].push((start, bytes.split_to((end - start) as usize)));
         }
-        chunks.into_values().collect()
+        commits
     }
 }
 
@@ -110,12 +118,22 @@ impl File {
     pub(crate) async fn queue_writes(&self, ranges: &[Range<u64>], mut data: &[u8]) -> Result<()> {
         let queue = &mut *self.0.queue.lock().await;
         for &Range { mut start, end } in ranges {
+            let is_atomic = end - start <= ATOMIC_WRITE_BYTES_MAX as u64;
             while start < end {
                 self.check_write_error()?;
-                let block = queue.filling.get_or_insert_with(|| Block::new(data.len().max(queue.previous_block_bytes)));
-                let byte_count = block.append_bytes(start, &data[..(end - start) as usize]);
+                let free_bytes = BLOCK_BYTES_MAX.saturating_sub(queue.filling.as_ref().map_or(0, |block| block.length));
+                let mut byte_count = (end - start) as usize;
+                if !is_atomic {
+                    byte_count = byte_count.min(free_bytes);
+                } else if byte_count > free_bytes {
+                    self.submit_block(queue).await;
+                }
+                let expected_bytes = data.len().max(queue.previous_block_bytes).clamp(BLOCK_BYTES_MIN, BLOCK_BYTES_MAX);
+                let block =
+                    queue.filling.get_or_insert_with(|| Block::new(expected_bytes.next_power_of_two().max(byte_count)));
+                block.append_bytes(start, &data[..byte_count]);
                 (start, data) = (start + byte_count as u64, &data[byte_count..]);
-                if block.length == BLOCK_BYTES_MAX || block.ranges.len() == BLOCK_RANGE_COUNT_MAX {
+                if block.length >= BLOCK_BYTES_MAX || block.ranges.len() == BLOCK_RANGE_COUNT_MAX {
                     self.submit_block(queue).await;
                 }
             }
@@ -149,7 +167,7 @@ impl File {
 
     async fn submit_block(&self, queue: &mut WriteQueue) {
         let Some(block) = &queue.filling else { return };
-        let cost = block.get_capacity() + block.ranges.len() * RANGE_COST_BYTES;
+        let cost = (block.get_capacity() + block.ranges.len() * RANGE_COST_BYTES).min(BLOCK_COST_MAX);
         // The block stays in the queue during the wait, so a cancelled call loses nothing.
         let permit = self.0.file_system.in_flight_budget.clone().acquire_many_owned(cost as u32).await;
         let Some(mut block) = queue.filling.take() else { return };
@@ -158,12 +176,17 @@ impl File {
         let mut ranges = block.ranges.clone();
         ranges.sort_unstable_by_key(|range| range.start);
         queue.remove_completed();
-        let overlapping = queue.in_flight.iter().filter(|earlier| has_overlap(&earlier.ranges, &ranges));
-        let predecessors = join_all(overlapping.map(|earlier| earlier.completion.clone()));
+        let adjacent = queue.in_flight.iter().filter(|earlier| overlaps_or_adjoins(&earlier.ranges, &ranges));
+        let completions = Vec::from_iter(adjacent.map(|earlier| earlier.completion.clone()));
+        let predecessor = (!completions.is_empty()).then(|| {
+            let file = self.clone();
+            // `write_error` keeps the cause, so the caller never gets this error.
+            let get_result = move |_| file.check_write_error().map_err(|_| Error::Aborted);
+            join_all(completions).map(get_result).boxed().shared()
+        });
         let file = self.clone();
         let task = tokio::spawn(async move {
-            predecessors.await;
-            let result = std::panic::AssertUnwindSafe(file.commit_block(block)).catch_unwind().await;
+            let result = std::panic::AssertUnwindSafe(file.commit_block(block, predecessor)).catch_unwind().await;
             if let Err(error) = result.unwrap_or_else(|_| Err(Error::OutcomeUnknown("a write panicked".into()).into()))
             {
                 let _ = file.0.write_error.set(error);
@@ -173,22 +196,28 @@ impl File {
         queue.in_flight.push(BlockInFlight { ranges, completion: task.map(drop).boxed().shared() });
     }
 
-    async fn commit_block(&self, block: Block) -> Result<()> {
+    async fn commit_block(&self, block: Block, predecessor: Option<Predecessor>) -> Result<()> {
         // After one failure the rest of the queue fails at once, so that timeouts do not add up.
         self.check_write_error()?;
-        self.reserve_bytes(block.ranges.iter().map(|range| range.end).max().unwrap_or(0)).await?;
-        let chunks = block.partition_by_chunk(self.0.data.get_definition().get_chunk_shape()[0]);
-        let commits = stream::iter(chunks).map(|pieces| self.commit_pieces(pieces));
+        self.prepare_write(block.ranges.iter().map(|range| range.end).max().unwrap_or(0)).await?;
+        let partitions = block.partition_by_commit(self.0.data.get_definition().get_chunk_shape()[0]);
+        let commits = stream::iter(partitions).map(|pieces| self.commit_pieces(pieces, predecessor.clone()));
         commits.buffer_unordered(COMMIT_CONCURRENCY_MAX).try_collect().await
     }
 
-    async fn commit_pieces(&self, pieces: Vec<(u64, Bytes)>) -> Result<()> {
+    pub(crate) async fn commit_pieces(
+        &self,
+        pieces: Vec<(u64, Bytes)>,
+        predecessor: Option<Predecessor>,
+    ) -> Result<()> {
         let data = &self.0.data;
         let mut batch = data.get_container().begin_batch();
         for (offset, bytes) in pieces {
             batch.write_array(data, &[(offset..offset + bytes.len() as u64).into()], bytes)?;
         }
-        batch.commit().await.map(drop).map_err(|error| convert_data_error(data, error))
+        let result = batch.commit_after(predecessor).await;
+        self.invalidate_cache();
+        result.map(drop).map_err(|error| convert_data_error(data, error))
     }
 
     fn check_write_error(&self) -> Result<()> {
@@ -196,12 +225,19 @@ impl File {
     }
 }
 
+/// Copies `data` into a pooled buffer.
+pub(crate) fn copy_bytes(data: &[u8]) -> Bytes {
+    let mut buffer = Buffer::allocate(data.len());
+    buffer.as_mut()[..data.len()].copy_from_slice(data);
+    buffer.freeze().slice(..data.len())
+}
+
 /// Both lists are sorted by their starts.
-fn has_overlap(mut left: &[Range<u64>], mut right: &[Range<u64>]) -> bool {
+fn overlaps_or_adjoins(mut left: &[Range<u64>], mut right: &[Range<u64>]) -> bool {
     while let (Some(left_range), Some(right_range)) = (left.first(), right.first()) {
-        if left_range.end <= right_range.start {
+        if left_range.end < right_range.start {
             left = &left[1..];
-        } else if right_range.end <= left_range.start {
+        } else if right_range.end < left_range.start {
             right = &right[1..];
         } else {
             return true;

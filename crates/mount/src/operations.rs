@@ -43,13 +43,9 @@ impl MountState {
     }
 
     fn create_node(&self, parent: Node, name: &OsStr, new_node: NewNode, mode: u16, owner: Owner) -> Result<Node> {
-        let node = self.block_on(self.file_system.create_entry(parent, name.as_bytes(), new_node, mode))?;
+        let creator = epochstore_files::Creator { mode, user_id: owner.uid, group_id: owner.gid };
+        let node = self.block_on(self.file_system.create_entry(parent, name.as_bytes(), new_node, creator))?;
         self.invalidate_attributes(parent);
-        if (owner.uid, owner.gid) != self.default_owner {
-            let changes =
-                AttributeChanges { user_id: Some(owner.uid), group_id: Some(owner.gid), ..Default::default() };
-            self.block_on(self.file_system.set_attributes(node, changes))?;
-        }
         Ok(node)
     }
 
@@ -119,7 +115,7 @@ impl MountState {
 
     fn remove_name(&self, parent: INodeNo, name: &OsStr, is_directory: bool) -> Result<()> {
         let parent = self.get_node(parent)?;
-        self.block_on(self.file_system.remove_entry(parent, name.as_bytes(), is_directory))?;
+        self.block_on(self.file_system.remove_entry(parent, name.as_bytes(), is_directory, |_| false))?;
         self.invalidate_attributes(parent);
         Ok(())
     }
@@ -130,7 +126,7 @@ impl MountState {
         }
         let source = (self.get_node(source.0)?, source.1.as_bytes());
         let target = (self.get_node(target.0)?, target.1.as_bytes());
-        self.block_on(self.file_system.rename_entry(source, target, flags.is_empty()))?;
+        self.block_on(self.file_system.rename_entry(source, target, flags.is_empty(), |_| false))?;
         self.invalidate_attributes(source.0);
         self.invalidate_attributes(target.0);
         Ok(())

@@ -98,6 +98,11 @@ impl NativeFile {
         run_file_call(py, self.0.write_at(offset, memory.as_ref())).and(Ok(memory.as_ref().len()))
     }
 
+    fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<u64> {
+        let memory = Memory::export_contiguous(data)?;
+        run_file_call(py, self.0.append(memory.as_ref()))
+    }
+
     fn read_at(&self, py: Python<'_>, offset: u64, buffer: &Bound<'_, PyAny>) -> PyResult<usize> {
         let mut memory = Memory::export_contiguous(buffer)?.require_writable()?;
         run_file_call(py, self.0.read_at(offset, memory.as_mut()))

@@ -17,6 +17,7 @@ use epochstore_protocol::{
     StripeScope, ValueKey,
 };
 use epochstore_stripe::get_payload_bytes_max;
+use futures::future::{BoxFuture, Shared};
 
 use self::commit::Batch;
 pub use self::commit::{AttemptHistory, NextStep};
@@ -29,6 +30,9 @@ use crate::Session;
 
 /// The dense, row-major bytes of a box.
 pub type ExtentData = Bytes;
+
+/// The result of the writes that must commit before another.
+pub type Predecessor = Shared<BoxFuture<'static, Result<()>>>;
 
 /// An atomic update of one container.
 #[derive(Clone, Debug)]
@@ -90,6 +94,12 @@ impl Session {
     /// After `OutcomeUnknown`, or if the future is dropped, the write is applied once or not at all. After any other
     /// error it is not applied. `StaleHandle` is the only internal error that the caller has to handle.
     pub async fn write(&self, write: Write) -> Result<Epoch> {
+        self.write_after(write, None).await
+    }
+
+    /// Like [`Self::write`]. The fragments are stored at once, but the commit is sent only after `predecessor` has
+    /// succeeded. An error of `predecessor` is returned, and `write` is then not applied.
+    pub async fn write_after(&self, write: Write, predecessor: Option<Predecessor>) -> Result<Epoch> {
         validate_write(&write)?;
         let _activity = self.begin_activity();
         if self.shared.maps.get_version() == MapVersion(0) {
@@ -97,9 +107,9 @@ impl Session {
         }
         let Write { container, redundancy, fence_token, operations } = write;
         let batch = Batch { container, redundancy, fence_token, writes: vec![operations] };
-        match self.measure_packable(&batch) {
+        match self.measure_packable(&batch).filter(|_| predecessor.is_none()) {
             Some(packable) => self.write_packed(packable, batch).await,
-            None => self.commit_batch(&batch, None).await,
+            None => self.commit_batch(&batch, None, predecessor).await,
         }
     }
 

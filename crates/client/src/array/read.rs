@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochstore_protocol::{Epoch, Error, Result};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
 use super::fetch::Sink;
@@ -98,6 +99,32 @@ impl Array {
         self.read_pieces(selections, &pieces, position, None::<&mut BufferSink>).await
     }
 
+    /// Returns an epoch of the latest state if, at that epoch, each of `reads` has the same stored extents as at its
+    /// own. It fetches no data. The result is also `None` if aggregation has moved the data or reclaimed an epoch.
+    pub async fn revalidate_reads(&self, reads: &[Versioned<Vec<Selection>>]) -> Result<Option<Epoch>> {
+        let look_up = |selections: Vec<Selection>, position: ReadPosition| async move {
+            let mut view = self.open_view(&position).await?;
+            let stripes = self.look_up_pieces(&mut view, self.cut_selections(&selections, None)?.0).await?;
+            let mut sources = Vec::new();
+            for StripeRead { location, parts, .. } in stripes {
+                let regions = parts.into_iter().map(|part| (part.piece.region, part.source.offset));
+                sources.extend(regions.map(|(region, offset)| (region.chunk, region.bounds, location.id, offset)));
+            }
+            Ok(Versioned { epoch: view.get_epoch(), value: sources })
+        };
+        let selections = reads.iter().flat_map(|read| read.value.clone()).collect();
+        let earlier =
+            try_join_all(reads.iter().map(|read| look_up(read.value.clone(), ReadPosition::Epoch(read.epoch))));
+        let (mut latest, earlier) = match tokio::try_join!(look_up(selections, ReadPosition::Latest), earlier) {
+            Err(Error::EpochReclaimed { .. }) => return Ok(None),
+            result => result?,
+        };
+        let mut expected = Vec::from_iter(earlier.into_iter().flat_map(|sources| sources.value));
+        expected.sort_unstable();
+        latest.value.sort_unstable();
+        Ok((latest.value == expected).then_some(latest.epoch))
+    }
+
     /// Returns one more than the highest written index of the first dimension, or 0. For a byte array that is its size.
     pub async fn get_size(&self, position: &ReadPosition) -> Result<Versioned<u64>> {
         let mut array = self.clone();
@@ -127,7 +154,14 @@ impl Array {
     async fn validate_existence(&self, position: &ReadPosition, epoch: Epoch) -> Result<()> {
         match position {
             _ if epoch <= self.get_validated_epoch() => Ok(()),
-            ReadPosition::Latest => self.validate_latest(Epoch::ZERO).await,
+            ReadPosition::Latest => {
+                // The group of the name may apply a deletion later than the groups of the data.
+                match self.validate_latest(epoch).await {
+                    // That group's latest state is now above `epoch`.
+                    Err(Error::EpochReclaimed { .. }) => self.validate_latest(epoch).await,
+                    result => result,
+                }
+            }
             ReadPosition::Epoch(_) | ReadPosition::Snapshot(_) => self.validate_at(epoch).await,
         }
     }

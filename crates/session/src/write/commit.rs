@@ -13,10 +13,10 @@ use epochstore_protocol::{
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
 
-use super::WriteOperation;
 use super::pack::WRITE_EXTENT_COUNT_MAX;
 use super::plan::Plan;
 use super::store::{Admission, StoreError};
+use super::{Predecessor, WriteOperation};
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::{TimedOut, make_unexpected_reply_error};
@@ -110,9 +110,14 @@ fn is_final_refusal(error: &Error) -> bool {
 
 impl Session {
     /// Returns the epoch of the batch's first write. The caller keeps the watchdog ticking.
-    pub(super) async fn commit_batch(&self, batch: &Batch, queue_head: Option<QueueHead<'_>>) -> Result<Epoch> {
+    pub(super) async fn commit_batch(
+        &self,
+        batch: &Batch,
+        queue_head: Option<QueueHead<'_>>,
+        mut predecessor: Option<Predecessor>,
+    ) -> Result<Epoch> {
         let shared = &*self.shared;
-        let _extent_permit = self.admit_extents(batch).await?;
+        let _extent_permit = self.admit_extents(batch, &mut predecessor).await?;
         let mut plan = Plan::new(batch, &self.get_placement(), None)?;
         let Some(group) = plan.get_coordinator() else { return Ok(self.get_seen_epoch()) };
         self.refresh_stale_clock().await?;
@@ -147,6 +152,12 @@ impl Session {
                         None => return Err(error),
                     },
                 }
+                continue;
+            }
+            if let Some(predecessor) = predecessor.take() {
+                let wait_start_time = shared.watchdog.get_active_time();
+                predecessor.await?;
+                retrier.exclude_duration(shared.watchdog.get_active_time() - wait_start_time);
                 continue;
             }
 
@@ -194,7 +205,11 @@ impl Session {
 
     /// Runs fragmented writes one at a time and at a bounded rate. A server applies a commit without interruption,
     /// so a queue of them would delay every other client. A pack never waits here.
-    async fn admit_extents(&self, batch: &Batch) -> Result<Option<MutexGuard<'_, Option<Instant>>>> {
+    async fn admit_extents(
+        &self,
+        batch: &Batch,
+        predecessor: &mut Option<Predecessor>,
+    ) -> Result<Option<MutexGuard<'_, Option<Instant>>>> {
         let count_extents = |operation: &WriteOperation| match operation {
             WriteOperation::Extents { extents, .. } => extents.len(),
             WriteOperation::Metadata { mutation: Mutation::PunchExtents { regions, .. }, .. } => regions.len(),
@@ -204,6 +219,10 @@ impl Session {
         let extent_count: usize = operations.iter().map(count_extents).sum();
         if !WRITE_EXTENT_COUNT_MAX.is_exceeded_by(extent_count) {
             return Ok(None);
+        }
+        // The predecessor may need the same lock.
+        if let Some(predecessor) = predecessor.take() {
+            predecessor.await?;
         }
         let enqueue_time = self.shared.watchdog.get_active_time();
         let mut start_time = self.shared.open_packs.fragmented_queue.lock().await;

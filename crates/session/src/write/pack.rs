@@ -191,7 +191,7 @@ impl Session {
         tokio::select! {
             biased;
             () = all_dropped => None,
-            result = self.commit_batch(batch, queue_head) => Some(result),
+            result = self.commit_batch(batch, queue_head, None) => Some(result),
         }
     }
 }

@@ -7,7 +7,7 @@ use epochstore_client::{Container, ContainerOptions, Pool, ReadPosition, Selecti
 use epochstore_dataset::CheckpointSelector::{Latest, Step};
 use epochstore_dataset::MemoryLayout::Dense;
 use epochstore_dataset::{CheckpointReader, CheckpointWriter, DataType, Hyperslab, Run, VariableDefinition};
-use epochstore_files::{FileSystem, NewNode, Node, OpenOptions};
+use epochstore_files::{Creator, FileSystem, NewNode, Node, OpenOptions};
 use futures::future::try_join_all;
 
 use super::make_pattern;
@@ -73,7 +73,14 @@ async fn write_files(container: &Container) {
     file.set_size(6).await.unwrap();
     tree.rename_path(b"output/day/sparse", b"output/renamed").await.unwrap();
     tree.remove_path(b"output/day", true).await.unwrap();
-    tree.create_entry(Node::ROOT, b"link", NewNode::SymbolicLink("output/renamed".into()), 0o750).await.unwrap();
+    tree.create_entry(
+        Node::ROOT,
+        b"link",
+        NewNode::SymbolicLink("output/renamed".into()),
+        Creator::from_process(0o750),
+    )
+    .await
+    .unwrap();
 }
 
 async fn read_file(tree: &FileSystem, path: &[u8]) -> Vec<u8> {

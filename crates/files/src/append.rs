@@ -1,0 +1,47 @@
+//! Atomic appends. Each one puts the file's append key and is conditional on it, so of two that have read the same size
+//! only one commits. The condition on the record orders it with truncations.
+
+use bytes::Bytes;
+
+use crate::format::ModificationTime;
+use crate::metadata::convert_data_error;
+use crate::write_queue::copy_bytes;
+use crate::{File, Result};
+
+impl File {
+    /// Writes `data` at the end of the file in one commit, and returns the offset after it. It overwrites no other
+    /// append, no committed write, and no write that this file system has queued.
+    pub async fn append(&self, data: &[u8]) -> Result<u64> {
+        self.check_writable()?;
+        self.wait_for_all_handles().await?;
+        if data.is_empty() {
+            return self.get_size().await;
+        }
+        self.clear_set_id_bits().await?;
+        let _guard = self.0.shared.append_lock.lock().await;
+        let bytes = copy_bytes(data);
+        let result = self.0.file_system.retry_conflicts(|| self.try_append(bytes.clone())).await;
+        self.invalidate_cache();
+        result
+    }
+
+    async fn try_append(&self, bytes: Bytes) -> Result<u64> {
+        let (node, data) = (self.get_node(), &self.0.data);
+        let mut transaction = self.0.file_system.begin_transaction()?;
+        let (mut record, append_epoch, size) = transaction.read_size(node).await?;
+        let range = size.byte_count..size.byte_count.saturating_add(bytes.len() as u64);
+        self.check_ranges(std::slice::from_ref(&range), bytes.len())?;
+        transaction.require_value(&node.build_append_key(), append_epoch)?;
+        transaction.put_value(&node.build_append_key(), &())?;
+        transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
+        if record.reserved_bytes < range.end {
+            record.reserve_bytes(range.end);
+            transaction.put_value(&node.build_record_key(), &record)?;
+        }
+        transaction.write_array(data, range.clone().into(), bytes)?;
+        match transaction.commit().await {
+            Err(crate::FileError::Store(error)) => Err(convert_data_error(data, error)),
+            result => result.and(Ok(range.end)),
+        }
+    }
+}

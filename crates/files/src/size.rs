@@ -1,0 +1,131 @@
+//! Determines and changes the size of a file.
+//!
+//! Every commit that shortens a file puts its record. So between two epochs with the same record, the size only grows.
+
+use epochstore_client::{Epoch, Error, ReadPosition, Versioned};
+use serde::{Deserialize, Serialize};
+
+use crate::error::reject_argument;
+use crate::format::{FILE_BYTES_MAX, ModificationTime, Record};
+use crate::metadata::{StoredRecord, convert_data_error};
+use crate::transaction::Transaction;
+use crate::{ATOMIC_WRITE_BYTES_MAX, FileError, FileSystem, Node, Result};
+
+/// Upper bound of the chunks below the end of a file that one commit of a truncation punches.
+const PUNCH_CHUNK_COUNT_MAX: u64 = 1 << 16;
+/// A truncation also punches at least this many chunks beyond the end, to cover writes that commit just before it.
+const PUNCH_MARGIN_CHUNK_COUNT: u64 = 16;
+
+/// The size of a file at one epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FileSize {
+    pub(crate) byte_count: u64,
+    /// The end of the last written byte.
+    data_end: u64,
+    pub(crate) epoch: Epoch,
+    /// The epoch at which the record was put.
+    pub(crate) record_epoch: Epoch,
+}
+
+impl FileSystem {
+    /// Returns the size at an epoch of at least `minimum`. `record` has just been read.
+    pub(crate) async fn find_size(&self, node: Node, mut record: StoredRecord, minimum: Epoch) -> Result<FileSize> {
+        let mut restart_count = 0;
+        loop {
+            match self.try_find_size(node, record, minimum).await {
+                Err(FileError::Store(error)) if self.get_position().allows_restart(&error, restart_count) => {
+                    (record, restart_count) = (self.read_record(node).await?, restart_count + 1);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// The groups of the record and of the data apply a commit at different times, so the one that is behind is asked
+    /// again at the epoch of the other.
+    async fn try_find_size(&self, node: Node, mut record: StoredRecord, minimum: Epoch) -> Result<FileSize> {
+        let mut data_end = self.find_data_end(node, &record, &self.get_position()).await?;
+        let (epoch, first_write_epoch) = (data_end.epoch.max(record.write_epoch).max(minimum), record.write_epoch);
+        if record.read_epoch < epoch {
+            record = self.read_record_at(node, &ReadPosition::Epoch(epoch)).await?;
+        }
+        // Another record may reserve further groups.
+        if data_end.epoch < epoch || record.write_epoch != first_write_epoch {
+            data_end = self.find_data_end(node, &record, &ReadPosition::Epoch(epoch)).await?;
+        }
+        Ok(FileSize {
+            byte_count: data_end.value.max(record.value.size_min),
+            data_end: data_end.value,
+            epoch,
+            record_epoch: record.write_epoch,
+        })
+    }
+
+    async fn find_data_end(
+        &self,
+        node: Node,
+        record: &StoredRecord,
+        position: &ReadPosition,
+    ) -> Result<Versioned<u64>> {
+        let data = self.attach_reserved_data(node, &record.value, record.read_epoch)?;
+        data.get_size(position).await.map_err(|error| convert_data_error(&data, error))
+    }
+
+    /// Sets a file's size, and punches its data beyond in the same commit.
+    pub(crate) async fn truncate_node(&self, node: Node, size: u64) -> Result<()> {
+        if size > FILE_BYTES_MAX {
+            return Err(reject_argument(format!("size={size} exceeds {FILE_BYTES_MAX}")));
+        }
+        while !self.retry_conflicts(|| self.try_truncate(node, size)).await? {}
+        Ok(())
+    }
+
+    /// Returns `false` if data beyond `size` may remain at the epoch of the commit.
+    async fn try_truncate(&self, node: Node, size: u64) -> Result<bool> {
+        let mut transaction = self.begin_transaction()?;
+        let (record, append_epoch, old_size) = transaction.read_size(node).await?;
+        let data = self.attach_reserved_data(node, &record, Epoch::ZERO)?;
+        let is_shortened = size < old_size.byte_count;
+        // An extension punches nothing, so that it cannot erase a concurrent write.
+        let tail = size..if is_shortened { record.reserved_bytes } else { size };
+        let mut punched = tail.clone();
+        if tail.is_empty() {
+            // A concurrent write counts as later than this commit, which an append at the old size cannot.
+            transaction.require_value(&node.build_append_key(), append_epoch)?;
+        } else {
+            // A punch of the whole array is one mutation per group, and any other is one per chunk.
+            if size > 0 {
+                let margin_bytes = (PUNCH_MARGIN_CHUNK_COUNT * record.chunk_bytes).max(ATOMIC_WRITE_BYTES_MAX as u64);
+                punched.start = size.max(old_size.data_end.saturating_sub(PUNCH_CHUNK_COUNT_MAX * record.chunk_bytes));
+                punched.end = tail.end.min(old_size.data_end.max(size) + margin_bytes);
+            }
+            transaction.punch_array(&data, punched.clone().into())?;
+        }
+        let new_record = Record { size_min: size, ..record.clone() };
+        if is_shortened || new_record != record {
+            transaction.put_value(&node.build_record_key(), &new_record)?;
+        }
+        transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
+        let epoch = transaction.commit().await?;
+        if punched == tail {
+            return Ok(true);
+        }
+        match data.get_size(&ReadPosition::Epoch(epoch)).await {
+            Err(Error::EpochReclaimed { .. }) => Ok(false),
+            result => Ok(result?.value <= size),
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns a file's record, the epoch of its last append, and its size. Only the record becomes a condition.
+    pub(crate) async fn read_size(&mut self, node: Node) -> Result<(Record, Option<Epoch>, FileSize)> {
+        let keys = [node.build_record_key(), node.build_append_key()];
+        let Versioned { epoch, value: values } = self.file_system.read_values(&keys).await?;
+        let record = StoredRecord::decode(node, epoch, values[0].as_ref())?;
+        self.require_value(&keys[0], Some(record.write_epoch))?;
+        let append_epoch = values[1].as_ref().map(|stored| stored.epoch);
+        let size = self.file_system.find_size(node, record.clone(), append_epoch.unwrap_or_default()).await?;
+        Ok((record.value, append_epoch, size))
+    }
+}
