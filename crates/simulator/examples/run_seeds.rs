@@ -1,6 +1,6 @@
 //! Runs a range of simulator seeds in parallel, and prints every violation and the total of each counter.
 //!
-//! `cargo run --release -p epochstore-simulator --example run_seeds -- --first-seed 0 --seed-count 10000`
+//! `cargo run --profile simulation -p epochstore-simulator --example run_seeds -- --first-seed 0 --seed-count 10000`
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
@@ -27,6 +27,10 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let Arguments { first_seed, seed_count, thread_count } = Arguments::parse();
+    if !cfg!(debug_assertions) {
+        eprintln!("tiny thresholds need debug assertions; build with --profile simulation instead of --release");
+        return ExitCode::FAILURE;
+    }
     let thread_count = thread_count.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let seeds = Mutex::new(first_seed..first_seed.saturating_add(seed_count));
     let take_seed = || seeds.lock().expect("no thread panics with the lock").next();

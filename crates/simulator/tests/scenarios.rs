@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use epochstore_group::{HostOptions, InjectedFault};
-use epochstore_simulator::{Counters, DeliberateBugs, run_scenario};
+use epochstore_protocol::list_uncovered_sides;
+use epochstore_simulator::{Counters, DeliberateBugs, TINY_THRESHOLD_SEEDS, run_scenario};
 
 const SEED_COUNT: u64 = 90;
 const REPEATED_SEED_COUNT: u64 = 9;
@@ -90,10 +91,21 @@ fn the_fixed_seeds_pass_and_reach_the_rare_branches() {
 }
 
 #[test]
+fn seeds_with_tiny_thresholds_pass_and_run_both_sides_of_those_that_need_faults() {
+    let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
+    let covered_sides = TINY_THRESHOLD_SEEDS.flat_map(|seed| run(seed).covered_sides).collect();
+    let mut uncovered = list_uncovered_sides(&covered_sides);
+    // Tests with real servers require the other crates' thresholds.
+    uncovered.retain(|side| ["group::", "index::", "maintenance::"].iter().any(|prefix| side.starts_with(prefix)));
+    assert!(uncovered.is_empty(), "no seed ran {uncovered:#?}");
+}
+
+#[test]
 fn a_seed_determines_the_whole_run() {
     let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap();
-    let reports: Vec<_> = (0..REPEATED_SEED_COUNT).map(run).collect();
-    (0..).zip(&reports).for_each(|(seed, report)| assert_eq!(*report, run(seed), "seed {seed}"));
+    let seeds = (0..REPEATED_SEED_COUNT).chain(TINY_THRESHOLD_SEEDS.take(3));
+    let reports: Vec<_> = seeds.clone().map(run).collect();
+    seeds.zip(&reports).for_each(|(seed, report)| assert_eq!(*report, run(seed), "seed {seed}"));
     assert_ne!(reports[0], reports[1]);
 }
 

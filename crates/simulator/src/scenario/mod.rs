@@ -27,7 +27,9 @@ mod server;
 mod service;
 mod world;
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,7 +37,7 @@ use std::time::Duration;
 
 use epochstore_client::Pool;
 use epochstore_group::{HostOptions, MemoryBudget};
-use epochstore_protocol::{ContainerOptions, Error, Redundancy, ServerId};
+use epochstore_protocol::{ContainerOptions, Error, Redundancy, ServerId, TinyThresholds, set_thread_thresholds};
 use futures::executor::LocalPool;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -58,6 +60,9 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 const SNAPSHOT_EXPIRY_DELAY: Duration = Duration::from_secs(660);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 
+/// These seeds have tiny thresholds, as do all that are congruent to them modulo the end of the range.
+pub const TINY_THRESHOLD_SEEDS: Range<u64> = 90..130;
+
 /// Bugs with which tests show that the simulator detects a broken system. The default has none.
 #[derive(Clone, Default)]
 pub struct DeliberateBugs {
@@ -72,6 +77,8 @@ pub struct DeliberateBugs {
 pub struct Report {
     /// The events of the run.
     pub counters: Counters,
+    /// The sides of thresholds that it ran, if its thresholds were tiny.
+    pub covered_sides: BTreeSet<String>,
     /// The virtual time at its end.
     pub end_time: Duration,
     /// The total size of its peer messages.
@@ -121,6 +128,9 @@ struct Parameters {
 
 /// Runs the scenario of `seed`.
 pub fn run_scenario(seed: u64, bugs: &DeliberateBugs) -> Result<Report, Violation> {
+    let thresholds =
+        TINY_THRESHOLD_SEEDS.contains(&(seed % TINY_THRESHOLD_SEEDS.end)).then(|| TinyThresholds::new(seed));
+    set_thread_thresholds(thresholds.clone());
     let mut executor = LocalPool::new();
     let world = create_world(seed, bugs, &executor);
     let result = catch_unwind(AssertUnwindSafe(|| run_phases(&world, &mut executor))).unwrap_or_else(|payload| {
@@ -129,10 +139,12 @@ pub fn run_scenario(seed: u64, bugs: &DeliberateBugs) -> Result<Report, Violatio
     });
     drop(executor);
     world.shut_down();
+    set_thread_thresholds(None);
     let mut cluster = world.get_cluster();
     result.map_err(|message| Violation { seed, time: cluster.now, message })?;
     Ok(Report {
         counters: std::mem::take(&mut cluster.counters),
+        covered_sides: thresholds.map(|thresholds| thresholds.list_covered_sides()).unwrap_or_default(),
         end_time: cluster.now,
         message_bytes: cluster.message_bytes,
         trace_checksum: world.observer.borrow().trace_checksum,
