@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_protocol::{Result, Span, StridedSpan, StripeLocation, StripeScope};
+use epochstore_protocol::{Result, Span, StridedSpan, StripeLocation, StripeScope, Threshold, define_threshold};
 use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
 use futures::FutureExt;
@@ -18,7 +18,7 @@ use crate::Container;
 use crate::support::reject_reply;
 
 /// Runs closer than this are fetched as one range. A smaller gap lies in checksum blocks that are read anyway.
-const RANGE_GAP_BYTES_MIN: u32 = BLOCK_BYTES as u32;
+const RANGE_GAP_BYTES_MIN: Threshold<u32> = define_threshold!(BLOCK_BYTES as u32, 1..=64);
 
 /// Receives the bytes of a read, in any order. Offsets refer to the concatenation of the selections.
 pub(super) trait Sink {
@@ -114,7 +114,13 @@ fn plan_ranges(parts: &[StoredPiece]) -> Vec<Span> {
 
 fn append_range(ranges: &mut Vec<Span>, next: Span) {
     match ranges.last_mut() {
-        Some(last) if (last.start..last.get_end().saturating_add(RANGE_GAP_BYTES_MIN)).contains(&next.start) => {
+        Some(last)
+            if (last.start
+                ..last
+                    .get_end()
+                    .saturating_add(RANGE_GAP_BYTES_MIN.get_value_for(next.start.saturating_sub(last.get_end()))))
+                .contains(&next.start) =>
+        {
             *last = Span::from_bounds(last.start, last.get_end().max(next.get_end()));
         }
         _ => ranges.push(next),
