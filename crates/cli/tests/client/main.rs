@@ -1,6 +1,7 @@
 //! Runs the client library and the trace replay against pools of real server processes.
 
 mod api;
+mod checkpoint_model;
 #[path = "../common/mod.rs"]
 pub mod common;
 mod credentials;

@@ -56,7 +56,7 @@ fn list_elements(selection: &Selection) -> Vec<Vec<u64>> {
     })
 }
 
-struct Run {
+pub struct Run {
     seed: u64,
     step: usize,
     random: StdRng,
@@ -70,7 +70,7 @@ struct Run {
 
 impl Run {
     /// Odd seeds have no history window, so that aggregation runs between the operations.
-    async fn execute(pool: Pool, seed: u64) {
+    pub async fn execute(pool: Pool, seed: u64) {
         let has_history = seed.is_multiple_of(2);
         let history_window = Duration::from_secs(if has_history { 3600 } else { 0 });
         let options = ContainerOptions { history_window, ..Default::default() };

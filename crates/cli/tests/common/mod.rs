@@ -1,5 +1,7 @@
 //! Temporary clusters and seeded data, for every test executable of this crate.
 
+pub mod thresholds;
+
 use std::path::Path;
 use std::time::{Duration, Instant};
 
