@@ -16,7 +16,8 @@ def build_parser() -> argparse.ArgumentParser:
 
     importer = commands.add_parser("import-netcdf", help="write a file as a checkpoint, and print the checkpoint's id")
     importer.add_argument("file")
-    importer.add_argument("container", help="created if it is missing; a job that is writing to it is fenced")
+    importer.add_argument("container", help="created if it is missing")
+    importer.add_argument("--take-over", action="store_true", help="import into another job's run, and fence that job")
     importer.add_argument("--step", type=int, help="the checkpoint's step (default: the exported step, or else 0)")
 
     exporter = commands.add_parser("export-netcdf", help="write a checkpoint as a file")
@@ -43,7 +44,10 @@ def main(argv: Sequence[str] | None = None) -> int:
         pool = epochstore.connect(getattr(arguments, "pool", None))
         if arguments.command == "import-netcdf":
             run = pool.container(arguments.container, create=True)
-            print(import_netcdf(arguments.file, run, arguments.step, worker_count=arguments.workers).id)
+            info = import_netcdf(
+                arguments.file, run, arguments.step, worker_count=arguments.workers, take_over=arguments.take_over
+            )
+            print(info.id)
         else:
             with pool.container(arguments.container).open_checkpoint(arguments.step, id=arguments.id) as checkpoint:
                 export_netcdf(checkpoint, arguments.file, overwrite=arguments.overwrite, worker_count=arguments.workers)

@@ -18,7 +18,7 @@ from typing import TypeAlias
 
 import h5py
 
-from epochstore._arguments import check_integer
+from epochstore._arguments import check_integer, check_step
 from epochstore._netcdf_classic import DATA_MODELS, open_classic_file
 from epochstore._netcdf_encoding import encode_arrays, legalize_names
 from epochstore._netcdf_hdf5 import open_hdf5_file
@@ -43,18 +43,25 @@ _Batch: TypeAlias = list[tuple[str, Block]]
 
 
 def import_netcdf(
-    path: str | os.PathLike[str], run: Run, step: int | None = None, *, worker_count: int | None = None
+    path: str | os.PathLike[str],
+    run: Run,
+    step: int | None = None,
+    *,
+    worker_count: int | None = None,
+    take_over: bool = False,
 ) -> CheckpointInfo:
     """Write the whole file as a checkpoint of `run`, or commit nothing and raise an error that names the cause.
 
     `step` defaults to the step that the file was exported from, or else 0. Up to `worker_count` processes copy the
-    values, by default one per core and at most 8. Like any first checkpoint of a job, this takes the run over.
+    values, by default one per core and at most 8. If another job has written to the run and may still be running,
+    this raises `ConditionFailedError`, unless `take_over` permits fencing that job.
     """
     path, worker_count = os.path.realpath(path), _resolve_worker_count(worker_count)
     file_version = _read_file_version(path)
     with translate_errors(f"cannot import {path}"), Worker() as first_worker:
         plan = first_worker.call_function(_plan_import, path)
-        with run.begin_checkpoint(plan.step if step is None else step) as checkpoint:
+        step = check_step(plan.step if step is None else step)
+        with CheckpointWriter(run.pool, step, run._get_native().begin_import(step, take_over)) as checkpoint:
             checkpoint.attrs.update(plan.attrs)
             for name, variable in plan.variables.items():
                 with translate_errors(f"variable {name!r}"):

@@ -159,6 +159,19 @@ def test_export_of_a_models_checkpoint(run: epochstore.Run, tmp_path: Path) -> N
         assert netCDF4.chartostring(root["s"][:].data).tolist() == ["ab", "c"]
 
 
+def test_import_fences_another_job_only_on_request(run: epochstore.Run, capsys: pytest.CaptureFixture[str]) -> None:
+    command = ["--pool", run.pool.path, "import-netcdf", str(SAMPLE_PATHS[0]), run.name, "--workers", "1"]
+    assert [main(command), main(command)] == [0, 0]
+    with run.begin_checkpoint(1):
+        assert main(command) == 1
+    assert main(command) == 1
+    assert "--take-over" in capsys.readouterr().err
+    run.begin_checkpoint(2).commit()
+    assert main([*command, "--take-over"]) == 0
+    with pytest.raises(epochstore.FencedError):
+        run.begin_checkpoint(3)
+
+
 def test_command_line(run: epochstore.Run, tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     output_path = tmp_path / "output.nc"
     assert main(["--pool", run.pool.path, "import-netcdf", str(SAMPLE_PATHS[0]), run.name, "--step", "4"]) == 0

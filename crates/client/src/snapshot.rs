@@ -12,6 +12,9 @@ use crate::Container;
 use crate::pool::ContainerKey;
 use crate::support::{reject_reply, validate_name};
 
+/// Upper bound of the provisional pins that one snapshot takes. A timeout would count the pauses that expire them.
+const SNAPSHOT_ATTEMPT_COUNT_MAX: usize = 8;
+
 impl Container {
     /// Creates a snapshot that contains every write acknowledged before the call. It waits for no other client.
     pub async fn create_snapshot(&self, name: &str) -> Result<Snapshot> {
@@ -31,20 +34,21 @@ impl Container {
         self.record_snapshot(draw_random_id()?, name, source.epoch, lifetime).await
     }
 
-    /// Creates the expiring snapshot that a commit of checkpoint `id` verifies, at the highest epoch that this client has
-    /// seen. `close_groups` must commit in every group. That closes the epoch, and is not part of the snapshot.
-    pub async fn create_candidate(
-        &self,
-        id: CheckpointId,
-        lifetime: Duration,
-        close_groups: impl Future<Output = Result<()>>,
-    ) -> Result<Snapshot> {
-        let (session, token) = (self.get_session(), draw_random_id()?);
-        session.observe_epoch(self.freeze_horizon(token).await?);
-        let epoch = session.get_seen_epoch();
-        close_groups.await?;
-        let (container, marker, lifetime) = (self.get_id(), RunMarker::Candidate, Some(lifetime));
-        self.request_snapshot(PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime }).await
+    /// Creates the snapshot that a commit of checkpoint `id` verifies, at or above the highest epoch that this client has
+    /// seen. The caller must then commit in every group. That closes the epoch, and is not part of the snapshot.
+    pub async fn create_candidate(&self, id: CheckpointId) -> Result<Snapshot> {
+        let (session, token, container) = (self.get_session(), draw_random_id()?, self.get_id());
+        let minimum_epoch = session.get_seen_epoch();
+        let candidate =
+            self.request_snapshot(PoolRequest::CreateCandidate { token, container, id, minimum_epoch }).await?;
+        session.observe_epoch(candidate.epoch);
+        Ok(candidate)
+    }
+
+    /// Replaces `candidate` with the complete checkpoint `id`. Fails with [`Error::NotFound`] if it has been deleted.
+    pub async fn promote_candidate(&self, candidate: &Snapshot, id: CheckpointId) -> Result<Snapshot> {
+        let (token, container, epoch) = (draw_random_id()?, self.get_id(), candidate.epoch);
+        self.request_snapshot(PoolRequest::PromoteCandidate { token, container, id, epoch }).await
     }
 
     /// Marks checkpoint `id` as complete or pinned, at the epoch of `source`. A repetition succeeds.
@@ -98,8 +102,16 @@ impl Container {
 
     async fn take_snapshot(&self, name: &str, lifetime: Option<Duration>) -> Result<Snapshot> {
         validate_name("snapshot", name)?;
-        let (token, epoch) = self.close_epoch().await?;
-        self.record_snapshot(token, name, epoch, lifetime).await
+        let mut attempt_count = 0;
+        loop {
+            let (token, epoch) = self.close_epoch().await?;
+            attempt_count += 1;
+            match self.record_snapshot(token, name, epoch, lifetime).await {
+                // The provisional pin expired while this process was paused.
+                Err(Error::EpochReclaimed { .. }) if attempt_count < SNAPSHOT_ATTEMPT_COUNT_MAX => {}
+                result => return result,
+            }
+        }
     }
 
     async fn freeze_horizon(&self, token: RequestToken) -> Result<Epoch> {

@@ -3,16 +3,21 @@
 //! An attempt's serial number is its fence token. A job's first attempt raises the container's write fence to it, which
 //! refuses everything from earlier jobs, and a commit raises it past the attempt.
 
+mod job_identity;
+
 use std::collections::BTreeSet;
 
-use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
-use epochstore_protocol::{RunMarker, draw_random_id};
+use epochstore_client::{Epoch, Error, Object, ReadPosition, Result, Snapshot};
+use epochstore_protocol::{RunMarker, SnapshotKind};
 
+use self::job_identity::{JobIdentity, JobKind};
 use crate::attempt_record::{AttemptRecord, AttemptStatus, create_record, load_attempt_records, remove_attempt};
 use crate::commit::Ownership;
 use crate::incremental::{ArraySources, DELETED_SERIAL, IncrementalAccess, Lineage, restore_arrays};
 use crate::names::{ATTEMPTS_DKEY, AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
+use crate::retention::list_superseded;
+use crate::run::index_checkpoints;
 use crate::{CheckpointSelector, CheckpointWriter, Run};
 use epochstore_client::run_settings::{LAST_BEGIN_AKEY, SETTINGS_DKEY};
 
@@ -22,8 +27,8 @@ const ABANDONED_COUNT_MAX: usize = 64;
 /// What a [`Run`] knows about the attempts that it began.
 #[derive(Default)]
 pub(crate) struct JobState {
-    /// The random id that this job stores with each beginning, and the epoch at which it last did.
-    last_begin: Option<(u64, Epoch)>,
+    /// The identity that this job stores with each beginning, and the epoch at which it last did.
+    last_begin: Option<(JobIdentity, Epoch)>,
     /// The write fence that this job has raised. `None` before its first attempt.
     fence: Option<u64>,
     /// The serial numbers of the attempts that can still commit.
@@ -52,10 +57,24 @@ impl Run {
     /// [`CheckpointSelector::Latest`] means the latest checkpoint with a lower step. If the job may have restarted from
     /// another one, defining an incremental variable fails and asks for an explicit `base`.
     pub async fn begin_checkpoint(&self, step: i64, base: CheckpointSelector) -> Result<CheckpointWriter> {
+        self.begin_attempt(step, base, JobKind::Application).await
+    }
+
+    /// Like [`Self::begin_checkpoint`], for a tool that adds one checkpoint to a run.
+    ///
+    /// A job that computes between two checkpoints cannot be told from one that has ended. So without `may_take_over`,
+    /// this fails with [`Error::ConditionFailed`] if the run's last job is another one, and not a finished import.
+    pub async fn begin_import(&self, step: i64, may_take_over: bool) -> Result<CheckpointWriter> {
+        self.begin_attempt(step, CheckpointSelector::Latest, JobKind::Import { may_take_over }).await
+    }
+
+    async fn begin_attempt(&self, step: i64, base: CheckpointSelector, kind: JobKind) -> Result<CheckpointWriter> {
         let _begin_guard = self.shared.begin_lock.lock().await;
+        // If this attempt fails, its repetition needs the same checkpoints.
+        let mut required_checkpoints = Vec::new();
         if base != CheckpointSelector::Latest {
             // A mistyped base must not fence the job that is running.
-            self.find_checkpoint(base).await?;
+            required_checkpoints.push(self.find_checkpoint(base).await?.0);
         }
         let incremental_names =
             list_array_names(self.get_container(), INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
@@ -74,7 +93,7 @@ impl Run {
                 "step {step} cannot begin: the run has incremental variables, so commit or abort the open checkpoint"
             )));
         }
-        let attempt = AttemptId { serial: self.draw_serial().await?, step };
+        let attempt = AttemptId { serial: self.draw_serial(kind).await?, step };
         self.shared.job.lock().open_serials.insert(attempt.serial);
         let (creation_epoch, inherited_arrays) = (Epoch::ZERO, ArraySources::new());
         let mut ownership = Ownership {
@@ -96,11 +115,17 @@ impl Run {
                 .raise_directory_fence(attempt.serial);
             self.raise_fence(attempt.serial, attempt.serial, |_| batch.commit()).await?;
         }
-        needs_fence = needs_fence || load_attempt_records(&object).await?.iter().any(|record| self.is_leftover(record));
+        let (records, snapshots, keep_count) = tokio::try_join!(
+            load_attempt_records(&object),
+            self.get_container().list_snapshots(),
+            self.load_keep_count()
+        )?;
+        needs_fence |= records.iter().any(|record| self.is_leftover(record))
+            || !self.list_leftover_candidates(&snapshots, attempt.serial).is_empty();
         if needs_fence {
             self.advance_fence(attempt.serial, attempt.serial).await?;
             // Read again, since the earlier job could add records until the fence was raised.
-            self.reclaim_leftovers(&object).await.map_err(Error::mark_possibly_applied)?;
+            self.reclaim_leftovers(&object, attempt.serial).await.map_err(Error::mark_possibly_applied)?;
         }
         // From here on a rollback fails the commit, so none can undo the restoration below unnoticed.
         let status = if is_exclusive { AttemptStatus::Open } else { AttemptStatus::OpenOverlapping };
@@ -109,6 +134,11 @@ impl Run {
         if is_exclusive {
             (ownership.inherited_arrays, ownership.access) =
                 self.inherit_arrays(&object, attempt, base).await.map_err(Error::mark_possibly_applied)?;
+        }
+        // A reader or a kill may have kept the last commit from deleting a checkpoint whose space this attempt needs.
+        if keep_count.is_some_and(|keep_count| !list_superseded(&snapshots, keep_count).is_empty()) {
+            required_checkpoints.extend(ownership.inherited_arrays.values());
+            self.apply_retention(&required_checkpoints).await.map_err(Error::mark_possibly_applied)?;
         }
         let writer = CheckpointWriter::new(self.get_container(), attempt, ownership.access, Some(ownership));
         Ok(CheckpointWriter { _commit_waiter: self.commit_waiter.clone(), ..writer })
@@ -158,40 +188,18 @@ impl Run {
         Ok((sources, access))
     }
 
-    /// Returns a new serial number, unless another job has drawn one since this job took the run over.
-    ///
-    /// The fence alone is not enough: between a new job's draw and its raising of the fence, an old job would draw a
-    /// higher number, and both would write to the incremental arrays.
-    async fn draw_serial(&self) -> Result<u64> {
-        let (object, dkey) = (open_run_object(self.get_container()), SETTINGS_DKEY);
-        let (fence, last_begin) = {
-            let job = self.shared.job.lock();
-            (job.fence, job.last_begin)
+    /// Returns the attempts from before `serial` that have a candidate in `snapshots`, and are not open in this job.
+    fn list_leftover_candidates(&self, snapshots: &[Snapshot], serial: u64) -> Vec<AttemptId> {
+        let job = self.shared.job.lock();
+        let select_attempt = |snapshot: &Snapshot| match snapshot.get_kind() {
+            SnapshotKind::Run(RunMarker::Candidate, id)
+                if id.serial < serial && !job.open_serials.contains(&id.serial) =>
+            {
+                Some(AttemptId { serial: id.serial, step: id.step })
+            }
+            _ => None,
         };
-        let job_id = last_begin.map_or_else(draw_random_id, |(job_id, _)| Ok(job_id))?;
-        let value = job_id.to_le_bytes().to_vec();
-        let epoch = match fence.zip(last_begin) {
-            None => object.put(dkey, LAST_BEGIN_AKEY, value).await?,
-            // A condition fails only after another job's draw or a rollback, which the next read sees.
-            Some((token, (_, own_epoch))) => loop {
-                let stored = object.get(dkey, LAST_BEGIN_AKEY, &ReadPosition::Latest).await?.value;
-                if let Some(stored) = stored.as_ref().filter(|stored| stored.value != value) {
-                    return Err(Error::Fenced { token, fence: stored.epoch.0 });
-                }
-                let stored_epoch = stored.map(|stored| stored.epoch);
-                if stored_epoch != Some(own_epoch) {
-                    // A rollback may have changed the incremental arrays.
-                    self.shared.job.lock().incremental_base = None;
-                }
-                let fenced_object = open_run_object(&self.get_container().with_fence_token(token));
-                match fenced_object.put_if(dkey, LAST_BEGIN_AKEY, stored_epoch, value.clone()).await {
-                    Err(Error::ConditionFailed(_)) => {}
-                    result => break result?,
-                }
-            },
-        };
-        self.shared.job.lock().last_begin = Some((job_id, epoch));
-        Ok(epoch.0)
+        snapshots.iter().filter_map(select_attempt).collect()
     }
 
     fn is_leftover(&self, record: &AttemptRecord) -> bool {
@@ -224,11 +232,18 @@ impl Run {
         Ok(result)
     }
 
-    async fn reclaim_leftovers(&self, object: &Object) -> Result<()> {
+    async fn reclaim_leftovers(&self, object: &Object, serial: u64) -> Result<()> {
         let records = load_attempt_records(object).await?;
         let leftovers: Vec<_> = records.iter().filter(|record| self.is_leftover(record)).collect();
         // Listed after the choice of leftovers, so that it includes those of this job that committed meanwhile.
-        let complete = self.load_checkpoints().await?;
+        let snapshots = self.get_container().list_snapshots().await?;
+        // Nothing is freed while its commit can still succeed. A commit that precedes the revocation is complete.
+        let candidates = self.list_leftover_candidates(&snapshots, serial);
+        for &attempt in &candidates {
+            self.remove_marker(RunMarker::Candidate, attempt).await?;
+        }
+        let complete =
+            if candidates.is_empty() { index_checkpoints(&snapshots) } else { self.load_checkpoints().await? };
         for &AttemptRecord { attempt, status } in leftovers {
             let is_listed = status != AttemptStatus::Unlisted && !complete.contains_key(&attempt);
             // Until the fence passes a committed attempt, what remains of it refuses late writers.

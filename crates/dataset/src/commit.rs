@@ -1,13 +1,15 @@
 //! The end of an attempt in the process that began it.
 //!
-//! A commit merges the ranks' flush records into a manifest, takes an expiring snapshot, verifies that the attempt is complete in it, and only then records it as a
-//! checkpoint. So nothing that races with the commit can change what was verified.
+//! A commit merges the ranks' flush records into a manifest, takes a candidate snapshot, verifies that the attempt is
+//! complete in it, and only then promotes it to a checkpoint. So nothing that races with the commit can change what was
+//! verified. The data is always in the latest state or in the candidate, and neither expires, so a pause loses nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::RunMarker;
+use futures::TryFutureExt;
 use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::attempt_record::{AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt};
@@ -21,8 +23,6 @@ use crate::variable_reader::Storage;
 use crate::write::{WriterTable, merge_records, sort_flush_records};
 use crate::{CheckpointInfo, CheckpointReader, Run};
 
-/// The lifetime of the snapshot that a commit verifies before it gives it a permanent name.
-const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
 /// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
 const UNAVAILABLE_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -59,14 +59,17 @@ impl Ownership {
         flush: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
         let result = match flush.await {
-            Ok(()) => self.record_checkpoint().await,
+            Ok(()) => self.record_checkpoint().or_else(|error| Box::pin(self.explain_failure(error))).await,
             Err(error) => Err(error),
         };
         guard.running.record_result(result.as_ref().err().cloned());
-        // An abort is safe even if the checkpoint was recorded after all, since it leaves snapshots as they are.
+        // An abort is safe even if the checkpoint was recorded after all, since it leaves checkpoints as they are.
         let cleanup_result = match &result {
-            Ok((_, candidate)) => self.finish_commit(candidate).await,
-            Err(_) => run_cleanup(&result, self.abort_attempt()).await,
+            Ok(_) => self.finish_commit().await,
+            Err(_) => {
+                let revocation = self.run.remove_marker(RunMarker::Candidate, self.attempt);
+                run_cleanup(&result, revocation.and_then(|()| self.abort_attempt())).await
+            }
         };
         // This does not change the commit's result. The next attempt repeats it.
         if let Err(error) = cleanup_result {
@@ -74,7 +77,7 @@ impl Ownership {
         }
         self.release();
         drop(guard);
-        result.map(|(info, _)| info)
+        result
     }
 
     pub(crate) async fn abort_attempt(&self) -> Result<()> {
@@ -97,31 +100,29 @@ impl Ownership {
     }
 
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
-    async fn record_checkpoint(&self) -> Result<(CheckpointInfo, Snapshot)> {
+    async fn record_checkpoint(&self) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let writers = WriterTable::new(open_attempt_object(&container.with_fence_token(serial + 1), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let closed = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
-        let stored = match Box::pin(self.store_manifest(closed.states)).await {
-            // Records that are missing or incomplete may only be a consequence.
-            Err(error @ (Error::ConditionFailed(_) | Error::Corrupt(_))) => {
-                return self.verify_intact(&ReadPosition::Latest).await.and(Err(error));
-            }
-            result => result?,
-        };
+        let stored = Box::pin(self.store_manifest(closed.states)).await?;
         let size_bytes = Some(stored.0.size_bytes);
-        let remove_streams = writers.remove_object(closed.is_fenced);
-        let candidate = container.create_candidate(self.attempt.into(), CANDIDATE_LIFETIME, remove_streams).await?;
-        let result = async {
-            self.verify_candidate(&candidate, stored).await?;
-            container.record_checkpoint(&candidate, RunMarker::Checkpoint, self.attempt.into()).await
-        };
-        let result = result.await;
-        if result.is_err() {
-            // If this fails, the candidate expires.
-            let _ = container.delete_snapshot(&candidate.name).await;
+        let candidate = container.create_candidate(self.attempt.into()).await?;
+        // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
+        writers.remove_object(closed.is_fenced).await?;
+        self.verify_candidate(&candidate, stored).await?;
+        let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
+        Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
+    }
+
+    /// Fails with the takeover, rollback or deletion of which `error` may be a consequence, or else with `error`.
+    async fn explain_failure(&self, error: Error) -> Result<CheckpointInfo> {
+        if let Error::ConditionFailed(_) | Error::Corrupt(_) | Error::NotFound(_) | Error::EpochReclaimed { .. } = error
+        {
+            self.run.verify_no_takeover(self.attempt.serial).await?;
+            self.verify_intact(&ReadPosition::Latest).await?;
         }
-        Ok((CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(result?)) }, candidate))
+        Err(error)
     }
 
     async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Arc<Manifest>)> {
@@ -176,7 +177,7 @@ impl Ownership {
         Ok(())
     }
 
-    async fn finish_commit(&self, candidate: &Snapshot) -> Result<()> {
+    async fn finish_commit(&self) -> Result<()> {
         self.run.shared.job.lock().record_commit(self.attempt, self.access);
         let (container, status) = (self.run.get_container(), self.run.choose_final_status(self.attempt, false));
         let object = open_run_object(container);
@@ -186,9 +187,8 @@ impl Ownership {
                 false => Box::pin(remove_attempt(&object, self.attempt, false, status)).await,
             }
         };
-        let results =
-            tokio::join!(remove_record, container.delete_snapshot(&candidate.name), self.run.apply_retention());
-        results.0.and(results.1).and(results.2)
+        let results = tokio::join!(remove_record, self.run.apply_retention(&[]));
+        results.0.and(results.1)
     }
 
     fn release(&self) {

@@ -15,12 +15,13 @@ use crate::{CheckpointSelector, Run};
 
 impl Run {
     /// Deletes a checkpoint once `keep_count` newer ones have at least its step, unless it is pinned or has open readers.
-    /// It applies now and after each commit. `None`, the default, keeps all. A rollback does not change the setting.
+    /// It applies now, when an attempt begins, and after each commit. `None`, the default, keeps all. A rollback does not
+    /// change the setting.
     pub async fn set_retention(&self, keep_count: Option<NonZeroU32>) -> Result<()> {
         self.check_background_commits()?;
         let object = open_run_object(self.get_container());
         object.put(SETTINGS_DKEY, KEEP_COUNT_AKEY, encode_record(&keep_count)).await?;
-        self.apply_retention().await.map_err(Error::mark_possibly_applied)
+        self.apply_retention(&[]).await.map_err(Error::mark_possibly_applied)
     }
 
     /// Returns the setting of [`Self::set_retention`].
@@ -29,7 +30,7 @@ impl Run {
         self.load_keep_count().await
     }
 
-    async fn load_keep_count(&self) -> Result<Option<NonZeroU32>> {
+    pub(crate) async fn load_keep_count(&self) -> Result<Option<NonZeroU32>> {
         let object = open_run_object(self.get_container());
         let stored = object.get(SETTINGS_DKEY, KEEP_COUNT_AKEY, &ReadPosition::Latest).await?.value;
         stored.map_or(Ok(None), |stored| decode_record(&stored.value))
@@ -61,19 +62,11 @@ impl Run {
         self.remove_marker(RunMarker::Checkpoint, attempt).await
     }
 
-    pub(crate) async fn apply_retention(&self) -> Result<()> {
+    /// Deletes the superseded checkpoints that are not among `exempt_checkpoints`.
+    pub(crate) async fn apply_retention(&self, exempt_checkpoints: &[AttemptId]) -> Result<()> {
         let Some(keep_count) = self.load_keep_count().await? else { return Ok(()) };
-        let snapshots = self.get_container().list_snapshots().await?;
-        let has_reader = |checkpoint: &Snapshot| {
-            snapshots.iter().any(|other| other.epoch == checkpoint.epoch && other.get_kind() == SnapshotKind::Lease)
-        };
-        // The highest `keep_count` steps of the newer checkpoints.
-        let mut highest_steps = BinaryHeap::new();
-        for (attempt, snapshot) in index_checkpoints(&snapshots).into_iter().rev() {
-            highest_steps.push(Reverse(attempt.step));
-            let is_superseded =
-                highest_steps.len() > keep_count.get() as usize && highest_steps.pop() == Some(Reverse(attempt.step));
-            if is_superseded && !is_pin(&snapshot) && !has_reader(&snapshot) {
+        for attempt in list_superseded(&self.get_container().list_snapshots().await?, keep_count) {
+            if !exempt_checkpoints.contains(&attempt) {
                 self.remove_marker(RunMarker::Checkpoint, attempt).await?;
             }
         }
@@ -86,4 +79,22 @@ impl Run {
             result => result,
         }
     }
+}
+
+/// Returns the checkpoints among `snapshots` that retention deletes. Only complete checkpoints supersede others.
+pub(crate) fn list_superseded(snapshots: &[Snapshot], keep_count: NonZeroU32) -> Vec<AttemptId> {
+    let has_reader = |checkpoint: &Snapshot| {
+        snapshots.iter().any(|other| other.epoch == checkpoint.epoch && other.get_kind() == SnapshotKind::Lease)
+    };
+    // The highest `keep_count` steps of the newer checkpoints.
+    let (mut highest_steps, mut superseded) = (BinaryHeap::new(), Vec::new());
+    for (attempt, snapshot) in index_checkpoints(snapshots).into_iter().rev() {
+        highest_steps.push(Reverse(attempt.step));
+        let is_superseded =
+            highest_steps.len() > keep_count.get() as usize && highest_steps.pop() == Some(Reverse(attempt.step));
+        if is_superseded && !is_pin(&snapshot) && !has_reader(&snapshot) {
+            superseded.push(attempt);
+        }
+    }
+    superseded
 }

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochstore_protocol::{ContainerRecord, Epoch, GroupConfiguration, ServerId, ServerInstance, SnapshotKind};
+use epochstore_protocol::{ContainerRecord, Epoch, GroupConfiguration, ServerId, ServerInstance};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -36,8 +36,7 @@ pub(crate) struct NewestSnapshot {
 impl NewestSnapshot {
     pub fn find_in(records: &[Arc<ContainerRecord>]) -> Self {
         let snapshots = records.iter().flat_map(|record| record.snapshots.iter().map(move |entry| (record, entry)));
-        // A lease can be at the epoch of a read, which only the groups that were read have logged.
-        let snapshots = snapshots.filter(|(_, snapshot)| snapshot.get_kind() != SnapshotKind::Lease);
+        let snapshots = snapshots.filter(|(_, snapshot)| snapshot.get_kind().has_closed_epoch());
         snapshots.max_by_key(|(_, snapshot)| snapshot.epoch).map_or_else(Self::default, |(record, snapshot)| Self {
             epoch: snapshot.epoch,
             description: format!("snapshot {:?} of container {:?}", snapshot.name, record.name),

@@ -122,10 +122,15 @@ pub enum Error {
         was_sent: bool,
     },
 
-    // Applications see this variant. It is last because stored results encode a variant by its index.
+    // Applications see this variant. It comes here because stored results encode a variant by its index.
     /// The peer runs a release with another wire format, and nothing was changed. Install one release on both.
     #[error("version mismatch: {0}; install the same release on all clients and servers")]
     VersionMismatch(String),
+
+    // Applications do not see this variant.
+    /// Like [`Error::NoSpace`], from a holder that is about to delete the fragments of a dead client. Retry.
+    #[error("space is being reclaimed: {0}")]
+    ReclaimingSpace(String),
 }
 
 impl Error {

@@ -151,7 +151,7 @@ pub enum PoolRequest {
         id: CheckpointId,
         /// An epoch that is closed in every group.
         epoch: Epoch,
-        /// The lifetime of a candidate. Other markers have none.
+        /// Set only in log entries of disk format 3, whose candidates expire.
         lifetime: Option<Duration>,
     },
     /// Creates a snapshot of the kind `Lease`, or extends it if it exists. Answered by `Snapshot`.
@@ -189,6 +189,28 @@ pub enum PoolRequest {
     },
     /// Answered by `Credentials`.
     ListCredentials,
+    /// Records the candidate of a commit, which does not expire. Its epoch need not be closed yet. Answered by `Snapshot`.
+    CreateCandidate {
+        /// The retry token.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// The checkpoint.
+        id: CheckpointId,
+        /// The candidate gets this epoch, or the horizon if that is higher.
+        minimum_epoch: Epoch,
+    },
+    /// Replaces a candidate with the checkpoint. Answered by `Snapshot`, or by `NotFound` if the candidate was deleted.
+    PromoteCandidate {
+        /// The retry token.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// The checkpoint.
+        id: CheckpointId,
+        /// The candidate's epoch, which is now closed in every group.
+        epoch: Epoch,
+    },
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.

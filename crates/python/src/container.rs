@@ -62,6 +62,10 @@ impl NativeContainer {
         block_on(py, async || self.0.begin_checkpoint(step, import_selector(base)?).await).map(NativeWriter::new)
     }
 
+    fn begin_import(&self, py: Python<'_>, step: i64, may_take_over: bool) -> PyResult<NativeWriter> {
+        block_on(py, async || self.0.begin_import(step, may_take_over).await).map(NativeWriter::new)
+    }
+
     fn open_checkpoint(&self, py: Python<'_>, selector: SelectorTuple) -> PyResult<NativeReader> {
         block_on(py, async || self.0.open_checkpoint(import_selector(selector)?).await).map(NativeReader::new)
     }

@@ -135,7 +135,9 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         | PoolRequest::HoldLease { container, .. } => {
             ("a snapshot that is permanent or lasts over 7 days", Right::Write(container))
         }
-        PoolRequest::RecordRunMarker { container, .. } => ("recording a checkpoint or pin", Right::Write(container)),
+        PoolRequest::RecordRunMarker { container, .. }
+        | PoolRequest::CreateCandidate { container, .. }
+        | PoolRequest::PromoteCandidate { container, .. } => ("recording a checkpoint or pin", Right::Write(container)),
         // The pool service compares a read-only credential with the snapshot's owner.
         PoolRequest::DeleteSnapshot { container, .. } | PoolRequest::ReleaseLease { container, .. } => {
             ("deleting a snapshot", Right::Read(container))

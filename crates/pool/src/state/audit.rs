@@ -32,7 +32,7 @@ impl PoolState {
                     SnapshotKind::Lease => "delete_lease",
                     SnapshotKind::Run(RunMarker::Checkpoint, _) => "delete_checkpoint",
                     SnapshotKind::Run(RunMarker::Pin, _) => "unpin_checkpoint",
-                    // Every commit deletes its candidate.
+                    // An incomplete checkpoint holds no confirmed data.
                     SnapshotKind::Run(RunMarker::Candidate, _) => return None,
                 };
                 (action, get_name(container), Some(name.clone()))

@@ -237,6 +237,12 @@ impl PoolState {
                 self.containers.release_provisional_pin(container, token);
                 return result.map(PoolReply::Snapshot);
             }
+            &PoolRequest::CreateCandidate { container, id, minimum_epoch, .. } => {
+                return self.create_candidate(sender, container, id, minimum_epoch).map(PoolReply::Snapshot);
+            }
+            &PoolRequest::PromoteCandidate { container, id, epoch, .. } => {
+                return self.promote_candidate(sender, container, id, epoch).map(PoolReply::Snapshot);
+            }
             &PoolRequest::HoldLease { container, key, epoch, lifetime } => {
                 return self
                     .hold_lease(sender, container, key, epoch, compute_expiry(lifetime))

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Catalog, Claims, ContainerId, CredentialId, Epoch, Error, LeaseKey, Result, Role, Snapshot, SnapshotKind,
+    Catalog, CheckpointId, Claims, ContainerId, CredentialId, Epoch, Error, LeaseKey, Result, Role, RunMarker,
+    Snapshot, SnapshotKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,7 +79,7 @@ impl PoolState {
         self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot)
     }
 
-    /// It is idempotent without a retry token, so a commit does not depend on the space in the token table.
+    /// It is idempotent without a retry token.
     pub(super) fn record_run_marker(
         &mut self,
         caller: Caller,
@@ -87,9 +88,7 @@ impl PoolState {
     ) -> Result<Snapshot> {
         if snapshot.get_kind() == SnapshotKind::User {
             let name = snapshot.name;
-            return Err(Error::InvalidArgument(format!(
-                "snapshot {name:?} needs a lifetime only if it is a candidate"
-            )));
+            return Err(Error::InvalidArgument(format!("snapshot {name:?} cannot have a lifetime")));
         }
         match self.containers.get_snapshot(container, &snapshot.name) {
             // The name was taken before disk format 3 reserved it.
@@ -100,6 +99,42 @@ impl PoolState {
             Ok(existing) if existing.epoch == snapshot.epoch => Ok(existing.clone()),
             _ => self.add_snapshot(Owner { caller, lease_secret: None }, container, snapshot),
         }
+    }
+
+    pub(super) fn create_candidate(
+        &mut self,
+        caller: Caller,
+        container: ContainerId,
+        id: CheckpointId,
+        minimum_epoch: Epoch,
+    ) -> Result<Snapshot> {
+        let name = RunMarker::Candidate.format_name(id);
+        if let Ok(existing) = self.containers.get_snapshot(container, &name) {
+            return Ok(existing.clone());
+        }
+        let epoch = minimum_epoch.max(self.get_versioned_catalog().get_record(container)?.retention.horizon);
+        self.record_run_marker(caller, container, Snapshot { name, epoch, expiry_time: None })
+    }
+
+    /// One log entry decides between a commit and the deletion of its candidate.
+    pub(super) fn promote_candidate(
+        &mut self,
+        caller: Caller,
+        container: ContainerId,
+        id: CheckpointId,
+        epoch: Epoch,
+    ) -> Result<Snapshot> {
+        let [candidate_name, name] = [RunMarker::Candidate, RunMarker::Checkpoint].map(|marker| marker.format_name(id));
+        let find_marker =
+            |name| self.containers.get_snapshot(container, name).ok().filter(|found| found.epoch == epoch);
+        if find_marker(&candidate_name).is_none() {
+            // A repetition finds the checkpoint, even if its token has been evicted.
+            let error = Error::NotFound(format!("snapshot {candidate_name:?} was deleted during its commit"));
+            return find_marker(&name).cloned().ok_or(error);
+        }
+        let checkpoint = self.record_run_marker(caller, container, Snapshot { name, epoch, expiry_time: None })?;
+        self.delete_snapshot(None, container, &candidate_name, false)?;
+        Ok(checkpoint)
     }
 
     pub(super) fn hold_lease(

@@ -31,7 +31,9 @@ impl TokenKey {
     pub fn from_request(caller: Option<Caller>, request: &PoolRequest) -> Option<Self> {
         let (container, token, is_deletion) = match *request {
             PoolRequest::CreateContainer { token, .. } => return Some(Self::CreateContainer(token)),
-            PoolRequest::RecordSnapshot { container, token, .. } => (container, token, false),
+            PoolRequest::RecordSnapshot { container, token, .. }
+            | PoolRequest::CreateCandidate { container, token, .. }
+            | PoolRequest::PromoteCandidate { container, token, .. } => (container, token, false),
             PoolRequest::DeleteSnapshot { container, token, .. } => (container, token, true),
             _ => return None,
         };

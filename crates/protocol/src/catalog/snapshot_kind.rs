@@ -22,7 +22,7 @@ pub struct CheckpointId {
 /// What a snapshot states about a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunMarker {
-    /// A commit is verifying it. The snapshot expires.
+    /// A commit is closing and verifying it. Deleting the snapshot fails that commit.
     Candidate,
     /// It is complete.
     Checkpoint,
@@ -98,10 +98,17 @@ impl SnapshotKind {
     /// Returns whether a snapshot of this kind may expire, or be permanent, as `is_expiring` says.
     pub fn allows_expiry(self, is_expiring: bool) -> bool {
         match self {
-            Self::User => true,
-            Self::Lease | Self::Run(RunMarker::Candidate, _) => is_expiring,
+            // The candidates of disk format 3 expire.
+            Self::User | Self::Run(RunMarker::Candidate, _) => true,
+            Self::Lease => is_expiring,
             Self::Run(..) => !is_expiring,
         }
+    }
+
+    /// Returns whether every group has logged the epoch of such a snapshot. A lease can be at the epoch of a read of
+    /// only some groups, and a candidate is recorded before its epoch is closed.
+    pub fn has_closed_epoch(self) -> bool {
+        !matches!(self, Self::Lease | Self::Run(RunMarker::Candidate, _))
     }
 }
 

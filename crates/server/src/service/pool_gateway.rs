@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochstore_pool::{Caller, PoolNode};
 use epochstore_protocol::{
     Claims, ContainerId, CredentialId, Epoch, Error, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
-    PoolRequest, Result, Role, SnapshotKind,
+    PoolRequest, Result, Role,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::Credential;
@@ -38,6 +38,7 @@ impl PoolGateway {
     ) -> Result<PoolReply> {
         if let PoolRequest::RecordSnapshot { container, epoch, .. }
         | PoolRequest::RecordRunMarker { container, epoch, .. }
+        | PoolRequest::CreateCandidate { container, minimum_epoch: epoch, .. }
         | PoolRequest::HoldLease { container, epoch, .. } = request
         {
             let is_lease = matches!(request, PoolRequest::HoldLease { .. });
@@ -79,7 +80,7 @@ impl PoolGateway {
     fn is_epoch_verified(&self, container: ContainerId, epoch: Epoch, is_lease: bool) -> bool {
         let record = self.node.watch_catalog().borrow().containers.get(&container).cloned();
         let mut snapshots = record.iter().flat_map(|record| &record.snapshots);
-        snapshots.any(|snapshot| snapshot.epoch == epoch && (is_lease || snapshot.get_kind() != SnapshotKind::Lease))
+        snapshots.any(|snapshot| snapshot.epoch == epoch && (is_lease || snapshot.get_kind().has_closed_epoch()))
     }
 
     /// Refuses an epoch that neither the pool's time nor any group has reached. Clients write above every snapshot that

@@ -3,6 +3,7 @@
 //! The models check the design, and the simulator checks the code. Each rule of a model can be removed, and a test
 //! shows that the checker then finds a counterexample.
 
+mod candidate;
 mod checkpoint;
 mod commit;
 mod failover;

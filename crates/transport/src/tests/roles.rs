@@ -46,6 +46,8 @@ fn list_requests() -> Vec<(Level, Request)> {
         (ReadWrite, PoolRequest::HoldLease { container, key, epoch, lifetime: long }),
         (ReadWrite, mark(RunMarker::Candidate, Some(short))),
         (ReadWrite, mark(RunMarker::Checkpoint, None)),
+        (ReadWrite, PoolRequest::CreateCandidate { token, container, id, minimum_epoch: epoch }),
+        (ReadWrite, PoolRequest::PromoteCandidate { token, container, id, epoch }),
         (Administrator, PoolRequest::Format { servers: vec![], group_count: 1 }),
         (Administrator, PoolRequest::Extend(vec![])),
         (Administrator, PoolRequest::Drain(vec![])),

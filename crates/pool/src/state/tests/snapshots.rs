@@ -21,6 +21,14 @@ fn make_marker(marker: RunMarker) -> PoolRequest {
     PoolRequest::RecordRunMarker { token: 0, container: CONTAINER, marker, id: ID, epoch: EPOCH, lifetime }
 }
 
+fn make_candidate(token: u64, id: CheckpointId, minimum_epoch: Epoch) -> PoolRequest {
+    PoolRequest::CreateCandidate { token, container: CONTAINER, id, minimum_epoch }
+}
+
+fn make_promotion(token: u64, id: CheckpointId, epoch: Epoch) -> PoolRequest {
+    PoolRequest::PromoteCandidate { token, container: CONTAINER, id, epoch }
+}
+
 fn make_lease(key: LeaseKey) -> PoolRequest {
     PoolRequest::HoldLease { container: CONTAINER, key, epoch: EPOCH, lifetime: SECOND }
 }
@@ -157,11 +165,8 @@ fn update_of_a_commit_does_not_grow_with_the_kept_checkpoints() {
     let view = View::new(publish(&state));
     for step in 0..500 {
         let (id, epoch) = (CheckpointId { step, ..ID }, Epoch(step as u64));
-        for (marker, lifetime) in [(RunMarker::Candidate, Some(SECOND)), (RunMarker::Checkpoint, None)] {
-            let request = PoolRequest::RecordRunMarker { token: 0, container: CONTAINER, marker, id, epoch, lifetime };
-            execute_as(&mut state, WRITER, request).unwrap();
-        }
-        execute_as(&mut state, WRITER, make_deletion(epoch.0, &RunMarker::Candidate.format_name(id))).unwrap();
+        execute_as(&mut state, WRITER, make_candidate(2 * epoch.0, id, epoch)).unwrap();
+        execute_as(&mut state, WRITER, make_promotion(2 * epoch.0 + 1, id, epoch)).unwrap();
         let advance = PoolRequest::AdvanceHorizon { container: CONTAINER, limit: epoch, is_urgent: true };
         state.execute_request(NOW, &advance).unwrap();
         let update = encode(&publish(&state).compute_update(view.get_versions()));
@@ -169,4 +174,43 @@ fn update_of_a_commit_does_not_grow_with_the_kept_checkpoints() {
         view.apply_update(decode(&update).unwrap()).unwrap();
         assert_eq!(&view.get_state().publication.catalog, state.get_versioned_catalog());
     }
+}
+
+#[test]
+fn a_commit_survives_a_pause_before_and_after_its_candidate() {
+    let mut state = create_pool(5);
+    let pause_until = |state: &mut PoolState, limit| {
+        state.expire_pins(Duration::MAX);
+        state
+            .execute_request(NOW, &PoolRequest::AdvanceHorizon { container: CONTAINER, limit, is_urgent: true })
+            .unwrap();
+    };
+    let make_reply = |marker: RunMarker| {
+        Ok(PoolReply::Snapshot(Snapshot { name: marker.format_name(ID), epoch: Epoch(10), expiry_time: None }))
+    };
+    pause_until(&mut state, Epoch(10));
+    // The second token of each pair is that of a retry whose result has been evicted.
+    for token in [1, 2] {
+        assert_eq!(execute_as(&mut state, WRITER, make_candidate(token, ID, EPOCH)), make_reply(RunMarker::Candidate));
+        pause_until(&mut state, Epoch(20));
+    }
+    for token in [3, 4] {
+        assert_eq!(
+            execute_as(&mut state, WRITER, make_promotion(token, ID, Epoch(10))),
+            make_reply(RunMarker::Checkpoint)
+        );
+        assert_eq!(list_kinds(&state), [SnapshotKind::Run(RunMarker::Checkpoint, ID)]);
+    }
+}
+
+#[test]
+fn a_revoked_candidate_is_not_promoted_although_its_epoch_is_readable() {
+    let mut state = create_pool(5);
+    let (creation, revocation) =
+        (make_candidate(1, ID, EPOCH), make_deletion(2, &RunMarker::Candidate.format_name(ID)));
+    for request in [creation.clone(), revocation, creation] {
+        execute_as(&mut state, WRITER, request).unwrap();
+    }
+    assert!(matches!(execute_as(&mut state, WRITER, make_promotion(3, ID, EPOCH)), Err(Error::NotFound(_))));
+    assert_eq!(list_kinds(&state), []);
 }

@@ -1,0 +1,112 @@
+//! Which job began a run's last attempt. The epoch of that value is the attempt's serial number.
+
+use epochstore_client::run_settings::{LAST_BEGIN_AKEY, SETTINGS_DKEY};
+use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
+use epochstore_protocol::draw_random_id;
+
+use crate::Run;
+use crate::attempt_record::{AttemptStatus, load_attempt_records};
+use crate::record::open_run_object;
+
+/// Follows the id in the stored identity of an import.
+const IMPORT_SUFFIX: &[u8] = b"import";
+
+/// What begins an attempt.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum JobKind {
+    Application,
+    Import { may_take_over: bool },
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct JobIdentity {
+    random_id: [u8; 8],
+    /// Whether the job has begun only imports, so that it has no work left once its attempt has ended.
+    is_import: bool,
+}
+
+impl JobIdentity {
+    fn encode_value(self) -> Vec<u8> {
+        [&self.random_id[..], if self.is_import { IMPORT_SUFFIX } else { b"" }].concat()
+    }
+
+    fn decode_value(value: &[u8]) -> Self {
+        let (&random_id, suffix) = value.split_first_chunk().unwrap_or((&[0; 8], b""));
+        Self { random_id, is_import: suffix == IMPORT_SUFFIX }
+    }
+}
+
+impl Run {
+    /// Returns a new serial number, unless another job has drawn one since this job took the run over.
+    ///
+    /// The fence alone is not enough: between a new job's draw and its raising of the fence, an old job would draw a
+    /// higher number, and both would write to the incremental arrays.
+    pub(super) async fn draw_serial(&self, kind: JobKind) -> Result<u64> {
+        let (object, dkey) = (open_run_object(self.get_container()), SETTINGS_DKEY);
+        let (fence, last_begin) = {
+            let job = self.shared.job.lock();
+            (job.fence, job.last_begin)
+        };
+        let mut identity = match last_begin {
+            Some((identity, _)) => identity,
+            None => JobIdentity { random_id: draw_random_id()?.to_le_bytes(), is_import: true },
+        };
+        identity.is_import &= kind != JobKind::Application;
+        // A condition fails only after another job's draw or a rollback, which the next read sees.
+        let epoch = loop {
+            let value = identity.encode_value();
+            let result = match (fence.zip(last_begin), kind) {
+                (Some((token, (_, own_epoch))), _) => {
+                    let stored_epoch = self.verify_no_takeover(token).await?;
+                    if stored_epoch != Some(own_epoch) {
+                        // A rollback may have changed the incremental arrays.
+                        self.shared.job.lock().incremental_base = None;
+                    }
+                    let fenced_object = open_run_object(&self.get_container().with_fence_token(token));
+                    fenced_object.put_if(dkey, LAST_BEGIN_AKEY, stored_epoch, value).await
+                }
+                (None, JobKind::Import { may_take_over: false }) => {
+                    object.put_if(dkey, LAST_BEGIN_AKEY, verify_no_running_job(&object).await?, value).await
+                }
+                (None, _) => object.put(dkey, LAST_BEGIN_AKEY, value).await,
+            };
+            if !matches!(result, Err(Error::ConditionFailed(_))) {
+                break result?;
+            }
+        };
+        self.shared.job.lock().last_begin = Some((identity, epoch));
+        Ok(epoch.0)
+    }
+
+    /// Returns the epoch of the last beginning, or [`Error::Fenced`] for `token` if that was another job's.
+    pub(crate) async fn verify_no_takeover(&self, token: u64) -> Result<Option<Epoch>> {
+        let own_id = self.shared.job.lock().last_begin.map(|(identity, _)| identity.random_id);
+        match load_last_begin(&open_run_object(self.get_container())).await? {
+            Some((identity, epoch)) if Some(identity.random_id) != own_id => {
+                Err(Error::Fenced { token, fence: epoch.0 })
+            }
+            last_begin => Ok(last_begin.map(|(_, epoch)| epoch)),
+        }
+    }
+}
+
+/// Returns the epoch of the last beginning, unless its job may still be running.
+async fn verify_no_running_job(object: &Object) -> Result<Option<Epoch>> {
+    let Some((identity, epoch)) = load_last_begin(object).await? else { return Ok(None) };
+    let records = load_attempt_records(object).await?;
+    let is_open = |status| matches!(status, AttemptStatus::Open | AttemptStatus::OpenOverlapping);
+    if identity.is_import && !records.iter().any(|record| is_open(record.status)) {
+        return Ok(Some(epoch));
+    }
+    Err(Error::ConditionFailed(format!(
+        "run {:?} belongs to {}, which may still be running and would be fenced; import into another container, or \
+         give --take-over (take_over=True)",
+        object.get_container().get_name(),
+        if identity.is_import { "an unfinished import" } else { "another job" }
+    )))
+}
+
+async fn load_last_begin(object: &Object) -> Result<Option<(JobIdentity, Epoch)>> {
+    let stored = object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest).await?.value;
+    Ok(stored.map(|stored| (JobIdentity::decode_value(&stored.value), stored.epoch)))
+}
