@@ -15,8 +15,13 @@ Only the two that are used were built.
 **Dead writers.** Servers do not interpret the directory, so clients reclaim hidden arrays. An expiring snapshot as the
 lease would pin the container's old versions and appear in listings. Instead the writer rewrites its directory entry every
 0.5 s. Another client deletes the array, conditionally on the entry's epoch, after watching it stay unchanged for 5 s. The
-commit has the same condition, so a writer that was only paused gets an error. Clocks merely select which entries to watch.
-The space of a killed put stays in use until the next `put` or `array delete` in its container.
+commit has the same condition, so a writer that was only paused gets an error.
+
+At first that was all, and a killed put's data stayed, unlisted, until some later `put` or `array delete` in its container.
+Now the leader of the group with the staging entries also finds them in its index, and deletes them through the client
+library. The price is that a suspended put can fail without any competing command, so the servers wait 10 minutes, and one
+minute only when space is short. Rejected, unbuilt: a watchdog process beside the put, which dies with its host or batch job;
+and listing alone, which frees nothing.
 
 **Handles.** Moving the name alone is not enough. A handle names an object, so an old one would report the array as deleted,
 and a new one would read the half-staged data at a snapshot taken during the put. A replacement therefore keeps the

@@ -21,11 +21,11 @@ class LocalPool:
         self.directory = directory
         self.pool_path = directory / "pool.toml"
 
-    def run_command(self, *arguments: str | Path) -> bytes:
+    def run_command(self, *arguments: str | Path, is_checked: bool = True) -> bytes:
         """Run the binary against this pool, and return its standard output."""
         environment = os.environ | {"EPOCHSTORE_POOL": str(self.pool_path)}
         result = subprocess.run([BINARY_PATH, *arguments], env=environment, capture_output=True, check=False)
-        assert result.returncode == 0, result.stderr.decode()
+        assert result.returncode == 0 or not is_checked, result.stderr.decode()
         return result.stdout
 
     def signal_server(self, server_index: int, signal_number: signal.Signals) -> None:
@@ -33,13 +33,13 @@ class LocalPool:
 
 
 @contextlib.contextmanager
-def start_local_pool(server_count: int) -> Iterator[LocalPool]:
+def start_local_pool(server_count: int, *options: str) -> Iterator[LocalPool]:
     """Yield a new pool on free loopback ports, then stop and delete it."""
     assert BINARY_PATH.exists(), f"{BINARY_PATH} is missing; run `cargo build --release` or set EPOCHSTORE_BINARY"
     with tempfile.TemporaryDirectory(prefix="epochstore-python-") as directory:
         pool = LocalPool(Path(directory) / "cluster")
         try:
-            pool.run_command("cluster", "start", "--dir", pool.directory, "--servers", str(server_count))
+            pool.run_command("cluster", "start", "--dir", pool.directory, "--servers", str(server_count), *options)
             yield pool
         finally:
             pool.run_command("cluster", "stop", "--dir", pool.directory)

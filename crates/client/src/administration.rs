@@ -91,7 +91,7 @@ impl Pool {
         expiry_unix_seconds: Option<u64>,
         label: &str,
     ) -> Result<Credential> {
-        let credential = self.shared.credential.derive(role, expiry_unix_seconds)?;
+        let credential = self.get_session().get_credential().derive(role, expiry_unix_seconds)?;
         self.update_service(PoolRequest::RegisterCredential { claims: credential.claims, label: label.into() }).await?;
         Ok(credential)
     }
@@ -111,7 +111,7 @@ impl Pool {
         // the catalog before it rejoins.
         let lookup = Request::Pool(PoolRequest::GetContainer(ContainerId::default()));
         let (placement, connector) =
-            (self.get_session().get_placement(), Connector::new(self.shared.credential.clone()));
+            (self.get_session().get_placement(), Connector::new(self.get_session().get_credential().clone()));
         let reachable = placement.get_map().servers.iter().filter(|entry| entry.is_reachable());
         let lookups =
             Vec::from_iter(reachable.map(|entry| connector.send_request(&entry.address, &lookup, Payload::new())));
@@ -129,7 +129,7 @@ impl Pool {
     pub(crate) async fn call_all_servers(&self, request: &Request, operation: &str) -> Result<()> {
         let placement = self.get_session().refresh_map().await?;
         // Separate connections, because the session treats a long silence as a failure of the server.
-        let connector = Connector::new(self.shared.credential.clone());
+        let connector = Connector::new(self.get_session().get_credential().clone());
         let reachable = placement.get_map().iter_servers().filter(|(_, entry)| entry.is_reachable());
         let requests = reachable.map(|(server, entry)| {
             let reply = connector.send_request(&entry.address, request, Payload::new());

@@ -30,7 +30,8 @@ pub struct ContainerHandle {
 }
 
 impl Container {
-    pub(crate) fn from_record(pool: &Pool, record: &ContainerRecord) -> Self {
+    /// Opens the container that `record` describes, without any request.
+    pub fn from_record(pool: &Pool, record: &ContainerRecord) -> Self {
         let ContainerRecord { id, ref name, options, .. } = *record;
         let handle = ContainerHandle { pool: pool.get_id(), id, name: name.clone(), options, fence_token: None };
         Self { pool: pool.clone(), handle: Arc::new(handle) }

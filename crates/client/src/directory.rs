@@ -31,7 +31,7 @@ pub(crate) const DIRECTORY_DKEY_COUNT: u8 = 16;
 /// Starts the names of the arrays in which replacements are staged. Part of the stored format.
 pub(crate) const STAGING_PREFIX: &str = "\0staging-";
 /// Holds those names, so that listings skip them.
-const STAGING_DKEY: u8 = DIRECTORY_DKEY_COUNT;
+pub(crate) const STAGING_DKEY: u8 = DIRECTORY_DKEY_COUNT;
 /// The first byte of a stored [`ArrayRecord`].
 const RECORD_FORMAT_VERSION: u8 = 1;
 /// Upper bound of the arrays that one commit deletes.

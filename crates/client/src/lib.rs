@@ -58,7 +58,7 @@ pub use history::Difference;
 pub use host::{HostStateGuard, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;
-pub use replacement::ArrayReplacement;
+pub use replacement::{ArrayReplacement, UnfinishedReplacement};
 pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary};
 pub use stream::{STREAM_UNIT_BYTES, Stream, StreamId, StreamReader};
 pub use support::RetryTimer;

@@ -10,7 +10,7 @@ use epochstore_protocol::{
     PoolRequest, Result, Ticket, draw_random_id,
 };
 use epochstore_session::{Session, SessionOptions};
-use epochstore_transport::{Credential, PoolFile};
+use epochstore_transport::PoolFile;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::STREAM_UNIT_BYTES;
@@ -35,7 +35,6 @@ pub struct Pool {
 
 pub(crate) struct SharedPool {
     pub(crate) session: Session,
-    pub(crate) credential: Credential,
     pub(crate) group_count: u16,
     pub(crate) directory_lookups: DirectoryLookups,
     pub(crate) fetches: SharedFetches,
@@ -62,12 +61,14 @@ impl Pool {
     pub async fn connect_with(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
         check_setting("put_buffer_bytes", options.put_buffer_bytes, 2 * STREAM_UNIT_BYTES..=BUFFER_BYTES_MAX)?;
         check_setting("get_buffer_bytes", options.get_buffer_bytes, 1..=BUFFER_BYTES_MAX)?;
-        let credential = pool_file.credential.clone();
-        let session = Session::connect(pool_file, options).await?;
+        Ok(Self::from_session(Session::connect(pool_file, options).await?))
+    }
+
+    /// Uses a session that already has the pool map, such as a server's.
+    pub fn from_session(session: Session) -> Self {
         let group_count = session.get_placement().get_map().parameters.group_count;
         let shared = SharedPool {
             session,
-            credential,
             group_count,
             directory_lookups: DirectoryLookups::default(),
             fetches: SharedFetches::default(),
@@ -76,17 +77,17 @@ impl Pool {
             container_lookups: Coalescer::default(),
             gather_budget: Semaphore::new(GATHER_BYTES_MAX as usize),
         };
-        Ok(Self { shared: Arc::new(shared) })
+        Self { shared: Arc::new(shared) }
     }
 
     /// Returns the pool's id.
     pub fn get_id(&self) -> PoolId {
-        self.shared.credential.claims.pool
+        self.get_session().get_credential().claims.pool
     }
 
     /// Returns whether the credential permits only reads.
     pub fn is_read_only(&self) -> bool {
-        matches!(self.shared.credential.claims.role, epochstore_protocol::Role::ReadOnly(_))
+        matches!(self.get_session().get_credential().claims.role, epochstore_protocol::Role::ReadOnly(_))
     }
 
     /// Returns the underlying session, for tools that need the pool map or raw requests.

@@ -6,20 +6,18 @@
 //! See `journal/array-replacement.md`.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, ObjectId, Result, draw_random_id};
+use epochstore_protocol::{Epoch, Error, ObjectId, Query, Result, draw_random_id};
 use futures::future::try_join_all;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::directory::{ArrayRecord, DirectoryEntry, STAGING_PREFIX};
+use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, DirectoryEntry, STAGING_DKEY, STAGING_PREFIX};
 use crate::support::validate_name;
 use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-/// The staging array of another name is watched only if its entry is older than this.
-const ENTRY_AGE_MAX: Duration = Duration::from_secs(60);
 /// A watched staging array is abandoned after this many intervals without a renewal.
 const MISSED_RENEWAL_COUNT_MAX: usize = 10;
 /// A replacement has these bits of its object id in common with the array that it replaces.
@@ -27,10 +25,47 @@ const LINEAGE_MASK: u128 = u128::MAX << 64;
 
 /// The future contents of a byte array. Nothing is visible before [`Self::commit`].
 ///
-/// If it is dropped or its process dies, [`Container::delete_abandoned_replacements`] reclaims its data.
+/// If it is dropped or its process dies, the servers or the next replacement of the array reclaim its data.
 pub struct ArrayReplacement {
     staging: Array,
     renewal: JoinHandle<()>,
+}
+
+/// A replacement that has neither committed nor aborted, as another process sees it.
+pub struct UnfinishedReplacement {
+    staging: Array,
+}
+
+impl UnfinishedReplacement {
+    /// Returns the query with which a group's index lists a key for each unfinished replacement.
+    pub fn build_index_query() -> Query {
+        Query::ListKeys { object: DIRECTORY_OBJECT, dkey_prefix: vec![STAGING_DKEY].into(), after: None }
+    }
+
+    /// Returns the name of the array that it would replace.
+    pub fn get_name(&self) -> &str {
+        get_target_name(self.staging.get_name())
+    }
+
+    /// Returns the epoch of the last renewal before the listing. A running writer renews twice per second.
+    pub fn get_renewal_epoch(&self) -> Epoch {
+        self.staging.get_creation_epoch()
+    }
+
+    /// Reclaims the data and fails the replacement, unless its writer has renewed it since the listing.
+    pub async fn delete_unless_renewed(&self) -> Result<()> {
+        delete_if_unchanged(&self.staging, self.get_renewal_epoch()).await
+    }
+
+    async fn delete_if_abandoned(&self) -> Result<()> {
+        for _ in 0..MISSED_RENEWAL_COUNT_MAX {
+            sleep(RENEWAL_INTERVAL).await;
+            if find_own_entry(&self.staging).await?.is_none_or(|entry| entry.epoch != self.get_renewal_epoch()) {
+                return Ok(());
+            }
+        }
+        self.delete_unless_renewed().await
+    }
 }
 
 impl Container {
@@ -58,11 +93,17 @@ impl Container {
         Ok(ArrayReplacement { staging, renewal })
     }
 
-    /// Reclaims the replacements whose writers have died: those of the array `name`, and any other that has been idle
-    /// for a minute. If there are any, it takes 5 s to confirm that.
+    /// Lists the replacements that are in progress, or whose writers have died.
+    pub async fn list_unfinished_replacements(&self) -> Result<Vec<UnfinishedReplacement>> {
+        Ok(self.list_staging_arrays().await?.into_iter().map(|staging| UnfinishedReplacement { staging }).collect())
+    }
+
+    /// Reclaims the replacements of the array `name` whose writers have died. If there are any, it takes 5 s to confirm
+    /// that.
     pub async fn delete_abandoned_replacements(&self, name: &str) -> Result<()> {
-        let arrays = self.list_staging_arrays().await?;
-        try_join_all(arrays.iter().map(|staging| delete_if_abandoned(staging, name))).await.map(drop)
+        let mut replacements = self.list_unfinished_replacements().await?;
+        replacements.retain(|replacement| replacement.get_name() == name);
+        try_join_all(replacements.iter().map(UnfinishedReplacement::delete_if_abandoned)).await.map(drop)
     }
 }
 
@@ -171,22 +212,6 @@ async fn renew_entry(staging: &Array) -> Result<()> {
     let operations =
         vec![container.build_name_condition(name, Some(entry.epoch)), entry.value.build_put_operation(name)];
     container.commit_operations(operations).await.map(drop)
-}
-
-async fn delete_if_abandoned(staging: &Array, required_name: &str) -> Result<()> {
-    let renewal_epoch = staging.get_creation_epoch();
-    let age = (UNIX_EPOCH + renewal_epoch.to_unix_time()).elapsed().unwrap_or_default();
-    if age < ENTRY_AGE_MAX && get_target_name(staging.get_name()) != required_name {
-        return Ok(());
-    }
-    // The age alone does not decide, because it compares the clocks of two hosts.
-    for _ in 0..MISSED_RENEWAL_COUNT_MAX {
-        sleep(RENEWAL_INTERVAL).await;
-        if find_own_entry(staging).await?.is_none_or(|entry| entry.epoch != renewal_epoch) {
-            return Ok(());
-        }
-    }
-    delete_if_unchanged(staging, renewal_epoch).await
 }
 
 async fn delete_if_unchanged(staging: &Array, renewal_epoch: Epoch) -> Result<()> {

@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
+use crate::dead_clients::ClientActivity;
 use crate::delete::DeleteQueue;
 use crate::led_group::LedGroup;
 use crate::pressure::PressureMonitor;
@@ -46,6 +47,9 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub deletes: DeleteQueue,
     pub sweeps: SweepSchedule,
+    pub client_activity: ClientActivity,
+    /// Wakes the search for unfinished replacements.
+    pub replica_written: Notify,
     pub pressure: PressureMonitor,
     pub scrub: ScrubState,
     /// The groups that this process has ever led.
@@ -68,6 +72,8 @@ impl Context {
             counters: Counters::default(),
             deletes: DeleteQueue::default(),
             sweeps: SweepSchedule::default(),
+            client_activity: ClientActivity::default(),
+            replica_written: Notify::new(),
             pressure: PressureMonitor::default(),
             scrub: ScrubState::new(options.scrub_interval, options.rewrite_pool_files),
             groups: Mutex::default(),

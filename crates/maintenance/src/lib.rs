@@ -11,12 +11,15 @@
 //! | `rewrite` | leader | executes the index's rewrite plans |
 //! | `delete` | leader | pushes deletes of freed stripes to their holders |
 //! | `sweep` | holder | finds the garbage that no delete reached |
+//! | `dead_clients` | holder | deletes the uncommitted fragments of dead clients when another one needs the space |
+//! | `replacements` | leader | deletes the staging arrays of dead clients |
 //! | `scrub` | both | verifies stored fragments, index replicas and parity |
 //! | `pressure` | both | reports a shortage of space or index memory |
 //! | `throttle` | both | bounds memory, and yields to clients |
 
 mod backoff;
 mod context;
+mod dead_clients;
 mod delete;
 mod findings;
 mod fragment_store;
@@ -25,6 +28,7 @@ mod plan;
 mod pressure;
 mod rebuild;
 mod repair;
+mod replacements;
 mod rewrite;
 mod scrub;
 mod status;
@@ -119,6 +123,8 @@ impl Maintenance {
         tokio::spawn(sweep::follow_catalogs(context.clone()));
         tokio::spawn(sweep::run_sweeps(context.clone()));
         tokio::spawn(sweep::sweep_after_refusals(context.clone()));
+        tokio::spawn(dead_clients::sweep_dead_clients(context.clone()));
+        tokio::spawn(replacements::expire_replacements(context.clone()));
         tokio::spawn(pressure::monitor_pressure(context.clone()));
         tokio::spawn(scrub::run_background_scrubs(context.clone()));
         let maintenance = Self { context };
@@ -155,16 +161,24 @@ impl Maintenance {
     /// Notes a request to store `copy`, whatever its outcome.
     pub fn handle_store(&self, scope: StripeScope, copy: CopyId) {
         self.context.sweeps.insert_new_copy(scope, copy.generation);
+        self.context.client_activity.record_store(copy.fragment.stripe.client);
         self.context.pressure.request_check();
     }
 
-    /// Notes that a store got `NoSpace`.
-    pub fn handle_refused_store(&self) {
+    /// Notes that the store of `copy` got `NoSpace`.
+    pub fn handle_refused_store(&self, copy: CopyId) {
         self.context.sweeps.record_refusal();
+        self.context.client_activity.record_refusal(copy.fragment.stripe.client);
+    }
+
+    /// Returns whether the fragments of a dead client are being deleted, so that a refused client should keep waiting.
+    pub fn is_reclaiming_space(&self) -> bool {
+        self.context.client_activity.is_reclaiming_space()
     }
 
     /// Handles `Action::Persist`.
     pub fn handle_replica_write(&self) {
+        self.context.replica_written.notify_one();
         self.context.pressure.request_check();
     }
 

@@ -46,6 +46,8 @@ const REQUESTED_ROUND_COUNT_MAX: usize = 24;
 const REFUSAL_DELAY: Duration = Duration::from_secs(12);
 const ALL_GENERATIONS: Generation = Generation(0);
 
+type CopyFilter<'a> = dyn Fn(&CopyId) -> bool + Sync + 'a;
+
 /// A planned sweep of one scope.
 #[derive(Clone, Copy)]
 struct Sweep {
@@ -154,7 +156,7 @@ pub(crate) async fn run_sweeps(context: Arc<Context>) {
             sleep(DURABILITY_DELAY).await;
         }
         let sweep_due_scope = async |(scope, sweep): (StripeScope, Sweep)| {
-            let repeated_generation = match sweep_scope(&context, scope, sweep.first_generation).await {
+            let repeated_generation = match sweep_scope(&context, scope, sweep.first_generation, &|_| true).await {
                 Ok(remainder) if remainder.has_misplaced_copies => Some(ALL_GENERATIONS),
                 Ok(remainder) => remainder.first_undecided,
                 Err(error) => {
@@ -183,7 +185,7 @@ pub(crate) async fn run_requested_sweep(context: &Context) -> Result<()> {
     let sweeps = stream::iter(scopes).map(Ok);
     sweeps
         .try_for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, |scope| {
-            sweep_with_early_fence(context, scope, ALL_GENERATIONS)
+            sweep_with_early_fence(context, scope, ALL_GENERATIONS, &|_| true)
         })
         .await
 }
@@ -193,24 +195,34 @@ pub(crate) async fn sweep_after_refusals(context: Arc<Context>) {
     loop {
         context.sweeps.store_refused.notified().await;
         sleep(REFUSAL_DELAY).await;
-        let scheduled = context.sweeps.sweeps.lock().clone();
-        let sweep_early = async |(scope, sweep): (StripeScope, Sweep)| {
-            if let Err(error) = sweep_with_early_fence(&context, scope, sweep.first_generation).await {
-                tracing::debug!(group = %scope.group, %error, "an early sweep failed; the scheduled one follows");
-            }
-        };
-        stream::iter(scheduled).for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, sweep_early).await;
+        sweep_new_copies(&context, &|_| true).await;
     }
 }
 
-async fn sweep_with_early_fence(context: &Context, scope: StripeScope, first_generation: Generation) -> Result<()> {
-    let mut remainder = sweep_scope(context, scope, first_generation).await?;
+/// Sweeps the scheduled scopes now, with an early fence past the undecided copies that satisfy `is_abandoned`.
+pub(crate) async fn sweep_new_copies(context: &Context, is_abandoned: &CopyFilter<'_>) {
+    let scheduled = context.sweeps.sweeps.lock().clone();
+    let sweep_early = |(scope, sweep): (StripeScope, Sweep)| async move {
+        if let Err(error) = sweep_with_early_fence(context, scope, sweep.first_generation, is_abandoned).await {
+            tracing::debug!(group = %scope.group, %error, "an early sweep failed; the scheduled one follows");
+        }
+    };
+    stream::iter(scheduled).for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, sweep_early).await;
+}
+
+async fn sweep_with_early_fence(
+    context: &Context,
+    scope: StripeScope,
+    first_generation: Generation,
+    is_abandoned: &CopyFilter<'_>,
+) -> Result<()> {
+    let mut remainder = sweep_scope(context, scope, first_generation, is_abandoned).await?;
     let Some(last_undecided) = remainder.last_undecided else { return Ok(()) };
     for _ in 0..REQUESTED_ROUND_COUNT_MAX {
         let Some(first_undecided) = remainder.first_undecided.filter(|&first| first <= last_undecided) else { break };
         context.session.call_group(scope.group, GroupRequest::Expire(last_undecided)).await?;
         sleep(REQUESTED_REPEAT_DELAY).await;
-        remainder = sweep_scope(context, scope, first_undecided).await?;
+        remainder = sweep_scope(context, scope, first_undecided, is_abandoned).await?;
     }
     Ok(())
 }
@@ -225,8 +237,14 @@ struct Remainder {
     has_misplaced_copies: bool,
 }
 
-/// Deletes the garbage among the copies from `first_generation` on.
-async fn sweep_scope(context: &Context, scope: StripeScope, first_generation: Generation) -> Result<Remainder> {
+/// Deletes the garbage among the copies from `first_generation` on. Only the undecided copies that satisfy
+/// `is_selected` count for the result.
+async fn sweep_scope(
+    context: &Context,
+    scope: StripeScope,
+    first_generation: Generation,
+    is_selected: &CopyFilter<'_>,
+) -> Result<Remainder> {
     let mut remainder = Remainder::default();
     if context.get_catalog().is_deleted(scope.container) {
         context.stores.iter().for_each(|store| store.delete_container(scope.container));
@@ -239,7 +257,8 @@ async fn sweep_scope(context: &Context, scope: StripeScope, first_generation: Ge
         let mut copies = store.list_copies(scope);
         copies.retain(|copy| copy.generation >= first_generation);
         for batch in copies.chunks(BATCH_COUNT_MAX) {
-            let (garbage, undecided) = classify_copies(context, scope, batch).await?;
+            let (garbage, mut undecided) = classify_copies(context, scope, batch).await?;
+            undecided.retain(is_selected);
             store.delete_copies(scope, &garbage);
             let generations = || undecided.iter().map(|copy| copy.generation);
             remainder.first_undecided = generations().chain(remainder.first_undecided).min();

@@ -80,9 +80,12 @@ impl DataPlane {
         self.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
         let (holder, maintenance, grants) = (self.instance, self.maintenance.clone(), self.grants.clone());
         let target_count = self.targets.len() as u16;
-        let on_durable = move |result: Result<()>| {
-            if let Err(Error::NoSpace(_)) = result {
-                maintenance.handle_refused_store();
+        let on_durable = move |mut result: Result<()>| {
+            if let Err(Error::NoSpace(message)) = &mut result {
+                maintenance.handle_refused_store(copy);
+                if is_client && maintenance.is_reclaiming_space() {
+                    result = Err(Error::ReclaimingSpace(std::mem::take(message)));
+                }
             }
             let window_bytes = grants.lock().get_window_bytes();
             responder.send(result.map(|()| Response::Receipt { holder, window_bytes, target_count }));

@@ -46,6 +46,12 @@ impl RetrySchedule {
         if matches!(error, Error::NoSpace(_)) && failure_duration <= NO_SPACE_TIMEOUT.min(self.timeout) {
             return Ok(add_jitter(NO_SPACE_DELAY, random_number));
         }
+        if let Error::ReclaimingSpace(message) = error {
+            let is_retried = failure_duration <= self.timeout;
+            return is_retried
+                .then(|| add_jitter(NO_SPACE_DELAY, random_number))
+                .ok_or(Error::NoSpace(message.clone()));
+        }
         if !is_transient(error) {
             return Err(error.clone());
         }
@@ -218,6 +224,16 @@ mod tests {
         let error = Error::NoSpace("server 3".into());
         assert_eq!(schedule.handle_failure(Duration::ZERO, &error, NO_JITTER), Ok(NO_SPACE_DELAY));
         assert_eq!(schedule.handle_failure(NO_SPACE_TIMEOUT * 2, &error, NO_JITTER), Err(error));
+    }
+
+    #[test]
+    fn a_write_waits_for_reclaimed_space_until_its_timeout() {
+        let mut schedule = RetrySchedule::new("a write", TIMEOUT);
+        let error = Error::ReclaimingSpace("server 3".into());
+        for now in [Duration::ZERO, TIMEOUT] {
+            assert_eq!(schedule.handle_failure(now, &error, NO_JITTER), Ok(NO_SPACE_DELAY));
+        }
+        assert_eq!(schedule.handle_failure(TIMEOUT * 2, &error, NO_JITTER), Err(Error::NoSpace("server 3".into())));
     }
 
     #[test]

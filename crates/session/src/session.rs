@@ -31,6 +31,7 @@ pub struct Session {
 
 pub(crate) struct Shared {
     pub options: SessionOptions,
+    credential: Credential,
     pub runtime: Handle,
     pub data_connections: DataConnections,
     /// Carries map and pool service requests, which must not wait behind fragments in a socket buffer.
@@ -98,7 +99,7 @@ impl Session {
             events: Notify::new(),
             maps: MapCache::new(credential.claims.pool, seeds),
             data_connections: DataConnections::new(&credential),
-            control_connector: Connector::new(credential),
+            control_connector: Connector::new(credential.clone()),
             watchdog: Watchdog::default(),
             slow_members: Mutex::default(),
             report_limits: ReportLimits::new(),
@@ -108,8 +109,14 @@ impl Session {
             open_packs: OpenPacks::default(),
             read_latency: ReadLatency::default(),
             options,
+            credential,
         };
         Self { shared: Arc::new(shared) }
+    }
+
+    /// Returns the credential.
+    pub fn get_credential(&self) -> &Credential {
+        &self.shared.credential
     }
 
     /// Returns the settings.

@@ -1,5 +1,7 @@
 //! `array`: listing and deletion.
 
+use std::io::{self, Write};
+
 use anyhow::Result;
 use epochstore_client::{Array, ReadPosition};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -34,8 +36,14 @@ pub enum Command {
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
         Command::List { container, prefix, position } => {
-            let position = position.into();
-            let arrays = context.open_container(&container).await?.list_arrays(&prefix, &position).await?.value;
+            let (container, position) = (context.open_container(&container).await?, position.into());
+            let arrays = container.list_arrays(&prefix, &position).await?.value;
+            if matches!(position, ReadPosition::Latest) {
+                let replacements = container.list_unfinished_replacements().await?;
+                for name in replacements.iter().map(|entry| entry.get_name()).filter(|name| name.starts_with(&prefix)) {
+                    writeln!(io::stderr(), "note: a put of {name:?} is unfinished, and its data takes space")?;
+                }
+            }
             let rows = stream::iter(&arrays).map(|array| describe_array(array, &position));
             print_table(
                 ["NAME", "SHAPE", "ELEMENT_BYTES"],

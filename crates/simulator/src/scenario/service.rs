@@ -136,7 +136,7 @@ async fn store_copy(
     }
     let refusing_level = if is_client { UsageLevel::Exhausted } else { UsageLevel::ReserveExhausted };
     if world.get_store(holder).get_level(Resource::FragmentSpace) >= refusing_level {
-        world.call_maintenance(holder, |maintenance| maintenance.handle_refused_store());
+        world.call_maintenance(holder, |maintenance| maintenance.handle_refused_store(copy));
         return Err(Error::NoSpace(format!("server {holder} has no {}", Resource::FragmentSpace.get_name())));
     }
     let disk_delay = world.get_cluster().get_server(holder).disk_delay;
