@@ -14,6 +14,7 @@ next job lacked a whole checkpoint's space for five minutes.
 | **Record a permanent candidate before the removal, and promote it in one log entry** | Chosen, and the only one built. |
 
 A commit now sends two updates to the pool service instead of four. Requests were counted, not timed.
+Thirty jobs that committed in a loop, and ten that took snapshots, were suspended once for 130 s. None got an error.
 
 The first draft overlooked that failover takes a log which ends below the newest snapshot for an old disk. A candidate's epoch is
 not closed yet, so candidates are exempt, like leases.
