@@ -8,8 +8,9 @@ use epochstore_protocol::{Threshold, define_threshold};
 use parking_lot::Mutex;
 
 use super::memory::copy_elements;
-use super::pattern::{ElementRun, RunList, compute_flat_index, count_elements};
-use super::{Fingerprint, Hyperslab, Pattern, Strides, convert_scalar_selection};
+use super::pattern::{compute_flat_index, count_elements};
+use super::runs::{ElementRun, RunList, SortedRuns};
+use super::{BoxTree, Fingerprint, Hull, Hyperslab, Pattern, Strides, convert_scalar_selection};
 
 /// Boxes with fewer elements than this on average become one list of runs.
 const BOX_ELEMENT_COUNT_MIN: Threshold<u64> = define_threshold!(512, 2..=8);
@@ -64,6 +65,9 @@ struct Prepared {
     boxes: OwnedBoxList,
     /// Their elements follow each other in the buffer.
     targets: Vec<Target>,
+    /// The bounds and the fingerprint of each target. Only gets need them.
+    tree: OnceLock<BoxTree>,
+    fingerprints: OnceLock<Vec<Fingerprint>>,
 }
 
 /// A non-empty part of a put or a get.
@@ -76,11 +80,12 @@ pub(crate) enum Target {
 #[derive(Debug)]
 pub(crate) struct ScatteredRuns {
     /// In ascending order. They may overlap.
-    pub(super) runs: Vec<ElementRun>,
+    runs: Vec<ElementRun>,
     /// The runs whose elements a put stores, if they differ from `runs` because some overlap.
     visible: Option<Vec<ElementRun>>,
     pub(super) list: Arc<RunList>,
-    summary: OnceLock<(Hyperslab, Fingerprint)>,
+    /// See [`SortedRuns`].
+    overlap_length: u64,
 }
 
 impl Decomposition {
@@ -90,20 +95,25 @@ impl Decomposition {
         let is_scattered =
             boxes.box_count > 1 && !BOX_ELEMENT_COUNT_MIN.is_reached_by(element_count / boxes.box_count as u64);
         let targets = if is_scattered && element_count > 0 && !shape.is_empty() && count_elements(shape).is_some() {
-            vec![Target::Runs(ScatteredRuns::new(boxes.list_runs(shape)))]
+            vec![Target::Runs(ScatteredRuns::new(boxes.list_runs(shape), shape))]
         } else {
             let convert_box = |(start, count)| Target::Slab(Selection::new(start, count).into());
             boxes.iter_selected(shape.len()).map(convert_box).collect()
         };
         let BoxList { box_count, starts, counts } = boxes;
         let boxes = OwnedBoxList { box_count, starts: starts.to_vec(), counts: counts.map(Vec::from) };
-        Ok(Self(Arc::new(Prepared { shape: shape.into(), element_count, boxes, targets })))
+        Ok(Self::from_targets(shape, element_count, boxes, targets))
+    }
+
+    fn from_targets(shape: &[u64], element_count: u64, boxes: OwnedBoxList, targets: Vec<Target>) -> Self {
+        let (tree, fingerprints) = Default::default();
+        Self(Arc::new(Prepared { shape: shape.into(), element_count, boxes, targets, tree, fingerprints }))
     }
 
     /// Returns the decomposition of a valid, non-empty `hyperslab`.
     pub(crate) fn from_hyperslab(shape: &[u64], hyperslab: &Hyperslab) -> Self {
         let (element_count, targets) = (hyperslab.get_element_count(), vec![Target::from_hyperslab(hyperslab)]);
-        Self(Arc::new(Prepared { shape: shape.into(), element_count, boxes: OwnedBoxList::default(), targets }))
+        Self::from_targets(shape, element_count, OwnedBoxList::default(), targets)
     }
 
     /// Returns the shape of the variables.
@@ -118,6 +128,26 @@ impl Decomposition {
 
     pub(crate) fn get_targets(&self) -> &[Target] {
         &self.0.targets
+    }
+
+    /// Returns the tree of the targets' bounds.
+    pub(crate) fn get_tree(&self) -> &BoxTree {
+        let bounds = self.get_targets().iter().map(|target| target.get_pattern().list_intervals(self.get_shape()));
+        self.0.tree.get_or_init(|| BoxTree::new(bounds.collect()))
+    }
+
+    /// Returns the fingerprint of each target.
+    pub(crate) fn list_fingerprints(&self) -> &[Fingerprint] {
+        let compute = |target: &Target| Fingerprint::compute(&target.get_pattern(), self.get_shape());
+        self.0.fingerprints.get_or_init(|| self.get_targets().iter().map(compute).collect())
+    }
+
+    /// Returns false only if `hull` has no element of any target whose index `is_selected`.
+    pub(crate) fn has_target_in(&self, hull: &Hull, is_selected: impl Fn(usize) -> bool) -> bool {
+        self.get_tree().iter_overlapping(&hull.list_intervals()).any(|index| match &self.get_targets()[index] {
+            Target::Slab(slab) => is_selected(index) && hull.may_intersect(slab),
+            Target::Runs(_) => is_selected(index),
+        })
     }
 
     /// Checks that a buffer of `buffer_bytes` has exactly these elements of the variable `name`.
@@ -243,27 +273,20 @@ impl Target {
             Self::Runs(scattered) => Pattern::Runs(scattered.list.clone()),
         }
     }
-
-    /// Returns a hyperslab that contains the elements, and their fingerprint.
-    pub(crate) fn summarize(&self, shape: &[u64]) -> (Hyperslab, Fingerprint) {
-        let pattern = self.get_pattern();
-        match self {
-            Self::Slab(slab) => (slab.clone(), Fingerprint::compute(&pattern, shape)),
-            Self::Runs(scattered) => {
-                let summarize = || (pattern.compute_bounds(shape).into(), Fingerprint::compute(&pattern, shape));
-                scattered.summary.get_or_init(summarize).clone()
-            }
-        }
-    }
 }
 
 impl ScatteredRuns {
-    fn new(mut runs: Vec<ElementRun>) -> Self {
+    fn new(mut runs: Vec<ElementRun>, shape: &[u64]) -> Self {
         runs.sort_unstable();
         let has_overlap = runs.array_windows().any(|[left, right]| left.get_end() > right.start);
         let visible = has_overlap.then(|| resolve_overlaps(&runs));
         let list = RunList::from_ranges(visible.as_ref().unwrap_or(&runs).iter().map(|run| run.start..run.get_end()));
-        Self { runs, visible, list: Arc::new(list), summary: OnceLock::new() }
+        let overlap_length = runs.iter().filter(|_| has_overlap).map(|run| run.length).max().unwrap_or(0);
+        Self { runs, visible, list: Arc::new(list.factor_repetitions(shape)), overlap_length }
+    }
+
+    pub(super) fn get_runs(&self) -> SortedRuns<'_> {
+        SortedRuns::new(&self.runs, self.overlap_length)
     }
 
     /// Stores the elements of `buffer` in `output`, in the order of the pattern.

@@ -24,7 +24,7 @@ impl Fingerprint {
         match pattern {
             Pattern::Slab(slab) => sum_hyperslab(slab),
             Pattern::Runs(list) => {
-                list.0.iter().map(|run| sum_prefix(run.get_end(), shape) - sum_prefix(run.start, shape)).sum()
+                list.iter_runs().map(|run| sum_prefix(run.get_end(), shape) - sum_prefix(run.start, shape)).sum()
             }
         }
     }

@@ -5,22 +5,23 @@ use num_integer::gcd;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::box_tree::Intervals;
 use super::{Hyperslab, Pattern};
 
 /// A bounding box that also records a period in each dimension, so that it tells interleaved writers apart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hull(SmallVec<[Interval; 3]>);
+pub(crate) struct Hull(SmallVec<[PeriodicInterval; 3]>);
 
 /// The indexes from `start` up to `start + length` that lie in the first `block` of each `period`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Interval {
+struct PeriodicInterval {
     start: u64,
     length: u64,
     period: u64,
     block: u64,
 }
 
-impl Interval {
+impl PeriodicInterval {
     fn get_end(self) -> u64 {
         self.start.saturating_add(self.length)
     }
@@ -56,7 +57,7 @@ impl Hull {
     fn enclose_slabs(slabs: &[Hyperslab]) -> Self {
         let enclose_dimension = |dimension: usize| {
             let start = slabs.iter().fold(u64::MAX, |start, slab| start.min(slab.start[dimension]));
-            let mut interval = Interval { start, length: 0, period: 0, block: 1 };
+            let mut interval = PeriodicInterval { start, length: 0, period: 0, block: 1 };
             for slab in slabs {
                 interval.length = interval.length.max(slab.get_last_index(dimension) + 1 - start);
                 interval.period = gcd(interval.period, slab.start[dimension] - start);
@@ -65,14 +66,21 @@ impl Hull {
                     step => interval.period = gcd(interval.period, step),
                 }
             }
-            if interval.block >= interval.period { Interval { period: 1, block: 1, ..interval } } else { interval }
+            if interval.block >= interval.period {
+                PeriodicInterval { period: 1, block: 1, ..interval }
+            } else {
+                interval
+            }
         };
         Self((0..slabs[0].start.len()).map(enclose_dimension).collect())
     }
 
     /// Returns whether a decoded hull is not empty and lies within `shape`.
     pub(crate) fn is_valid(&self, shape: &[u64]) -> bool {
-        Pattern::Slab(self.get_box().into()).is_valid(shape)
+        let is_inside = |(interval, &length): (&PeriodicInterval, &u64)| {
+            interval.length > 0 && length.checked_sub(interval.length) >= Some(interval.start)
+        };
+        self.0.len() == shape.len() && self.0.iter().zip(shape).all(is_inside)
     }
 
     /// Returns false only if the hull has no element of the valid, non-empty `slab`.
@@ -87,12 +95,8 @@ impl Hull {
         Selection { start, count }
     }
 
-    pub(crate) fn get_start(&self, dimension: usize) -> u64 {
-        self.0[dimension].start
-    }
-
-    pub(crate) fn get_length(&self, dimension: usize) -> u64 {
-        self.0[dimension].length
+    pub(crate) fn list_intervals(&self) -> Intervals {
+        self.0.iter().map(|interval| (interval.start, interval.get_end())).collect()
     }
 }
 
@@ -103,7 +107,7 @@ mod tests {
     #[test]
     fn stepped_selection_matches_dense_intervals_exactly_and_misses_no_periodic_one() {
         for (start, length, period, block) in [(5, 1, 1, 1), (5, 3, 1, 1), (3, 14, 6, 2), (2, 17, 4, 1)] {
-            let interval = Interval { start, length, period, block };
+            let interval = PeriodicInterval { start, length, period, block };
             let is_member = |index| (start..start + length).contains(&index) && (index - start) % period < block;
             for (first, step) in (0..24).flat_map(|first| (1..12).map(move |step| (first, step))) {
                 for count in 1..6 {

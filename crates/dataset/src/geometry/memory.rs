@@ -7,7 +7,7 @@ use epochstore_client::{Error, Result};
 use epochstore_protocol::StridedSpan;
 use smallvec::SmallVec;
 
-use super::pattern::ElementRun;
+use super::runs::ElementRun;
 
 /// Where the elements of a hyperslab are in a buffer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

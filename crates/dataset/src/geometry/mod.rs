@@ -7,17 +7,20 @@
 //! | target | the elements that a get asks for |
 //! | transfer | what a target needs from a piece of some pattern |
 
+mod box_tree;
 mod decomposition;
 mod fingerprint;
 mod hull;
 mod hyperslab;
 mod memory;
 mod pattern;
+mod runs;
 #[cfg(test)]
 mod tests;
 mod transfer;
 mod union;
 
+pub(crate) use box_tree::{BoxArray, BoxTree};
 pub use decomposition::{BoxList, Decomposition};
 pub(crate) use decomposition::{DecompositionCache, OwnedBoxList, Target};
 pub(crate) use fingerprint::Fingerprint;

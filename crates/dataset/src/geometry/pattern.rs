@@ -7,75 +7,58 @@ use epochstore_client::{Coordinates, Selection};
 use serde::{Deserialize, Serialize};
 
 use super::Hyperslab;
+use super::box_tree::Intervals;
+use super::runs::RunList;
 
 /// A non-empty set of elements, in ascending flat index.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "StoredPattern", try_from = "StoredPattern")]
 pub(crate) enum Pattern {
     Slab(Hyperslab),
     Runs(Arc<RunList>),
 }
 
-/// Elements with consecutive flat indexes, which are also consecutive in a buffer or a piece.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ElementRun {
-    pub(super) start: u64,
-    /// The index of the first element in the buffer or the piece.
-    pub(super) position: u64,
-    pub(super) length: u64,
+/// Each run is stored as its distance from the last, and its length.
+#[derive(Serialize, Deserialize)]
+enum StoredPattern {
+    Slab(Hyperslab),
+    Runs(Vec<(u64, u64)>),
+    RepeatedRuns { runs: Vec<(u64, u64)>, period: u64, repeat_count: u64 },
 }
 
-/// Ascending, disjoint runs whose positions have no gaps. Each is stored as its distance from the last, and its length.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(into = "Vec<(u64, u64)>", try_from = "Vec<(u64, u64)>")]
-pub(crate) struct RunList(pub(super) Vec<ElementRun>);
-
-impl ElementRun {
-    pub(super) fn get_end(self) -> u64 {
-        self.start + self.length
-    }
-}
-
-impl RunList {
-    /// Merges the adjacent ones of the ascending, disjoint `ranges`.
-    pub(super) fn from_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Self {
-        let (mut runs, mut position) = (Vec::<ElementRun>::new(), 0);
-        for Range { start, end } in ranges {
-            match runs.last_mut() {
-                Some(last) if last.get_end() == start => last.length += end - start,
-                _ => runs.push(ElementRun { start, position, length: end - start }),
-            }
-            position += end - start;
-        }
-        Self(runs)
-    }
-
-    /// Returns the runs that overlap a non-empty range of flat indexes.
-    pub(super) fn find_overlapping(&self, range: Range<u64>) -> &[ElementRun] {
-        let later = &self.0[self.0.partition_point(|run| run.get_end() <= range.start)..];
-        &later[..later.partition_point(|run| run.start < range.end)]
-    }
-}
-
-impl From<RunList> for Vec<(u64, u64)> {
-    fn from(list: RunList) -> Self {
+impl From<Pattern> for StoredPattern {
+    fn from(pattern: Pattern) -> Self {
+        let RunList { ref runs, period, repeat_count, .. } = *match pattern {
+            Pattern::Slab(slab) => return Self::Slab(slab),
+            Pattern::Runs(list) => list,
+        };
         let mut end = 0;
-        list.0.iter().map(|run| (run.start - std::mem::replace(&mut end, run.get_end()), run.length)).collect()
+        let runs =
+            runs.iter().map(|run| (run.start - std::mem::replace(&mut end, run.get_end()), run.length)).collect();
+        if repeat_count == 1 { Self::Runs(runs) } else { Self::RepeatedRuns { runs, period, repeat_count } }
     }
 }
 
-impl TryFrom<Vec<(u64, u64)>> for RunList {
+impl TryFrom<StoredPattern> for Pattern {
     type Error = &'static str;
 
-    fn try_from(stored: Vec<(u64, u64)>) -> Result<Self, Self::Error> {
-        let add_run = |end: u64, &(gap, length): &(u64, u64)| end.checked_add(gap)?.checked_add(length);
-        if stored.is_empty() || stored.iter().any(|run| run.1 == 0) || stored.iter().try_fold(0, add_run).is_none() {
+    fn try_from(stored: StoredPattern) -> Result<Self, Self::Error> {
+        let (runs, period, repeat_count) = match stored {
+            StoredPattern::Slab(slab) => return Ok(Self::Slab(slab)),
+            StoredPattern::Runs(runs) => (runs, 1, 1),
+            StoredPattern::RepeatedRuns { runs, period, repeat_count } => (runs, period, repeat_count),
+        };
+        let add_run =
+            |end: u64, &(gap, length): &(u64, u64)| end.checked_add(gap)?.checked_add(length).filter(|_| length > 0);
+        if runs.is_empty() || period == 0 || repeat_count == 0 || runs.iter().try_fold(0, add_run).is_none() {
             return Err("a list of runs is empty, has an empty run, or ends beyond 2^64");
         }
         let mut end = 0;
-        Ok(Self::from_ranges(stored.into_iter().map(|(gap, length)| {
+        let list = RunList::from_ranges(runs.into_iter().map(|(gap, length)| {
             end += gap + length;
             end - length..end
-        })))
+        }));
+        Ok(Self::Runs(Arc::new(RunList { period, repeat_count, ..list })))
     }
 }
 
@@ -83,7 +66,7 @@ impl Pattern {
     pub(crate) fn get_element_count(&self) -> u64 {
         match self {
             Self::Slab(slab) => slab.get_element_count(),
-            Self::Runs(list) => list.0.last().map_or(0, |run| run.position + run.length),
+            Self::Runs(list) => list.get_element_count(),
         }
     }
 
@@ -92,44 +75,49 @@ impl Pattern {
         matches!(self, Self::Slab(slab) if slab.is_dense())
     }
 
-    pub(crate) fn get_first_index(&self, shape: &[u64]) -> Coordinates {
+    /// Returns the index of the element at `position` in a piece.
+    pub(crate) fn get_index(&self, position: u64, shape: &[u64]) -> Coordinates {
         match self {
-            Self::Slab(slab) => slab.start.clone(),
-            Self::Runs(list) => split_flat_index(list.0[0].start, shape),
+            Self::Slab(slab) => slab.get_index(&split_flat_index(position, &slab.count)),
+            Self::Runs(list) => split_flat_index(list.get_flat_index(position), shape),
         }
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + if let Self::Runs(list) = self { size_of_val(&list.0[..]) } else { 0 }
+        size_of::<Self>() + if let Self::Runs(list) = self { size_of_val(&list.runs[..]) } else { 0 }
     }
 
     /// Returns whether a decoded pattern is not empty and lies within `shape`. The other methods require that.
     pub(crate) fn is_valid(&self, shape: &[u64]) -> bool {
         match self {
             Self::Slab(slab) => slab.get_element_count() > 0 && slab.is_inside(shape),
-            Self::Runs(list) => count_elements(shape) >= list.0.last().map(|run| run.get_end()),
+            Self::Runs(list) => list.is_valid(shape),
         }
     }
 
     /// Returns the smallest box that contains the elements.
     pub(super) fn compute_bounds(&self, shape: &[u64]) -> Selection {
-        let list = match self {
+        let (low, high) = match self {
             Self::Slab(slab) => return slab.get_box(),
-            Self::Runs(list) => list,
+            Self::Runs(list) => list.get_corners(shape),
         };
-        let (mut low, mut high) = (Coordinates::from_slice(shape), Coordinates::from_elem(0, shape.len()));
-        for run in &list.0 {
-            let (first, last) = (split_flat_index(run.start, shape), split_flat_index(run.get_end() - 1, shape));
-            // Once the run crosses an index of one dimension, it touches both ends of the later ones.
-            let mut has_wrapped = false;
-            for (dimension, &length) in shape.iter().enumerate() {
-                let (first, last) = if has_wrapped { (0, length - 1) } else { (first[dimension], last[dimension]) };
-                low[dimension] = low[dimension].min(first);
-                high[dimension] = high[dimension].max(last);
-                has_wrapped |= first != last;
-            }
-        }
         Selection { count: low.iter().zip(&high).map(|(low, high)| high - low + 1).collect(), start: low }
+    }
+
+    /// Returns [`Self::compute_bounds`] in the form of a [`BoxTree`](super::BoxTree).
+    pub(crate) fn list_intervals(&self, shape: &[u64]) -> Intervals {
+        match self {
+            Self::Slab(slab) => slab.list_intervals(),
+            Self::Runs(_) => Hyperslab::from(self.compute_bounds(shape)).list_intervals(),
+        }
+    }
+
+    /// Returns the distance at which the elements repeat along `dimension`, within the bounds.
+    pub(super) fn find_period(&self, dimension: usize, shape: &[u64]) -> Option<u64> {
+        match self {
+            Self::Slab(slab) => Some(slab.step[dimension]),
+            Self::Runs(list) => list.is_repeated_along(dimension, shape).then_some(1),
+        }
     }
 }
 
@@ -161,37 +149,13 @@ impl Hyperslab {
         compute_flat_index(self.start.iter().copied(), shape)..compute_flat_index(last, shape) + 1
     }
 
-    /// Visits, row by row, the elements of this hyperslab that have a flat index in `range`.
-    pub(super) fn visit_overlap(&self, shape: &[u64], mut range: Range<u64>, mut visit: impl FnMut(ElementRun)) {
-        let Some(last) = shape.len().checked_sub(1) else {
-            return visit(ElementRun { start: 0, position: 0, length: 1 });
-        };
-        let (start, count, step) = (self.start[last], self.count[last], self.step[last]);
-        while !range.is_empty() {
-            let index = split_flat_index(range.start, shape);
-            let row_start = range.start - index[last];
-            let end_column = shape[last].min(range.end - row_start);
-            range.start = row_start + end_column;
-            let row = (0..last).try_fold(0, |row, dimension| {
-                Some(row * self.count[dimension] + self.find_ordinal(dimension, index[dimension])?)
-            });
-            let Some(row) = row else { continue };
-            let count_before = |column: u64| column.saturating_sub(start).div_ceil(step).min(count);
-            let ordinals = count_before(index[last])..count_before(end_column);
-            let length = if step == 1 { ordinals.end - ordinals.start } else { 1 };
-            for ordinal in ordinals.step_by(length.max(1) as usize) {
-                visit(ElementRun {
-                    start: row_start + start + ordinal * step,
-                    position: row * count + ordinal,
-                    length,
-                });
-            }
-        }
-    }
-
-    /// Returns how many selected indexes of `dimension` precede `index`, if that is selected.
-    fn find_ordinal(&self, dimension: usize, index: u64) -> Option<u64> {
-        let (distance, step) = (index.checked_sub(self.start[dimension])?, self.step[dimension]);
-        (distance % step == 0 && distance / step < self.count[dimension]).then_some(distance / step)
+    /// Returns the index of the element with `ordinals`.
+    pub(super) fn get_index(&self, ordinals: &[u64]) -> Coordinates {
+        ordinals
+            .iter()
+            .zip(&self.start)
+            .zip(&self.step)
+            .map(|((ordinal, start), step)| start + ordinal * step)
+            .collect()
     }
 }

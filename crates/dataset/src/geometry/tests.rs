@@ -28,7 +28,13 @@ fn draw_decomposition(rng: &mut StdRng, shape: &[u64]) -> (Decomposition, Vec<u6
         let slab = draw_slab(rng, shape, step_max);
         return (Decomposition::from_hyperslab(shape, &slab), list_flat_indexes(&slab, shape));
     }
-    let slabs = Vec::from_iter((0..rng.random_range(2..6)).map(|_| draw_slab(rng, shape, 1)));
+    let mut slabs = Vec::from_iter((0..rng.random_range(2..6)).map(|_| draw_slab(rng, shape, 1)));
+    // Boxes that agree in their leading dimensions become repeated runs.
+    let (first, leading) = (slabs[0].clone(), ..rng.random_range(0..shape.len()));
+    for slab in &mut slabs {
+        slab.start[leading].copy_from_slice(&first.start[leading]);
+        slab.count[leading].copy_from_slice(&first.count[leading]);
+    }
     let boxes =
         OwnedBoxList::from_selections("v", shape, &Vec::from_iter(slabs.iter().map(Hyperslab::get_box))).unwrap();
     let indexes = slabs.iter().flat_map(|slab| list_flat_indexes(slab, shape)).collect();
@@ -56,6 +62,8 @@ fn transfers_deliver_exactly_the_common_elements() {
         let ((written, written_indexes), (read, read_indexes)) =
             (draw_decomposition(rng, shape), draw_decomposition(rng, shape));
         let (pattern, target) = (written.get_targets()[0].get_pattern(), &read.get_targets()[0]);
+        assert!(pattern.is_valid(shape));
+        assert_eq!(epochstore_protocol::decode::<Pattern>(&epochstore_protocol::encode(&pattern)).unwrap(), pattern);
         let piece = Vec::from_iter(sort_distinct(written_indexes.clone()).into_iter().flat_map(u64::to_le_bytes));
         let (buffer_shape, strides) = read.list_layouts(8).remove(0);
         let (mut actual, mut delivered_count) = (vec![0xff; 8 * read_indexes.len()], 0);
@@ -135,4 +143,58 @@ fn a_hull_tells_interleaved_writers_apart() {
     let patterns = [1, 5, 9].map(|record| Pattern::Slab(select_record(record)));
     let hull = Hull::enclose_patterns(patterns.iter(), &[200]);
     assert_eq!(Vec::from_iter((0..20).filter(|&record| hull.may_intersect(&select_record(record)))), [1, 5, 9]);
+}
+
+#[test]
+fn box_trees_and_unions_of_many_boxes_agree_with_the_elements() {
+    run_seeds(|rng, shape| {
+        let slabs = Vec::from_iter((0..rng.random_range(0..80)).map(|_| draw_slab(rng, shape, 1)));
+        let (tree, probe) =
+            (BoxTree::new(slabs.iter().map(Hyperslab::list_intervals).collect()), draw_slab(rng, shape, 1));
+        let expected = (0..slabs.len()).filter(|&index| do_boxes_overlap(&slabs[index].get_box(), &probe.get_box()));
+        let mut actual = Vec::from_iter(tree.iter_overlapping(&probe.list_intervals()));
+        actual.sort_unstable();
+        assert_eq!(actual, Vec::from_iter(expected));
+
+        let slabs = &slabs[..slabs.len() / 4];
+        let covered = sort_distinct(slabs.iter().flat_map(|slab| list_flat_indexes(slab, shape)).collect());
+        let union = measure_whole_union(slabs.iter().cloned().map(Pattern::Slab), shape);
+        assert_eq!(union.element_count as usize, covered.len());
+        let gap = union.gap.map_or(Vec::new(), |gap| list_flat_indexes(&gap.into(), shape));
+        assert_eq!(gap.is_empty(), union.element_count == shape.iter().product::<u64>());
+        assert!(gap.iter().all(|index| covered.binary_search(index).is_err()));
+    });
+}
+
+fn measure_whole_union(patterns: impl IntoIterator<Item = Pattern>, shape: &[u64]) -> Union {
+    measure_union(&Vec::from_iter(patterns), shape, Hyperslab::select_all(shape).get_box())
+}
+
+/// None of these would finish if the work followed the elements, or the intersections of the boxes.
+#[test]
+fn unions_of_cyclic_repeated_and_crossing_patterns_do_not_enumerate_elements() {
+    let select_cyclic = |rank: u64| {
+        Pattern::Slab(Hyperslab { start: [rank][..].into(), count: [1 << 50][..].into(), step: [64][..].into() })
+    };
+    assert_eq!(measure_whole_union((0..63).chain([7]).map(select_cyclic), &[64 << 50]).element_count, 63 << 50);
+
+    let select_cells = |cells: [u64; 3]| {
+        let plane = runs::RunList::from_ranges(cells.into_iter().map(|cell| cell..cell + 1));
+        Pattern::Runs(runs::RunList { period: 6, repeat_count: 1 << 50, ..plane }.into())
+    };
+    assert_eq!(measure_whole_union([[0, 2, 4], [1, 2, 5]].map(select_cells), &[1 << 50, 6]).element_count, 5 << 50);
+
+    let length = 200_000;
+    let select_cross = |index| [Selection::new(&[index, 0], &[1, length]), Selection::new(&[0, index], &[length, 1])];
+    let crosses = (0..length).step_by(2).flat_map(select_cross).map(|selection| Pattern::Slab(selection.into()));
+    assert_eq!(measure_whole_union(crosses, &[length; 2]).element_count, length * length / 4 * 3);
+}
+
+#[test]
+fn the_cells_of_a_mesh_are_stored_once_for_all_levels() {
+    let boxes = BoxList { box_count: 3, starts: &[0, 0, 0, 4, 0, 9], counts: Some(&[16, 1, 16, 1, 16, 1]) };
+    let Pattern::Runs(list) = Decomposition::new(&[16, 10], boxes).unwrap().get_targets()[0].get_pattern() else {
+        panic!("small boxes must become runs")
+    };
+    assert_eq!((list.runs.len(), list.period, list.repeat_count), (3, 10, 16));
 }

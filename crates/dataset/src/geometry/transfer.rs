@@ -5,7 +5,8 @@ use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
 use num_integer::Integer;
 
 use super::memory::copy_elements;
-use super::pattern::{ElementRun, split_flat_index};
+use super::pattern::split_flat_index;
+use super::runs::ElementRun;
 use super::{ByteCursor, Hyperslab, Pattern, Strides, Target};
 
 /// Upper bound of the bytes of one transfer, which bounds the memory of a get of any size.
@@ -35,7 +36,13 @@ pub(crate) fn plan_transfers(pattern: &Pattern, target: &Target, shape: &[u64], 
     let element_count_max = (TRANSFER_BYTES_MAX.get_value_for(piece_bytes) / element_bytes).max(1);
     let kinds = match (pattern, target) {
         (Pattern::Slab(piece), Target::Slab(target)) => plan_slabs(piece, target, element_count_max),
-        _ => group_copies(list_copies(pattern, target, shape), element_bytes, element_count_max),
+        _ => {
+            let mut copies = Vec::new();
+            visit_copies(pattern, target, shape, |start, position, length| {
+                copies.push(ElementRun { start, position, length })
+            });
+            group_copies(copies, element_bytes, element_count_max)
+        }
     };
     let count_delivered = |kind: &TransferKind| match kind {
         TransferKind::Slab { source, .. } => source.get_element_count(),
@@ -90,53 +97,33 @@ fn intersect_progressions(left: (u64, u64), right: (u64, u64)) -> Option<(u128, 
     (remainder == 0).then(|| (u128::from(left.0) + ordinal * step, modulus as u128 * step))
 }
 
-/// Returns the common elements as runs that have a position in the target. If either is a list of runs, they start in the
-/// piece, and each lies in one row of a hyperslab.
-pub(super) fn list_copies(pattern: &Pattern, target: &Target, shape: &[u64]) -> Vec<ElementRun> {
-    let mut copies = Vec::new();
+/// Calls `visit(start, position in the target, length)` for runs of the common elements. If either is a list of runs,
+/// the start is in the piece, and each run lies in one row of a hyperslab.
+pub(super) fn visit_copies(pattern: &Pattern, target: &Target, shape: &[u64], mut visit: impl FnMut(u64, u64, u64)) {
     match (pattern, target) {
         (Pattern::Slab(piece), Target::Slab(target)) => {
-            let Some((source, destination)) = intersect_slabs(piece, target) else { return copies };
-            let mut start = 0;
-            select_strides(&Strides::new_dense(&target.count, 1), &destination).visit_runs(
-                &source.count,
-                |offset, length| {
-                    copies.push(ElementRun { start, position: offset as u64, length: length as u64 });
-                    start += length as u64;
-                },
-            );
+            let Some((source, destination)) = intersect_slabs(piece, target) else { return };
+            let (strides, mut start) = (select_strides(&Strides::new_dense(&target.count, 1), &destination), 0);
+            strides.visit_runs(&source.count, |offset, length| {
+                visit(start, offset as u64, length as u64);
+                start += length as u64;
+            });
         }
         (Pattern::Slab(piece), Target::Runs(target)) => {
-            let range = piece.get_flat_range(shape);
-            for run in target.runs.iter().take_while(|run| run.start < range.end) {
-                piece.visit_overlap(shape, run.start.max(range.start)..run.get_end(), |part| {
-                    let position = run.position + (part.start - run.start);
-                    copies.push(ElementRun { start: part.position, position, length: part.length });
-                });
-            }
+            target.get_runs().intersect_slab(piece, shape, |position, start, length| visit(start, position, length));
         }
         (Pattern::Runs(piece), Target::Slab(target)) => {
-            for run in piece.find_overlapping(target.get_flat_range(shape)) {
-                target.visit_overlap(shape, run.start..run.get_end(), |part| {
-                    copies.push(ElementRun { start: run.position + (part.start - run.start), ..part });
-                });
+            for runs in piece.iter_repetitions(target.get_flat_range(shape)) {
+                runs.intersect_slab(target, shape, &mut visit);
             }
         }
         (Pattern::Runs(piece), Target::Runs(target)) => {
-            let mut stored_runs = &piece.0[..];
-            for run in &target.runs {
-                stored_runs =
-                    &stored_runs[stored_runs.iter().take_while(|stored| stored.get_end() <= run.start).count()..];
-                for stored in stored_runs.iter().take_while(|stored| stored.start < run.get_end()) {
-                    let (first, end) = (run.start.max(stored.start), run.get_end().min(stored.get_end()));
-                    let (start, position) =
-                        (stored.position + (first - stored.start), run.position + (first - run.start));
-                    copies.push(ElementRun { start, position, length: end - first });
-                }
+            let last = target.list.get_flat_index(target.list.get_element_count() - 1);
+            for runs in piece.iter_repetitions(target.list.get_flat_index(0)..last + 1) {
+                target.get_runs().intersect_runs(runs, |position, start, length| visit(start, position, length));
             }
         }
     }
-    copies
 }
 
 fn group_copies(copies: Vec<ElementRun>, element_bytes: u64, element_count_max: u64) -> Vec<TransferKind> {

@@ -29,7 +29,7 @@ const TRACK_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 pub(crate) struct StreamedCheckpoint {
     pub(crate) index: Arc<CheckpointIndex>,
     /// Upper bound of the bytes that have been read ahead.
-    ahead_bytes_max: u64,
+    pub(super) ahead_bytes_max: u64,
     /// The most recently used is first.
     tracks: Mutex<VecDeque<Track>>,
 }
@@ -79,7 +79,7 @@ impl StreamedCheckpoint {
                 _ => {}
             }
         }
-        destination.run_plan(planner.plan_read(variable).await?, 2 * self.ahead_bytes_max).await
+        destination.run_plan(&planner, planner.plan_read(variable).await?, 2 * self.ahead_bytes_max).await
     }
 
     /// Updates the track of `decomposition`, and starts the reads that it now predicts.
@@ -199,7 +199,11 @@ async fn fetch_variables(
 ) -> Result<Vec<(ReadPlan, Vec<StepData>)>> {
     let mut plans = Vec::new();
     for &variable in variables {
-        plans.push(planner.plan_read(variable).await?);
+        let plan = planner.plan_read(variable).await?;
+        if plan.remainder.is_some() {
+            break;
+        }
+        plans.push(plan);
     }
     let steps = Vec::from_iter(plans.iter().flat_map(|plan| &plan.steps));
     // Overlapping or scattered pieces can make a fetch far larger than its gets, which then run by themselves.

@@ -9,7 +9,7 @@ use futures::future::{RemoteHandle, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use smallvec::SmallVec;
 
-use super::plan::{ReadPlan, Step};
+use super::plan::{Planner, ReadPlan, Step};
 use crate::geometry::{ByteCursor, Strides};
 
 /// Steps are fetched in batches of up to this size.
@@ -41,10 +41,19 @@ impl Destination<'_> {
         }
     }
 
-    /// Fetches and delivers `plan`, with `limit_bytes` in flight. The runtime receives while the caller's thread copies.
-    pub(super) async fn run_plan(&mut self, plan: ReadPlan, limit_bytes: u64) -> Result<()> {
+    /// Fetches and delivers `plan` and its remainder, with `limit_bytes` in flight.
+    pub(super) async fn run_plan(&mut self, planner: &Planner, mut plan: ReadPlan, limit_bytes: u64) -> Result<()> {
         self.fill_if_needed(&plan);
-        let mut steps = plan.steps.into_iter().peekable();
+        loop {
+            self.run_steps(plan.steps, limit_bytes).await?;
+            let Some(cursor) = plan.remainder else { return Ok(()) };
+            plan = planner.continue_plan(cursor)?;
+        }
+    }
+
+    /// The runtime receives while the caller's thread copies.
+    async fn run_steps(&mut self, steps: Vec<Step>, limit_bytes: u64) -> Result<()> {
+        let mut steps = steps.into_iter().peekable();
         let batches = std::iter::from_fn(move || {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
             while let Some(step) = steps.next_if(|_| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamId, StreamReader};
 use epochstore_protocol::{Threshold, Ticket, define_threshold, draw_random_id};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -14,11 +14,13 @@ use crate::format::{
     Directory, DirectoryEntry, Manifest, ManifestHead, ManifestStream, ManifestVariable, Page, PieceTable, Tiling,
     decompress_record, get_stored_item,
 };
-use crate::geometry::{Pattern, Union, measure_union};
-use crate::{Attribute, Hyperslab};
+use crate::geometry::{BoxTree, Hull, Pattern, Union, measure_union};
+use crate::{Attribute, Decomposition, Hyperslab};
 
 /// Upper bound of the memory of the cached pages, and of the cached tables.
 const CACHE_BYTES_MAX: Threshold<usize> = define_threshold!(256 << 20, 0..=2048);
+/// A stream with more pieces of one variable than this gets a tree of them.
+const SCANNED_PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(128, 0..=3);
 const CONCURRENT_LOAD_COUNT: usize = 512;
 
 pub(crate) struct CheckpointIndex {
@@ -41,13 +43,16 @@ pub(super) struct LoadedTable {
     pub(super) id: StreamId,
     pub(super) reader: StreamReader,
     pub(super) patterns: Vec<Pattern>,
-    /// By variable and region, and then in the order of their puts.
+    /// By variable and pattern. Of the pieces that agree in both, only the last is kept.
     pieces: Vec<LoadedPiece>,
+    /// By variable, the bounds of its pieces.
+    trees: Mutex<HashMap<u32, Arc<BoxTree>>>,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct LoadedPiece {
-    /// The variable's index in the manifest, and the region's index.
-    key: (u32, u32),
+    /// The index in the manifest.
+    variable: u32,
     pub(super) pattern: u32,
     pub(super) address: u64,
     pub(super) ticket: Ticket,
@@ -86,17 +91,18 @@ impl CheckpointIndex {
         let stream = copy.open(&object);
         let (id, reader) = (stream.get_id(), stream.open_reader(head.length, position.clone()));
         let index = Self::new(object, position, decompress_record(&reader.read_tail(head.offset).await?)?)?;
-        let (mut table, mut address) = (LoadedTable { id, reader, patterns: Vec::new(), pieces: Vec::new() }, 0u64);
+        let (mut table, mut address) =
+            (LoadedTable { id, reader, patterns: Vec::new(), pieces: Vec::new(), trees: Mutex::default() }, 0u64);
         for (pattern, &variable) in (0..).zip(&index.manifest.replicated) {
             let definition = &get_stored_item(&index.manifest.variables, variable, "variable")?.definition;
             table.patterns.push(Pattern::Slab(Hyperslab::select_all(&definition.shape)));
-            table.pieces.push(LoadedPiece { key: (variable, 0), pattern, address, ticket: Ticket::default() });
+            table.pieces.push(LoadedPiece { variable, pattern, address, ticket: Ticket::default() });
             address = address.saturating_add(definition.get_byte_count());
             if definition.get_byte_count() == 0 || address > head.offset {
                 return Err(Error::Malformed(format!("replicated variable {variable} is outside {head:?}")));
             }
         }
-        table.pieces.sort_by_key(|piece| piece.key);
+        table.pieces.sort_by_key(|piece| piece.variable);
         Ok(Self { replicas: Some(Arc::new(table)), ..index })
     }
 
@@ -128,7 +134,7 @@ impl CheckpointIndex {
     }
 
     pub(super) fn find_replica(&self, variable: u32) -> Option<&Arc<LoadedTable>> {
-        self.replicas.as_ref().filter(|table| !table.find_pieces(variable, 0).is_empty())
+        self.replicas.as_ref().filter(|table| !table.find_pieces(variable).is_empty())
     }
 
     pub(crate) fn get_tiling(&self, variable: u32) -> Tiling {
@@ -153,25 +159,31 @@ impl CheckpointIndex {
         if self.get_tiling(variable) == Tiling::Exact || whole.get_element_count() == 0 {
             return Ok(Union { element_count: whole.get_element_count(), gap: None });
         }
-        let entries = self.find_entries(variable, &whole).await?;
-        let (boxes, others): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| entry.region.is_box);
-        let mut patterns = Vec::from_iter(boxes.iter().map(|entry| Pattern::Slab(entry.region.hull.get_box().into())));
+        let (entries, mut streams) = (self.find_entries(variable, |_| true).await?, HashSet::default());
+        let others =
+            Vec::from_iter(entries.iter().filter(|entry| !entry.region.is_box && streams.insert(entry.stream.id)));
+        let boxes = entries.iter().filter(|entry| !streams.contains(&entry.stream.id));
+        let mut patterns = Vec::from_iter(boxes.map(|entry| Pattern::Slab(entry.region.hull.get_box().into())));
         patterns.retain(|pattern| pattern.is_valid(&whole.count));
         let tables = run_loads(others.iter().map(|entry| self.load_table(entry)).collect()).await?;
-        for (entry, table) in others.iter().zip(tables) {
-            let pieces = table.find_pieces(variable, entry.region_index);
+        for table in tables {
+            let pieces = table.find_pieces(variable);
             patterns.extend(pieces.iter().map(|piece| table.patterns[piece.pattern as usize].clone()));
         }
         Ok(measure_union(&patterns, &whole.count, self.get_variable(variable).definition.select_all()))
     }
 
-    /// Returns the entries of `variable` that may have elements of the non-empty `bounds`.
-    pub(super) async fn find_entries(&self, variable: u32, bounds: &Hyperslab) -> Result<Vec<DirectoryEntry>> {
-        let pages = self.get_directory(variable).pages.iter().filter(|(hull, _)| hull.may_intersect(bounds));
+    /// Returns the entries of `variable` whose hulls, and those of their pages, `is_match` accepts.
+    pub(super) async fn find_entries(
+        &self,
+        variable: u32,
+        is_match: impl Fn(&Hull) -> bool,
+    ) -> Result<Vec<DirectoryEntry>> {
+        let pages = self.get_directory(variable).pages.iter().filter(|(hull, _)| is_match(hull));
         let loads = pages.map(|(_, page)| self.load_page(page)).collect();
         let pages = run_loads(loads).await?;
         let entries = pages.iter().flat_map(|page| page.iter());
-        Ok(entries.filter(|entry| entry.region.hull.may_intersect(bounds)).cloned().collect())
+        Ok(entries.filter(|entry| is_match(&entry.region.hull)).cloned().collect())
     }
 
     pub(super) async fn load_table(&self, entry: &DirectoryEntry) -> Result<Arc<LoadedTable>> {
@@ -182,7 +194,16 @@ impl CheckpointIndex {
             let pieces = self.check_pieces(&table, entry)?;
             let byte_count =
                 size_of_val(&pieces[..]) + table.patterns.iter().map(Pattern::get_memory_bytes).sum::<usize>();
-            Ok((Arc::new(LoadedTable { id: entry.stream.id, reader, patterns: table.patterns, pieces }), byte_count))
+            Ok((
+                Arc::new(LoadedTable {
+                    id: entry.stream.id,
+                    reader,
+                    patterns: table.patterns,
+                    pieces,
+                    trees: Mutex::default(),
+                }),
+                byte_count,
+            ))
         };
         self.tables.get_or_load(entry.stream.id, load).await
     }
@@ -196,7 +217,7 @@ impl CheckpointIndex {
             let pattern = get_stored_item(&table.patterns, piece.pattern, "pattern")?;
             let ticket_index = table.tickets.partition_point(|&(piece_count, _)| piece_count <= piece_index);
             let ticket = table.tickets.get(ticket_index).map_or(entry.stream.last_ticket, |&(_, ticket)| ticket);
-            pieces.push(LoadedPiece { key: (variable, piece.region), pattern: piece.pattern, address, ticket });
+            pieces.push(LoadedPiece { variable, pattern: piece.pattern, address, ticket });
             address = address
                 .saturating_add(pattern.get_element_count().saturating_mul(definition.get_element_bytes() as u64));
             if !pattern.is_valid(&definition.shape) || address > entry.stream.table_offset.min(isize::MAX as u64) {
@@ -206,7 +227,8 @@ impl CheckpointIndex {
                 )));
             }
         }
-        pieces.sort_by_key(|piece| piece.key);
+        pieces.sort_by_key(|piece| (piece.variable, piece.pattern, std::cmp::Reverse(piece.address)));
+        pieces.dedup_by_key(|piece| (piece.variable, piece.pattern));
         Ok(pieces)
     }
 
@@ -235,8 +257,22 @@ impl CheckpointIndex {
 }
 
 impl LoadedTable {
-    pub(super) fn find_pieces(&self, variable: u32, region: u32) -> &[LoadedPiece] {
-        let later = &self.pieces[self.pieces.partition_point(|piece| piece.key < (variable, region))..];
-        &later[..later.partition_point(|piece| piece.key == (variable, region))]
+    /// Returns the pieces of `variable` whose bounds overlap those of a target of `decomposition`.
+    pub(super) fn find_overlapping_pieces(&self, variable: u32, decomposition: &Decomposition) -> Vec<LoadedPiece> {
+        let (pieces, targets) = (self.find_pieces(variable), decomposition.get_tree());
+        let list_intervals =
+            |piece: &LoadedPiece| self.patterns[piece.pattern as usize].list_intervals(decomposition.get_shape());
+        if !SCANNED_PIECE_COUNT_MAX.is_exceeded_by(pieces.len()) {
+            let does_overlap = |piece: &LoadedPiece| targets.iter_overlapping(&list_intervals(piece)).next().is_some();
+            return pieces.iter().copied().filter(does_overlap).collect();
+        }
+        let build_tree = || Arc::new(BoxTree::new(pieces.iter().map(list_intervals).collect()));
+        let tree = self.trees.lock().entry(variable).or_insert_with(build_tree).clone();
+        tree.iter_overlapping_tree(targets).map(|index| pieces[index]).collect()
+    }
+
+    fn find_pieces(&self, variable: u32) -> &[LoadedPiece] {
+        let later = &self.pieces[self.pieces.partition_point(|piece| piece.variable < variable)..];
+        &later[..later.partition_point(|piece| piece.variable == variable)]
     }
 }

@@ -1,32 +1,46 @@
 //! Finds the transfers of a get. What it learns about one variable serves all that were decomposed in the same way.
+//!
+//! Targets, directory entries and pieces are joined through [`BoxTree`]s, so the time follows the pairs that overlap.
+//! Those can still be far more than the boxes, so a plan has a bounded count of steps and a [`PlanCursor`] for the others.
 
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Result};
-use foldhash::HashMap;
+use epochstore_protocol::{Threshold, define_threshold};
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 
-use super::index::{CheckpointIndex, LoadedTable, run_loads};
+use super::index::{CheckpointIndex, LoadedPiece, LoadedTable, run_loads};
 use crate::Decomposition;
 use crate::format::Tiling;
-use crate::geometry::{Transfer, plan_transfers};
+use crate::geometry::{Pattern, Transfer, plan_transfers};
+
+/// A plan ends with the piece that reaches this many steps. It also bounds the transfers that a planner caches.
+const STEP_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 16, 1..=16);
 
 /// Plans the gets of one decomposition.
 pub(super) struct Planner {
     index: Arc<CheckpointIndex>,
     pub(super) decomposition: Decomposition,
-    /// By directory, and under `None` for the replicated variables.
-    sources: Mutex<HashMap<Option<u32>, Vec<Source>>>,
+    /// By directory, the streams that may have elements of a target.
+    tables: Mutex<HashMap<u32, Tables>>,
+    transfers: Mutex<TransferCache>,
 }
 
-/// A region that may have elements of a target.
-struct Source {
+type Tables = Arc<[Arc<LoadedTable>]>;
+
+#[derive(Default)]
+struct TransferCache {
+    /// By stream name, pattern and element size.
+    transfers: HashMap<(u64, u32, u64), Arc<[TargetTransfer]>>,
+    transfer_count: usize,
+}
+
+struct TargetTransfer {
     target: usize,
-    table: Arc<LoadedTable>,
-    region: u32,
-    /// By pattern and element size, for the patterns that have any.
-    transfers: HashMap<(u32, u64), Vec<Arc<Transfer>>>,
+    transfer: Arc<Transfer>,
+    /// Whether this is the first transfer of a piece that has the whole target.
+    is_covering: bool,
 }
 
 /// A transfer from one piece.
@@ -43,92 +57,122 @@ pub(super) struct ReadPlan {
     pub(super) steps: Vec<Step>,
     /// Whether some elements may be unwritten.
     pub(super) needs_fill: bool,
+    /// Present if further steps follow. See [`Planner::continue_plan`].
+    pub(super) remainder: Option<PlanCursor>,
+}
+
+pub(super) struct PlanCursor {
+    variable: u32,
+    tables: Tables,
+    /// The unplanned pieces from the earliest to the latest, each with its index in `tables`.
+    pieces: std::vec::IntoIter<(usize, LoadedPiece)>,
+    delivered_count: u64,
 }
 
 impl Planner {
     pub(super) fn new(index: Arc<CheckpointIndex>, decomposition: Decomposition) -> Self {
-        Self { index, decomposition, sources: Mutex::default() }
+        Self { index, decomposition, tables: Mutex::default(), transfers: Mutex::default() }
     }
 
     pub(super) async fn plan_read(&self, variable: u32) -> Result<ReadPlan> {
-        let directory =
-            self.index.find_replica(variable).is_none().then(|| self.index.get_variable(variable).directory);
-        if let Some(sources) = self.sources.lock().get_mut(&directory) {
-            return self.list_steps(variable, sources);
+        let (tables, mut pieces) = (self.find_tables(variable).await?, Vec::new());
+        for (table_index, table) in tables.iter().enumerate() {
+            let overlapping = table.find_overlapping_pieces(variable, &self.decomposition);
+            pieces.extend(overlapping.into_iter().map(|piece| (table_index, piece)));
         }
-        let targets = 0..self.decomposition.get_targets().len();
-        let sources = run_loads(targets.map(|target| self.find_sources(variable, target)).collect()).await?;
-        self.list_steps(
-            variable,
-            self.sources.lock().entry(directory).or_insert(sources.into_iter().flatten().collect()),
-        )
+        pieces.sort_unstable_by_key(|(table_index, piece)| (piece.ticket, tables[*table_index].id, piece.address));
+        // Of the pieces with one hyperslab, only the latest is visible.
+        let mut slabs = HashSet::default();
+        pieces.reverse();
+        pieces.retain(|(table_index, piece)| match &tables[*table_index].patterns[piece.pattern as usize] {
+            Pattern::Slab(slab) => slabs.insert(slab),
+            Pattern::Runs(_) => true,
+        });
+        pieces.reverse();
+        self.continue_plan(PlanCursor { variable, tables, pieces: pieces.into_iter(), delivered_count: 0 })
     }
 
-    async fn find_sources(&self, variable: u32, target: usize) -> Result<Vec<Source>> {
-        if let Some(table) = self.index.find_replica(variable) {
-            return Ok(vec![Source { target, table: table.clone(), region: 0, transfers: HashMap::default() }]);
-        }
-        let (bounds, fingerprint) = self.decomposition.get_targets()[target].summarize(self.decomposition.get_shape());
-        let mut entries = self.index.find_entries(variable, &bounds).await?;
-        // In a tiling, a region with exactly the target's elements is the only one that has any. So a restart on the
-        // same irregular decomposition reads one stream, although all hulls overlap.
-        if self.index.get_tiling(variable) == Tiling::Exact
-            && entries.iter().any(|entry| entry.region.fingerprint == fingerprint)
+    /// Returns the next steps of a plan. Only the first plan's `needs_fill` has a meaning.
+    pub(super) fn continue_plan(&self, mut cursor: PlanCursor) -> Result<ReadPlan> {
+        let stored = self.index.get_variable(cursor.variable);
+        let (mut steps, mut first_visible) = (Vec::new(), HashMap::default());
+        while !STEP_COUNT_MAX.is_reached_by(steps.len())
+            && let Some((table_index, piece)) = cursor.pieces.next()
         {
-            entries.retain(|entry| entry.region.fingerprint == fingerprint);
-        }
-        let tables = run_loads(entries.iter().map(|entry| self.index.load_table(entry)).collect()).await?;
-        let regions = entries.iter().map(|entry| entry.region_index);
-        Ok(regions
-            .zip(tables)
-            .map(|(region, table)| Source { target, table, region, transfers: HashMap::default() })
-            .collect())
-    }
-
-    fn list_steps(&self, variable: u32, sources: &mut [Source]) -> Result<ReadPlan> {
-        let (stored, targets) = (self.index.get_variable(variable), self.decomposition.get_targets());
-        let (shape, element_bytes) = (&stored.definition.shape, stored.definition.get_element_bytes() as u64);
-        let (mut steps, mut delivered_count, mut covered_count) = (Vec::new(), 0, 0);
-        for sources in sources.chunk_by_mut(|left, right| left.target == right.target) {
-            let target = &targets[sources[0].target];
-            let target_count: u64 = target.get_buffer_shape(&self.decomposition).iter().product();
-            let (mut ordered, mut last_covering) = (Vec::new(), None);
-            for Source { target: target_index, table, region, transfers } in sources {
-                for piece in table.find_pieces(variable, *region) {
-                    let transfers = match transfers.entry((piece.pattern, element_bytes)) {
-                        Entry::Occupied(entry) => entry.into_mut(),
-                        Entry::Vacant(entry) => {
-                            let pattern = &table.patterns[piece.pattern as usize];
-                            let planned = plan_transfers(pattern, target, shape, element_bytes);
-                            if planned.is_empty() && pattern.is_box() {
-                                continue;
-                            }
-                            entry.insert(planned.into_iter().map(Arc::new).collect())
-                        }
-                    };
-                    let order = (piece.ticket, table.id, piece.address);
-                    let piece_count: u64 = transfers.iter().map(|transfer| transfer.get_delivered_count()).sum();
-                    delivered_count += piece_count;
-                    last_covering = last_covering.max((piece_count == target_count).then_some(order));
-                    ordered.extend(transfers.iter().cloned().map(|transfer| {
-                        (order, Step { target: *target_index, table: table.clone(), address: piece.address, transfer })
-                    }));
-                }
+            let table = &cursor.tables[table_index];
+            let transfers = self.list_transfers(table, piece.pattern, stored.definition.get_element_bytes() as u64);
+            for &TargetTransfer { target, ref transfer, is_covering } in &*transfers {
+                first_visible.extend(is_covering.then_some((target, steps.len())));
+                cursor.delivered_count += transfer.get_delivered_count();
+                steps.push(Step { target, table: table.clone(), address: piece.address, transfer: transfer.clone() });
             }
-            // A piece that has the whole target hides all earlier ones.
-            ordered.retain(|(order, _)| Some(*order) >= last_covering);
-            ordered.sort_by_key(|(order, _)| *order);
-            steps.extend(ordered.into_iter().map(|(_, step)| step));
-            covered_count += usize::from(last_covering.is_some());
         }
-        let is_tiled = self.index.get_tiling(variable) == Tiling::Exact;
-        if is_tiled && delivered_count < self.decomposition.get_element_count() {
+        // A piece that has the whole target hides all earlier ones.
+        let mut step_indexes = 0..;
+        steps.retain(|step| step_indexes.next() >= first_visible.get(&step.target).copied());
+        let (is_tiled, is_last) = (self.index.get_tiling(cursor.variable) == Tiling::Exact, cursor.pieces.len() == 0);
+        if is_tiled && is_last && cursor.delivered_count < self.decomposition.get_element_count() {
             return Err(Error::Corrupt(format!(
-                "variable {:?} is recorded as complete, but its streams have {delivered_count} of {} selected elements",
+                "variable {:?} is recorded as complete, but its streams have {} of {} selected elements",
                 stored.name,
+                cursor.delivered_count,
                 self.decomposition.get_element_count()
             )));
         }
-        Ok(ReadPlan { steps, needs_fill: !is_tiled && covered_count < targets.len() })
+        let needs_fill = !is_tiled && first_visible.len() < self.decomposition.get_targets().len();
+        Ok(ReadPlan { steps, needs_fill, remainder: (!is_last).then_some(cursor) })
+    }
+
+    async fn find_tables(&self, variable: u32) -> Result<Tables> {
+        if let Some(table) = self.index.find_replica(variable) {
+            return Ok([table.clone()].into());
+        }
+        let (directory, decomposition) = (self.index.get_variable(variable).directory, &self.decomposition);
+        if let Some(tables) = self.tables.lock().get(&directory) {
+            return Ok(tables.clone());
+        }
+        let mut entries = self.index.find_entries(variable, |hull| decomposition.has_target_in(hull, |_| true)).await?;
+        // In a tiling, the regions with exactly a target's elements are the only ones that have any. So a restart on
+        // the same irregular decomposition reads one stream, although all hulls overlap.
+        if self.index.get_tiling(variable) == Tiling::Exact && entries.len() > 1 {
+            let stored = HashSet::from_iter(entries.iter().map(|entry| entry.region.fingerprint));
+            let fingerprints = decomposition.list_fingerprints();
+            let selected = HashSet::from_iter(fingerprints);
+            entries.retain(|entry| {
+                selected.contains(&entry.region.fingerprint)
+                    || decomposition.has_target_in(&entry.region.hull, |target| !stored.contains(&fingerprints[target]))
+            });
+        }
+        let mut streams = HashSet::default();
+        entries.retain(|entry| streams.insert(entry.stream.id));
+        let tables = run_loads(entries.iter().map(|entry| self.index.load_table(entry)).collect()).await?;
+        Ok(self.tables.lock().entry(directory).or_insert(tables.into()).clone())
+    }
+
+    /// Returns the transfers from a piece of `pattern_index` to all targets.
+    fn list_transfers(&self, table: &LoadedTable, pattern_index: u32, element_bytes: u64) -> Arc<[TargetTransfer]> {
+        let key = (table.id.name, pattern_index, element_bytes);
+        if let Some(transfers) = self.transfers.lock().transfers.get(&key) {
+            return transfers.clone();
+        }
+        let (pattern, shape) = (&table.patterns[pattern_index as usize], self.decomposition.get_shape());
+        let mut transfers = Vec::new();
+        for target_index in self.decomposition.get_tree().iter_overlapping(&pattern.list_intervals(shape)) {
+            let target = &self.decomposition.get_targets()[target_index];
+            let planned = plan_transfers(pattern, target, shape, element_bytes);
+            let mut is_covering = planned.iter().map(Transfer::get_delivered_count).sum::<u64>()
+                == target.get_buffer_shape(&self.decomposition).iter().product::<u64>();
+            transfers.extend(planned.into_iter().map(|transfer| TargetTransfer {
+                target: target_index,
+                transfer: Arc::new(transfer),
+                is_covering: std::mem::take(&mut is_covering),
+            }));
+        }
+        let (transfers, mut cache) = (Arc::<[_]>::from(transfers), self.transfers.lock());
+        if cache.transfer_count < STEP_COUNT_MAX.get_value() {
+            cache.transfer_count += transfers.len().max(1);
+            cache.transfers.insert(key, transfers.clone());
+        }
+        transfers
     }
 }

@@ -178,12 +178,16 @@ impl Worker {
         Ok(has_steps)
     }
 
-    /// A variable that is stored as an array has no steps, and is read here.
+    /// A variable that is stored as an array has no steps, and is read here. So is a get with too many steps for one plan.
     async fn plan_get(&mut self, get: &mut QueuedGet) -> Result<Vec<Step>> {
         let Storage::Streams(checkpoint, variable) = &get.variable.storage else {
             return get.variable.run_get(&get.request, get.output.get_bytes()).await.map(|()| Vec::new());
         };
-        let plan = self.find_planner(checkpoint, &get.request.decomposition).plan_read(*variable).await?;
+        let planner = self.find_planner(checkpoint, &get.request.decomposition);
+        let (plan, limit_bytes) = (planner.plan_read(*variable).await?, checkpoint.ahead_bytes_max);
+        if plan.remainder.is_some() {
+            return get.get_destination().run_plan(planner, plan, limit_bytes).await.map(|()| Vec::new());
+        }
         get.get_destination().fill_if_needed(&plan);
         Ok(plan.steps)
     }

@@ -5,7 +5,7 @@ use epochstore_protocol::{Threshold, Ticket, define_threshold};
 use foldhash::HashMap;
 
 use crate::format::{Directory, DirectoryEntry, Page, Tiling, compress_record};
-use crate::geometry::{Fingerprint, Hull};
+use crate::geometry::{BoxArray, Fingerprint, Hull};
 
 /// Upper bound of a page's entries.
 const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(128, 1..=4);
@@ -53,24 +53,17 @@ pub(super) fn build_directory(
         entries.retain(|entry| winners[&entry.region.fingerprint].1 == entry.stream.id);
     }
 
-    let (mut pages, mut stack) = (Vec::new(), vec![&mut entries[..]]);
-    while let Some(entries) = stack.pop().filter(|entries| !entries.is_empty()) {
-        let hull = Hull::enclose_hulls(entries.iter().map(|entry| &entry.region.hull));
-        if !PAGE_ENTRY_COUNT_MAX.is_exceeded_by(entries.len()) {
-            pages.push((hull, streams.add_page(entries)));
-            continue;
+    let boxes = BoxArray::from_iter(entries.iter().map(|entry| entry.region.hull.list_intervals()));
+    let mut order = Vec::from_iter(0..entries.len() as u32);
+    let (mut pages, mut stack) = (Vec::new(), vec![&mut order[..]]);
+    while let Some(indexes) = stack.pop().filter(|indexes| !indexes.is_empty()) {
+        if PAGE_ENTRY_COUNT_MAX.is_exceeded_by(indexes.len()) {
+            boxes.bisect_boxes(indexes);
+            stack.extend(<[_; 2]>::from(indexes.split_at_mut(indexes.len() / 2)));
+        } else {
+            let page = Vec::from_iter(indexes.iter().map(|&index| entries[index as usize].clone()));
+            pages.push((Hull::enclose_hulls(page.iter().map(|entry| &entry.region.hull)), streams.add_page(&page)));
         }
-        // Halve the dimension along which the most entries lie side by side.
-        let count_abreast = |&dimension: &usize| {
-            let length_sum: u128 =
-                entries.iter().map(|entry| u128::from(entry.region.hull.get_length(dimension))).sum();
-            u128::from(hull.get_length(dimension)) * entries.len() as u128 / length_sum
-        };
-        let middle = entries.len() / 2;
-        if let Some(dimension) = (0..shape.len()).max_by_key(count_abreast) {
-            entries.select_nth_unstable_by_key(middle, |entry| entry.region.hull.get_start(dimension));
-        }
-        stack.extend(<[_; 2]>::from(entries.split_at_mut(middle)));
     }
     Ok(Directory { tiling, entry_count: entries.len(), pages })
 }

@@ -120,7 +120,7 @@ impl TableBuilder {
     }
 
     fn get_first_index(&self, pattern: u32) -> epochstore_client::Coordinates {
-        self.patterns[pattern as usize].get_first_index(self.get_shape(pattern))
+        self.patterns[pattern as usize].get_index(0, self.get_shape(pattern))
     }
 
     fn summarize_patterns(&self, members: &[u32]) -> Region {
