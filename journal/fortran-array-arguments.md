@@ -34,6 +34,25 @@ compiled: `texts(3:6)` of an array with deferred length. No declaration can corr
 - **Non-blocking gets** must outlive the call, so their dummy is `allocatable`: the compiler refuses every expression for which
   it might make a temporary. The module still compares the caller's address with the one that reaches C, and blocks if they differ.
 
+## Pointers that are associated in another procedure
+
+gfortran packs a pointer to a component only if it has seen the association. For a `pointer` dummy it passes the descriptor,
+whose `span` is the size of the structure, and the callee ignores `span`. A put stored the neighbouring component.
+
+| declaration of the values | result with gfortran 12.2 |
+|---|---|
+| assumed shape | The callee rebuilds the descriptor with `span` set to the element size, so the stride cannot be recovered. |
+| `bind(c)` | The stride is right, but a vector subscript crashes the compiler. Worse, the caller reads the `span` of an allocatable array, which `a = pack(...)` leaves uninitialized (seen in the tree dump). Reading the raw descriptor has that fault too. |
+| `contiguous` | Right even for `p(2:3)`. But the caller copies every pointer and assumed-shape array, contiguous or not, and would copy it back over other threads' gets. An assumed-rank actual argument and `z%im` crash the compiler. |
+| assumed rank | The caller builds a descriptor with the right `span`. `z%im` crashes the compiler. **Chosen.** |
+
+So the real types have one procedure too, which replaces the design above, and `epochstore_descriptors.inc` packs by byte
+strides. That also covers a structure whose size is no multiple of the element's. The cost is that `z%im` no longer
+compiles, which is an error and not a wrong value. The module compiles in 5 s at `-O2` (one run).
+
+For `p(2:3)` the caller advances the address by the element size and not by `span`. The descriptor then equals that of a
+pointer to the neighbouring component, so the callee can neither correct nor refuse it. Only `contiguous` avoids that.
+
 ## Wrong guesses
 
 - A `pointer, intent(inout)` dummy seemed as safe as an allocatable one. For a pointer to `cells%number`, `is_contiguous` is true

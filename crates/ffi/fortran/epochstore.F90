@@ -5,6 +5,7 @@
 ! has an optional `status`. Without it, an error prints its message and stops the program.
 
 #include "epochstore_bindings.inc"
+#include "epochstore_descriptors.inc"
 #include "epochstore_indexes.inc"
 #include "epochstore_support.inc"
 #include "epochstore_checkpoints.inc"
@@ -12,9 +13,6 @@
 #include "epochstore_requests.inc"
 
 ! One module per element type, from one template. Their generic interfaces merge in the module below.
-
-! Joins a name to the macro that follows it, since Fortran preprocessors have no common operator for that.
-#define PASTE(prefix) prefix
 
 #define TYPED_MODULE epochstore_typed_text
 #define ELEMENT character(*)
@@ -55,13 +53,11 @@
 #define TYPED_MODULE epochstore_typed_float32
 #define ELEMENT real(c_float)
 #define DATA_TYPE EPOCHSTORE_FLOAT32
-#define HAS_FIXED_RANKS
 #include "epochstore_typed.inc"
 
 #define TYPED_MODULE epochstore_typed_float64
 #define ELEMENT real(c_double)
 #define DATA_TYPE EPOCHSTORE_FLOAT64
-#define HAS_FIXED_RANKS
 #include "epochstore_typed.inc"
 
 #define TYPED_MODULE epochstore_typed_complex64

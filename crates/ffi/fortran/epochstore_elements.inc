@@ -89,3 +89,58 @@
     call read_elements(request, values)
     value = values(1)
   end subroutine
+
+#ifdef IS_TEXT
+#define PACKED_ELEMENT character(len(values))
+#else
+#define PACKED_ELEMENT ELEMENT
+#endif
+  subroutine write_any_rank(request, values)
+    type(request_t), intent(inout) :: request
+    ELEMENT, intent(in), target :: values(..)
+    PACKED_ELEMENT, allocatable, target :: packed(:)
+    if (needs_packing(values)) then
+      allocate (packed(request%element_count))
+      call pack_array(values, c_loc(packed))
+      call write_elements(request, packed)
+      return
+    end if
+    select rank (values)
+    rank (0); call write_elements(request, [values])
+    rank (1); call write_elements(request, values)
+    rank (2); call write_elements(request, values)
+    rank (3); call write_elements(request, values)
+    rank (4); call write_elements(request, values)
+    rank (5); call write_elements(request, values)
+    rank (6); call write_elements(request, values)
+    rank (7); call write_elements(request, values)
+    rank (8); call write_elements(request, values)
+    rank default; request%code = reject_argument('the array has an assumed size, or a rank above 8')
+    end select
+  end subroutine
+
+  subroutine read_any_rank(request, values)
+    type(request_t), intent(inout) :: request
+    ELEMENT, intent(inout), target :: values(..)
+    PACKED_ELEMENT, allocatable, target :: packed(:)
+    if (needs_packing(values)) then
+      allocate (packed(request%element_count))
+      call pack_array(values, c_loc(packed))
+      call read_elements(request, packed)
+      call unpack_array(c_loc(packed), values)
+      return
+    end if
+    select rank (values)
+    rank (0); call read_scalar(request, values)
+    rank (1); call read_elements(request, values)
+    rank (2); call read_elements(request, values)
+    rank (3); call read_elements(request, values)
+    rank (4); call read_elements(request, values)
+    rank (5); call read_elements(request, values)
+    rank (6); call read_elements(request, values)
+    rank (7); call read_elements(request, values)
+    rank (8); call read_elements(request, values)
+    rank default; request%code = reject_argument('the array has an assumed size, or a rank above 8')
+    end select
+  end subroutine
+#undef PACKED_ELEMENT

@@ -7,20 +7,10 @@
 
 module epochstore_indexes
   use, intrinsic :: iso_c_binding
+  use epochstore_descriptors, only: descriptor_t
   implicit none
   private
   public :: copy_indexes
-
-  ! The start of CFI_cdesc_t. The standard fixes the position of its first three members only.
-  type, bind(c) :: descriptor_t
-    type(c_ptr) :: address
-    integer(c_size_t) :: element_bytes
-    integer(c_int) :: version
-#ifdef __GFORTRAN__
-    integer(c_int8_t) :: rank, attribute
-    integer(c_int16_t) :: type_code
-#endif
-  end type
 
   abstract interface
     subroutine convert_array(values, output) bind(c)

@@ -1,6 +1,7 @@
 ! The part of a put, a get or an attribute call that depends on neither the type nor the rank of its array.
 
 module epochstore_requests
+  use epochstore_descriptors
   use epochstore_support
   implicit none
 
@@ -8,8 +9,6 @@ module epochstore_requests
   integer, parameter :: DECOMPOSED_REQUEST = 5
   ! A zero-copy put of a smaller array copies it, which takes less time than waiting for the servers.
   integer(c_size_t), parameter :: ZERO_COPY_BYTES_MIN = 16 * 1024**2
-  ! gfortran takes the array in a `select rank` block for contiguous, unless it is a section with a variable stride.
-  integer, protected :: unit_stride = 1
 
   type :: request_t
     integer :: kind

@@ -1,7 +1,4 @@
 ! The template of the puts, gets and attributes of one element type, for scalars and arrays of rank 1 to 8.
-!
-! Real types have one procedure per rank, because gfortran crashes on z%im as an argument of assumed rank. The others
-! share one, which compiles faster.
 
 #ifdef IS_TEXT
 #define SELECTION_ARGUMENTS start, count, stride
@@ -16,53 +13,42 @@ module TYPED_MODULE
 
   public :: epochstore_put, epochstore_get, epochstore_set_attribute, epochstore_get_attribute
   interface epochstore_put
-#define PREFIX put_values_
-#include "epochstore_specifics.inc"
+    module procedure put_values
   end interface
   interface epochstore_get
-#define PREFIX get_values_
-#include "epochstore_specifics.inc"
+    module procedure get_values
   end interface
   interface epochstore_set_attribute
-#define PREFIX set_attribute_
-#include "epochstore_specifics.inc"
+    module procedure set_attribute
   end interface
   interface epochstore_get_attribute
-#define PREFIX get_attribute_
-#include "epochstore_specifics.inc"
+    module procedure get_attribute
   end interface
 
 #ifndef IS_TEXT
   public :: epochstore_put_zero_copy, epochstore_put_extents, epochstore_get_extents
   interface epochstore_put_zero_copy
-#define PREFIX put_zero_copy_
-#include "epochstore_specifics.inc"
+    module procedure put_zero_copy
   end interface
   interface epochstore_put_extents
-#define PREFIX put_extents_
-#include "epochstore_specifics.inc"
+    module procedure put_extents
   end interface
   interface epochstore_get_extents
-#define PREFIX get_extents_
-#include "epochstore_specifics.inc"
+    module procedure get_extents
   end interface
 
   public :: epochstore_put_decomposed, epochstore_get_decomposed, epochstore_start_get, epochstore_start_get_decomposed
   interface epochstore_put_decomposed
-#define PREFIX put_decomposed_
-#include "epochstore_specifics.inc"
+    module procedure put_decomposed
   end interface
   interface epochstore_get_decomposed
-#define PREFIX get_decomposed_
-#include "epochstore_specifics.inc"
+    module procedure get_decomposed
   end interface
   interface epochstore_start_get
-#define PREFIX start_get_
-#include "epochstore_specifics.inc"
+    module procedure start_get
   end interface
   interface epochstore_start_get_decomposed
-#define PREFIX start_get_decomposed_
-#include "epochstore_specifics.inc"
+    module procedure start_get_decomposed
   end interface
 #endif
 
@@ -70,45 +56,12 @@ contains
 
 #include "epochstore_elements.inc"
 
-#ifdef HAS_FIXED_RANKS
-#define RANK 0
-#define DIMENSIONS
-#include "epochstore_ranked.inc"
-#define RANK 1
-#define DIMENSIONS (:)
-#include "epochstore_ranked.inc"
-#define RANK 2
-#define DIMENSIONS (:, :)
-#include "epochstore_ranked.inc"
-#define RANK 3
-#define DIMENSIONS (:, :, :)
-#include "epochstore_ranked.inc"
-#define RANK 4
-#define DIMENSIONS (:, :, :, :)
-#include "epochstore_ranked.inc"
-#define RANK 5
-#define DIMENSIONS (:, :, :, :, :)
-#include "epochstore_ranked.inc"
-#define RANK 6
-#define DIMENSIONS (:, :, :, :, :, :)
-#include "epochstore_ranked.inc"
-#define RANK 7
-#define DIMENSIONS (:, :, :, :, :, :, :)
-#include "epochstore_ranked.inc"
-#define RANK 8
-#define DIMENSIONS (:, :, :, :, :, :, :, :)
-#include "epochstore_ranked.inc"
-#else
-#define RANK any
-#define DIMENSIONS (..)
-#include "epochstore_ranked.inc"
-#endif
+#include "epochstore_transfers.inc"
 
 end module
 #undef TYPED_MODULE
 #undef SELECTION_ARGUMENTS
 #undef ELEMENT
 #undef DATA_TYPE
-#undef HAS_FIXED_RANKS
 #undef IS_TEXT
 #undef IS_DEFAULT_LOGICAL

@@ -1,6 +1,7 @@
 ! The definitions of variables, and inquiry about variables and attributes.
 
 module epochstore_variables
+  use epochstore_descriptors
   use epochstore_support
   implicit none
   private
@@ -16,7 +17,7 @@ contains
     character(*), intent(in) :: name, data_type
     type(*), intent(in), optional :: shape(..), chunk_shape(..)
     class(*), intent(in), optional :: fill_value
-    character(*), intent(in), optional :: dimension_names(:)
+    character(*), intent(in), optional :: dimension_names(..)
     logical, intent(in), optional :: incremental
     integer, intent(out), optional :: status
     call epochstore_define_variables(checkpoint, [name], data_type, shape, dimension_names, fill_value, incremental, &
@@ -27,17 +28,17 @@ contains
   subroutine epochstore_define_variables(checkpoint, names, data_type, shape, dimension_names, fill_value, &
                                          incremental, chunk_shape, status)
     integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: names(:), data_type
+    character(*), intent(in) :: names(..), data_type
     type(*), intent(in), optional :: shape(..), chunk_shape(..)
     class(*), intent(in), optional :: fill_value
-    character(*), intent(in), optional :: dimension_names(:)
+    character(*), intent(in), optional :: dimension_names(..)
     logical, intent(in), optional :: incremental
     integer, intent(out), optional :: status
     type(arena_t) :: arena
     type(variable_t) :: variable
     type(variable_t), allocatable :: variables(:)
+    type(c_ptr), allocatable :: addresses(:)
     integer(c_int) :: code
-    integer :: index
 
     code = EPOCHSTORE_OK
     variable = variable_t(data_type=arena%store_text(data_type))
@@ -46,7 +47,8 @@ contains
       variable%shape = store_indexes(arena, 'shape', shape, variable%dimension_count, 0, code)
     end if
     if (present(dimension_names)) then
-      variable%dimension_names = arena%store_texts(dimension_names(size(dimension_names):1:-1))
+      call store_names(arena, 'dimension_names', dimension_names, addresses, code)
+      variable%dimension_names = arena%store_words(transfer(addresses(size(addresses):1:-1), [0_c_int64_t]))
       if (size(dimension_names) /= variable%dimension_count) &
           code = reject_argument('dimension_names differs from shape in size')
     end if
@@ -65,12 +67,36 @@ contains
       if (get_data_type(fill_value) /= data_type) code = reject_argument('fill_value is not of data_type ' // data_type)
     end if
     if (present(incremental)) variable%is_incremental = merge(1_c_int, 0_c_int, incremental)
-    allocate (variables(size(names)), source=variable)
-    do index = 1, size(names)
-      variables(index)%name = arena%store_text(names(index))
-    end do
+    call store_names(arena, 'names', names, addresses, code)
+    allocate (variables(size(addresses)), source=variable)
+    variables%name = addresses
     if (code == EPOCHSTORE_OK) code = c_define_variables(checkpoint, variables, size(variables, kind=c_size_t))
     call report_status(code, status)
+  end subroutine
+
+  ! `names` has an assumed rank so that its descriptor keeps the stride of a pointer to a component.
+  subroutine store_names(arena, label, names, addresses, code)
+    type(arena_t), intent(inout) :: arena
+    character(*), intent(in) :: label
+    character(*), intent(in), target :: names(..)
+    type(c_ptr), allocatable, intent(out) :: addresses(:)
+    integer(c_int), intent(inout) :: code
+    character(len(names)), allocatable, target :: packed(:)
+    integer :: index
+    allocate (packed(max(size(names), 0)))
+    allocate (addresses(size(packed)))
+    addresses(:) = c_null_ptr
+    select rank (names)
+    rank (1)
+      if (.not. needs_packing(names)) packed(:) = names
+    rank default
+      code = reject_argument(label // ' must have rank 1 and a known size')
+      return
+    end select
+    if (needs_packing(names)) call pack_array(names, c_loc(packed))
+    do index = 1, size(packed)
+      addresses(index) = arena%store_text(packed(index))
+    end do
   end subroutine
 
   subroutine epochstore_list_variables(checkpoint, names, status)

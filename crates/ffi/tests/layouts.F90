@@ -49,6 +49,7 @@ program layouts
   type :: cell_t
     integer :: padding = -1, number = -2, vector(3) = -3
     character(4) :: label = '?'
+    real :: salinity = -8
   end type
   type, extends(cell_t) :: wide_cell_t
     integer :: extension = -4
@@ -58,6 +59,7 @@ program layouts
   end type
 
   integer, target :: matrix(8, 4) = -5
+  real, target :: reals(8) = -9
   complex, target :: waves(4) = (-6, -7)
   character(8), target :: words(4) = '????????'
   type(cell_t), target :: cells(4)
@@ -101,7 +103,6 @@ program layouts
 
   CHECK_REALS(waves%re)
   waves = (-6, -7)
-  CHECK_REALS(waves%im)
   real_pointer => waves%im
   CHECK_REALS(real_pointer)
 
@@ -113,6 +114,20 @@ program layouts
     CHECK_TEXTS(section)
   end associate
 
+  CHECK_REALS(cells%salinity)
+  CHECK_REALS(wide_cells%salinity)
+  CHECK_REALS(reals(8:1:-2))
+  associate (section => reals(::2), component => cells%salinity, reversed => cells(4:1:-1))
+    CHECK_REALS(section)
+    CHECK_REALS(component)
+    CHECK_REALS(reversed%salinity)
+  end associate
+  real_pointer => cells%salinity
+  CHECK_REALS(real_pointer(4:1:-1))
+
+  call test_pointer_arguments(number_pointer, real_pointer, text_pointer, view)
+  call test_unaligned_strides()
+  call test_array_results()
   call test_higher_ranks()
   call test_large_zero_copy_puts()
 
@@ -138,7 +153,7 @@ contains
   function copy_storage() result(storage)
     integer, allocatable :: storage(:)
     storage = [matrix, transfer(waves, [0]), transfer(words, [0]), transfer(cells, [0]), wide_cells%padding, &
-               wide_cells%number, wide_cells%vector(1)]
+               wide_cells%number, wide_cells%vector(1), nint(wide_cells%salinity), nint(reals)]
   end function
 
   ! Checks that a get has restored the array, and has changed nothing around it.
@@ -198,6 +213,74 @@ contains
     box = 0
   end subroutine
 
+  ! Here the compiler does not know that the targets are components, so it passes them without a copy.
+  subroutine test_pointer_arguments(integers, salinities, labels, holder)
+    integer, pointer :: integers(:)
+    real, pointer :: salinities(:)
+    character(4), pointer :: labels(:)
+    type(view_t) :: holder
+    CHECK_INTEGERS(integers)
+    CHECK_INTEGERS(integers(:4))
+    CHECK_INTEGERS(holder%numbers)
+    CHECK_REALS(salinities)
+    CHECK_REALS(salinities(:4))
+    CHECK_TEXTS(labels)
+  end subroutine
+
+  ! The size of the structure is no multiple of the size of its components.
+  subroutine test_unaligned_strides()
+    type :: mode_t
+      character(7) :: label = '?'
+      complex(real64) :: amplitude
+    end type
+    type(mode_t), target :: modes(3, 2)
+    complex(real64), pointer :: amplitudes(:, :)
+    character(7), pointer :: labels(:)
+    modes%amplitude = reshape([(cmplx(index, -index, real64), index=1, 6)], [3, 2])
+    modes(:, 1)%label = ['first ', 'second', 'third ']
+    amplitudes => modes(::2, :)%amplitude
+    labels => modes(:, 1)%label
+    call transfer_modes(amplitudes, labels)
+    call check_condition(all(nint(aimag([modes%amplitude])) == [(-index, index=1, 6)]), __LINE__)
+    call check_condition(all(modes(:, 2)%label == '?'), __LINE__)
+  end subroutine
+
+  subroutine transfer_modes(amplitudes, labels)
+    complex(real64), pointer :: amplitudes(:, :)
+    character(7), pointer :: labels(:)
+    complex(real64) :: actual(2, 2)
+    call epochstore_begin_checkpoint(run, step, writer)
+    call epochstore_define_variables(writer, labels, EPOCHSTORE_COMPLEX128, [2, 2], fill_value=(0d0, 0d0))
+    call epochstore_put(writer, 'third', amplitudes)
+    call commit_and_reopen()
+    call epochstore_get(reader, 'third', actual)
+    call check_condition(all(nint(real([actual])) == [1, 3, 4, 6]), __LINE__)
+    amplitudes = 0
+    call epochstore_get(reader, 'third', amplitudes)
+  end subroutine
+
+  ! The compiler's runtime library fills the descriptors of these arrays.
+  subroutine test_array_results()
+    type :: field_t
+      real, allocatable :: values(:)
+    end type
+    type(field_t) :: field
+    real, allocatable :: assigned(:), moved(:)
+    integer, allocatable :: integers(:)
+    assigned = pack(real(NUMBERS), step > 0)
+    PUT_NUMBERS(assigned, EPOCHSTORE_FLOAT32); call check_reals(__LINE__)
+    PUT_NUMBERS(cshift(assigned, 4 * step), EPOCHSTORE_FLOAT32); call check_reals(__LINE__)
+    PUT_NUMBERS(assigned([1, 2, 3, 4]), EPOCHSTORE_FLOAT32); call check_reals(__LINE__)
+    field = field_t(real(NUMBERS))
+    PUT_NUMBERS(field%values, EPOCHSTORE_FLOAT32); call check_reals(__LINE__)
+    call move_alloc(assigned, moved)
+    PUT_NUMBERS(moved, EPOCHSTORE_FLOAT32); call check_reals(__LINE__)
+    integers = pack(NUMBERS, step > 0)
+    PUT_NUMBERS(integers, EPOCHSTORE_INT32)
+    call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, integers, fill_value=0)
+    call check_integers(__LINE__)
+  end subroutine
+
   subroutine test_higher_ranks()
     type :: range_t
       integer(int64) :: length, first
@@ -230,17 +313,17 @@ contains
     do index = 1, LENGTH
       values(index) = index
     end do
-    pairs = cmplx(values, -values, real64)
+    pairs = cmplx(-values, values, real64)
     call epochstore_begin_checkpoint(run, step, writer)
     call epochstore_define(writer, 'large', EPOCHSTORE_FLOAT64, [LENGTH, 2])
-    call epochstore_put_zero_copy(writer, 'large', pairs%im, start=[1, 1])
+    call epochstore_put_zero_copy(writer, 'large', pairs%re, start=[1, 1])
     call epochstore_put_zero_copy(writer, 'large', values, start=[1, 2])
     values = 0
     call commit_and_reopen()
     call epochstore_get(reader, 'large', values, start=[1, 1])
-    call check_condition(all(values == aimag(pairs)), __LINE__)
-    call epochstore_get(reader, 'large', values, start=[1, 2])
     call check_condition(all(values == real(pairs)), __LINE__)
+    call epochstore_get(reader, 'large', values, start=[1, 2])
+    call check_condition(all(values == aimag(pairs)), __LINE__)
   end subroutine
 
 end program
