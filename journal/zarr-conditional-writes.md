@@ -24,3 +24,23 @@ With 4 processes writing 32 single elements, 32 writes succeeded on separate chu
 `safe_chunks=False`, and expect no error. A process therefore orders its own updates of one key: a read that comes from
 Zarr's write path waits for the previous update's write. The wait ends after 3 s, because batches of several chunks could
 wait for each other. The condition still decides, so a timeout or a renamed function in Zarr causes an error and no loss.
+
+## Metadata
+
+**Problem.** Zarr writes a node's shape and attributes from the handle's copy. An append or an attribute update through an
+older handle undid an acknowledged append. The write runs in a task of its own, so the stack does not show the handle.
+
+| option | outcome |
+|---|---|
+| The last version that the store object read | Handles share a store, and consolidated ones never read the key. |
+| Refuse a document whose shape shrinks | Two appends of equal length write identical documents. |
+| A version field added to the document on reading | Only arrays of format 3 keep unknown fields. |
+| Refuse every stale handle | A handle from consolidated metadata is stale however often it is reopened. |
+| Wrap Zarr's methods: reload, write conditionally, repeat | **Chosen.** The others were rejected without being built. |
+
+`resize` is refused for a stale shape, because xarray appends by resizing to the old length plus the new. Format 2 has two
+documents, so a change of shape skips `.zattrs`: a conflict on it would repeat an append that had been stored.
+
+The same loss had two more paths: the creation of a node, and a write that covers an edge chunk up to the handle's old shape,
+which Zarr treats as a whole chunk. Both are conditional now. Wrappers of `StorePath` and context variables have replaced
+the inspection of the call stack.

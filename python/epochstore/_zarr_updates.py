@@ -1,34 +1,44 @@
 """Connects the read and the write with which Zarr updates part of a chunk or shard.
 
 Zarr creates a `StorePath` for each chunk of each operation, and both reads and writes through it. The `Store` interface
-has no argument that connects the two calls, and they run in different tasks, so only the stack identifies that object.
-See journal/zarr-conditional-writes.md.
+has no argument that connects the two calls, so this module wraps Zarr's methods. The wrappers change nothing for other
+stores. See journal/zarr-conditional-writes.md.
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import inspect
+import os
 import weakref
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import Future
-from types import FrameType
-from typing import NamedTuple
+from contextvars import ContextVar
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
-from zarr.storage import StorePath
+from zarr.abc.store import Store
+from zarr.core.codec_pipeline import BatchedCodecPipeline
+from zarr.storage import StorePath, WrapperStore
 
-# Upper bound of the stack frames between Zarr's codecs and this module. Each wrapping store adds one or two.
-_CALL_DEPTH_MAX = 24
-_STORE_PATH_CODE_IDS = {id(method.__code__) for method in vars(StorePath).values() if inspect.isfunction(method)}
-# Zarr's functions that read a key in order to write it back. Only the ordering depends on these, not the condition.
-_UPDATE_FUNCTION_NAMES = {"_read_key", "_encode_partial_single"}
+ValueT = TypeVar("ValueT")
+Method: TypeAlias = Callable[..., Any]
+
 _QUEUE_TIMEOUT_SECONDS = 3.0
 _CONDITION_ATTRIBUTE = "_epochstore_condition"
 _COMPLETION_ATTRIBUTE = "_epochstore_complete_update"
 
+_calling_path: ContextVar[StorePath | None] = ContextVar("calling_path", default=None)
+# Whether a read begins an update. Only the ordering depends on this, not the condition.
+_is_writing_chunks = ContextVar("is_writing_chunks", default=False)
 # By store and key, the completion of this process's most recent update.
 _last_updates: weakref.WeakValueDictionary[Hashable, Future[None]] = weakref.WeakValueDictionary()
+os.register_at_fork(after_in_child=_last_updates.clear)
+
+
+class ConditionalStore(Store):
+    """A store to which the wrappers apply."""
 
 
 class Condition(NamedTuple):
@@ -38,18 +48,47 @@ class Condition(NamedTuple):
     """The epoch of the key's last write, or `None` if the key must not exist."""
 
 
+def is_conditional(target: object) -> bool:
+    """Return whether `target` is a `ConditionalStore`, a wrapper of one, or a path in either."""
+    store = target.store if isinstance(target, StorePath) else target
+    while isinstance(store, WrapperStore):
+        store = store._store
+    return isinstance(store, ConditionalStore)
+
+
+def wrap_method(owner: object, name: str, wrapper: Method) -> None:
+    """Replace `owner.name` by `wrapper`, whose first argument is the original."""
+    original = getattr(owner, name)
+
+    def call_wrapper(*arguments: Any, **options: Any) -> Any:
+        return wrapper(original, *arguments, **options)
+
+    async def await_wrapper(*arguments: Any, **options: Any) -> Any:
+        return await wrapper(original, *arguments, **options)
+
+    replacement = await_wrapper if inspect.iscoroutinefunction(original) else call_wrapper
+    setattr(owner, name, functools.wraps(original)(replacement))
+
+
+@contextlib.contextmanager
+def set_context(variable: ContextVar[ValueT], value: ValueT) -> Iterator[None]:
+    """Set `variable` for the block and the tasks that it starts."""
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        variable.reset(token)
+
+
 def find_calling_path(key: str) -> StorePath | None:
     """Return the `StorePath` through which Zarr accesses `key` in the current call."""
-    for frame in _iter_frames():
-        if id(frame.f_code) in _STORE_PATH_CODE_IDS:
-            path = frame.f_locals.get("self")
-            return path if isinstance(path, StorePath) and path.path == key else None
-    return None
+    path = _calling_path.get()
+    return path if path is not None and path.path == key else None
 
 
 async def wait_for_earlier_updates(store_id: Hashable, path: StorePath) -> None:
     """If the current read begins an update, order it after this process's others, so that they do not conflict."""
-    if not any(frame.f_code.co_name in _UPDATE_FUNCTION_NAMES for frame in _iter_frames()):
+    if not _is_writing_chunks.get():
         return
     earlier, completion = _last_updates.get((store_id, path.path)), Future[None]()
     _last_updates[store_id, path.path] = completion
@@ -76,9 +115,37 @@ def finish_update(key: str) -> Iterator[Condition | None]:
             complete_update()
 
 
-def _iter_frames() -> Iterator[FrameType]:
-    frame = inspect.currentframe()
-    for _ in range(_CALL_DEPTH_MAX):
-        if frame is None or (frame := frame.f_back) is None:
-            return
-        yield frame
+async def _access_path(original: Method, path: StorePath, *arguments: Any, **options: Any) -> Any:
+    with set_context(_calling_path, path):
+        return await original(path, *arguments, **options)
+
+
+def _access_path_sync(original: Method, path: StorePath, *arguments: Any, **options: Any) -> Any:
+    with set_context(_calling_path, path):
+        return original(path, *arguments, **options)
+
+
+async def _write_chunks(
+    original: Method, pipeline: object, batch_info: Iterable[tuple[Any, ...]], *arguments: Any, **options: Any
+) -> None:
+    chunks = []
+    for path, spec, selection, value_selection, is_complete in batch_info:
+        # Zarr replaces a chunk at the edge of its handle's shape, although another writer may have appended to it.
+        is_edge = is_complete and is_conditional(path) and not _covers_chunk(selection, spec.shape)
+        chunks.append((path, spec, selection, value_selection, is_complete and not is_edge))
+    with set_context(_is_writing_chunks, True):
+        await original(pipeline, chunks, *arguments, **options)
+
+
+def _covers_chunk(selection: tuple[Any, ...], chunk_shape: tuple[int, ...]) -> bool:
+    return all(
+        (len(range(length)[index]) if isinstance(index, slice) else 1) == length
+        for index, length in zip(selection, chunk_shape, strict=True)
+    )
+
+
+for _name in ("get", "set", "delete"):
+    wrap_method(StorePath, _name, _access_path)
+    if hasattr(StorePath, f"{_name}_sync"):
+        wrap_method(StorePath, f"{_name}_sync", _access_path_sync)
+wrap_method(BatchedCodecPipeline, "write", _write_chunks)

@@ -16,13 +16,21 @@ import sys
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from typing import NamedTuple, Self
 
-from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
+from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import StorePath
 
 from epochstore import _native
 from epochstore._arguments import check_integer
-from epochstore._zarr_updates import Condition, find_calling_path, finish_update, record_read, wait_for_earlier_updates
+from epochstore._zarr_metadata import current_update
+from epochstore._zarr_updates import (
+    Condition,
+    ConditionalStore,
+    find_calling_path,
+    finish_update,
+    record_read,
+    wait_for_earlier_updates,
+)
 from epochstore.container import Container
 from epochstore.errors import ConditionFailedError, Error, InvalidArgumentError, NotFoundError
 
@@ -40,7 +48,7 @@ class _Blob(NamedTuple):
     """The requested range."""
 
 
-class ZarrStore(Store):
+class ZarrStore(ConditionalStore):
     """Each key is replaced atomically, and is durable when `set` returns.
 
     A write to part of a chunk or shard raises `ConditionFailedError` if another writer changes that chunk or shard
@@ -167,8 +175,11 @@ class ZarrStore(Store):
         self, key: str, prototype: BufferPrototype | None, byte_range: ByteRequest | None, path: StorePath | None
     ) -> Buffer | None:
         blob = self._read_blob(key, *_convert_byte_range(byte_range))
+        write_epoch = None if blob is None else blob.epoch
         if path is not None:
-            record_read(path, None if blob is None else blob.epoch)
+            record_read(path, write_epoch)
+        if update := current_update.get():
+            update.conditions.setdefault(key, Condition(write_epoch))
         return None if blob is None else (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
 
     def _read_blob(self, key: str, start: int, stop: int | None) -> _Blob | None:
@@ -179,6 +190,10 @@ class ZarrStore(Store):
     def _update_blob(self, key: str, value: Buffer | None, condition: Condition | None) -> None:
         """Set `key` to `value`, or delete it for `None`."""
         self._check_writable()
+        if update := current_update.get():
+            if key == update.unchanged_key:
+                return
+            condition = condition or update.conditions.get(key)
         try:
             with self._report_deleted_container():
                 if value is None:

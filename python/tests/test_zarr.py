@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import concurrent.futures
+import contextlib
 import threading
 from typing import Any
 
@@ -165,3 +166,71 @@ def test_earlier_read_does_not_make_a_write_conditional(run: epochstore.Run) -> 
         second[2] = 9
         first[key] = 5
     assert second[:].tolist() == [5, 5, 9, 5]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_stale_handle_keeps_other_updates(run: epochstore.Run, zarr_format: int) -> None:
+    store = ZarrStore(run)
+    first = zarr.create_array(store, data=np.ones(3, "i4"), chunks=(4,), attributes={"old": 0}, zarr_format=zarr_format)
+    stale = [zarr.open_array(store) for _ in range(6)]
+    first.append([2, 2])
+    first.attrs["first"] = 1
+    stale[0][:] = 5
+    stale[1].attrs["second"] = 2
+    del stale[2].attrs["old"]
+    assert stale[3].append([3]) == (6,)
+    with pytest.raises(epochstore.ConditionFailedError, match=r"shape=\(6,\)"):
+        stale[4].resize(0)
+    stored = zarr.open_array(store)
+    assert (stored[:].tolist(), dict(stored.attrs)) == ([5, 5, 5, 2, 2, 3], {"first": 1, "second": 2})
+    first.attrs.put({"only": 3})
+    assert dict(zarr.open_array(store).attrs) == {"only": 3}
+    zarr.create_array(store, shape=(3,), dtype="f8", overwrite=True, zarr_format=zarr_format)
+    with pytest.raises(epochstore.ConditionFailedError, match="float64"):
+        stale[5].attrs["late"] = 4
+
+
+@pytest.mark.parametrize("is_handle_shared", [False, True])
+@pytest.mark.parametrize("layout", [{}, {"shards": (8,)}, {"zarr_format": 2}])
+def test_concurrent_appends_and_attributes_are_all_stored(
+    run: epochstore.Run, layout: dict[str, Any], is_handle_shared: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_zarr_updates, "_QUEUE_TIMEOUT_SECONDS", 0)
+    shared = zarr.create_array(ZarrStore(run), shape=(0,), chunks=(4,), dtype="i4", **layout)
+
+    def append_value(value: int) -> int:
+        array = shared if is_handle_shared else zarr.open_array(WrapperStore(ZarrStore(run)))
+        array.attrs[str(value)] = value
+        return array.append([value] * 3)[0]
+
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        ends = list(threads.map(append_value, range(1, 17)))
+    stored = zarr.open_array(ZarrStore(run))
+    assert (stored.shape, sorted(stored.attrs.values())) == ((48,), [*range(1, 17)])
+    assert [stored[end - 3 : end].tolist() for end in ends] == [[value] * 3 for value in range(1, 17)]
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_stale_group_keeps_consolidated_append(run: epochstore.Run, zarr_format: int) -> None:
+    store = ZarrStore(run)
+    array, _ = [zarr.create_array(store, name=name, data=np.ones(2), zarr_format=zarr_format) for name in "ab"]
+    stale = [zarr.consolidate_metadata(store) for _ in range(2)]
+    array.append([2.0])
+    zarr.consolidate_metadata(store)
+    stale[0].attrs["title"] = "storm"
+    del stale[1]["b"]
+    stored = zarr.open_consolidated(store)
+    assert (list(stored), stored["a"][:].tolist(), dict(stored.attrs)) == (["a"], [1, 1, 2], {"title": "storm"})
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_concurrent_creation_keeps_attributes(run: epochstore.Run, zarr_format: int) -> None:
+    def set_attribute(index: int) -> None:
+        with contextlib.suppress(zarr.errors.ContainsGroupError):
+            zarr.open_group(ZarrStore(run), mode="a", zarr_format=zarr_format)
+        zarr.open_group(ZarrStore(run)).attrs[str(index)] = index
+
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        list(threads.map(set_attribute, range(8)))
+    assert sorted(zarr.open_group(ZarrStore(run)).attrs.values()) == [*range(8)]
