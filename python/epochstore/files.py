@@ -6,18 +6,26 @@ An error about a name is an `OSError`, such as `FileNotFoundError`. A failure of
 from __future__ import annotations
 
 import contextlib
-import io
+import functools
+import glob
 import os
 import posixpath
+import re
 import shutil
-import uuid
 from datetime import UTC, datetime
 from typing import Any
 
 from fsspec import AbstractFileSystem, register_implementation
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.spec import make_instance
+from fsspec.utils import tokenize
 
 from epochstore import _native
-from epochstore._arguments import check_integer
+from epochstore._file_moves import move_paths, pair_paths
+from epochstore._open_files import CachedFile, CompressedWriter, File, StagedFile
 from epochstore._process import Handle
 from epochstore.container import Container
 from epochstore.errors import InvalidArgumentError
@@ -37,115 +45,62 @@ class _Tree(Handle[_native.FileSystem]):
         return _native.FileSystem(self.container._get_native(), self.snapshot)
 
 
-class File(io.RawIOBase):
-    """An open binary file. Writes are queued; `flush` and `close` make them durable, and raise any earlier failure."""
+class _UrlPath(str):
+    """The path of a URL, with its container. fsspec opens a list of URLs with the first one's file system."""
 
-    _native_file: _native.File | None = None
+    container_name: str
 
-    def __init__(self, file_system: FileSystem, path: str, mode: str, position: int = 0) -> None:
-        access = mode.replace("b", "", 1).replace("+", "", 1)
-        if access not in ("r", "w", "x", "a"):
-            raise InvalidArgumentError(f"mode={mode!r} is not r, w, x or a, with optional b and +")
-        self.fs, self.path, self.mode = file_system, path, mode
-        self._process_id = os.getpid()
-        flags = (self.writable(), access != "r", access == "x", access == "w")
-        self._native_file = file_system._get_native().open_file(os.fsencode(path), flags)
-        self._position = self.size if access == "a" else position
-        # In append mode every write goes here, wherever the position is.
-        self._append_offset = self._position if access == "a" else None
+    def _derive_path(self, path: str) -> _UrlPath:
+        derived = _UrlPath(path)
+        derived.container_name = self.container_name
+        return derived
 
-    @property
-    def size(self) -> int:
-        """The current size in bytes."""
-        return self._get_native().get_size()
+    # fsspec applies these two to a path before it opens it.
+    def replace(self, *arguments: Any, **options: Any) -> _UrlPath:
+        return self._derive_path(super().replace(*arguments, **options))
 
-    def readable(self) -> bool:
-        return "r" in self.mode or "+" in self.mode
-
-    def writable(self) -> bool:
-        return "r" not in self.mode or "+" in self.mode
-
-    def seekable(self) -> bool:
-        return True
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
-            raise InvalidArgumentError(f"whence={whence} is not SEEK_SET, SEEK_CUR or SEEK_END")
-        if whence != os.SEEK_SET:
-            offset += self._position if whence == os.SEEK_CUR else self.size
-        self._position = check_integer("position", offset)
-        return self._position
-
-    def readinto(self, buffer: Any) -> int:
-        if not self.readable():
-            raise io.UnsupportedOperation(f"{self.path!r} is not open for reading")
-        byte_count = self._get_native().read_at(self._position, buffer)
-        self._position += byte_count
-        return byte_count
-
-    def readall(self) -> bytes:
-        return self.read(max(0, self.size - self._position)) or b""
-
-    def write(self, data: Any) -> int:
-        offset = self._position if self._append_offset is None else self._append_offset
-        byte_count = self._get_native().write_at(offset, data)
-        self._position = offset + byte_count
-        if self._append_offset is not None:
-            self._append_offset = self._position
-        return byte_count
-
-    def truncate(self, size: int | None = None) -> int:
-        size = self._position if size is None else check_integer("size", size)
-        self._get_native().set_size(size)
-        if self._append_offset is not None:
-            self._append_offset = size
-        return size
-
-    def flush(self) -> None:
-        # The queued writes of an inherited file are the parent's.
-        if self._native_file is not None and self._process_id == os.getpid():
-            self._native_file.sync_writes()
-
-    def close(self) -> None:
-        try:
-            super().close()
-        finally:
-            self._native_file = None
-
-    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
-        if self.writable():
-            raise InvalidArgumentError(f"{self.path!r} is open for writing, so it cannot be pickled")
-        return File, (self.fs, self.path, self.mode, self._position)
-
-    def _get_native(self) -> _native.File:
-        if self._native_file is None:
-            raise InvalidArgumentError(f"{self.path!r} is closed")
-        if self._process_id != os.getpid():
-            raise InvalidArgumentError(f"{self.path!r} was opened by process {self._process_id}; open it again")
-        return self._native_file
+    def rstrip(self, characters: str | None = None, /) -> _UrlPath:
+        return self._derive_path(super().rstrip(characters))
 
 
-class _StagedFile(File):
-    """A file of an fsspec transaction, which gets its name at the commit."""
+def _parse_path(path: Any, container_name: str | None = None) -> Any:
+    """Return the normalized path of a path or URL, or a list of them. Refuse a URL outside `container_name`."""
+    if isinstance(path, list):
+        return [_parse_path(element, container_name) for element in path]
+    path = os.fspath(path)
+    url_container = path.container_name if isinstance(path, _UrlPath) else None
+    if path.startswith(_URL_PREFIX):
+        url_container, _, path = path.removeprefix(_URL_PREFIX).partition("/")
+    elif re.match(r"[a-zA-Z][\w+.:-]*://", path):
+        raise InvalidArgumentError(f"{path!r} is a URL of another protocol than {_URL_PREFIX}")
+    path = posixpath.normpath("/" + path.strip("/"))
+    if url_container is None or url_container == container_name:
+        return path
+    if container_name is not None:
+        raise InvalidArgumentError(
+            f"{_URL_PREFIX}{url_container}{path} is not in this file system's container {container_name!r}"
+        )
+    url_path = _UrlPath(path)
+    url_path.container_name = url_container
+    return url_path
 
-    def __init__(self, file_system: FileSystem, path: str, mode: str) -> None:
-        if "w" not in mode:
-            raise InvalidArgumentError(f"a transaction can only replace files, got mode={mode!r}")
-        super().__init__(file_system, posixpath.join(posixpath.dirname(path), f".staged-{uuid.uuid4().hex}"), mode)
-        self._target_path = path
 
-    def commit(self) -> None:
-        self.close()
-        self.fs.replace(self.path, self._target_path)
-
-    def discard(self) -> None:
-        self.close()
-        self.fs.rm_file(self.path)
+def _expand_path_lists(file_system: AbstractFileSystem, sources: Any, targets: Any, recursive: bool) -> tuple[Any, Any]:
+    """For two lists, add the contents of directories. fsspec would skip those, and the longer list's remainder."""
+    if not (isinstance(sources, list) and isinstance(targets, list)):
+        return sources, targets
+    all_sources, all_targets = [], []
+    for source, target in pair_paths(file_system._strip_protocol, sources, targets):
+        for path in file_system.find(source, withdirs=True) if recursive and file_system.isdir(source) else [source]:
+            all_sources.append(path)
+            all_targets.append(target if path == source else posixpath.join(target, posixpath.relpath(path, source)))
+    return all_sources, all_targets
 
 
 class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     """The tree of `container`, or of its `snapshot`. A container's name is looked up in the pool file `pool`.
 
+    `timeout` is that of `epochstore.connect`.
     Like fsspec's object stores, it creates missing parent directories when it creates a file.
     """
 
@@ -155,19 +110,34 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     cachable = False
 
     def __init__(
-        self, container: Container | str, snapshot: str | None = None, pool: str | None = None, **options: Any
+        self,
+        container: Container | str,
+        snapshot: str | None = None,
+        pool: str | None = None,
+        timeout: float | None = None,
+        **options: Any,
     ) -> None:
         super().__init__(**options)
-        self._tree = _Tree(connect(pool).container(container) if isinstance(container, str) else container, snapshot)
+        if isinstance(container, str):
+            container = connect(pool, timeout=timeout).container(container)
+        elif timeout is not None:
+            raise InvalidArgumentError(f"timeout={timeout} cannot apply to the open {container!r}; pass it to connect")
+        self._tree = _Tree(container, snapshot)
+        # fsspec also calls this method on the class, which has no container to compare with.
+        self.__dict__["_strip_protocol"] = functools.partial(_parse_path, container_name=container.name)
+
+    @property
+    def _fs_token(self) -> str:
+        """The identity for equality and Dask. The arguments alone do not tell equal names in two pools apart."""
+        return str(tokenize(self._tree.container.pool.path, self._tree.container._handle, self._tree.snapshot))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # Another process could resolve a name, a relative path or $EPOCHSTORE_POOL to another container.
+        return make_instance, (type(self), (self._tree.container, self._tree.snapshot), {})
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
-        if isinstance(path, list):
-            return [cls._strip_protocol(element) for element in path]
-        path = os.fspath(path)
-        if path.startswith(_URL_PREFIX):
-            path = path.removeprefix(_URL_PREFIX).partition("/")[2]
-        return "/" + path.strip("/")
+        return _parse_path(path)
 
     @staticmethod
     def _get_kwargs_from_urls(url: str) -> dict[str, str]:
@@ -231,6 +201,23 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def rm_file(self, path: str) -> None:
         self._get_native().remove_path(self._encode_path(path), False)
 
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, *arguments: Any, **options: Any
+    ) -> Any:
+        """A name that exists is not a pattern, so `rm("a[1]")` cannot remove `a1` instead."""
+        paths = {self._strip_protocol(entry) for entry in ([path] if isinstance(path, str | os.PathLike) else path)}
+        literal_paths = {entry for entry in paths if glob.has_magic(entry) and self.exists(entry)}
+        includes_directories = options.get("withdirs", True)
+        expanded: set[str] = set()
+        for entry in literal_paths:
+            expanded.update(self.find(entry, maxdepth, includes_directories) if recursive else [entry])
+        try:
+            expanded.update(super().expand_path([*paths - literal_paths], recursive, maxdepth, *arguments, **options))
+        except FileNotFoundError:
+            if not expanded:
+                raise
+        return sorted(expanded)
+
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
         for entry_path in reversed(self.expand_path(path, recursive=recursive, maxdepth=maxdepth)):
             if not recursive or not self.isdir(entry_path):
@@ -241,7 +228,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
-        elif posixpath.normpath(self._strip_protocol(path1)) != posixpath.normpath(self._strip_protocol(path2)):
+        elif self._strip_protocol(path1) != self._strip_protocol(path2):
             with self.open(path1, "rb") as source, self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)
 
@@ -250,19 +237,64 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._get_native().rename_path(self._encode_path(source), self._encode_path(target))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
-        """Rename one path atomically. Lists and patterns are copied and then removed."""
-        if isinstance(path1, list) or maxdepth is not None or not self.exists(path1):
-            super().mv(path1, path2, recursive=recursive, maxdepth=maxdepth, **options)
-        elif self._strip_protocol(path1) != self._strip_protocol(path2):
-            if os.fspath(path2).endswith("/") or self.isdir(path2):
-                path2 = posixpath.join(path2, posixpath.basename(self._strip_protocol(path1)))
-            self.makedirs(self._parent(path2), exist_ok=True)
-            self.replace(path1, path2)
+        """Move a path, a list or a pattern by atomic renames, which no transaction defers."""
+        move_paths(self, path1, path2, recursive, maxdepth)
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> File:
+    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        super().copy(*_expand_path_lists(self, path1, path2, recursive), recursive, *arguments, **options)
+
+    def get(self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        super().get(*_expand_path_lists(self, rpath, lpath, recursive), recursive, *arguments, **options)
+
+    def put(self, lpath: Any, rpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        super().put(*_expand_path_lists(LocalFileSystem(), lpath, rpath, recursive), recursive, *arguments, **options)
+
+    # fsspec's versions of these three check for a file and then truncate, which would erase one created meanwhile.
+    def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:
+        # A value that is no buffer must fail before the truncation.
+        data = value if memoryview(value).c_contiguous else memoryview(value).tobytes()
+        with self.open(path, "xb" if mode == "create" else "wb", **options) as file:
+            file.write(data)
+
+    def put_file(
+        self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any
+    ) -> None:
+        if os.path.isdir(lpath):
+            self.makedirs(rpath, exist_ok=mode != "create")
+            return
+        with open(lpath, "rb") as source, self.open(rpath, "xb" if mode == "create" else "wb", **options) as target:
+            callback.set_size(os.fstat(source.fileno()).st_size)
+            while data := source.read(_COPY_BYTES):
+                callback.relative_update(target.write(data))
+
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        try:
+            self.pipe_file(path, b"", "overwrite" if truncate else "create", **options)
+        except FileExistsError:
+            raise NotImplementedError(f"{path!r} exists, and touch cannot update its modification time") from None
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: dict[str, Any] | None = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        if compression is None or "b" not in mode or "r" in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        compress = compr[get_compression(self._strip_protocol(path), compression)]
+        file = super().open(path, mode, block_size, cache_options, **options)
+        compressor = compress(file, mode=mode[0])
+        return file if compressor is file else CompressedWriter(compressor, file)
+
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> File | CachedFile:
         if "r" not in mode:
             self.makedirs(self._parent(path), exist_ok=True)
-        return File(self, path, mode) if autocommit or mode == "rb" else _StagedFile(self, path, mode)
+        if mode == "rb" and options.get("cache_type"):
+            return CachedFile(File(self, path, mode), **options)
+        return File(self, path, mode) if autocommit or mode == "rb" else StagedFile(self, path, mode)
 
     def _find_kind(self, path: str) -> str | None:
         try:

@@ -2,10 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
+import gzip
+import io
 import os
 import pickle
+import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import fsspec
 import h5py
@@ -100,3 +106,160 @@ def test_close_reports_write_to_removed_file(run: epochstore.Run) -> None:
     with pytest.raises(OSError, match="has been removed") as raised:
         file.close()
     assert raised.value.errno == errno.ESTALE
+
+
+FILES = {"/one/a": b"a", "/one/b": b"b", "/one/deep/c": b"c", "/two/a": b"other"}
+
+
+def read_tree(file_system: FileSystem) -> dict[str, bytes]:
+    return {path: file_system.cat_file(path) for path in file_system.find("/")}
+
+
+@pytest.mark.parametrize(
+    ("source", "target", "options", "expected_paths"),
+    [
+        (["one", "two"], ["x", "y"], {"recursive": True}, "/x/a /x/b /x/deep/c /y/a"),
+        ("one/*", "one/old/", {"recursive": True}, "/one/old/a /one/old/b /one/old/deep/c /two/a"),
+        ("one/*", "one/deep", {"recursive": True}, "/one/deep/a /one/deep/b /one/deep/c /two/a"),
+        ("one/**", "x", {"recursive": True}, "/x/a /x/b /x/deep/c /two/a"),
+        ("one/*", "x", {}, "/x/a /x/b /one/deep/c /two/a"),
+        ("*/a", "x", {}, "/x/one/a /one/b /one/deep/c /x/two/a"),
+        ("one", "x", {"recursive": True, "maxdepth": 1}, "/x/a /x/b /one/deep/c /two/a"),
+        (["one/b", "two/a"], "two/", {}, "/one/a /two/b /one/deep/c /two/a"),
+        (["one/b", "one/a"], ["one/c", "one/b"], {}, "/one/b /one/c /one/deep/c /two/a"),
+        (["one/deep"], ["two"], {"recursive": True}, "/one/a /one/b /two/c /two/a"),
+        (["one/./a"], ["one//deep/../a"], {}, " ".join(FILES)),
+        (["one/a", "one/b"], ["one/b", "one/a"], {}, None),
+        (["one/a", "two/a"], "x/", {}, None),
+        (["one/a", "two/a"], "two/", {}, None),
+        (["one/a", "one/b"], ["x"], {}, None),
+        (["two/a", "one"], "one/deep/", {}, None),
+        ("one/a", "memory://a", {}, None),
+    ],
+)
+def test_move_keeps_every_file(
+    run: epochstore.Run, source: Any, target: Any, options: dict[str, Any], expected_paths: str | None
+) -> None:
+    file_system = FileSystem(run)
+    file_system.pipe(FILES)
+    with contextlib.nullcontext() if expected_paths else pytest.raises(epochstore.InvalidArgumentError):
+        file_system.mv(source, target, **options)
+    paths = expected_paths.split() if expected_paths else FILES
+    assert read_tree(file_system) == dict(zip(paths, FILES.values(), strict=True))
+
+
+def test_url_of_another_container_is_refused(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("EPOCHSTORE_POOL", run.pool.path)
+    file_system, urls = FileSystem(run), [f"epochstore://{name}/one/a" for name in (run.name, "other")]
+    file_system.pipe(FILES)
+    calls: list[Callable[[], object]] = [
+        lambda: file_system.rm(urls),
+        lambda: file_system.exists(urls[1]),
+        lambda: file_system.pipe(urls[1], b""),
+        lambda: file_system.copy("one/b", urls[1]),
+        lambda: file_system.mv("one/b", urls[1]),
+        lambda: file_system.get_mapper(urls[1]),
+        lambda: pickle.loads(pickle.dumps(fsspec.open_files(urls, "wb")[1])).open(),
+        lambda: fsspec.open_files([urls[0], urls[1] + "*"], "wb")[1].open(),
+        lambda: fsspec.open_files([f"simplecache::{url}" for url in urls])[1].open(),
+    ]
+    for call in calls:
+        with pytest.raises(epochstore.InvalidArgumentError, match="epochstore://other/one"):
+            call()
+    assert read_tree(file_system) == FILES
+
+
+def test_existing_name_is_not_a_pattern(run: epochstore.Run) -> None:
+    file_system = FileSystem(run)
+    file_system.pipe({"a[1]": b"literal", "a1": b"match"})
+    assert file_system.cat("a[1]") == b"literal"
+    file_system.rm("a[1]", recursive=True)
+    assert read_tree(file_system) == {"/a1": b"match"}
+
+
+def test_lists_are_copied_whole_or_refused(run: epochstore.Run, tmp_path: Path) -> None:
+    file_system = FileSystem(run)
+    file_system.pipe(FILES)
+    file_system.copy(["one"], ["copy"], recursive=True)
+    file_system.get(["copy"], [tmp_path / "local"], recursive=True)
+    file_system.put([tmp_path / "local"], ["upload"], recursive=True)
+    assert file_system.cat("upload/deep/c") == b"c"
+    with pytest.raises(epochstore.InvalidArgumentError, match="2 sources, but 1 targets"):
+        file_system.copy(["one/a", "one/b"], ["x"])
+
+
+def test_refused_write_keeps_the_file(run: epochstore.Run) -> None:
+    file_system = FileSystem(run)
+    with file_system.transaction:
+        file_system.pipe_file("file", b"data", mode="create")
+    with pytest.raises(TypeError):
+        file_system.pipe_file("file", "text")
+    with pytest.raises(FileExistsError):
+        file_system.put_file(__file__, "file", mode="create")
+    assert read_tree(file_system) == {"/file": b"data"}
+
+
+def test_binary_lines_match_those_of_bytes_io(run: epochstore.Run) -> None:
+    file_system, expected = FileSystem(run), io.BytesIO(b"short\n\n" + b"x" * 200_000 + b"\nline\n" * 20_000 + b"end")
+    file_system.pipe_file("lines", expected.getvalue())
+    with file_system.open("lines", "r+b") as file:
+        for size in (0, 3, None, -1, 70_000):
+            assert file.readline(size) == expected.readline(size)
+        for stream in (file, expected):
+            stream.write(b"new\n")
+            stream.seek(-4, os.SEEK_CUR)
+        assert list(file) == list(expected)
+        file.seek(0)
+        assert file.read(2**60) == expected.getvalue()
+
+
+def test_appends_of_two_files_reach_a_live_reader(run: epochstore.Run) -> None:
+    first, second = [FileSystem(run).open("log", "ab") for _ in range(2)]
+    with FileSystem(run).open("log") as reader:
+        assert reader.readline() == b""
+        for file, line in [(first, b"first\n"), (second, b"second\n")]:
+            with file:
+                file.write(line)
+            # This polls until the cache expires, or the test's timeout.
+            while not (actual := reader.readline()):
+                time.sleep(0.05)
+            assert actual == line
+
+
+def test_block_cache_reads_ranges(run: epochstore.Run, tmp_path: Path) -> None:
+    data = np.random.default_rng(1).bytes(100_000)
+    FileSystem(run).pipe_file("file", data)
+    cached = fsspec.filesystem("blockcache", fs=FileSystem(run), cache_storage=str(tmp_path))
+    for offset in (90_000, 0, 0):
+        with cached.open("file", block_size=16384) as file:
+            file.seek(offset)
+            assert file.read() == data[offset:]
+
+
+def test_closing_a_compressed_file_stores_it_or_raises(run: epochstore.Run) -> None:
+    file_system = FileSystem(run)
+    with file_system.open("text.gz", "wt", compression="infer") as file:
+        file.write("text")
+    assert gzip.decompress(FileSystem(run).cat_file("text.gz")) == b"text"
+    file = file_system.open("removed", "wb", compression="bz2")
+    file_system.rm("removed")
+    with pytest.raises(OSError, match="has been removed"):
+        file.close()
+
+
+def test_pickle_keeps_the_pool_and_timeout(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("EPOCHSTORE_POOL", run.pool.path)
+    file_system = fsspec.url_to_fs(f"epochstore://{run.name}", timeout=77)[0]
+    monkeypatch.delenv("EPOCHSTORE_POOL")
+    restored = pickle.loads(pickle.dumps(file_system))
+    assert restored == file_system
+    assert restored._tree.container.pool._options.timeout.total_seconds() == 77
+
+
+def test_new_files_follow_the_umask(run: epochstore.Run) -> None:
+    file_system, previous_mask = FileSystem(run), os.umask(0o027)
+    try:
+        file_system.touch("directory/file")
+    finally:
+        os.umask(previous_mask)
+    assert [file_system.info(path)["mode"] for path in ("directory", "directory/file")] == [0o750, 0o640]

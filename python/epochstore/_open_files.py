@@ -1,0 +1,251 @@
+"""The file objects that the fsspec file system opens."""
+
+from __future__ import annotations
+
+import contextlib
+import errno
+import io
+import os
+import posixpath
+import sys
+import threading
+import time
+import uuid
+from typing import TYPE_CHECKING, Any
+
+from fsspec.spec import AbstractBufferedFile
+
+from epochstore import _native
+from epochstore._arguments import check_integer
+from epochstore.errors import Error, InvalidArgumentError
+
+if TYPE_CHECKING:
+    from epochstore.files import FileSystem
+
+# Appends are collected up to this size, because each costs a conditional commit.
+_APPEND_BUFFER_BYTES = 1 << 20
+_LINE_BUFFER_BYTES = 64 << 10
+_LINE_BUFFER_LIFETIME_SECONDS = 0.1
+# A larger read first asks for the size, so that it allocates no more than the file has.
+_UNCHECKED_READ_BYTES_MAX = 64 << 20
+
+
+class File(io.RawIOBase):
+    """An open binary file. Writes are queued; `flush` and `close` make them durable, and raise any earlier failure."""
+
+    _native_file: _native.File | None = None
+
+    def __init__(self, file_system: FileSystem, path: str, mode: str, position: int = 0) -> None:
+        access = mode.replace("b", "", 1).replace("+", "", 1)
+        if access not in ("r", "w", "x", "a"):
+            raise InvalidArgumentError(f"mode={mode!r} is not r, w, x or a, with optional b and +")
+        self.fs, self.path, self.mode = file_system, path, mode
+        self._process_id = os.getpid()
+        self._pending_appends = bytearray()
+        self._append_lock = threading.RLock()
+        self._line_buffer, self._line_buffer_offset, self._line_buffer_deadline = b"", 0, 0.0
+        flags = (self.writable(), access != "r", access == "x", access == "w")
+        self._native_file = file_system._get_native().open_file(os.fsencode(path), flags)
+        self._position = self.size if access == "a" else position
+
+    @property
+    def size(self) -> int:
+        """The current size in bytes."""
+        self._send_appends()
+        return self._get_native().get_size()
+
+    def readable(self) -> bool:
+        return "r" in self.mode or "+" in self.mode
+
+    def writable(self) -> bool:
+        return "r" not in self.mode or "+" in self.mode
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
+            raise InvalidArgumentError(f"whence={whence} is not SEEK_SET, SEEK_CUR or SEEK_END")
+        self._send_appends()
+        if whence != os.SEEK_SET:
+            offset += self._position if whence == os.SEEK_CUR else self.size
+        self._position = check_integer("position", offset)
+        return self._position
+
+    def readinto(self, buffer: Any) -> int:
+        byte_count = self._begin_read().read_at(self._position, buffer)
+        self._position += byte_count
+        # A line must not be older than bytes that were read before it.
+        self._line_buffer = b""
+        return byte_count
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        if size is not None and size > _UNCHECKED_READ_BYTES_MAX:
+            size = min(size, max(0, self.size - self._position))
+        return super().read(-1 if size is None else size) or b""
+
+    def readall(self) -> bytes:
+        byte_count = max(0, self.size - self._position) + 1
+        # One read that reaches the end of the file returns the bytes and the size of one epoch.
+        while len(data := self._read_range(self._position, byte_count)) == byte_count:
+            byte_count *= 2
+        self._position += len(data)
+        self._line_buffer = b""
+        return data
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        self._begin_read()
+        remaining_count, parts = sys.maxsize if size is None or size < 0 else size, []
+        position = self._position
+        while remaining_count:
+            start = position - self._line_buffer_offset
+            if not 0 <= start < len(self._line_buffer) or time.monotonic() > self._line_buffer_deadline:
+                self._line_buffer = self._read_range(position, _LINE_BUFFER_BYTES)
+                self._line_buffer_offset, start = position, 0
+                self._line_buffer_deadline = time.monotonic() + _LINE_BUFFER_LIFETIME_SECONDS
+            end = self._line_buffer.find(b"\n", start) + 1 or len(self._line_buffer)
+            parts.append(part := self._line_buffer[start : min(end, start + remaining_count)])
+            position += len(part)
+            remaining_count -= len(part)
+            if not part or part.endswith(b"\n"):
+                break
+        self._position = position
+        return b"".join(parts)
+
+    def write(self, data: Any) -> int:
+        native, self._line_buffer = self._get_native(), b""
+        if "a" not in self.mode:
+            byte_count = native.write_at(self._position, data)
+            self._position += byte_count
+            return byte_count
+        with self._append_lock, memoryview(data) as view:
+            if len(self._pending_appends) + view.nbytes > _APPEND_BUFFER_BYTES:
+                self._send_appends()
+            if view.nbytes > _APPEND_BUFFER_BYTES:
+                self._position = native.append(view)
+            else:
+                self._pending_appends += view
+            return view.nbytes
+
+    def truncate(self, size: int | None = None) -> int:
+        self._send_appends()
+        size = self._position if size is None else check_integer("size", size)
+        self._line_buffer = b""
+        self._get_native().set_size(size)
+        return size
+
+    def flush(self) -> None:
+        # The queued writes of an inherited file are the parent's.
+        if self._native_file is not None and self._process_id == os.getpid():
+            self._line_buffer = b""
+            self._send_appends()
+            self._native_file.sync_writes()
+
+    def close(self) -> None:
+        try:
+            super().close()
+        finally:
+            self._native_file = None
+
+    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
+        if self.writable():
+            raise InvalidArgumentError(f"{self.path!r} is open for writing, so it cannot be pickled")
+        return File, (self.fs, self.path, self.mode, self._position)
+
+    def _begin_read(self) -> _native.File:
+        if not self.readable():
+            raise io.UnsupportedOperation(f"{self.path!r} is not open for reading")
+        self._send_appends()
+        return self._get_native()
+
+    def _read_range(self, offset: int, byte_count: int) -> bytes:
+        native, buffer = self._begin_read(), bytearray(byte_count)
+        return bytes(memoryview(buffer)[: native.read_at(offset, buffer)])
+
+    def _send_appends(self) -> None:
+        if "a" not in self.mode:
+            return
+        # This refuses a forked child, which may have inherited the lock in the locked state.
+        native = self._get_native()
+        with self._append_lock:
+            if self._pending_appends:
+                data, self._pending_appends = self._pending_appends, bytearray()
+                self._position = native.append(data)
+
+    def _get_native(self) -> _native.File:
+        if self._native_file is None:
+            raise InvalidArgumentError(f"{self.path!r} is closed")
+        if self._process_id != os.getpid():
+            raise InvalidArgumentError(f"{self.path!r} was opened by process {self._process_id}; open it again")
+        return self._native_file
+
+
+class StagedFile(File):
+    """A file of an fsspec transaction, which gets its name at the commit."""
+
+    def __init__(self, file_system: FileSystem, path: str, mode: str) -> None:
+        if "w" not in mode and "x" not in mode:
+            raise InvalidArgumentError(f"a transaction can only create or replace files, got mode={mode!r}")
+        if "x" in mode and file_system.exists(path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        super().__init__(file_system, posixpath.join(posixpath.dirname(path), f".staged-{uuid.uuid4().hex}"), mode)
+        self._target_path = path
+
+    def commit(self) -> None:
+        self.close()
+        if "x" in self.mode:
+            File(self.fs, self._target_path, "xb").close()
+        self.fs.replace(self.path, self._target_path)
+
+    def discard(self) -> None:
+        with contextlib.suppress(Error, OSError):
+            self.close()
+        self.fs.rm_file(self.path)
+
+
+class CachedFile(AbstractBufferedFile):  # type: ignore[misc]
+    """A file that is read through one of fsspec's caches, such as that of `blockcache::`."""
+
+    def __init__(self, file: File, **options: Any) -> None:
+        self._file = file
+        super().__init__(file.fs, file.path, **(options | {"size": file.size}))
+
+    def close(self) -> None:
+        super().close()
+        self._file.close()
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        expected_count = max(0, min(end, self.size) - start)
+        data = self._file._read_range(start, expected_count)
+        if len(data) < expected_count:
+            raise OSError(errno.ESTALE, f"{self.path!r} was truncated below size={self.size} while it was open")
+        return data
+
+
+class CompressedWriter(io.BufferedIOBase):
+    """Closes the file with its compressor. Most compressors leave it open, so nothing would raise a failed write."""
+
+    def __init__(self, compressor: Any, file: File) -> None:
+        self._compressor, self._file = compressor, file
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        self._compressor.write(data)
+        return memoryview(data).nbytes
+
+    def tell(self) -> int:
+        return int(self._compressor.tell())
+
+    def flush(self) -> None:
+        if not self._file.closed:
+            self._compressor.flush()
+            self._file.flush()
+
+    def close(self) -> None:
+        if not self.closed:
+            with contextlib.ExitStack() as stack:
+                stack.callback(super().close)
+                stack.callback(self._file.close)
+                self._compressor.close()
