@@ -93,10 +93,13 @@ class ProcessState:
             self._exit_finalizer = multiprocessing.util.Finalize(None, self._finish_tasks, exitpriority=0)
 
     def finish_commits(self) -> None:
-        """Wait for the background commits, and print the failures that no call has raised."""
+        """Wait for the background commits, and print the failures that no call has raised. They fail the exit."""
         is_interrupted = self.has_interrupted_commit and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
         timeout_seconds = _CLEANUP_TIMEOUT_SECONDS if is_interrupted else _COMMIT_TIMEOUT_SECONDS
-        _native.finish_commits(timedelta(seconds=timeout_seconds))
+        if not _native.finish_commits(timedelta(seconds=timeout_seconds)):
+            # A forked multiprocessing worker has already chosen its status, and passes it to `os._exit` next.
+            exit_process = os._exit
+            os._exit = lambda status: exit_process(status or 1)
 
     def _finish_tasks(self) -> None:
         if self is not _state:

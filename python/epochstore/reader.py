@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import functools
 import math
+import os
+import weakref
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
@@ -23,7 +25,7 @@ from epochstore._indexing import (
 from epochstore._process import Handle, get_process_state, wait_for_cleanup
 from epochstore._types import Definition, VariableProperties, decode_attribute
 from epochstore.decomposition import Decomposition
-from epochstore.errors import InvalidArgumentError, NotFoundError
+from epochstore.errors import Error, InvalidArgumentError, NotFoundError
 
 if TYPE_CHECKING:
     from epochstore.pool import Pool
@@ -54,6 +56,8 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
     """Unique in the run, also where steps repeat."""
     step: int
     epoch: int
+    # The failure of gets that were started before a fork.
+    _get_error: Error | None = None
 
     def __init__(self, pool: Pool, native: _native.Reader) -> None:
         self.pool = pool
@@ -82,11 +86,11 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
 
         Later reads succeed for as long as the checkpoint exists.
         """
-        if not (native := self._find_native()):
-            return
-        if task := get_process_state().release_reader(native):
-            wait_for_cleanup(task)
-        wait_for_cleanup(native.start_wait_for_gets())
+        if native := self._find_native():
+            if task := get_process_state().release_reader(native):
+                wait_for_cleanup(task)
+            wait_for_cleanup(native.start_wait_for_gets())
+        self._raise_get_error()
 
     def wait_for_gets(self) -> None:
         """Return when every `start_get` of this process on this checkpoint's variables has filled its output.
@@ -94,6 +98,7 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         After a failure the outputs are undefined, and every later `start_get`, `wait_for_gets` and `close` raises it.
         """
         self._get_native().start_wait_for_gets().get_result()
+        self._raise_get_error()
 
     def __enter__(self) -> Self:
         return self
@@ -124,13 +129,17 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return self.pool.path, self.id, self.epoch
 
     def __getstate__(self) -> dict[str, Any]:
-        return super().__getstate__() | {"_variable_names": None, "_attributes": None}
+        return super().__getstate__() | {"_variable_names": None, "_attributes": None, "_get_error": None}
 
     def __repr__(self) -> str:
         return f"<epochstore.Checkpoint step={self.step} id={self.id} epoch={self.epoch}>"
 
     def _attach_native(self) -> _native.Reader:
         return self.pool._get_native().attach_reader(self._handle)
+
+    def _raise_get_error(self) -> None:
+        if self._get_error is not None:
+            raise self._get_error
 
     def _get_attributes(self, variable_name: str | None) -> dict[str, Any]:
         if self._attributes is None:
@@ -139,6 +148,23 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
                 attributes.setdefault(owner, {})[name] = value
             self._attributes = attributes
         return {name: decode_attribute(value) for name, value in self._attributes.get(variable_name, {}).items()}
+
+
+# By `id`, because equal checkpoints have separate gets.
+_checkpoints_with_gets: weakref.WeakValueDictionary[int, Checkpoint] = weakref.WeakValueDictionary()
+
+
+def _finish_gets_before_fork() -> None:
+    """Wait for the started gets, because no thread would fill a child's copy of their outputs."""
+    for reference in _checkpoints_with_gets.valuerefs():
+        if (checkpoint := reference()) is not None and checkpoint._find_native():
+            try:
+                checkpoint.wait_for_gets()
+            except Error as error:
+                checkpoint._get_error = error.with_traceback(None)
+
+
+os.register_at_fork(before=_finish_gets_before_fork)
 
 
 @functools.lru_cache(_ATTACHED_VARIABLE_COUNT_MAX)
@@ -221,6 +247,9 @@ class Variable(VariableProperties, Handle[_native.VariableReader]):
                 f"but has shape={output.shape}, dtype={output.dtype} and writeable={output.flags.writeable}"
             )
         native, array = self._get_native(), np.asarray(output)
+        if not is_blocking:
+            self.checkpoint._raise_get_error()
+            _checkpoints_with_gets[id(self.checkpoint)] = self.checkpoint
         if self._is_copy and not is_blocking:
             # A copy is attached apart from its checkpoint, whose wait would miss its gets.
             native = self.checkpoint._get_native().open_variable(self.name)

@@ -61,11 +61,11 @@ def list_reader_snapshots(run: epochstore.Run) -> list[str]:
     return [snapshot.name for snapshot in run.list_snapshots() if snapshot.name.startswith("reader-")]
 
 
-def run_script(run: epochstore.Run, script: str, stderr_pattern: str = "") -> None:
+def run_script(run: epochstore.Run, script: str, stderr_pattern: str = "", expected_status: int = 0) -> None:
     prologue = "import os, sys, epochstore\nrun = epochstore.connect(sys.argv[1]).container(sys.argv[2])\n"
     command = [sys.executable, "-W", "ignore", "-c", prologue + textwrap.dedent(script), run.pool.path, run.name]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == expected_status, result.stderr
     assert re.fullmatch(stderr_pattern, result.stderr)
 
 
@@ -242,9 +242,55 @@ def test_worker_exit_waits_for_commits_and_prints_their_failures(run: epochstore
             worker = multiprocessing.get_context("fork").Process(target=start_commit, args=(step,))
             worker.start()
             worker.join()
+            assert worker.exitcode == 1 - step
     """
     run_script(run, script, stderr_pattern=r"epochstore: .*commit.*ZeroDivisionError.*\n")
     assert [info.step for info in run.list_checkpoints() if info.is_complete] == [1]
+
+
+@pytest.mark.parametrize(("ending", "expected_status"), [("", 1), ("sys.exit(0)", 1), ("sys.exit(99)", 99)])
+def test_unreported_commit_failure_fails_the_exit(run: epochstore.Run, ending: str, expected_status: int) -> None:
+    script = f"""
+        checkpoint = run.begin_checkpoint(0)
+        try:
+            with checkpoint.define("v", 1, "f8").checkpoint:
+                raise ZeroDivisionError
+        except ZeroDivisionError:
+            checkpoint.start_commit()
+        {ending}
+    """
+    run_script(run, script, r"epochstore: .*commit.*ZeroDivisionError.*\n", expected_status)
+
+
+def test_child_inherits_filled_outputs_and_no_held_lock(run: epochstore.Run) -> None:
+    script = """
+        import signal, threading, numpy
+        with run.begin_checkpoint(0) as checkpoint:
+            checkpoint.define("v", 1 << 18, "u8")[:] = 1
+
+        def start_gets(reader):
+            variable, outputs = reader["v"], numpy.zeros((256, 1 << 10), "u8")
+            for index, output in enumerate(outputs):
+                variable.start_get(slice(index << 10, (index + 1) << 10), output)
+            return outputs
+
+        def read_forever(reader):
+            while True:
+                start_gets(reader)
+                reader.wait_for_gets()
+
+        threading.Thread(target=read_forever, args=(run.open_checkpoint(),), daemon=True).start()
+        reader = run.open_checkpoint()
+        for _ in range(20):
+            inherited = start_gets(reader)
+            if (child := os.fork()) == 0:
+                signal.alarm(50)
+                outputs = start_gets(reader)
+                reader.wait_for_gets()
+                os._exit(0 if inherited.all() and outputs.all() else 1)
+            assert os.waitpid(child, 0)[1] == 0
+    """
+    run_script(run, script)
 
 
 def test_dead_attempt_is_deleted_by_id(run: epochstore.Run) -> None:

@@ -38,7 +38,7 @@ impl Blocking<Pool> {
 
     /// Like [`Self::connect`], with `thread_count` background threads.
     pub fn connect_with_threads(pool_file: PoolFile, options: SessionOptions, thread_count: usize) -> Result<Self> {
-        let runtime = start_runtime(thread_count)?;
+        let runtime = start_runtime(thread_count, |_| {})?;
         let handle = runtime.block_on(Pool::connect_with(pool_file, options))?;
         Ok(Self { handle, runtime: Arc::new(runtime) })
     }

@@ -82,13 +82,14 @@ impl Drop for SignalMaskGuard {
 }
 
 /// Starts a runtime whose threads receive none of the host program's signals and have none of its floating-point traps.
-pub fn start_runtime(worker_count: usize) -> Result<Runtime> {
+/// `configure` can make further settings.
+pub fn start_runtime(worker_count: usize, configure: impl FnOnce(&mut Builder)) -> Result<Runtime> {
     check_setting("thread_count", worker_count, 1..=THREAD_COUNT_MAX)?;
     // A thread inherits both from the thread that starts it.
     let _guards = (HostStateGuard::save_state(), SignalMaskGuard::block_signals());
-    let runtime =
-        Builder::new_multi_thread().worker_threads(worker_count).thread_name("epochstore").enable_all().build();
-    runtime.map_err(|error| Error::Io(format!("cannot start the client's threads: {error}")))
+    let mut builder = Builder::new_multi_thread();
+    configure(builder.worker_threads(worker_count).thread_name("epochstore").enable_all());
+    builder.build().map_err(|error| Error::Io(format!("cannot start the client's threads: {error}")))
 }
 
 pub(crate) fn check_setting(name: &str, value: usize, range: RangeInclusive<usize>) -> Result<()> {

@@ -1,16 +1,18 @@
 //! Commits whose result no caller has received yet.
 //!
 //! The process has one registry of them. A failure leaves it by being reported exactly once: to a caller of the commit,
-//! to the next call on its run, or on standard error at exit.
+//! to the next call on its run, or on standard error and by the status at exit.
 
 use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
 use std::io::Write;
-use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use std::{process, ptr};
 
 use epochstore_client::{Error, Result};
+use epochstore_protocol::is_system_simulated;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// Upper bound of the wait at exit. Every request has a shorter timeout, so only a stalled runtime reaches it.
@@ -26,6 +28,7 @@ struct Registry {
     /// By job and the attempt's serial number.
     commits: Mutex<BTreeMap<(JobId, u64), Commit>>,
     on_commit_end: Condvar,
+    has_exit_failure: AtomicBool,
 }
 
 struct Commit {
@@ -33,6 +36,8 @@ struct Commit {
     is_running: bool,
     /// Whether its runtime has threads of its own, so that it proceeds while another thread blocks.
     has_worker_threads: bool,
+    /// Whether it belongs to a simulated process, whose failures are not this process's.
+    is_simulated: bool,
     error: Option<Error>,
 }
 
@@ -48,7 +53,7 @@ pub(crate) struct CommitWaiter(pub(crate) JobId);
 /// Blocks until no commit of this process is running, and returns `false` if `timeout` passes first. It needs no
 /// runtime, and does not wait for commits on a current-thread runtime, which cannot proceed meanwhile.
 ///
-/// A normal exit calls this and [`report_background_commits`]. Call both before an exit that skips `atexit` handlers.
+/// A normal exit calls this and [`report_commits_at_exit`]. Call both before an exit that skips `atexit` handlers.
 pub fn wait_for_background_commits(timeout: Duration) -> bool {
     get_registry().wait_for_commits(None, timeout)
 }
@@ -56,13 +61,22 @@ pub fn wait_for_background_commits(timeout: Duration) -> bool {
 /// Prints on standard error each commit that is still running, or whose failure no call has returned, and returns their
 /// count. They are neither awaited nor printed again.
 pub fn report_background_commits() -> usize {
-    let commits = std::mem::take(&mut *get_registry().lock_commits());
+    let mut commits = std::mem::take(&mut *get_registry().lock_commits());
+    commits.retain(|_, commit| !commit.is_simulated);
     for Commit { description, error, .. } in commits.values() {
         let outcome = error.as_ref().map_or("has not finished".to_owned(), |error| format!("failed: {error}"));
         // Nothing else can report it if standard error is closed.
         let _ = writeln!(std::io::stderr(), "epochstore: {description} {outcome}");
     }
     commits.len()
+}
+
+/// Like [`report_background_commits`]. If that prints a commit, this returns `false`, and a later `exit(0)` or return
+/// from `main` has the status 1.
+pub fn report_commits_at_exit() -> bool {
+    let has_failure = report_background_commits() > 0;
+    get_registry().has_exit_failure.fetch_or(has_failure, Ordering::Relaxed);
+    !has_failure
 }
 
 impl JobId {
@@ -89,7 +103,13 @@ impl JobId {
 
 impl RunningCommit {
     pub(crate) fn register(job: JobId, serial: u64, description: String) -> Self {
-        let commit = Commit { description, is_running: true, has_worker_threads: has_worker_threads(), error: None };
+        let commit = Commit {
+            description,
+            is_running: true,
+            has_worker_threads: has_worker_threads(),
+            is_simulated: is_system_simulated(),
+            error: None,
+        };
         get_registry().lock_commits().insert((job, serial), commit);
         Self { key: (job, serial), has_result: false }
     }
@@ -156,18 +176,42 @@ fn get_registry() -> &'static Registry {
         if let Some(registry) = unsafe { current.as_ref() }.filter(|registry| registry.process_id == process_id) {
             return registry;
         }
-        let (commits, on_commit_end) = Default::default();
-        let created = Box::leak(Box::new(Registry { process_id, commits, on_commit_end }));
+        let (commits, on_commit_end, has_exit_failure) = Default::default();
+        let created = Box::leak(Box::new(Registry { process_id, commits, on_commit_end, has_exit_failure }));
         if REGISTRY.compare_exchange(current, created, Ordering::AcqRel, Ordering::Acquire) == Ok(ptr::null_mut()) {
-            // SAFETY: the handler does not unwind, and uses only the leaked registry. A forked child inherits it.
-            unsafe { libc::atexit(finish_commits_at_exit) };
+            register_exit_handler();
         }
     }
 }
 
-extern "C" fn finish_commits_at_exit() {
+/// A forked child inherits the handler.
+#[cfg(target_env = "gnu")]
+fn register_exit_handler() {
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    // SAFETY: the handler does not unwind, and uses only the leaked registry.
+    unsafe { on_exit(finish_commits_at_exit, ptr::null_mut()) };
+}
+
+/// Other C libraries do not pass the status, so a failure replaces any status.
+#[cfg(not(target_env = "gnu"))]
+fn register_exit_handler() {
+    extern "C" fn finish_commits() {
+        finish_commits_at_exit(0, ptr::null_mut());
+    }
+    // SAFETY: the handler does not unwind, and uses only the leaked registry.
+    unsafe { libc::atexit(finish_commits) };
+}
+
+extern "C" fn finish_commits_at_exit(status: c_int, _: *mut c_void) {
     wait_for_background_commits(EXIT_TIMEOUT);
-    report_background_commits();
+    report_commits_at_exit();
+    if status & 0xff == 0 && get_registry().has_exit_failure.load(Ordering::Relaxed) {
+        // SAFETY: glibc supports `exit` in an exit handler, and continues with the remaining handlers. `_exit` would
+        // lose the buffers of stdio and of the Fortran runtime.
+        unsafe { libc::exit(libc::EXIT_FAILURE) }
+    }
 }
 
 /// Names the commit in an error that another call returns. It is never [`Error::NotFound`], which a restart takes to

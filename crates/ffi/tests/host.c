@@ -51,13 +51,15 @@ static void test_background_commits(void) {
         dup2(fileno(error_output), STDERR_FILENO);
         start_failing_commit(open_run("exit-failure"), 7);
         CHECK_OK(epochstore_start_commit(begin_and_put(open_run("exit"), 1)));
+        dup2(fileno(error_output), STDOUT_FILENO);
+        printf("buffered output");
         exit(0);
     }
     int child_status;
     char message[1024] = "";
-    CHECK(waitpid(child, &child_status, 0) == child && WIFEXITED(child_status));
+    CHECK(waitpid(child, &child_status, 0) == child && WIFEXITED(child_status) && WEXITSTATUS(child_status) == 1);
     CHECK(pread(fileno(error_output), message, sizeof message - 1, 0) > 0);
-    CHECK(strstr(message, "step 7") && strstr(message, "epochstore_abort"));
+    CHECK(strstr(message, "step 7") && strstr(message, "epochstore_abort") && strstr(message, "buffered output"));
 
     epochstore_handle run = open_run("exit"), checkpoint;
     CHECK(!epochstore_open_checkpoint(run, NULL, &checkpoint) && !epochstore_close(checkpoint));

@@ -29,6 +29,11 @@ pub fn set_simulated_system(system: Option<SimulatedSystem>) {
     SIMULATED_SYSTEM.set(system);
 }
 
+/// Returns whether the simulator runs this thread.
+pub fn is_system_simulated() -> bool {
+    SIMULATED_SYSTEM.get().is_some()
+}
+
 /// Returns this host's time since 1970, or zero if it is set to an earlier time. Servers use [`SharedClock`] instead.
 pub fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()

@@ -12,6 +12,7 @@ mod container;
 mod convert;
 mod decomposition;
 mod files;
+mod fork;
 mod object;
 mod pool;
 mod reader;

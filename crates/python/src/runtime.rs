@@ -13,12 +13,13 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{panic, process, ptr};
 
-use epochstore_client::{Error, HostStateGuard, Result, start_runtime};
+use epochstore_client::{Error, HostStateGuard, Result};
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::convert::convert_error;
+use crate::fork::{exclude_fork, start_fork_safe_runtime};
 
 /// Upper bound of the default thread count. A host often runs one Python process per core, so each must stay small.
 const WORKER_COUNT_MAX: usize = 4;
@@ -79,7 +80,7 @@ fn get_runtime(py: Python<'_>) -> PyResult<&'static Runtime> {
         0 => thread::available_parallelism().map_or(1, usize::from).min(WORKER_COUNT_MAX),
         thread_count => thread_count,
     };
-    let runtime = start_runtime(worker_count).map_err(|error| convert_error(py, error))?;
+    let runtime = start_fork_safe_runtime(worker_count).map_err(|error| convert_error(py, error))?;
     let runtime: &'static ProcessLocal<Runtime> = Box::leak(Box::new(runtime.into()));
     RUNTIME.store(ptr::from_ref(runtime).cast_mut(), Ordering::Release);
     Ok(runtime)
@@ -119,17 +120,19 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
         let _guards = (HostStateGuard::save_state(), runtime.enter());
         // A signal handler may fork, and the child may return here.
         let mut future = ProcessLocal::from(Box::pin(call()));
-        loop {
+        let result = loop {
             let check_time = Instant::now() + SIGNAL_CHECK_INTERVAL;
             if let Some(result) =
                 poll_until(Pin::as_mut(&mut future.value), || check_time.checked_duration_since(Instant::now()))
             {
-                return Ok(result);
+                break Ok(result);
             }
-            if let Some(result) = run_signal_handlers(runtime, Pin::as_mut(&mut future.value))? {
-                return Ok(result);
+            if let Some(result) = run_signal_handlers(runtime, Pin::as_mut(&mut future.value)).transpose() {
+                break result;
             }
-        }
+        };
+        exclude_fork(|| drop(future));
+        result
     });
     result?.map_err(|error| convert_error(py, error))
 }
@@ -138,7 +141,7 @@ pub(crate) fn block_on<T: Send, F: Future<Output = Result<T>> + Send>(
 fn poll_until<F: Future>(mut future: Pin<&mut F>, get_timeout: impl Fn() -> Option<Duration>) -> Option<F::Output> {
     let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
     loop {
-        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+        if let Poll::Ready(output) = exclude_fork(|| future.as_mut().poll(&mut Context::from_waker(&waker))) {
             return Some(output);
         }
         thread::park_timeout(get_timeout()?);
@@ -181,8 +184,9 @@ fn run_signal_handlers<T: Send>(
 }
 
 /// Waits up to `timeout` for this process's commits, then prints those that are unfinished or have unreported errors.
+/// If there are any, it returns `false`, and a normal exit has a nonzero status.
 #[pyfunction]
-pub(crate) fn finish_commits(py: Python<'_>, timeout: Duration) -> PyResult<()> {
+pub(crate) fn finish_commits(py: Python<'_>, timeout: Duration) -> PyResult<bool> {
     let (start_time, mut handler_result) = (Instant::now(), Ok(()));
     while handler_result.is_ok()
         && start_time.elapsed() < timeout
@@ -190,8 +194,8 @@ pub(crate) fn finish_commits(py: Python<'_>, timeout: Duration) -> PyResult<()> 
     {
         handler_result = py.check_signals();
     }
-    epochstore_dataset::report_background_commits();
-    handler_result
+    let is_successful = epochstore_dataset::report_commits_at_exit();
+    handler_result.and(Ok(is_successful))
 }
 
 type TaskResult = Result<()>;

@@ -171,7 +171,9 @@ fn exit_waits_for_background_commits_and_prints_their_failures() {
     for mode in ["return", "exit"] {
         let mut command = std::process::Command::new(std::env::current_exe().unwrap());
         command.arg("exit_waits_for_background_commits").env(MODE_VARIABLE, mode).current_dir(cluster.get_directory());
-        let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        let output = command.output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{error}");
         assert!(
             error.contains("commit of step 1") && error.contains("no input") && !error.contains("step 2"),
             "{error}"
