@@ -11,6 +11,7 @@ from epochstore.errors import InvalidArgumentError
 from epochstore.run import Run
 
 POOL_VARIABLE = "EPOCHSTORE_POOL"
+_TIMEOUT_VARIABLE = "EPOCHSTORE_TIMEOUT"
 
 
 class Pool(Handle[_native.Pool]):
@@ -71,13 +72,20 @@ def connect(
 ) -> Pool:
     """Connect to the pool of the pool file at `path`, by default `$EPOCHSTORE_POOL`.
 
-    An operation fails after `timeout` seconds without progress (30 by default). `put_buffer_bytes` bounds the copies
-    that the puts of one checkpoint hold (256 MiB by default, at least 8 MiB). `get_buffer_bytes` bounds what one
-    checkpoint reads ahead, or has in flight for non-blocking gets (64 MiB by default).
+    An operation fails after `timeout` seconds without progress (by default `$EPOCHSTORE_TIMEOUT`, or 30).
+
+    `put_buffer_bytes` bounds the copies that the puts of one checkpoint hold (256 MiB by default, at least 8 MiB).
+    `get_buffer_bytes` bounds what one checkpoint reads ahead, or has in flight for non-blocking gets (64 MiB by
+    default).
     """
     path = os.environ.get(POOL_VARIABLE) if path is None else path
     if not path:
         raise InvalidArgumentError(f"give the path of a pool file, or set {POOL_VARIABLE}")
+    if timeout is None and (text := os.environ.get(_TIMEOUT_VARIABLE)):
+        try:
+            timeout = float(text)
+        except ValueError:
+            raise InvalidArgumentError(f"{_TIMEOUT_VARIABLE}={text!r} is not a count of seconds") from None
     return Pool(path, timeout, put_buffer_bytes, get_buffer_bytes)
 
 

@@ -250,6 +250,8 @@ def test_closing_a_compressed_file_stores_it_or_raises(run: epochstore.Run) -> N
 def test_pickle_keeps_the_pool_and_timeout(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("EPOCHSTORE_POOL", run.pool.path)
     file_system = fsspec.url_to_fs(f"epochstore://{run.name}", timeout=77)[0]
+    monkeypatch.setenv("EPOCHSTORE_TIMEOUT", "88")
+    assert FileSystem(run.name)._tree.container.pool._options.timeout.total_seconds() == 88
     monkeypatch.delenv("EPOCHSTORE_POOL")
     restored = pickle.loads(pickle.dumps(file_system))
     assert restored == file_system
