@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use epochstore_protocol::{
     Error, GroupId, INLINE_VALUE_BYTES_MAX, Query, QueryResult, Redundancy, Result, Span, StridedSpan, StripeLocation,
-    ValueData, ValueKey, VersionedValue, clip_spans, compute_crc32c, draw_random_id, encode,
+    Threshold, ValueData, ValueKey, VersionedValue, clip_spans, compute_crc32c, define_threshold, draw_random_id,
+    encode,
 };
 use epochstore_session::WriteOperation;
 use futures::future::try_join_all;
@@ -26,13 +27,13 @@ use crate::{Container, Object, Pool, ReadPosition};
 /// The length of each unit of a stream but the last.
 pub const STREAM_UNIT_BYTES: usize = 4 << 20;
 /// This many consecutive units, a batch, share a group and a lookup.
-const BATCH_UNIT_COUNT: u64 = 16;
+const BATCH_UNIT_COUNT: Threshold<u64> = define_threshold!(16, 1..=3);
 /// Batches cycle through this many groups, which bounds a writer's connections at 126.
 const CYCLE_GROUP_COUNT: u64 = 7;
 /// After this many batches, 4.4 GiB, the cycle moves on to the next groups.
-const CYCLE_BATCH_COUNT: u64 = 10 * CYCLE_GROUP_COUNT;
+const CYCLE_BATCH_COUNT: Threshold<u64> = define_threshold!(10 * CYCLE_GROUP_COUNT, 1..=3);
 /// A short unit has fewer fragments rather than smaller ones than this, because each costs a message and a connection.
-const FRAGMENT_BYTES_MIN: usize = 16 << 10;
+const FRAGMENT_BYTES_MIN: Threshold<usize> = define_threshold!(16 << 10, 50..=500);
 const UNIT_DKEY_PREFIX: &[u8] = b"u";
 
 /// Names a stream inside an object, and places its units.
@@ -74,8 +75,8 @@ impl Pool {
     pub fn allocate_stream_id(&self) -> Result<StreamId> {
         let name = draw_random_id()?;
         let first_group = *self.shared.first_stream_group.get_or_init(|| self.place_stream(name).first_group);
-        let unit_count = self.shared.stream_bytes.load(Ordering::Relaxed) / STREAM_UNIT_BYTES as u64;
-        Ok(StreamId { name, first_group, phase: (unit_count / BATCH_UNIT_COUNT % CYCLE_GROUP_COUNT) as u8 })
+        let unit_count = self.shared.stream_bytes.load(Ordering::Relaxed) / Stream::UNIT_BYTES.get_value() as u64;
+        Ok(StreamId { name, first_group, phase: (unit_count / BATCH_UNIT_COUNT.get_value() % CYCLE_GROUP_COUNT) as u8 })
     }
 
     /// Returns the id of a stream that readers find by `name` alone. Consecutive names start in consecutive groups.
@@ -110,6 +111,9 @@ impl Object {
 }
 
 impl Stream {
+    /// [`STREAM_UNIT_BYTES`], unless a test has lowered it.
+    pub const UNIT_BYTES: Threshold<usize> = define_threshold!(STREAM_UNIT_BYTES, 500..=6000);
+
     /// Returns the id.
     pub fn get_id(&self) -> StreamId {
         self.id
@@ -124,10 +128,12 @@ impl Stream {
     pub async fn write_unit(&self, index: u64, parts: Vec<Bytes>) -> Result<()> {
         let (container, byte_count) = (self.object.get_container(), parts.iter().map(Bytes::len).sum::<usize>());
         container.get_pool().shared.stream_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
-        let dkey = self.find_dkey(UNIT_DKEY_PREFIX, self.locate_batch(index / BATCH_UNIT_COUNT));
+        let dkey =
+            self.find_dkey(UNIT_DKEY_PREFIX, self.locate_batch(index / BATCH_UNIT_COUNT.get_value_for(index + 1)));
         let key = self.build_key(dkey, index);
         let data_count_max = container.get_options().choose_redundancy(byte_count).data_count;
-        let data_count = (byte_count / FRAGMENT_BYTES_MIN).clamp(1, data_count_max.into()) as u8;
+        let data_count =
+            (byte_count / FRAGMENT_BYTES_MIN.get_value_for(byte_count / 2)).clamp(1, data_count_max.into()) as u8;
         let operation =
             WriteOperation::Value { checksum: compute_unit_checksum(&key, byte_count as u64, &parts), key, parts };
         container.commit_with_redundancy(vec![operation], Redundancy { data_count }).await.map(drop)
@@ -140,7 +146,7 @@ impl Stream {
 
     fn locate_batch(&self, batch: u64) -> GroupId {
         let batch = batch + u64::from(self.id.phase);
-        let offset = batch / CYCLE_BATCH_COUNT * CYCLE_GROUP_COUNT + batch % CYCLE_GROUP_COUNT;
+        let offset = batch / CYCLE_BATCH_COUNT.get_value_for(batch + 1) * CYCLE_GROUP_COUNT + batch % CYCLE_GROUP_COUNT;
         let group_count = self.object.get_container().get_pool().shared.group_count;
         GroupId(((u64::from(self.id.first_group) + offset) % u64::from(group_count)) as u16)
     }
@@ -183,7 +189,7 @@ impl StreamReader {
         if last.get_end() > self.length {
             return Err(self.reject_range(first.start, last.get_end() - first.start));
         }
-        let unit_bytes = STREAM_UNIT_BYTES as u64;
+        let unit_bytes = Stream::UNIT_BYTES.get_value_for(self.length as usize) as u64;
         let reads = (first.start / unit_bytes..last.get_end().div_ceil(unit_bytes))
             .map(|index| (index, clip_spans(spans, index * unit_bytes..(index + 1) * unit_bytes)))
             .filter(|(_, spans)| !spans.is_empty())
@@ -192,8 +198,8 @@ impl StreamReader {
     }
 
     async fn gather_unit(&self, index: u64, spans: Vec<StridedSpan>) -> Result<Vec<Bytes>> {
-        let (container, batch) = (self.stream.object.get_container(), index / BATCH_UNIT_COUNT);
-        let (group, unit_index) = (self.stream.locate_batch(batch), (index % BATCH_UNIT_COUNT) as usize);
+        let (container, batch) = (self.stream.object.get_container(), index / BATCH_UNIT_COUNT.get_value());
+        let (group, unit_index) = (self.stream.locate_batch(batch), (index % BATCH_UNIT_COUNT.get_value()) as usize);
         let mut view = View::open(container, &self.position, Default::default()).await?;
         let cell = self.batches.lock().entry(batch).or_default().clone();
         let mut units = cell.get_or_try_init(|| self.look_up_batch(&mut view, batch)).await?.clone();
@@ -211,8 +217,9 @@ impl StreamReader {
     }
 
     async fn look_up_batch(&self, view: &mut View<'_>, batch: u64) -> Result<Arc<[Unit]>> {
-        let (group, unit_bytes) = (self.stream.locate_batch(batch), STREAM_UNIT_BYTES as u64);
-        let indexes = batch * BATCH_UNIT_COUNT..((batch + 1) * BATCH_UNIT_COUNT).min(self.length.div_ceil(unit_bytes));
+        let (group, unit_bytes) = (self.stream.locate_batch(batch), Stream::UNIT_BYTES.get_value() as u64);
+        let unit_count = BATCH_UNIT_COUNT.get_value();
+        let indexes = batch * unit_count..((batch + 1) * unit_count).min(self.length.div_ceil(unit_bytes));
         let dkey = self.stream.find_dkey(UNIT_DKEY_PREFIX, group);
         let keys = Vec::from_iter(indexes.clone().map(|index| self.stream.build_key(dkey.clone(), index)));
         let mut results = retry_read!(view, view.run_queries(vec![(group, Query::Values(keys.clone()))]).await)?.value;

@@ -12,6 +12,7 @@ mod replay;
 mod rollback;
 mod small_writes;
 mod streams;
+mod thresholds;
 
 use epochstore_local_cluster::TemporaryCluster;
 

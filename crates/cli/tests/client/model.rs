@@ -70,7 +70,7 @@ pub struct Run {
 
 impl Run {
     /// Odd seeds have no history window, so that aggregation runs between the operations.
-    pub async fn execute(pool: Pool, seed: u64) {
+    pub async fn execute(pool: Pool, seed: u64, step_count: usize) {
         let has_history = seed.is_multiple_of(2);
         let history_window = Duration::from_secs(if has_history { 3600 } else { 0 });
         let options = ContainerOptions { history_window, ..Default::default() };
@@ -86,7 +86,7 @@ impl Run {
             snapshots: BTreeMap::new(),
         };
         let subjects = list_subjects();
-        for step in 0..STEP_COUNT {
+        for step in 0..step_count {
             run.step = step;
             let subject = subjects.choose(&mut run.random).unwrap();
             let epoch = match run.random.random_range(0..20) {
@@ -341,6 +341,7 @@ impl Run {
 async fn random_operations_match_the_model() {
     let cluster = crate::start_cluster(6);
     let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
-    let runs: tokio::task::JoinSet<_> = (0..SEED_COUNT).map(|seed| Run::execute(pool.clone(), seed)).collect();
+    let runs: tokio::task::JoinSet<_> =
+        (0..SEED_COUNT).map(|seed| Run::execute(pool.clone(), seed, STEP_COUNT)).collect();
     runs.join_all().await;
 }

@@ -14,7 +14,7 @@ const EXCESS_RATIO_MAX: u64 = 4;
 /// Upper bound of the slabs in one read.
 const SLAB_COUNT_MAX: Threshold<usize> = define_threshold!(16_384, 2..=8);
 /// Upper bound of the boxes in one read, which keeps it below the client's limit of chunk accesses.
-const BOX_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 2..=32);
+const BOX_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 2..=8);
 
 pub(crate) struct ArrayReader<'a> {
     pub(crate) array: &'a Array,

@@ -14,7 +14,7 @@ use crate::Hyperslab;
 use crate::geometry::{SLAB_BYTES_MAX, Slab, Strides, count_chunks};
 
 /// Upper bound of the extents of one write, which a server applies in a few ms without serving other requests.
-const EXTENT_COUNT_MAX: Threshold<u64> = define_threshold!(1024, 2..=32);
+const EXTENT_COUNT_MAX: Threshold<u64> = define_threshold!(1024, 2..=8);
 /// What the descriptors of one extent take while its write is queued.
 const EXTENT_MEMORY_BYTES: usize = 256;
 

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Object, Result, STREAM_UNIT_BYTES};
+use epochstore_client::{Error, Object, Result, Stream};
+use epochstore_protocol::{Threshold, define_threshold};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
@@ -25,7 +26,7 @@ use crate::names::AttemptId;
 use crate::record::{encode_record, open_run_object, read_parts};
 
 /// A manifest has one copy per this many streams, since about as many ranks will read it at once.
-const STREAMS_PER_COPY: usize = 32;
+const STREAMS_PER_COPY: Threshold<usize> = define_threshold!(32, 1..=4);
 const CONCURRENT_SCHEMA_COUNT: usize = 256;
 
 /// A manifest that is not stored yet.
@@ -136,7 +137,7 @@ pub(crate) async fn merge_records(object: &Object, records: &[FlushRecord]) -> R
         attribute_bytes: attributes.len() as u64,
         server_count: map.servers.len(),
     };
-    let copy_count = (records.len() / STREAMS_PER_COPY).clamp(1, group_count) as u32;
+    let copy_count = (records.len() / STREAMS_PER_COPY.get_value_for(records.len() / 2)).clamp(1, group_count) as u32;
     if copy_count > 1 {
         manifest.replicated = choose_variables(&manifest);
     }
@@ -186,7 +187,7 @@ impl MergedAttempt {
 async fn write_streams(object: &Object, contents: Vec<(ManifestStream, Bytes)>) -> Result<()> {
     let mut writes = Vec::new();
     for (name, bytes) in contents {
-        for (index, unit) in (0..).zip(bytes.chunks(STREAM_UNIT_BYTES)) {
+        for (index, unit) in (0..).zip(bytes.chunks(Stream::UNIT_BYTES.get_value())) {
             let unit = bytes.slice_ref(unit);
             writes.push(async move { name.open(object).write_unit(index, vec![unit]).await });
         }

@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochstore_client::{Result, STREAM_UNIT_BYTES, Stream};
+use epochstore_protocol::{Threshold, define_threshold};
 use epochstore_stripe::Buffer;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::queue::WriteQueue;
 
 /// Shorter shared data is copied, because the encoder would copy most of it anyway.
-const SHARED_BYTES_MIN: usize = 32 << 10;
+const SHARED_BYTES_MIN: Threshold<usize> = define_threshold!(32 << 10, 1..=200);
 
 /// The start of a stream is copied to the heap, so that a short stream does not take a whole unit's buffer.
-const SHORT_STREAM_BYTES_MAX: u64 = 256 << 10;
+const SHORT_STREAM_BYTES_MAX: Threshold<u64> = define_threshold!(256 << 10, 0..=500);
 
 pub(super) struct UnitWriter {
     pub(super) stream: Stream,
@@ -67,7 +68,7 @@ impl UnitWriter {
 
     /// Appends `data` without a copy. It is released once its units have been written, or this writer is dropped.
     pub(super) async fn append_shared(&mut self, mut data: Bytes) -> Result<()> {
-        if data.len() < SHARED_BYTES_MIN {
+        if !SHARED_BYTES_MIN.is_reached_by(data.len()) {
             return self.append_copy(&data).await;
         }
         while !data.is_empty() {
@@ -88,7 +89,7 @@ impl UnitWriter {
             None => (Bytes::new(), self.queue.reserve_bytes(0).await),
         };
         let (stream, parts) = (self.stream.clone(), std::mem::take(&mut self.parts));
-        let index = (self.length - 1) / STREAM_UNIT_BYTES as u64;
+        let index = (self.length - 1) / Stream::UNIT_BYTES.get_value() as u64;
         self.queue.start_write(None, async move |tracker| {
             let _permit = permit;
             let parts = parts.into_iter().map(|part| match part {
@@ -102,11 +103,12 @@ impl UnitWriter {
     }
 
     fn get_free_bytes(&self) -> usize {
-        STREAM_UNIT_BYTES - (self.length % STREAM_UNIT_BYTES as u64) as usize
+        let unit_bytes = Stream::UNIT_BYTES.get_value();
+        unit_bytes - (self.length % unit_bytes as u64) as usize
     }
 
     async fn append_within_unit(&mut self, byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Result<()> {
-        if self.length + byte_count as u64 <= SHORT_STREAM_BYTES_MAX {
+        if !SHORT_STREAM_BYTES_MAX.is_exceeded_by(self.length + byte_count as u64) {
             if !matches!(self.parts.last(), Some(Part::Short(_))) {
                 self.parts.push(Part::Short(Vec::new()));
             }

@@ -23,7 +23,7 @@ use crate::Session;
 use crate::budget::QueueHead;
 
 /// Bounds the size of a pack's commit, and the work to repeat if the commit is refused.
-const PACK_EXTENT_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 8..=16);
+const PACK_EXTENT_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 2..=8);
 /// A write with more extents is *fragmented*: it is paced, and not packed.
 pub(super) const WRITE_EXTENT_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=8);
 /// A box at a corner of three-dimensional chunks has this many groups.
