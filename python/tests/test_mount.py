@@ -9,9 +9,13 @@ import mmap
 import os
 import random
 import shutil
+import signal
+import stat
 import subprocess
+import sys
+import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,7 +26,9 @@ import xarray
 
 import epochstore
 from epochstore.files import FileSystem
-from local_pool import BINARY_PATH
+from local_pool import BINARY_PATH, LocalPool, start_local_pool
+
+SERVER_COUNT = 6
 
 pytestmark = pytest.mark.skipif(
     not os.access("/dev/fuse", os.R_OK | os.W_OK) or (os.geteuid() != 0 and not shutil.which("fusermount3")),
@@ -49,6 +55,24 @@ def mount_container(run: epochstore.Run, directory: Path, *options: str) -> Iter
         process.wait()
     assert process.returncode == 0, log_path.read_text()
     assert str(directory) not in Path("/proc/self/mountinfo").read_text()
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline, "the condition is still false after timeout=60 s"
+        time.sleep(0.02)
+
+
+@contextlib.contextmanager
+def pause_servers(local_pool: LocalPool) -> Iterator[None]:
+    try:
+        for server_index in range(SERVER_COUNT):
+            local_pool.signal_server(server_index, signal.SIGSTOP)
+        yield
+    finally:
+        for server_index in range(SERVER_COUNT):
+            local_pool.signal_server(server_index, signal.SIGCONT)
 
 
 @pytest.fixture
@@ -146,7 +170,7 @@ def test_scientific_formats_round_trip(first: Path, second: Path) -> None:
     np.testing.assert_array_equal(np.load(second / "state.npy", mmap_mode="r"), values)
 
 
-def test_unsupported_calls_fail(first: Path) -> None:
+def test_unsupported_calls_fail(first: Path, second: Path) -> None:
     path = first / "file"
     path.write_bytes(b"data")
     with path.open("r+b", buffering=0) as file:
@@ -159,7 +183,7 @@ def test_unsupported_calls_fail(first: Path) -> None:
             (errno.EOPNOTSUPP, lambda: os.setxattr(path, "user.name", b"value")),
             (errno.EOPNOTSUPP, lambda: os.open(first, os.O_TMPFILE | os.O_RDWR)),
             (errno.ENAMETOOLONG, (first / ("n" * 256)).touch),
-            (errno.ESTALE, lambda: (path.unlink(), file.read(4))),
+            (errno.ESTALE, lambda: ((second / "file").unlink(), file.read(4))),
         ]:
             with pytest.raises(OSError) as raised:
                 call()
@@ -181,10 +205,197 @@ def test_snapshot_is_frozen_and_named_in_mountinfo(run: epochstore.Run, first: P
         assert "allow_other" not in options
 
 
-def test_termination_stores_writes_to_open_files(run: epochstore.Run, tmp_path: Path) -> None:
+def test_termination_detaches_a_busy_mount(run: epochstore.Run, tmp_path: Path) -> None:
     with mount_container(run, tmp_path / "busy") as directory:
         descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT)
-        os.write(descriptor, b"queued")
+        os.write(descriptor, b"committed")
+        assert FileSystem(run).cat_file("file") == b"committed"
     with pytest.raises(OSError):
         os.close(descriptor)
-    assert FileSystem(run).cat_file("file") == b"queued"
+
+
+def test_returned_write_loses_to_a_later_write_of_another_host(first: Path, second: Path) -> None:
+    with (first / "file").open("wb", buffering=0) as earlier:
+        earlier.write(b"fill fill")
+        with (second / "file").open("r+b") as later:
+            later.write(b"data")
+    assert (first / "file").read_bytes() == b"data fill"
+
+
+def test_concurrent_appends_of_two_hosts_are_all_stored(first: Path, second: Path) -> None:
+    def append_lines(writer_index: int) -> list[bytes]:
+        lines = [b"%d %d" % (writer_index, line_index) for line_index in range(25)]
+        with ((first, second)[writer_index % 2] / "log").open("ab", buffering=0) as log:
+            for line in lines:
+                log.write(line + b"\n")
+        return lines
+
+    with ThreadPoolExecutor(4) as executor:
+        expected = [line for lines in executor.map(append_lines, range(4)) for line in lines]
+    assert sorted((first / "log").read_bytes().splitlines(), key=lambda line: line[0]) == expected
+
+
+def test_cached_pages_are_dropped_by_a_sync_and_expire(first: Path, second: Path) -> None:
+    with (first / "file").open("wb", buffering=0) as writer, (second / "file").open("rb", buffering=0) as reader:
+        for expected in (b"step 1", b"step 2"):
+            os.pwrite(writer.fileno(), expected, 0)
+            os.fsync(reader)
+            assert os.pread(reader.fileno(), 6, 0) == expected
+        os.pwrite(writer.fileno(), b"step 3", 0)
+        wait_until(lambda: os.pread(reader.fileno(), 6, 0) == b"step 3")
+        with mmap.mmap(reader.fileno(), 6, access=mmap.ACCESS_READ) as mapping:
+            assert mapping[:] == b"step 3"
+            os.pwrite(writer.fileno(), b"step 4", 0)
+            wait_until(lambda: mapping[:] == b"step 4")
+
+
+def test_reads_end_at_the_current_end_of_file(first: Path, second: Path) -> None:
+    with (first / "file").open("wb", buffering=0) as writer, (second / "file").open("rb", buffering=0) as reader:
+        for hole_bytes in (0, 0, 100, 3_000_000, 0):
+            writer.seek(hole_bytes, os.SEEK_CUR)
+            writer.write(b"data")
+            assert reader.read(4_000_000) == bytes(hole_bytes) + b"data"
+
+
+@pytest.mark.parametrize("shares_mount", [False, True])
+@pytest.mark.parametrize("truncation_probability", [0, 0.3])
+def test_readers_see_no_zeros_while_the_size_changes(
+    first: Path, second: Path, shares_mount: bool, truncation_probability: float
+) -> None:
+    path = (first if shares_mount else second) / "file"
+    path.touch()
+
+    def change_size() -> None:
+        generator = random.Random(1)
+        with (first / "file").open("wb", buffering=0) as file:
+            for _ in range(300):
+                if generator.random() < truncation_probability:
+                    file.seek(file.truncate(generator.randint(0, file.tell())))
+                file.write(b"x" * generator.choice((10, 10, 3000, 300_000 if truncation_probability else 10)))
+
+    def read_repeatedly(seed: int) -> int:
+        generator, byte_count = random.Random(seed), 0
+        with path.open("rb", buffering=0) as file:
+            while not writer.done():
+                offset = generator.randint(0, os.fstat(file.fileno()).st_size)
+                try:
+                    data = os.pread(file.fileno(), 1 << 20, offset)
+                except OSError as error:
+                    if error.errno != errno.ESTALE or not truncation_probability:
+                        raise
+                    continue
+                assert data.count(0) == 0
+                byte_count += len(data)
+        return byte_count
+
+    with ThreadPoolExecutor(4) as executor:
+        writer = executor.submit(change_size)
+        assert sum(executor.map(read_repeatedly, range(3))) > 0
+        writer.result()
+
+
+def test_unlinked_and_replaced_files_stay_usable_until_closed(first: Path, second: Path) -> None:
+    with tempfile.TemporaryFile(dir=first, buffering=0) as scratch:
+        scratch.write(b"scratch data")
+        scratch.truncate(7)
+        assert (os.pread(scratch.fileno(), 100, 0), os.fstat(scratch.fileno()).st_nlink) == (b"scratch", 0)
+        assert list(second.iterdir()) == []
+    (first / "latest").write_bytes(b"old")
+    (first / "next").write_bytes(b"new")
+    with (second / "latest").open("rb") as observer:
+        with (first / "latest").open("rb") as reader:
+            (first / "next").replace(first / "latest")
+            assert (reader.read(), (first / "latest").read_bytes()) == (b"old", b"new")
+        wait_until(lambda: is_destroyed(observer.fileno()))
+
+
+def is_destroyed(descriptor: int) -> bool:
+    try:
+        os.fstat(descriptor)
+    except OSError as error:
+        return error.errno == errno.ESTALE
+    return False
+
+
+def test_local_locks_exclude_descriptors_of_one_mount(run: epochstore.Run, tmp_path: Path) -> None:
+    with (
+        mount_container(run, tmp_path / "locking", "--local-locks") as directory,
+        (directory / "file").open("wb") as holder,
+        (directory / "file").open("wb") as contender,
+    ):
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+def test_set_id_bits_are_inherited_and_cleared(run: epochstore.Run, tmp_path: Path) -> None:
+    with mount_container(run, tmp_path / "shared", "--allow-other") as directory:
+        os.chown(directory, 0, 4242)
+        directory.chmod(0o2777)
+        for name in ("written", "truncated"):
+            (directory / name).touch()
+            (directory / name).chmod(0o6777)
+        script = "umask 027; mkdir directory; touch file; echo x >> written; truncate -s 5 truncated"
+        subprocess.run(["sh", "-ec", script], cwd=directory, user=1234, group=1234, check=True)
+        expected = {"directory": (1234, 0o2750), "file": (1234, 0o640), "written": (0, 0o777), "truncated": (0, 0o777)}
+        for name, (user_id, mode) in expected.items():
+            status = (directory / name).stat()
+            assert (status.st_uid, status.st_gid, stat.S_IMODE(status.st_mode)) == (user_id, 4242, mode), name
+
+
+BLOCKED_CALL_SOURCE = """
+import os, signal, sys
+for number in (signal.SIGCHLD, signal.SIGALRM):
+    signal.signal(number, lambda number, _: os._exit(number))
+reader, writer, appender = (os.open(sys.argv[1], flags) for flags in (os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_APPEND))
+print(flush=True)
+input()
+print(flush=True)
+"""
+
+
+def test_calls_during_an_outage_end_at_a_signal_or_the_timeout(tmp_path: Path) -> None:
+    cases = [
+        ("os.read(reader, 4)", signal.SIGKILL, True),
+        ("os.read(writer, 4)", signal.SIGALRM, True),
+        ("os.read(reader, 4)", signal.SIGALRM, True),
+        ("os.fstatvfs(reader)", signal.SIGKILL, True),
+        ("os.write(writer, b'lost')", signal.SIGALRM, True),
+        ("os.write(appender, b'lost')", signal.SIGTERM, True),
+        ("os.write(appender, b'once')", signal.SIGALRM, False),
+        ("os.fstat(reader)", signal.SIGCHLD, False),
+    ]
+    with start_local_pool(SERVER_COUNT) as local_pool, contextlib.ExitStack() as stack:
+        run = epochstore.connect(local_pool.pool_path).container("run", create=True)
+        directory = stack.enter_context(mount_container(run, tmp_path / "long", "--timeout", "300"))
+        failing_directory = stack.enter_context(mount_container(run, tmp_path / "short", "--timeout", "5"))
+        processes = []
+        for index, (call, _, _) in enumerate(cases):
+            (directory / str(index)).write_bytes(b"data")
+            command = [sys.executable, "-c", BLOCKED_CALL_SOURCE + call, directory / str(index)]
+            processes.append(
+                stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+            )
+            processes[-1].stdout.readline()
+        failing_file = stack.enter_context((failing_directory / "file").open("wb", buffering=0))
+        with pause_servers(local_pool):
+            for process in processes:
+                process.stdin.write(b"\n")
+                process.stdout.readline()
+            with pytest.raises(OSError, match="Input/output"):
+                failing_file.write(b"data")
+            for process, (_, signal_number, _) in zip(processes, cases, strict=True):
+                process.send_signal(signal_number)
+            for process, (call, _, is_interrupted) in zip(processes, cases, strict=True):
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(30 if is_interrupted else 0.5)
+                assert (process.returncode is not None) == is_interrupted, call
+        assert [abs(process.wait()) for process in processes] == [signal_number for _, signal_number, _ in cases]
+        assert (directory / "6").read_bytes() == b"dataonce"
+        (directory / "4").write_bytes(b"later")
+        assert (directory / "4").read_bytes() == b"later"
+        local_pool.run_command("wait", "--all-up")
+        failing_file.write(b"data")
+        assert (directory / "file").read_bytes() == b"data"

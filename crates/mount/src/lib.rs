@@ -1,7 +1,10 @@
 //! Serves an [`epochstore_files::FileSystem`] through FUSE. `docs/files.md` is the manual.
 
-mod open_files;
+mod inode;
+mod interrupts;
+mod maintenance;
 mod operations;
+mod page_cache;
 mod state;
 
 use std::io;
@@ -10,14 +13,16 @@ use std::sync::Arc;
 
 use epochstore_client::Container;
 use epochstore_files::{BufferLimits, FileSystem, MountSource};
+use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionACL};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::open_files::OpenFiles;
+use crate::operations::Operations;
 use crate::state::MountState;
 
-/// Each thread serves one request at a time, and blocks while the pool answers.
-const THREAD_COUNT: usize = 32;
+/// These threads only copy requests from the kernel, and start a task for each.
+const THREAD_COUNT: usize = 8;
 /// One mount serves all processes of a host.
 const BUFFER_LIMITS: BufferLimits = BufferLimits { write_bytes: 128 << 20, read_bytes: 256 << 20 };
 
@@ -28,10 +33,13 @@ pub struct MountOptions {
     pub snapshot: Option<String>,
     /// Admits other users, subject to the permission bits.
     pub allows_other_users: bool,
+    /// Grants `flock` and `fcntl` locks, which GROMACS and SQLite need. It is off because they exclude only this mount's
+    /// processes; turn it on if no two hosts lock one file. See `journal/mount.md`.
+    pub has_local_locks: bool,
 }
 
-/// Serves `container` at `directory` until `termination` completes or the directory is unmounted. Then makes the writes
-/// to files that are still open durable. It needs a multi-threaded runtime.
+/// Serves `container` at `directory` until `termination` completes or the directory is unmounted. It needs a
+/// multi-threaded runtime.
 pub async fn serve_mount(
     container: Container,
     directory: &Path,
@@ -42,12 +50,16 @@ pub async fn serve_mount(
     let source = MountSource::new(&container, snapshot);
     let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
     let config = build_config(&source, file_system.is_writable(), options);
-    let open_files = Arc::new(OpenFiles::default());
-    let state = MountState::new(file_system, open_files.clone());
+    let state = Arc::new(MountState::new(file_system));
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
-    let mut session = Session::new(state, directory, &config)?;
+    let operations = Operations { state: state.clone(), has_local_locks: options.has_local_locks };
+    let (adapter, directory) = (AsyncAdapter::with_runtime(operations, Handle::current()), directory.to_owned());
+    let mut session = tokio::task::spawn_blocking(move || Session::new(adapter, directory, &config)).await??;
+    if snapshot.is_none() {
+        state.notifier.get_or_init(|| session.notifier());
+    }
     let mut unmounter = session.unmount_callable();
     let (result_sender, result_receiver) = oneshot::channel();
     std::thread::Builder::new().spawn(move || result_sender.send(session.run()))?;
@@ -55,9 +67,10 @@ pub async fn serve_mount(
         result = result_receiver => result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session panicked"))),
         // This detaches the mount even while processes use it.
         () = termination => unmounter.unmount(),
-        never = open_files.submit_periodically() => match never {},
+        never = state.run_maintenance() => match never {},
     };
-    open_files.shut_down().await.map_err(io::Error::other).and(result)
+    state.close_files().await;
+    result
 }
 
 fn build_config(source: &MountSource, is_writable: bool, options: &MountOptions) -> Config {

@@ -1,88 +1,175 @@
-//! The FUSE operations. Those that are missing here fail with `ENOSYS`, or with `EPERM` for hard links.
+//! The FUSE operations, each of which runs as a task. Those that are missing here fail with `ENOSYS`, or with `EPERM`
+//! for hard links.
 //!
-//! Close-to-open consistency rests on three choices. The kernel caches no name, so every open looks up the current
-//! size. Every open drops the file's cached pages. Writable descriptors bypass the page cache, so no stale byte of a
-//! page is ever written back.
+//! Consistency between hosts rests on three choices. The kernel caches no name and no file's attributes. Writable
+//! descriptors bypass the page cache, and each of their writes is committed before it returns. The pages of read-only
+//! descriptors expire, and every open and sync drops them.
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use epochstore_files::{AttributeChanges, DirectoryEntry, NAME_BYTES_MAX, NewNode, Node};
+use epochstore_files::{AttributeChanges, Creator, DirectoryEntry, NAME_BYTES_MAX, NewNode, Node};
 use epochstore_stripe::Buffer;
-use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, TimeOrNow,
-    WriteFlags,
+use fuser::asynchronous::{
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, ReadResponse,
+    RequestContext, Result, StatfsResponse, WriteData,
 };
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
+    Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+};
+use futures::FutureExt;
 
-use crate::state::{ATTRIBUTE_LIFETIME, MountState, Result, TRANSFER_BYTES, convert_kind};
+use crate::inode::Inode;
+use crate::interrupts::{Repetition, run_query, wait_for_interruption};
+use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, report_error};
 
 const NAME_LIFETIME: Duration = Duration::ZERO;
-/// The state of an open file belongs to its inode, so a file handle tells only the access mode.
-const READ_ONLY_HANDLE: FileHandle = FileHandle(0);
-const WRITABLE_HANDLE: FileHandle = FileHandle(1);
 /// Upper bound of the times that a lookup follows a name which other hosts keep replacing.
 const LOOKUP_ATTEMPT_COUNT_MAX: usize = 32;
+/// No signal interrupts a close, so it waits only this long for the modification time to be stored.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl MountState {
-    fn look_up_name(&self, parent: INodeNo, name: &OsStr) -> Result<FileAttr> {
-        let parent = self.get_node(parent)?;
+pub(crate) struct Operations {
+    pub(crate) state: Arc<MountState>,
+    pub(crate) has_local_locks: bool,
+}
+
+impl Operations {
+    async fn run_change<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        context: &RequestContext,
+        repetition: Repetition,
+        change: impl FnOnce(Arc<MountState>) -> F,
+    ) -> Result<T> {
+        let interruption = wait_for_interruption(context, repetition);
+        self.state.detached_changes.run_change(interruption, change(self.state.clone()).boxed()).await
+    }
+
+    async fn look_up_name(&self, parent: Node, name: &OsStr) -> Result<EntryResponse> {
         for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
-            match self.add_lookup(parent, self.block_on(self.file_system.look_up_entry(parent, name.as_bytes()))?) {
+            let node = self.state.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error)?;
+            let reference = self.state.add_reference(parent, node)?;
+            match self.state.get_cached_attributes(&reference.inode).await {
                 Err(errno) if errno == Errno::ESTALE => {}
-                result => return result,
+                result => return Ok(build_entry(result?, reference)),
             }
         }
         Err(Errno::ESTALE)
     }
 
-    fn create_node(&self, parent: Node, name: &OsStr, new_node: NewNode, mode: u16, owner: Owner) -> Result<Node> {
-        let creator = epochstore_files::Creator { mode, user_id: owner.uid, group_id: owner.gid };
-        let node = self.block_on(self.file_system.create_entry(parent, name.as_bytes(), new_node, creator))?;
-        self.invalidate_attributes(parent);
-        Ok(node)
-    }
-
-    fn add_entry(&self, parent: INodeNo, name: &OsStr, new_node: NewNode, mode: u16, owner: Owner) -> Result<FileAttr> {
-        let parent = self.get_node(parent)?;
-        self.add_lookup(parent, self.create_node(parent, name, new_node, mode, owner)?)
-    }
-
-    fn create_file(
+    /// Also opens the new node if there are `flags`.
+    async fn create_node(
         &self,
+        context: &RequestContext,
+        (parent, name): (INodeNo, &OsStr),
+        new_node: NewNode,
+        creator: Creator,
+        flags: Option<OpenFlags>,
+    ) -> Result<(EntryResponse, Option<OpenResponse>)> {
+        let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
+        let create = |state: Arc<MountState>| async move {
+            let result = state.file_system.create_entry(parent, &name, new_node, creator).await;
+            state.invalidate_attributes(parent);
+            result.map_err(report_error)
+        };
+        let node = self.run_change(context, Repetition::Unsafe, create).await?;
+        let build_reply = async {
+            let reference = self.state.add_reference(parent, node)?;
+            let attributes = self.state.read_attributes(&reference.inode).await?;
+            let descriptor = match flags {
+                Some(flags) => Some(self.open_descriptor(&reference.inode, flags).await?),
+                None => None,
+            };
+            Ok((build_entry(attributes, reference), descriptor))
+        };
+        tokio::select! {
+            result = build_reply => result,
+            result = wait_for_interruption(context, Repetition::Unsafe) => result,
+        }
+    }
+
+    async fn open_descriptor(&self, inode: &Arc<Inode>, flags: OpenFlags) -> Result<OpenResponse> {
+        let file_system = &self.state.file_system;
+        let file = file_system.open_node(inode.node, file_system.is_writable()).await.map_err(report_error)?;
+        // A read-only descriptor uses the page cache, which `mmap` needs.
+        let (handle, uses_page_cache) = (self.state.allocate_handle(), flags.acc_mode() == OpenAccMode::O_RDONLY);
+        let mut open_files = self.state.open_files.lock();
+        inode.add_descriptor(handle, file, uses_page_cache);
+        open_files.insert(inode.node, inode.clone());
+        let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
+        // The task of the kernel's last `forget` can overtake that of `release`.
+        let parent = *inode.parent.lock();
+        self.state.add_reference(parent, inode.node)?.transfer_to_kernel();
+        Ok(OpenResponse::new(handle, if uses_page_cache { FopenFlags::FOPEN_NOFLUSH } else { direct_flags }))
+    }
+
+    async fn remove_name(
+        &self,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
-        mode: Mode,
-        flags: OpenFlags,
-        owner: Owner,
-    ) -> Result<FileAttr> {
-        let (parent, new_node) = (self.get_node(parent)?, NewNode::File { chunk_bytes: None });
-        let node = match self.create_node(parent, name, new_node, mode.bits(), owner) {
-            // Another host was first. The kernel repeats the lookup, and opens that file with its permission checks.
-            Err(errno) if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => return Err(Errno::ESTALE),
-            result => result?,
+        is_directory: bool,
+    ) -> Result<()> {
+        let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
+        let remove = |state: Arc<MountState>| async move {
+            let is_open = |node| state.open_files.lock().contains_key(&node);
+            let result = state.file_system.remove_entry(parent, &name, is_directory, is_open).await;
+            state.invalidate_attributes(parent);
+            if let Some(node) = result.map_err(report_error)? {
+                state.unlinked_files.lock().insert(node);
+                // Its last descriptor may have been closed during the commit.
+                state.destroy_if_unused(node).await;
+            }
+            Ok(())
         };
-        let file = self.block_on(self.file_system.open_node(node, true))?;
-        let attributes = self.add_lookup(parent, node)?;
-        self.open_files.add_open(file);
-        Ok(attributes)
+        self.run_change(context, Repetition::Unsafe, remove).await
+    }
+}
+
+impl AsyncFilesystem for Operations {
+    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+        let mut flags = InitFlags::FUSE_PARALLEL_DIROPS;
+        if !self.has_local_locks {
+            // Lock requests then come here to be refused. The kernel's own locks exclude no other host.
+            flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
+        }
+        // Asynchronous requests arrive in any order, no signal interrupts them, and all processes share 16 of them.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ASYNC_READ);
+        let flags = flags & config.capabilities();
+        config.add_capabilities(flags).map_err(|flags| io::Error::other(format!("FUSE refused {flags:?}")))
     }
 
-    fn open_file(&self, number: INodeNo) -> Result<()> {
-        let opening = self.file_system.open_node(self.get_node(number)?, self.file_system.is_writable());
-        self.open_files.add_open(self.block_on(opening)?);
-        Ok(())
+    async fn lookup(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+        run_query(context, self.look_up_name(self.state.get_node(parent)?, name)).await
     }
 
-    fn change_attributes(&self, number: INodeNo, changes: SetAttr) -> Result<FileAttr> {
-        let node = self.get_node(number)?;
-        let open_file = self.open_files.find_file(node);
+    async fn forget(&self, forgets: &[Forget]) {
+        for forget in forgets {
+            if let Some(node) = self.state.remove_references(forget.ino(), forget.nlookup()) {
+                self.state.destroy_if_unused(node).await;
+            }
+        }
+    }
+
+    async fn getattr(&self, context: &RequestContext, number: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
+        let attributes = run_query(context, self.state.read_attributes(&*self.state.get_inode(number)?)).await?;
+        Ok(AttrResponse::new(get_lifetime(&attributes), attributes))
+    }
+
+    async fn setattr(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+    ) -> Result<AttrResponse> {
+        let (inode, size) = (self.state.get_inode(number)?, changes.size);
         let attributes = AttributeChanges {
             mode: changes.mode.map(|mode| mode.bits()),
             user_id: changes.uid,
@@ -90,114 +177,46 @@ impl MountState {
             modification_time: match changes.mtime {
                 Some(TimeOrNow::SpecificTime(time)) => Some(time),
                 // A truncation sets the time itself.
-                Some(TimeOrNow::Now) if changes.size.is_none() => Some(SystemTime::now()),
+                Some(TimeOrNow::Now) if size.is_none() => Some(SystemTime::now()),
                 _ => None,
             },
         };
-        self.block_on(async {
-            match (changes.size, &open_file) {
-                (Some(size), Some(file)) => file.set_size(size).await?,
-                (Some(size), None) => self.file_system.open_node(node, true).await?.set_size(size).await?,
-                (None, _) => {}
+        let change = |state: Arc<MountState>| async move {
+            let update = async {
+                if let Some(size) = size {
+                    let file = state.file_system.open_node(inode.node, true).await.map_err(report_error)?;
+                    file.set_size(size).await.map_err(report_error)?;
+                }
+                // Otherwise the close would replace the time, on account of earlier writes.
+                if attributes.modification_time.is_some() {
+                    inode.store_modification_time().await?;
+                }
+                if attributes != AttributeChanges::default() {
+                    state.file_system.set_attributes(inode.node, attributes).await.map_err(report_error)?;
+                }
+                Ok((Instant::now(), state.fetch_attributes(inode.node).await?))
+            };
+            if let (Some(size), Some(page_cache)) = (size, &inode.page_cache) {
+                let updated = page_cache.run_truncation(size, update, || inode.has_cached_descriptor()).await?;
+                *inode.attributes.lock() = Some(updated);
+                return Ok(FileAttr { size, ..updated.1 });
             }
-            // Otherwise the close would replace the time, on account of earlier writes.
-            if let (Some(_), Some(file)) = (attributes.modification_time, &open_file) {
-                file.sync_writes().await?;
-            }
-            if attributes != AttributeChanges::default() {
-                self.file_system.set_attributes(node, attributes).await?;
-            }
-            Ok(())
-        })?;
-        self.invalidate_attributes(node);
-        self.get_attributes(node)
+            let (read_time, updated) = update.await?;
+            inode.announce_attributes(read_time, updated).await.and(Ok(updated))
+        };
+        let updated = self.run_change(context, Repetition::Safe, change).await?;
+        Ok(AttrResponse::new(get_lifetime(&updated), updated))
     }
 
-    fn remove_name(&self, parent: INodeNo, name: &OsStr, is_directory: bool) -> Result<()> {
-        let parent = self.get_node(parent)?;
-        self.block_on(self.file_system.remove_entry(parent, name.as_bytes(), is_directory, |_| false))?;
-        self.invalidate_attributes(parent);
-        Ok(())
+    async fn readlink(&self, context: &RequestContext, number: INodeNo) -> Result<PathBuf> {
+        let node = self.state.get_node(number)?;
+        let query = async { self.state.file_system.get_metadata(node).await.map_err(report_error) };
+        Ok(OsStr::from_bytes(&run_query(context, query).await?.link_target).into())
     }
 
-    fn move_name(&self, source: (INodeNo, &OsStr), target: (INodeNo, &OsStr), flags: RenameFlags) -> Result<()> {
-        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
-            return Err(Errno::EINVAL);
-        }
-        let source = (self.get_node(source.0)?, source.1.as_bytes());
-        let target = (self.get_node(target.0)?, target.1.as_bytes());
-        self.block_on(self.file_system.rename_entry(source, target, flags.is_empty(), |_| false))?;
-        self.invalidate_attributes(source.0);
-        self.invalidate_attributes(target.0);
-        Ok(())
-    }
-
-    fn write_file(&self, number: INodeNo, offset: u64, data: &[u8], flags: OpenFlags) -> Result<()> {
-        self.block_on(self.open_files.write_at(&self.get_file(number)?, offset, data))?;
-        if flags.0 & libc::O_DSYNC == 0 { Ok(()) } else { self.sync_file(number) }
-    }
-
-    fn sync_file(&self, number: INodeNo) -> Result<()> {
-        self.block_on(self.get_file(number)?.sync_writes())
-    }
-
-    /// Lists the directory again when `offset` is 0, as `rewinddir` requires.
-    fn get_listing(&self, number: INodeNo, handle: FileHandle, offset: u64) -> Result<Arc<[DirectoryEntry]>> {
-        if let Some(listing) = self.listings.lock().get(&handle.0).filter(|_| offset > 0) {
-            return Ok(listing.clone());
-        }
-        let inode = self.get_inode(number)?;
-        let entries = self.block_on(self.file_system.list_entries(inode.node))?;
-        let links =
-            [(".", inode.node), ("..", inode.parent)].map(|(name, node)| DirectoryEntry { name: name.into(), node });
-        let listing: Arc<[_]> = links.into_iter().chain(entries).collect();
-        self.listings.lock().insert(handle.0, listing.clone());
-        Ok(listing)
-    }
-}
-
-impl Filesystem for MountState {
-    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        // Lock requests must come here to be refused. The kernel would otherwise grant locks that exclude no other host.
-        let locks = InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
-        let flags = (locks | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HAS_SYNCFS) & config.capabilities();
-        config.add_capabilities(flags).map_err(|flags| io::Error::other(format!("FUSE refused {flags:?}")))
-    }
-
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        send_entry(reply, self.look_up_name(parent, name));
-    }
-
-    fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
-        self.remove_lookups(number, lookup_count);
-    }
-
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        send_attributes(reply, self.get_node(number).and_then(|node| self.get_attributes(node)));
-    }
-
-    fn setattr(
+    async fn mknod(
         &self,
-        _: &Request,
-        number: INodeNo,
-        changes: SetAttr,
-        _: Option<FileHandle>,
-        _: bool,
-        reply: ReplyAttr,
-    ) {
-        send_attributes(reply, self.change_attributes(number, changes));
-    }
-
-    fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
-        match self.get_node(number).and_then(|node| self.block_on(self.file_system.get_metadata(node))) {
-            Ok(metadata) => reply.data(&metadata.link_target),
-            Err(errno) => reply.error(errno),
-        }
-    }
-
-    fn mknod(
-        &self,
-        _: &Request,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         kind: FileType,
@@ -206,68 +225,81 @@ impl Filesystem for MountState {
         _device: u32,
         owner: Owner,
         _: &[SecurityContext<'_>],
-        reply: ReplyEntry,
-    ) {
+    ) -> Result<EntryResponse> {
         if kind != FileType::RegularFile {
-            return reply.error(Errno::EPERM);
+            return Err(Errno::EPERM);
         }
-        let new_node = NewNode::File { chunk_bytes: None };
-        send_entry(reply, self.add_entry(parent, name, new_node, mode.bits(), owner));
+        let (new_node, creator) = (NewNode::File { chunk_bytes: None }, build_creator(mode.bits(), owner));
+        Ok(self.create_node(context, (parent, name), new_node, creator, None).await?.0)
     }
 
-    fn mkdir(
+    async fn mkdir(
         &self,
-        _: &Request,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
         _umask: Mode,
         owner: Owner,
         _: &[SecurityContext<'_>],
-        reply: ReplyEntry,
-    ) {
-        send_entry(reply, self.add_entry(parent, name, NewNode::Directory, mode.bits(), owner));
+    ) -> Result<EntryResponse> {
+        let creator = build_creator(mode.bits(), owner);
+        Ok(self.create_node(context, (parent, name), NewNode::Directory, creator, None).await?.0)
     }
 
-    fn symlink(
+    async fn symlink(
         &self,
-        _: &Request,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
         owner: Owner,
         _: &[SecurityContext<'_>],
-        reply: ReplyEntry,
-    ) {
+    ) -> Result<EntryResponse> {
         let new_node = NewNode::SymbolicLink(target.as_os_str().as_bytes().to_vec().into());
-        send_entry(reply, self.add_entry(parent, name, new_node, 0o777, owner));
+        Ok(self.create_node(context, (parent, name), new_node, build_creator(0o777, owner), None).await?.0)
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        send_result(reply, self.remove_name(parent, name, false));
+    async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        self.remove_name(context, parent, name, false).await
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        send_result(reply, self.remove_name(parent, name, true));
+    async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        self.remove_name(context, parent, name, true).await
     }
 
-    fn rename(
+    async fn rename(
         &self,
-        _: &Request,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
         new_name: &OsStr,
         flags: RenameFlags,
         _: Option<Owner>,
-        reply: ReplyEmpty,
-    ) {
-        send_result(reply, self.move_name((parent, name), (new_parent, new_name), flags));
+    ) -> Result<()> {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return Err(Errno::EINVAL);
+        }
+        let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
+        let (new_parent, new_name) = (self.state.get_node(new_parent)?, new_name.as_bytes().to_vec());
+        let rename = |state: Arc<MountState>| async move {
+            // A process may be between its lookup and its open, so a replaced file stays until the kernel forgets it.
+            let is_referenced = |node: Node| state.get_inode(INodeNo(node.get_inode_number())).is_ok();
+            let (source, target) = ((parent, &name[..]), (new_parent, &new_name[..]));
+            let result = state.file_system.rename_entry(source, target, flags.is_empty(), is_referenced).await;
+            state.invalidate_attributes(parent);
+            state.invalidate_attributes(new_parent);
+            let replaced = result.map_err(report_error)?;
+            state.unlinked_files.lock().extend(replaced);
+            Ok(())
+        };
+        self.run_change(context, Repetition::Unsafe, rename).await
     }
 
-    fn create(
+    async fn create(
         &self,
-        _: &Request,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -276,159 +308,153 @@ impl Filesystem for MountState {
         _: bool,
         owner: Owner,
         _: &[SecurityContext<'_>],
-        reply: ReplyCreate,
-    ) {
-        let (handle, open_flags) = choose_handle(flags);
-        match self.create_file(parent, name, mode, flags, owner) {
-            Ok(attributes) => reply.created_with_ttls(
-                &ATTRIBUTE_LIFETIME,
-                &NAME_LIFETIME,
-                &attributes,
-                Generation(0),
-                handle,
-                open_flags,
-            ),
-            Err(errno) => reply.error(errno),
+    ) -> Result<(EntryResponse, OpenResponse)> {
+        let (new_node, creator) = (NewNode::File { chunk_bytes: None }, build_creator(mode.bits(), owner));
+        match self.create_node(context, (parent, name), new_node, creator, Some(flags)).await {
+            // Another host was first. The kernel repeats the lookup, and opens that file with its permission checks.
+            Err(errno) if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => Err(Errno::ESTALE),
+            result => result.map(|(entry, descriptor)| (entry, descriptor.expect("flags were passed"))),
         }
     }
 
-    fn open(&self, _: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let (handle, open_flags) = choose_handle(flags);
-        match self.open_file(number) {
-            Ok(()) => reply.opened(handle, open_flags),
-            Err(errno) => reply.error(errno),
-        }
+    async fn open(&self, context: &RequestContext, number: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
+        run_query(context, self.open_descriptor(&self.state.get_inode(number)?, flags)).await
     }
 
-    fn read(
+    async fn read(
         &self,
-        _: &Request,
+        context: &RequestContext,
         number: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         length: u32,
         _: OpenFlags,
         _: Option<LockOwner>,
-        reply: ReplyData,
-    ) {
-        let mut buffer = Buffer::allocate(length as usize);
-        let buffer = &mut buffer.as_mut()[..length as usize];
-        match self.get_file(number).and_then(|file| self.block_on(file.read_at(offset, buffer))) {
-            Ok(byte_count) => reply.data(&buffer[..byte_count]),
-            Err(errno) => reply.error(errno),
-        }
+    ) -> Result<ReadResponse> {
+        let (inode, mut buffer) = (self.state.get_inode(number)?, Buffer::allocate(length as usize));
+        let target = &mut buffer.as_mut()[..length as usize];
+        let byte_count = run_query(context, inode.read_bytes(handle, offset, target)).await?;
+        Ok(ReadResponse::new(buffer.freeze().slice(..byte_count)))
     }
 
-    fn write(
+    async fn write(
         &self,
-        _: &Request,
+        context: &RequestContext,
         number: INodeNo,
         _: FileHandle,
         offset: u64,
-        data: &[u8],
-        _: WriteFlags,
-        flags: OpenFlags,
+        data: WriteData,
+        write_flags: WriteFlags,
+        open_flags: OpenFlags,
         _: Option<LockOwner>,
-        reply: ReplyWrite,
-    ) {
-        match self.write_file(number, offset, data, flags) {
-            Ok(()) => reply.written(data.len() as u32),
-            Err(errno) => reply.error(errno),
-        }
+    ) -> Result<u32> {
+        let inode = self.state.get_inode(number)?;
+        let repetition = if open_flags.0 & libc::O_APPEND == 0 { Repetition::Safe } else { Repetition::Unsafe };
+        let write = |state: Arc<MountState>| async move {
+            inode.write_bytes(&state.file_system, offset, &data, write_flags, open_flags).await?;
+            Ok(data.len() as u32)
+        };
+        self.run_change(context, repetition, write).await
     }
 
-    fn flush(&self, _: &Request, number: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        send_result(reply, if handle == WRITABLE_HANDLE { self.sync_file(number) } else { Ok(()) });
+    async fn flush(&self, _: &RequestContext, number: INodeNo, _: FileHandle, _: LockOwner) -> Result<()> {
+        // The task starts at once, so the time is stored even if the timeout expires behind other detached changes.
+        let task = tokio::spawn(self.state.get_inode(number)?.store_modification_time());
+        let change = task.map(|result| result.unwrap_or(Err(Errno::EIO)));
+        self.state.detached_changes.run_change(tokio::time::sleep(CLOSE_TIMEOUT).map(Ok), change).await
     }
 
-    fn release(
+    async fn release(
         &self,
-        _: &Request,
         number: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
-        reply: ReplyEmpty,
-    ) {
-        // An asynchronous write can follow the last flush.
-        let result = if handle == WRITABLE_HANDLE { self.sync_file(number) } else { Ok(()) };
-        send_result(reply, self.get_node(number).map(|node| self.open_files.remove_open(node)).and(result));
+    ) -> Result<()> {
+        let inode = self.state.get_inode(number)?;
+        {
+            let mut open_files = self.state.open_files.lock();
+            if inode.remove_descriptor(handle) {
+                open_files.remove(&inode.node);
+            }
+        }
+        self.state.remove_references(number, 1);
+        self.state.destroy_if_unused(inode.node).await;
+        Ok(())
     }
 
-    fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        send_result(reply, self.sync_file(number));
+    async fn fsync(&self, context: &RequestContext, number: INodeNo, _: FileHandle, _: bool) -> Result<()> {
+        let inode = self.state.get_inode(number)?;
+        let sync = |_| async move {
+            inode.invalidate_caches().await;
+            inode.store_modification_time().await
+        };
+        self.run_change(context, Repetition::Safe, sync).await
     }
 
-    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        send_result(reply, self.block_on(self.open_files.sync_files()));
+    async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+        Ok(OpenResponse::new(self.state.allocate_handle(), FopenFlags::empty()))
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(FileHandle(self.next_directory_handle.fetch_add(1, Ordering::Relaxed)), FopenFlags::empty());
-    }
-
-    fn readdir(&self, _: &Request, number: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
-        let listing = match self.get_listing(number, handle, offset) {
-            Ok(listing) => listing,
-            Err(errno) => return reply.error(errno),
+    /// Lists the directory again when `offset` is 0, as `rewinddir` requires.
+    async fn readdir(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut builder: DirEntListBuilder,
+    ) -> Result<DirEntList> {
+        let cached = self.state.listings.lock().get(&handle).filter(|_| offset > 0).cloned();
+        let listing = match cached {
+            Some(listing) => listing,
+            None => {
+                let inode = self.state.get_inode(number)?;
+                let query = async { self.state.file_system.list_entries(inode.node).await.map_err(report_error) };
+                let entries = run_query(context, query).await?;
+                let links = [(".", inode.node), ("..", *inode.parent.lock())];
+                let links = links.map(|(name, node)| DirectoryEntry { name: name.into(), node });
+                let listing: Arc<[_]> = links.into_iter().chain(entries).collect();
+                self.state.listings.lock().insert(handle, listing.clone());
+                listing
+            }
         };
         for (index, DirectoryEntry { name, node }) in listing.iter().enumerate().skip(offset as usize) {
             let (number, kind) = (INodeNo(node.get_inode_number()), convert_kind(node.get_kind()));
-            let is_full = reply.add(number, index as u64 + 1, kind, OsStr::from_bytes(name));
-            if is_full {
+            if builder.add(index as u64 + 1, OsStr::from_bytes(name), number, kind).is_err() {
                 break;
             }
         }
-        reply.ok();
+        Ok(builder.build())
     }
 
-    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.listings.lock().remove(&handle.0);
-        reply.ok();
+    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
+        self.state.listings.lock().remove(&handle);
+        Ok(())
     }
 
     /// Every change of a directory is durable when it returns.
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.ok();
+    async fn fsyncdir(&self, _: &RequestContext, _: INodeNo, _: FileHandle, _: bool) -> Result<()> {
+        Ok(())
     }
 
-    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        let space = match self.get_space() {
-            Ok(space) => space,
-            Err(errno) => return reply.error(errno),
-        };
+    async fn statfs(&self, context: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+        let space = run_query(context, self.state.get_space()).await?;
         let [block_count, free_count] = [space.used_bytes + space.available_bytes, space.available_bytes]
             .map(|byte_count| byte_count / u64::from(TRANSFER_BYTES));
-        reply.statfs(block_count, free_count, free_count, 0, 0, TRANSFER_BYTES, NAME_BYTES_MAX as u32, TRANSFER_BYTES);
+        let mut response = StatfsResponse::default();
+        (response.blocks, response.bfree, response.bavail) = (block_count, free_count, free_count);
+        (response.bsize, response.frsize, response.namelen) = (TRANSFER_BYTES, TRANSFER_BYTES, NAME_BYTES_MAX as u32);
+        Ok(response)
     }
 }
 
-/// A read-only descriptor uses the page cache, which `mmap` needs.
-fn choose_handle(flags: OpenFlags) -> (FileHandle, FopenFlags) {
-    match flags.acc_mode() {
-        OpenAccMode::O_RDONLY => (READ_ONLY_HANDLE, FopenFlags::empty()),
-        _ => (WRITABLE_HANDLE, FopenFlags::FOPEN_DIRECT_IO),
-    }
+fn build_creator(mode: u16, owner: Owner) -> Creator {
+    Creator { mode, user_id: owner.uid, group_id: owner.gid }
 }
 
-fn send_result(reply: ReplyEmpty, result: Result<()>) {
-    match result {
-        Ok(()) => reply.ok(),
-        Err(errno) => reply.error(errno),
-    }
-}
-
-fn send_entry(reply: ReplyEntry, result: Result<FileAttr>) {
-    match result {
-        Ok(attributes) => reply.entry_with_ttls(&ATTRIBUTE_LIFETIME, &NAME_LIFETIME, &attributes, Generation(0)),
-        Err(errno) => reply.error(errno),
-    }
-}
-
-fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
-    match result {
-        Ok(attributes) => reply.attr(&ATTRIBUTE_LIFETIME, &attributes),
-        Err(errno) => reply.error(errno),
-    }
+fn build_entry(attributes: FileAttr, reference: InodeReference<'_>) -> EntryResponse {
+    reference.transfer_to_kernel();
+    EntryResponse::new(get_lifetime(&attributes), NAME_LIFETIME, attributes, Generation(0))
 }

@@ -1,50 +1,49 @@
-//! What the threads of a mount share, and the conversions between FUSE's types and those of the files crate.
+//! What the requests of a mount share, and the conversions between FUSE's types and those of the files crate.
 
-use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochstore_client::Error;
-use epochstore_files::{DirectoryEntry, File, FileError, FileSystem, Node, NodeKind};
-use fuser::{Errno, FileAttr, FileType, INodeNo};
+use epochstore_files::{DirectoryEntry, FileError, FileSystem, Node, NodeKind};
+use fuser::asynchronous::Result;
+use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
-use tokio::runtime::Handle;
 
-use crate::open_files::OpenFiles;
+use crate::inode::Inode;
+use crate::interrupts::DetachedChanges;
+use crate::page_cache::PageCache;
 
 /// The transfer size that `stat` recommends, which is the kernel's default limit of one request.
 pub(crate) const TRANSFER_BYTES: u32 = 1 << 20;
-/// How long attributes are cached. A call with the path of a file always refreshes that file's attributes.
-pub(crate) const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+/// A directory's attributes cost a request per shard, and every path needs them.
+const DIRECTORY_ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// `statfs` asks every server, so its result is reused for this long.
 const SPACE_LIFETIME: Duration = Duration::from_secs(10);
 
-pub(crate) type Result<T> = std::result::Result<T, Errno>;
-
 pub(crate) struct MountState {
     pub(crate) file_system: FileSystem,
-    pub(crate) open_files: Arc<OpenFiles>,
+    /// Set before the first request, except for a snapshot, whose pages never change.
+    pub(crate) notifier: OnceLock<Notifier>,
+    pub(crate) open_files: Mutex<HashMap<Node, Arc<Inode>>>,
+    /// The files that have lost their names, and that this mount destroys once it no longer uses them.
+    pub(crate) unlinked_files: Mutex<HashSet<Node>>,
     /// The listing of each open directory handle that has been read.
-    pub(crate) listings: Mutex<HashMap<u64, Arc<[DirectoryEntry]>>>,
-    pub(crate) next_directory_handle: AtomicU64,
-    /// The owner and the group of nodes that have none: those of this process.
-    pub(crate) default_owner: (u32, u32),
-    inodes: Mutex<HashMap<INodeNo, Inode>>,
-    space: Mutex<Option<(Instant, Space)>>,
-    runtime: Handle,
+    pub(crate) listings: Mutex<HashMap<FileHandle, Arc<[DirectoryEntry]>>>,
+    pub(crate) detached_changes: DetachedChanges,
+    next_handle: AtomicU64,
+    /// Each inode with the count of its references.
+    inodes: Mutex<HashMap<INodeNo, (Arc<Inode>, u64)>>,
+    space: tokio::sync::Mutex<Option<(Instant, Result<Space>)>>,
 }
 
-/// A node that the kernel references.
-#[derive(Clone, Copy)]
-pub(crate) struct Inode {
-    pub(crate) node: Node,
-    /// The directory in which it was last found.
-    pub(crate) parent: Node,
-    lookup_count: u64,
-    /// A directory's attributes with the time of their read. They cost a request per shard, and every path needs them.
-    cached_attributes: Option<(Instant, FileAttr)>,
+/// One counted reference to an inode, which is removed again if its request fails or is interrupted.
+pub(crate) struct InodeReference<'a> {
+    state: &'a MountState,
+    pub(crate) inode: Arc<Inode>,
+    is_transferred: bool,
 }
 
 /// The raw space of the pool.
@@ -54,81 +53,95 @@ pub(crate) struct Space {
     pub(crate) available_bytes: u64,
 }
 
+impl InodeReference<'_> {
+    pub(crate) fn transfer_to_kernel(mut self) {
+        self.is_transferred = true;
+    }
+}
+
+impl Drop for InodeReference<'_> {
+    fn drop(&mut self) {
+        if !self.is_transferred {
+            self.state.remove_references(INodeNo(self.inode.node.get_inode_number()), 1);
+        }
+    }
+}
+
 impl MountState {
-    pub(crate) fn new(file_system: FileSystem, open_files: Arc<OpenFiles>) -> Self {
-        let root = Inode { node: Node::ROOT, parent: Node::ROOT, lookup_count: 1, cached_attributes: None };
+    pub(crate) fn new(file_system: FileSystem) -> Self {
         Self {
             file_system,
-            open_files,
+            notifier: OnceLock::new(),
+            open_files: Mutex::default(),
+            unlinked_files: Mutex::default(),
             listings: Mutex::default(),
-            next_directory_handle: AtomicU64::new(0),
-            default_owner: (geteuid().as_raw(), getegid().as_raw()),
-            inodes: Mutex::new([(INodeNo::ROOT, root)].into()),
-            space: Mutex::default(),
-            runtime: Handle::current(),
+            detached_changes: DetachedChanges::default(),
+            next_handle: AtomicU64::new(0),
+            inodes: Mutex::new([(INodeNo::ROOT, (Arc::new(Inode::new(Node::ROOT, None)), 1))].into()),
+            space: Default::default(),
         }
     }
 
-    /// Runs `call` to completion. A failure of the pool is also printed, because an error number cannot name its cause.
-    pub(crate) fn block_on<T>(&self, call: impl Future<Output = epochstore_files::Result<T>>) -> Result<T> {
-        self.runtime.block_on(call).map_err(|error| {
-            if let FileError::Store(cause) = &error {
-                // Unlike `eprintln`, this survives a closed terminal.
-                let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("error: {cause}\n"));
-            }
-            Errno::from_i32(error.get_errno())
-        })
+    pub(crate) fn allocate_handle(&self) -> FileHandle {
+        FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub(crate) fn get_inode(&self, number: INodeNo) -> Result<Inode> {
-        self.inodes.lock().get(&number).copied().ok_or(Errno::ESTALE)
+    pub(crate) fn get_inode(&self, number: INodeNo) -> Result<Arc<Inode>> {
+        self.inodes.lock().get(&number).map(|(inode, _)| inode.clone()).ok_or(Errno::ESTALE)
     }
 
     pub(crate) fn get_node(&self, number: INodeNo) -> Result<Node> {
         Ok(self.get_inode(number)?.node)
     }
 
-    pub(crate) fn get_file(&self, number: INodeNo) -> Result<File> {
-        self.open_files.find_file(self.get_node(number)?).ok_or(Errno::EBADF)
-    }
-
-    /// Returns the attributes for a reply that makes the kernel reference `node`.
-    pub(crate) fn add_lookup(&self, parent: Node, node: Node) -> Result<FileAttr> {
-        let cached = self.get_inode(INodeNo(node.get_inode_number())).ok().and_then(|inode| inode.cached_attributes);
-        let (read_time, attributes) = match cached.filter(|(time, _)| time.elapsed() < ATTRIBUTE_LIFETIME) {
-            Some(cached) => cached,
-            None => (Instant::now(), self.get_attributes(node)?),
-        };
-        let cached_attributes = (node.get_kind() == NodeKind::Directory).then_some((read_time, attributes));
+    pub(crate) fn add_reference(&self, parent: Node, node: Node) -> Result<InodeReference<'_>> {
+        let number = INodeNo(node.get_inode_number());
         let mut inodes = self.inodes.lock();
-        let inode = inodes.entry(attributes.ino).or_insert(Inode { node, parent, lookup_count: 0, cached_attributes });
+        let (inode, reference_count) = inodes.entry(number).or_insert_with(|| {
+            let notifier = self.notifier.get().filter(|_| node.get_kind() == NodeKind::File);
+            (Arc::new(Inode::new(node, notifier.map(|notifier| PageCache::new(notifier.clone(), number)))), 0)
+        });
         if inode.node != node {
             // Two random 63-bit inode numbers are equal.
             return Err(Errno::EOVERFLOW);
         }
-        *inode = Inode { node, parent, lookup_count: inode.lookup_count + 1, cached_attributes };
+        *inode.parent.lock() = parent;
+        *reference_count += 1;
+        Ok(InodeReference { state: self, inode: inode.clone(), is_transferred: false })
+    }
+
+    /// Returns the node if these were its last references.
+    pub(crate) fn remove_references(&self, number: INodeNo, count: u64) -> Option<Node> {
+        let mut inodes = self.inodes.lock();
+        let (_, reference_count) = inodes.get_mut(&number)?;
+        *reference_count = reference_count.saturating_sub(count);
+        if *reference_count > 0 { None } else { inodes.remove(&number).map(|(inode, _)| inode.node) }
+    }
+
+    pub(crate) fn invalidate_attributes(&self, directory: Node) {
+        if let Ok(inode) = self.get_inode(INodeNo(directory.get_inode_number())) {
+            *inode.attributes.lock() = None;
+        }
+    }
+
+    pub(crate) async fn get_cached_attributes(&self, inode: &Inode) -> Result<FileAttr> {
+        let cached = *inode.attributes.lock();
+        match cached {
+            Some((time, attributes)) if time.elapsed() < get_lifetime(&attributes) => Ok(attributes),
+            _ => self.read_attributes(inode).await,
+        }
+    }
+
+    /// Returns the current attributes for a reply.
+    pub(crate) async fn read_attributes(&self, inode: &Inode) -> Result<FileAttr> {
+        let read_time = Instant::now();
+        let attributes = self.fetch_attributes(inode.node).await?;
+        inode.announce_attributes(read_time, attributes).await?;
         Ok(attributes)
     }
 
-    pub(crate) fn invalidate_attributes(&self, node: Node) {
-        if let Some(inode) = self.inodes.lock().get_mut(&INodeNo(node.get_inode_number())) {
-            inode.cached_attributes = None;
-        }
-    }
-
-    pub(crate) fn remove_lookups(&self, number: INodeNo, count: u64) {
-        let mut inodes = self.inodes.lock();
-        match inodes.get_mut(&number) {
-            Some(inode) if inode.lookup_count > count => inode.lookup_count -= count,
-            _ => drop(inodes.remove(&number)),
-        }
-    }
-
-    pub(crate) fn get_attributes(&self, node: Node) -> Result<FileAttr> {
-        let metadata = match self.open_files.find_file(node) {
-            Some(file) => self.block_on(file.get_metadata())?,
-            None => self.block_on(self.file_system.get_metadata(node))?,
-        };
+    pub(crate) async fn fetch_attributes(&self, node: Node) -> Result<FileAttr> {
+        let metadata = self.file_system.get_metadata(node).await.map_err(report_error)?;
         Ok(FileAttr {
             ino: INodeNo(node.get_inode_number()),
             size: metadata.size,
@@ -140,31 +153,47 @@ impl MountState {
             kind: convert_kind(node.get_kind()),
             perm: metadata.mode,
             // For a directory, 1 tells `find` that the count of subdirectories is unknown.
-            nlink: 1,
-            uid: metadata.user_id.unwrap_or(self.default_owner.0),
-            gid: metadata.group_id.unwrap_or(self.default_owner.1),
+            nlink: u32::from(!self.unlinked_files.lock().contains(&node)),
+            uid: metadata.user_id.unwrap_or_else(|| geteuid().as_raw()),
+            gid: metadata.group_id.unwrap_or_else(|| getegid().as_raw()),
             rdev: 0,
             blksize: TRANSFER_BYTES,
             flags: 0,
         })
     }
 
-    /// Returns zeros if the credential may not ask for the pool's status.
-    pub(crate) fn get_space(&self) -> Result<Space> {
-        let mut cached = self.space.lock();
-        if let Some((_, space)) = cached.filter(|(time, _)| time.elapsed() < SPACE_LIFETIME) {
-            return Ok(space);
+    /// Returns zeros if the credential may not ask for the pool's status. Concurrent calls share one result, even a
+    /// failure, so that their timeouts do not add up.
+    pub(crate) async fn get_space(&self) -> Result<Space> {
+        let start_time = Instant::now();
+        let mut cached = self.space.lock().await;
+        if let Some((time, result)) = *cached
+            && (time >= start_time || (result.is_ok() && time.elapsed() < SPACE_LIFETIME))
+        {
+            return result;
         }
-        let space = self.block_on(async {
-            match self.file_system.get_container().get_pool().get_status().await {
-                Ok(status) => Ok(Space { used_bytes: status.used_bytes, available_bytes: status.available_bytes }),
-                Err(Error::PermissionDenied(_)) => Ok(Space::default()),
-                Err(error) => Err(error.into()),
-            }
-        })?;
-        *cached = Some((Instant::now(), space));
-        Ok(space)
+        let result = match self.file_system.get_container().get_pool().get_status().await {
+            Ok(status) => Ok(Space { used_bytes: status.used_bytes, available_bytes: status.available_bytes }),
+            Err(Error::PermissionDenied(_)) => Ok(Space::default()),
+            Err(error) => Err(report_error(error.into())),
+        };
+        *cached = Some((Instant::now(), result));
+        result
     }
+}
+
+/// Returns how long attributes are cached. Those of a file never are, because a stale size is a false end of file.
+pub(crate) fn get_lifetime(attributes: &FileAttr) -> Duration {
+    if attributes.kind == FileType::Directory { DIRECTORY_ATTRIBUTE_LIFETIME } else { Duration::ZERO }
+}
+
+/// Converts `error`. A failure of the pool is also printed, because an error number cannot name its cause.
+pub(crate) fn report_error(error: FileError) -> Errno {
+    if let FileError::Store(cause) = &error {
+        // Unlike `eprintln`, this survives a closed terminal.
+        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("error: {cause}\n"));
+    }
+    Errno::from_i32(error.get_errno())
 }
 
 pub(crate) fn convert_kind(kind: NodeKind) -> FileType {

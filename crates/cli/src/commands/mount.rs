@@ -1,12 +1,18 @@
 //! `epochstore mount`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
+use epochstore_client::{Pool, SessionOptions};
 use epochstore_mount::{MountOptions, serve_mount};
 
 use crate::context::Context;
 use crate::signals::TerminationSignals;
+use crate::values::parse_duration;
+
+/// One mount encodes, verifies and copies the data of all processes of a host.
+pub const WORKER_COUNT_MAX: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,13 +27,22 @@ pub struct Arguments {
     /// Admit other users, subject to the permission bits
     #[arg(long)]
     allow_other: bool,
+    /// How long a call waits for the pool before it fails with EIO [default: 30]
+    #[arg(long, env = "EPOCHSTORE_TIMEOUT", value_name = "SECONDS", value_parser = parse_duration)]
+    timeout: Option<Duration>,
+    /// Grant flock and fcntl locks, although they exclude only the processes that use this mount
+    #[arg(long)]
+    local_locks: bool,
 }
 
 pub async fn run_command(context: &Context, arguments: Arguments) -> Result<()> {
-    let Arguments { container: name, directory, snapshot, allow_other } = arguments;
-    let container = context.open_container(&name).await?;
+    let Arguments { container: name, directory, snapshot, allow_other, timeout, local_locks } = arguments;
+    let mut session_options = SessionOptions::default();
+    session_options.timeout = timeout.unwrap_or(session_options.timeout);
+    ensure!(!session_options.timeout.is_zero(), "timeout=0 would fail every call; it must be positive");
+    let container = Pool::connect_with(context.load_pool_file()?, session_options).await?.open_container(&name).await?;
     let mut signals = TerminationSignals::register_unless_ignored()?;
-    let options = MountOptions { snapshot, allows_other_users: allow_other };
+    let options = MountOptions { snapshot, allows_other_users: allow_other, has_local_locks: local_locks };
     let result = serve_mount(container, &directory, &options, signals.wait_for_signal()).await;
     result.with_context(|| format!("the FUSE mount of container {name:?} at {} failed", directory.display()))
 }

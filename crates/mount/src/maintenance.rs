@@ -1,0 +1,71 @@
+//! Periodic work, and the destruction of files that were unlinked while in use.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use epochstore_files::{Node, UNLINKED_RENEWAL_INTERVAL};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::page_cache::EXPIRY_INTERVAL;
+use crate::state::{MountState, report_error};
+
+/// How often a mount looks for the unlinked files of dead mounts.
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(60);
+
+impl MountState {
+    pub(crate) async fn run_maintenance(&self) -> Infallible {
+        tokio::select! {
+            never = self.expire_pages() => never,
+            never = self.renew_unlinked_files() => never,
+            never = self.collect_abandoned_files(), if self.file_system.is_writable() => never,
+        }
+    }
+
+    async fn expire_pages(&self) -> Infallible {
+        loop {
+            sleep(EXPIRY_INTERVAL).await;
+            for inode in self.open_files.lock().values() {
+                let inode = inode.clone();
+                tokio::spawn(async move { inode.expire_pages().await });
+            }
+        }
+    }
+
+    async fn renew_unlinked_files(&self) -> Infallible {
+        loop {
+            sleep(UNLINKED_RENEWAL_INTERVAL).await;
+            let nodes = self.unlinked_files.lock().clone();
+            let renew_file = async |node| {
+                if !self.destroy_if_unused(node).await {
+                    let _ = self.file_system.renew_unlinked(node).await.map_err(report_error);
+                }
+            };
+            join_all(nodes.into_iter().map(&renew_file)).await;
+        }
+    }
+
+    async fn collect_abandoned_files(&self) -> Infallible {
+        loop {
+            let _ = self.file_system.destroy_abandoned_files().await.map_err(report_error);
+            sleep(COLLECTION_INTERVAL).await;
+        }
+    }
+
+    /// Destroys `node` and returns `true` if it is unlinked and closed. After a failure it is collected as abandoned.
+    pub(crate) async fn destroy_if_unused(&self, node: Node) -> bool {
+        let is_unused = !self.open_files.lock().contains_key(&node) && self.unlinked_files.lock().remove(&node);
+        if is_unused {
+            let _ = self.file_system.destroy_unlinked(node).await.map_err(report_error);
+        }
+        is_unused
+    }
+
+    /// Does what closing every descriptor would. All data is committed already, so a failure is only printed.
+    pub(crate) async fn close_files(&self) {
+        let open_files = std::mem::take(&mut *self.open_files.lock());
+        join_all(open_files.values().map(|inode| inode.store_modification_time())).await;
+        let nodes = self.unlinked_files.lock().clone();
+        join_all(nodes.into_iter().map(|node| self.destroy_if_unused(node))).await;
+    }
+}
