@@ -5,6 +5,7 @@
 #include "collective.h"
 #include "datatype.h"
 #include "interpose.h"
+#include "write_order.h"
 
 // Without AT_OFFSET or ORDERED, a call uses the individual file pointer.
 enum { READ = 0, WRITE = 1, COLLECTIVE = 2, AT_OFFSET = 4, ORDERED = 8 };
@@ -53,7 +54,6 @@ static int run_access(pool_file *file, access_call call, int64_t *transferred_by
     if (!error) error = find_position(&file->view, offset, transfer.byte_count, &transfer.position);
     if (error) transfer.byte_count = 0;
     int transfer_error = call.flags & COLLECTIVE ? transfer_collectively(&transfer) : transfer_independently(&transfer);
-    if (transfer.is_write && transfer.byte_count > 0) mark_queued_writes(file);
     free_layout(&transfer.memory);
     *transferred_bytes = transfer.transferred_bytes;
     return error ? error : transfer_error;

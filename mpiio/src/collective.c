@@ -7,6 +7,8 @@
 #include <string.h>
 #include <sys/param.h>
 
+#include "write_order.h"
+
 enum { WINDOW_BYTES_MIN = 1 << 20, WINDOW_BYTES_MAX = 4 << 20 };
 // A call that selects less than one in this many bytes of its range is not aggregated, because windows cost their size.
 enum { SPARSENESS_MAX = 1024 };
@@ -39,20 +41,6 @@ static int64_t find_next_offset(const exchange_state *state) {
     const file_transfer *transfer = state->transfer;
     if (state->assigned_bytes == transfer->byte_count) return INT64_MAX;
     return find_file_span(transfer->view, transfer->position + state->assigned_bytes, 1).offset;
-}
-
-// Returns the bytes of an ascending view, from `position` on, whose offsets are below `end_offset`.
-static byte_layout select_prefix(const file_view *view, int64_t position, int64_t bytes_max, int64_t end_offset) {
-    byte_layout prefix = {0};
-    while (prefix.size < bytes_max) {
-        byte_span span = find_file_span(view, position + prefix.size, bytes_max - prefix.size);
-        int64_t available_bytes = end_offset - span.offset;
-        if (available_bytes <= 0) break;
-        span.length = MIN(span.length, available_bytes);
-        if (span.count > 1) span.count = MIN(span.count, (available_bytes - span.length) / span.stride + 1);
-        append_span(&prefix, span);
-    }
-    return prefix;
 }
 
 // Starts the messages of the next part. Returns false if no further byte lies in this round's windows.
@@ -90,8 +78,7 @@ static void finish_part(file_transfer *transfer, transfer_part *part) {
     if (!transfer->is_write) {
         // The aggregator omits the bytes beyond the end of the file.
         PMPI_Get_count(&status, MPI_BYTE, &byte_count);
-        memset(part->packed + byte_count, 0, part->layout.size - byte_count);
-        copy_packed_bytes(transfer, part->start, part->layout.size, part->packed);
+        copy_packed_bytes(transfer, part->start, byte_count, part->packed);
     }
     transfer->transferred_bytes += byte_count;
     free(part->packed);
@@ -150,7 +137,9 @@ static int transfer_window(const exchange_state *state, const byte_layout *layou
     byte_layout merged =
         merge_layouts(layouts, file->rank_count, state->window_bytes, is_write ? 0 : READ_GAP_BYTES_MAX);
     char *data = resize_array(NULL, state->window_bytes, 1), *packed = resize_array(NULL, merged.size, 1);
-    file_view view = {.displacement = state->round_offset + file->rank * state->window_bytes, .layout = merged};
+    file_view view = {.displacement = state->round_offset + file->rank * state->window_bytes,
+                      .ascending_bytes = merged.size,
+                      .layout = merged};
     file_transfer window = {.file = file,
                             .view = &view,
                             .is_write = is_write,
@@ -158,14 +147,14 @@ static int transfer_window(const exchange_state *state, const byte_layout *layou
                             .memory = merged,
                             .byte_count = merged.size};
 
-    int error = is_write ? MPI_SUCCESS : transfer_independently(&window);
+    int error = is_write ? MPI_SUCCESS : read_view(&window);
     bool is_short = !is_write && window.transferred_bytes < merged.size;
     int64_t end_offset = is_short ? find_span(&merged, window.transferred_bytes, 1).offset : INT64_MAX;
     for (int index = 0; index < file->rank_count; index++) {
         int peer = (file->rank + index) % file->rank_count;
         if (layouts[peer].size > 0) exchange_data(&window, peer, layouts[peer], end_offset, packed);
     }
-    if (is_write) error = transfer_independently(&window);
+    if (is_write) error = write_view(&window);
     free(packed);
     free(data);
     free_layout(&merged);
@@ -216,7 +205,6 @@ static bool plan_exchange(exchange_state *state) {
         maxima[END] = find_file_span(transfer->view, end_position - 1, 1).offset + 1;
         maxima[IS_UNORDERED] = end_position > transfer->view->ascending_bytes;
     }
-    // Like every message, these first commit this rank's queued writes, so those precede the aggregators' transfers.
     PMPI_Allreduce(MPI_IN_PLACE, maxima, FIELD_COUNT, MPI_INT64_T, MPI_MAX, transfer->file->communicator);
     PMPI_Allreduce(MPI_IN_PLACE, &total_bytes, 1, MPI_INT64_T, MPI_SUM, transfer->file->communicator);
     state->round_offset = -maxima[NEGATED_START];
@@ -225,12 +213,21 @@ static bool plan_exchange(exchange_state *state) {
     return !maxima[IS_UNORDERED] && total_bytes > 0 && total_bytes >= range_bytes / SPARSENESS_MAX;
 }
 
+static int write_long_runs(file_transfer *transfer) {
+    byte_range range = find_file_range(transfer->view, transfer->position, transfer->byte_count);
+    RETURN_IF_ERROR(order_collective_write(transfer->file, range));
+    RETURN_IF_ERROR(write_view(transfer));
+    if (transfer->byte_count > 0) mark_queued_writes(transfer->file, QUEUE_COLLECTIVE);
+    return MPI_SUCCESS;
+}
+
 int transfer_collectively(file_transfer *transfer) {
     pool_file *file = transfer->file;
     exchange_state state = {.transfer = transfer};
-    if (!transfer->is_write && !(file->access_mode & MPI_MODE_RDONLY)) RETURN_IF_ERROR(sync_all_ranks(file));
-    if (!file->has_short_runs || file->rank_count == 1 || !plan_exchange(&state))
-        return transfer_independently(transfer);
+    if (file->rank_count == 1) return transfer_independently(transfer);
+    if (transfer->is_write && !file->has_short_runs) return write_long_runs(transfer);
+    if (is_writable(file)) RETURN_IF_ERROR(sync_all_ranks(file));
+    if (!file->has_short_runs || !plan_exchange(&state)) return transfer_independently(transfer);
     int error = MPI_SUCCESS;
     while (state.round_offset != INT64_MAX && !error) {
         int64_t maxima[2] = {run_round(&state)};

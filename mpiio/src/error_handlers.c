@@ -5,13 +5,19 @@
 
 #include "file.h"
 #include "interpose.h"
+#include "write_order.h"
 
 typedef void fortran_handler_function(MPI_Fint *handle, MPI_Fint *error);
+typedef void stateful_handler_function(MPI_File handle, int error, void *state);
 
 typedef struct {
     MPI_Errhandler handler;
     MPI_File_errhandler_function *c_function;
     fortran_handler_function *fortran_function;
+    stateful_handler_function *stateful_function;
+    void *state;
+    // The references that the MPI library has not counted. MPI has no call that adds one.
+    size_t extra_reference_count;
 } handler_record;
 
 static handler_record *records;
@@ -24,11 +30,18 @@ static size_t find_record_index(MPI_Errhandler handler) {
     return index;
 }
 
+static handler_record *find_or_add_record(MPI_Errhandler handler) {
+    size_t index = find_record_index(handler);
+    if (index == record_count) {
+        records = resize_array(records, ++record_count, sizeof *records);
+        records[index] = (handler_record){.handler = handler};
+    }
+    return &records[index];
+}
+
 static void record_handler(handler_record record) {
     pthread_mutex_lock(&handlers_mutex);
-    size_t index = find_record_index(record.handler);
-    if (index == record_count) records = resize_array(records, ++record_count, sizeof *records);
-    records[index] = record;
+    *find_or_add_record(record.handler) = record;
     pthread_mutex_unlock(&handlers_mutex);
 }
 
@@ -42,6 +55,8 @@ static int call_handler(pool_file *file, MPI_Errhandler handler, int error) {
         record.c_function(&handle, &error);
     } else if (record.fortran_function) {
         record.fortran_function(&(MPI_Fint){PMPI_File_c2f(handle)}, &(MPI_Fint){error});
+    } else if (record.stateful_function) {
+        record.stateful_function(handle, error, record.state);
     } else if (handler != MPI_ERRORS_RETURN) {
         char text[MPI_MAX_ERROR_STRING] = "";
         PMPI_Error_string(error, text, &(int){0});
@@ -61,25 +76,30 @@ int handle_error(pool_file *file, int error) {
     return error;
 }
 
-// Stores a new reference to `handler`. Only a get call creates one, so the handler is briefly set on MPI_FILE_NULL.
+// Stores a new reference to `handler`.
 static int retain_handler(MPI_Errhandler handler, MPI_Errhandler *reference) {
-    static pthread_mutex_t default_handler_mutex = PTHREAD_MUTEX_INITIALIZER;
-    pthread_mutex_lock(&default_handler_mutex);
-    MPI_Errhandler default_handler;
-    int error = PMPI_File_get_errhandler(MPI_FILE_NULL, &default_handler);
-    if (!error) {
-        error = PMPI_File_set_errhandler(MPI_FILE_NULL, handler);
-        if (!error) error = PMPI_File_get_errhandler(MPI_FILE_NULL, reference);
-        PMPI_File_set_errhandler(MPI_FILE_NULL, default_handler);
-        PMPI_Errhandler_free(&default_handler);
-    }
-    pthread_mutex_unlock(&default_handler_mutex);
-    return error;
+    if (handler == MPI_ERRHANDLER_NULL) return report_error(MPI_ERR_ARG, "errhandler is MPI_ERRHANDLER_NULL");
+    pthread_mutex_lock(&handlers_mutex);
+    find_or_add_record(handler)->extra_reference_count++;
+    pthread_mutex_unlock(&handlers_mutex);
+    *reference = handler;
+    return MPI_SUCCESS;
+}
+
+// Returns false if the MPI library has counted all remaining references, and so must free this one.
+static bool release_extra_reference(MPI_Errhandler *reference) {
+    pthread_mutex_lock(&handlers_mutex);
+    size_t index = find_record_index(*reference);
+    bool is_released = index < record_count && records[index].extra_reference_count > 0;
+    if (is_released) records[index].extra_reference_count--;
+    pthread_mutex_unlock(&handlers_mutex);
+    if (is_released) *reference = MPI_ERRHANDLER_NULL;
+    return is_released;
 }
 
 static int set_handler(pool_file *file, MPI_Errhandler handler) {
-    MPI_Errhandler previous = file->error_handler;
-    RETURN_IF_ERROR(retain_handler(handler, &file->error_handler));
+    RETURN_IF_ERROR(retain_handler(handler, &handler));
+    MPI_Errhandler previous = __atomic_exchange_n(&file->error_handler, handler, __ATOMIC_SEQ_CST);
     return PMPI_Errhandler_free(&previous);
 }
 
@@ -91,11 +111,27 @@ static int create_handler(MPI_File_errhandler_function *function, MPI_Errhandler
 
 INTERPOSE(int, File_create_errhandler, (MPI_File_errhandler_function * function, MPI_Errhandler *handler),
           (function, handler), return create_handler(function, handler))
+INTERPOSE(int, Errhandler_free, (MPI_Errhandler * handler), (handler),
+          if (handler && release_extra_reference(handler)) return MPI_SUCCESS)
 INTERPOSE_FILE(set_errhandler, (MPI_File handle, MPI_Errhandler handler), (handle, handler), set_handler(file, handler))
 INTERPOSE_FILE(get_errhandler, (MPI_File handle, MPI_Errhandler *handler), (handle, handler),
                retain_handler(file->error_handler, handler))
 INTERPOSE_FILE(call_errhandler, (MPI_File handle, int error), (handle, error),
                call_handler(file, file->error_handler, error))
+
+#ifdef MPICH
+// The Fortran bindings of MPICH 5 create their handlers with this extension.
+#define INTERPOSE_STATEFUL_CREATE_HANDLER(symbol)                                                             \
+    EXPORTED int symbol(stateful_handler_function *function, void (*destructor)(void *), void *state,         \
+                        MPI_Errhandler *handler) {                                                            \
+        RETURN_IF_ERROR(FIND_NEXT(symbol)(function, destructor, state, handler));                             \
+        record_handler((handler_record){.handler = *handler, .stateful_function = function, .state = state}); \
+        return MPI_SUCCESS;                                                                                   \
+    }
+
+INTERPOSE_STATEFUL_CREATE_HANDLER(MPIX_File_create_errhandler_x)
+INTERPOSE_STATEFUL_CREATE_HANDLER(PMPIX_File_create_errhandler_x)
+#endif
 
 #ifdef OPEN_MPI
 // This is the only file routine of Open MPI's Fortran bindings that does not call its C counterpart.

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "interpose.h"
+#include "write_order.h"
 
 // The MPI libraries number their own Fortran file handles from 0.
 enum { FILE_COUNT_MAX = 16384, FIRST_FORTRAN_HANDLE = 1 << 30 };
@@ -10,7 +11,6 @@ enum { FILE_COUNT_MAX = 16384, FIRST_FORTRAN_HANDLE = 1 << 30 };
 static pool_file files[FILE_COUNT_MAX];
 // The entries from this index on have never been used.
 static size_t used_count;
-static atomic_bool has_any_queued_writes;
 static pthread_mutex_t table_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 int register_file(const pool_file *contents, pool_file **file) {
@@ -22,12 +22,14 @@ int register_file(const pool_file *contents, pool_file **file) {
         files[index].is_open = true;
         if (index == used_count) used_count++;
         *file = &files[index];
+        track_handle(*file);
     }
     pthread_mutex_unlock(&table_mutex);
     return index < FILE_COUNT_MAX ? MPI_SUCCESS : report_error(MPI_ERR_IO, "%d files are already open", FILE_COUNT_MAX);
 }
 
 void unregister_file(pool_file *file) {
+    untrack_handle(file);
     pthread_mutex_lock(&table_mutex);
     *file = (pool_file){0};
     pthread_mutex_unlock(&table_mutex);
@@ -43,28 +45,6 @@ int check_access(const pool_file *file, bool is_write) {
                     : report_error(MPI_ERR_ACCESS, "the file is open with MPI_MODE_WRONLY");
 }
 
-void mark_queued_writes(pool_file *file) {
-    pthread_mutex_lock(&table_mutex);
-    has_any_queued_writes = file->has_queued_writes = true;
-    pthread_mutex_unlock(&table_mutex);
-}
-
-void commit_queued_writes(void) {
-    if (!has_any_queued_writes) return;
-    pthread_mutex_lock(&table_mutex);
-    for (pool_file *file = files; file < files + used_count; file++) {
-        if (file->has_queued_writes) convert_error(epochstore_sync_file(file->data));
-        file->has_queued_writes = false;
-    }
-    // Cleared last, so that another thread cannot send a message during the commits.
-    has_any_queued_writes = false;
-    pthread_mutex_unlock(&table_mutex);
-}
-
-int sync_all_ranks(pool_file *file) {
-    return reduce_error(file->communicator, convert_error(epochstore_sync_file(file->data)));
-}
-
 int reject_closed_file(void) {
     return handle_error(NULL, report_error(MPI_ERR_FILE, "the file is closed"));
 }
@@ -73,7 +53,13 @@ static bool is_pool_fortran_handle(MPI_Fint handle) {
     return handle >= FIRST_FORTRAN_HANDLE && handle < FIRST_FORTRAN_HANDLE + FILE_COUNT_MAX;
 }
 
-INTERPOSE(MPI_Fint, File_c2f, (MPI_File handle), (handle),
-          if (find_pool_file(handle)) return FIRST_FORTRAN_HANDLE + (find_pool_file(handle) - files))
-INTERPOSE(MPI_File, File_f2c, (MPI_Fint handle), (handle),
-          if (is_pool_fortran_handle(handle)) return (MPI_File)(files + (handle - FIRST_FORTRAN_HANDLE)))
+#define DEFINE_CONVERSIONS(integer_type, to_integer, from_integer)                                        \
+    INTERPOSE(integer_type, to_integer, (MPI_File handle), (handle),                                      \
+              if (find_pool_file(handle)) return FIRST_FORTRAN_HANDLE + (find_pool_file(handle) - files)) \
+    INTERPOSE(MPI_File, from_integer, (integer_type handle), (handle),                                    \
+              if (is_pool_fortran_handle(handle)) return (MPI_File)(files + (handle - FIRST_FORTRAN_HANDLE)))
+
+DEFINE_CONVERSIONS(MPI_Fint, File_c2f, File_f2c)
+#if MPI_VERSION >= 5
+DEFINE_CONVERSIONS(int, File_toint, File_fromint)
+#endif

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <epochstore_files.h>
+#include <sys/queue.h>
 
 #include "errors.h"
 #include "layout.h"
@@ -19,14 +20,29 @@ typedef struct {
 } file_view;
 
 typedef struct {
+    int64_t start, end;
+} byte_range;
+
+#define EMPTY_RANGE ((byte_range){INT64_MAX, 0})
+
+// Which calls may have writes in a handle's queue: none, only blocking collective ones, or any.
+typedef enum { QUEUE_EMPTY, QUEUE_COLLECTIVE, QUEUE_INDEPENDENT } queue_state;
+
+typedef struct pool_file {
     bool is_open;
-    // Whether writes may be queued that other ranks cannot read yet. The table's mutex guards it.
-    bool has_queued_writes;
+    LIST_ENTRY(pool_file) list_entry;
+    // A circular list of this process's handles of the same file.
+    struct pool_file *next_handle;
+    queue_state queue;
+    // Contains the collective writes that any rank may have queued. It is the same on every rank.
+    byte_range collective_range;
+    // A lower bound of the size, unless another process has truncated the file.
+    _Atomic int64_t known_size;
     // A private duplicate, whose errors are fatal.
     MPI_Comm communicator;
     int rank, rank_count, access_mode;
     epochstore_handle file_system;
-    // On rank 0, the path in `file_system`. NULL elsewhere.
+    // The path in `file_system`.
     char *path;
     // The attached handle, for all transfers.
     epochstore_handle data;
@@ -52,13 +68,12 @@ pool_file *find_pool_file(MPI_File handle);
 // Checks that the access mode allows a write or a read.
 int check_access(const pool_file *file, bool is_write);
 
-void mark_queued_writes(pool_file *file);
+static inline bool is_writable(const pool_file *file) {
+    return !(file->access_mode & MPI_MODE_RDONLY);
+}
 
-// Commits the queued writes of all files. The next transfer, sync or close of a file reports its failure.
-void commit_queued_writes(void);
-
-// Collective. Afterwards every rank reads what any rank wrote before.
-int sync_all_ranks(pool_file *file);
+// Returns the current size, after this process's writes.
+int get_size(pool_file *file, MPI_Offset *size);
 
 // Raises the error for the handle of a closed file.
 int reject_closed_file(void);

@@ -32,7 +32,9 @@ void *find_next_symbol(const char *name, const void *caller, void *_Atomic *cach
     DEFINE_WRAPPER(type, MPI_##name, parameters, arguments, __VA_ARGS__) \
     DEFINE_WRAPPER(type, PMPI_##name, parameters, arguments, __VA_ARGS__)
 
-// If the parameter `handle` is a pool file, evaluates `result` with that `file` and applies its error handler.
-#define INTERPOSE_FILE(name, parameters, arguments, result)                                      \
-    INTERPOSE(int, File_##name, parameters, arguments, pool_file *file = find_pool_file(handle); \
-              if (file) return file->is_open ? handle_error(file, result) : reject_closed_file())
+// If the parameter `handle` is a pool file, evaluates `result` with that `file` and applies its error handler. A call
+// on any other file can order ranks.
+#define INTERPOSE_FILE(name, parameters, arguments, result)                                       \
+    INTERPOSE(int, File_##name, parameters, arguments, pool_file *file = find_pool_file(handle);  \
+              if (file) return file->is_open ? handle_error(file, result) : reject_closed_file(); \
+              commit_queued_writes())

@@ -5,13 +5,16 @@
 
 #include "interpose.h"
 #include "location.h"
+#include "pnetcdf_creation.h"
 #include "view.h"
+#include "write_order.h"
 
 // What rank 0 broadcasts after it has opened a pool file.
 typedef struct {
     int error, access_mode;
     file_location location;
-    uint64_t initial_pointer;
+    // 0 if the access mode neither appends nor suggests reads of existing data.
+    uint64_t size;
     size_t export_length;
     char export[4096];
 } open_result;
@@ -44,9 +47,8 @@ static int open_and_export(pool_file *file, open_result *result) {
     }
     const char *path = result->location.path;
     RETURN_IF_ERROR(convert_error(epochstore_open_file(file->file_system, path, flags, 0, &file->exporter)));
-    file->path = strcpy(resize_array(NULL, strlen(path) + 1, 1), path);
-    if (mode & MPI_MODE_APPEND) {
-        RETURN_IF_ERROR(convert_error(epochstore_get_file_size(file->exporter, &result->initial_pointer)));
+    if (mode & MPI_MODE_APPEND || !(mode & (MPI_MODE_WRONLY | MPI_MODE_CREATE))) {
+        RETURN_IF_ERROR(convert_error(epochstore_get_file_size(file->exporter, &result->size)));
     }
     return convert_error(
         epochstore_export_file(file->exporter, result->export, sizeof result->export, &result->export_length));
@@ -58,7 +60,9 @@ static int attach_file(pool_file *file, const open_result *result) {
                             file->rank, result->access_mode);
     }
     RETURN_IF_ERROR(connect_to_tree(&result->location, 0, &file->file_system));
-    file->individual_pointer = file->shared_pointer = result->initial_pointer;
+    file->path = strcpy(resize_array(NULL, strlen(result->location.path) + 1, 1), result->location.path);
+    file->known_size = result->size;
+    if (file->access_mode & MPI_MODE_APPEND) file->individual_pointer = file->shared_pointer = result->size;
     return convert_error(epochstore_attach_file(file->file_system, result->export, result->export_length, &file->data));
 }
 
@@ -72,7 +76,7 @@ static void release_resources(pool_file *file) {
 }
 
 static int open_pool_file(MPI_Comm communicator, open_result *result, MPI_File *handle) {
-    pool_file file = {.access_mode = result->access_mode}, *entry = NULL;
+    pool_file file = {.access_mode = result->access_mode, .collective_range = EMPTY_RANGE}, *entry = NULL;
     *handle = MPI_FILE_NULL;
     RETURN_IF_ERROR(PMPI_Comm_rank(communicator, &file.rank));
     RETURN_IF_ERROR(PMPI_Comm_size(communicator, &file.rank_count));
@@ -104,6 +108,7 @@ static bool try_open(MPI_Comm communicator, const char *name, int access_mode, M
     }
     open_result result = {.access_mode = access_mode};
     if (rank == 0) result.error = resolve_location(name, &result.location);
+    if (!result.error) result.error = delete_clobbered_file(name);
     int is_native = result.location.kind == LOCATION_NATIVE;
     *error = PMPI_Bcast(&is_native, 1, MPI_INT, 0, communicator);
     if (!*error && is_native) return false;
@@ -144,7 +149,7 @@ INTERPOSE(int, File_open, (MPI_Comm communicator, const char *name, int access_m
           if (try_open(communicator, name, access_mode, handle, &error)) return handle_error(NULL, error))
 INTERPOSE_FILE(sync, (MPI_File handle), (handle), sync_file(file))
 INTERPOSE(int, File_close, (MPI_File * handle), (handle),
-          if (handle && find_pool_file(*handle)) return close_file(handle))
+          if (handle && find_pool_file(*handle)) return close_file(handle); commit_queued_writes())
 // A path under a mount is deleted through the kernel, which keeps the kernel's cache of names correct.
-INTERPOSE(int, File_delete, (const char *name, MPI_Info info), (name, info),
+INTERPOSE(int, File_delete, (const char *name, MPI_Info info), (name, info), commit_queued_writes();
           if (has_pool_prefix(name)) return handle_error(NULL, delete_file(name)))

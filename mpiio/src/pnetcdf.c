@@ -1,17 +1,29 @@
-// Makes prefixed names work in PnetCDF. Two of its functions strip the prefix and pass the rest to open(), access() and
-// unlink(), which would miss the pool's file and could find a local one.
+// Makes PnetCDF use MPI-IO for the pool's files. From 1.15 on, its default driver calls open() instead. Every version
+// also passes names to open(), access() and unlink(), which would miss a prefixed file and could find a local one.
 
+#include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "errors.h"
 #include "interpose.h"
 #include "location.h"
+#include "pnetcdf_creation.h"
 
 // From pnetcdf.h, which need not be installed.
 enum { NC_NOERR = 0, NC_EEXIST = -35, NC_ENOTNC = -51, NC_EFILE = -204, NC_ENOENT = -220 };
 enum { NC_NOCLOBBER = 4, NC_FORMAT_NETCDF4 = 3 };
 
 enum { SIGNATURE_BYTES = 4 };
+
+// The old file is deleted only once PnetCDF calls MPI_File_open, so a creation that fails earlier leaves it.
+static _Thread_local const char *clobbered_name;
+
+static int convert_to_status(int error) {
+    if (error == MPI_ERR_NO_SUCH_FILE) return NC_ENOENT;
+    if (error == MPI_ERR_FILE_EXISTS) return NC_EEXIST;
+    return error ? NC_EFILE : NC_NOERR;
+}
 
 static int read_signature(const char *name, char signature[SIGNATURE_BYTES]) {
     file_location location;
@@ -29,7 +41,7 @@ EXPORTED int ncmpi_inq_file_format(const char *name, int *format) {
     if (!has_pool_prefix(name)) return FIND_NEXT(ncmpi_inq_file_format)(name, format);
     char signature[SIGNATURE_BYTES];
     int error = read_signature(name, signature);
-    if (error) return error == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
+    if (error) return convert_to_status(error);
     int version = signature[3];
     if (memcmp(signature, "CDF", 3) == 0 && (version == 1 || version == 2 || version == 5)) {
         *format = version;
@@ -41,23 +53,73 @@ EXPORTED int ncmpi_inq_file_format(const char *name, int *format) {
     return NC_NOERR;
 }
 
-// Returns a PnetCDF status, which is NC_NOERR if `name` does not exist afterwards.
-static int prepare_creation(const char *name, int mode) {
-    char signature[SIGNATURE_BYTES];
-    int error = mode & NC_NOCLOBBER ? read_signature(name, signature) : delete_file(name);
-    if (error) return error == MPI_ERR_NO_SUCH_FILE ? NC_NOERR : NC_EFILE;
-    return mode & NC_NOCLOBBER ? NC_EEXIST : NC_NOERR;
+EXPORTED int ncmpi_delete(const char *name, MPI_Info info) {
+    if (!has_pool_prefix(name)) return FIND_NEXT(ncmpi_delete)(name, info);
+    return convert_to_status(delete_file(name));
+}
+
+// Returns whether PNETCDF_HINTS, which overrides the hints of a call, selects another driver than MPI-IO.
+static bool is_driver_overridden(void) {
+    char driver[16] = "mpiio";
+    for (const char *hint = getenv("PNETCDF_HINTS"); hint && *hint; hint += strcspn(hint, ";")) {
+        hint += strspn(hint, ";");
+        sscanf(hint, " nc_driver = %15[^; \t]", driver);
+    }
+    return strcasecmp(driver, "mpiio") != 0;
+}
+
+static int check_prefixed_name(const char *name, bool must_be_new) {
+    if (is_driver_overridden()) {
+        return report_error(MPI_ERR_ARG, "\"%s\" needs nc_driver=mpiio, but PNETCDF_HINTS has another driver", name);
+    }
+    if (!must_be_new) return MPI_SUCCESS;
+    int error = read_signature(name, (char[SIGNATURE_BYTES]){0});
+    return error == MPI_ERR_NO_SUCH_FILE ? MPI_SUCCESS : error ? error : MPI_ERR_FILE_EXISTS;
+}
+
+typedef int open_function(MPI_Comm communicator, const char *name, int mode, MPI_Info info, int *id);
+
+// Collective. Calls `function`, with a hint that selects the MPI-IO driver if rank 0 finds `name` in the pool.
+static int open_dataset(open_function *function, bool must_be_new, MPI_Comm communicator, const char *name, int mode,
+                        MPI_Info info, int *id) {
+    int rank;
+    if (PMPI_Comm_rank(communicator, &rank)) return NC_EFILE;
+    file_location location = {.kind = LOCATION_NATIVE};
+    int error = rank == 0 ? resolve_location(name, &location) : MPI_SUCCESS;
+    if (!error && location.kind == LOCATION_PREFIXED) error = check_prefixed_name(name, must_be_new);
+    int result[] = {error, location.kind};
+    if (PMPI_Bcast(result, 2, MPI_INT, 0, communicator)) return NC_EFILE;
+    if (result[0]) return convert_to_status(result[0]);
+    if (result[1] == LOCATION_NATIVE) return function(communicator, name, mode, info, id);
+
+    MPI_Info hints;
+    if (info == MPI_INFO_NULL ? PMPI_Info_create(&hints) : PMPI_Info_dup(info, &hints)) return NC_EFILE;
+    int status = PMPI_Info_set(hints, "nc_driver", "mpiio") ? NC_EFILE : function(communicator, name, mode, hints, id);
+    PMPI_Info_free(&hints);
+    return status;
+}
+
+EXPORTED int ncmpi_open(MPI_Comm communicator, const char *name, int mode, MPI_Info info, int *id) {
+    return open_dataset(FIND_NEXT(ncmpi_open), false, communicator, name, mode, info, id);
 }
 
 EXPORTED int ncmpi_create(MPI_Comm communicator, const char *name, int mode, MPI_Info info, int *id) {
+    bool must_be_new = mode & NC_NOCLOBBER;
     if (has_pool_prefix(name)) {
         int rank;
-        if (PMPI_Comm_rank(communicator, &rank) != MPI_SUCCESS) return NC_EFILE;
-        int status = rank == 0 ? prepare_creation(name, mode) : NC_NOERR;
-        if (PMPI_Bcast(&status, 1, MPI_INT, 0, communicator) != MPI_SUCCESS) return NC_EFILE;
-        if (status != NC_NOERR) return status;
+        if (PMPI_Comm_rank(communicator, &rank)) return NC_EFILE;
+        if (rank == 0 && !must_be_new) clobbered_name = name;
         // PnetCDF must not delete a local file whose relative path is CONTAINER/PATH.
         mode |= NC_NOCLOBBER;
     }
-    return FIND_NEXT(ncmpi_create)(communicator, name, mode, info, id);
+    int status = open_dataset(FIND_NEXT(ncmpi_create), must_be_new, communicator, name, mode, info, id);
+    clobbered_name = NULL;
+    return status;
+}
+
+int delete_clobbered_file(const char *name) {
+    if (!clobbered_name || !name || strcmp(name, clobbered_name) != 0) return MPI_SUCCESS;
+    clobbered_name = NULL;
+    int error = delete_file(name);
+    return error == MPI_ERR_NO_SUCH_FILE ? MPI_SUCCESS : error;
 }

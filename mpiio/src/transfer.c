@@ -4,6 +4,8 @@
 #include <string.h>
 #include <sys/param.h>
 
+#include "write_order.h"
+
 // Upper bounds of the packed copy of noncontiguous memory, and of the runs of one call into the library.
 enum { PACKED_BYTES_MAX = 16 << 20, RUN_COUNT_MAX = 1 << 16 };
 
@@ -41,20 +43,24 @@ static int transfer_packed_bytes(file_transfer *transfer, int64_t start, int64_t
                                   ? epochstore_write_file(file->data, spans, span_count, data + batch_start)
                                   : epochstore_read_file(file->data, spans, span_count, data + batch_start, &length));
         if (!error) transfer->transferred_bytes += length;
+        // Later batches could find bytes that were appended since, and the count would include this one's zeros.
+        if ((int64_t)length < batch_end - batch_start) break;
     }
     free(spans);
     return error;
 }
 
-int transfer_independently(file_transfer *transfer) {
-    int64_t byte_count = transfer->byte_count;
+static bool is_ascending(const file_transfer *transfer) {
+    return transfer->position + transfer->byte_count <= transfer->view->ascending_bytes;
+}
+
+// Transfers the first `byte_count` bytes, and stops at the end of the file. epochstore_read_file() zeroes the rest of
+// its buffer, so a read that `may_be_short` goes through a packed copy even if the memory is contiguous.
+static int transfer_prefix(file_transfer *transfer, int64_t byte_count, bool may_be_short) {
+    transfer->transferred_bytes = 0;
     if (byte_count == 0) return MPI_SUCCESS;
-    if (!transfer->is_write && !(transfer->file->access_mode & MPI_MODE_RDONLY)) {
-        // Drops the cached size and data, because another rank may have written since.
-        RETURN_IF_ERROR(convert_error(epochstore_sync_file(transfer->file->data)));
-    }
     byte_span first = find_span(&transfer->memory, 0, byte_count);
-    if (first.length == byte_count) {
+    if (first.length == byte_count && !may_be_short) {
         return transfer_packed_bytes(transfer, 0, byte_count, (char *)(transfer->buffer + first.offset));
     }
     char *packed = resize_array(NULL, MIN(byte_count, PACKED_BYTES_MAX), 1);
@@ -63,8 +69,75 @@ int transfer_independently(file_transfer *transfer) {
         int64_t length = MIN(byte_count - start, PACKED_BYTES_MAX);
         if (transfer->is_write) copy_packed_bytes(transfer, start, length, packed);
         error = transfer_packed_bytes(transfer, start, length, packed);
-        if (!transfer->is_write && !error) copy_packed_bytes(transfer, start, length, packed);
+        int64_t transferred_length = transfer->transferred_bytes - start;
+        if (!transfer->is_write && (transferred_length == length || is_ascending(transfer))) {
+            copy_packed_bytes(transfer, start, transferred_length, packed);
+        }
+        if (transferred_length < length) break;
     }
     free(packed);
     return error;
+}
+
+// Reads the bytes that precede the first one beyond the end of the file. In a view that does not ascend, others follow.
+static int read_unordered_prefix(file_transfer *transfer) {
+    MPI_Offset size;
+    RETURN_IF_ERROR(get_size(transfer->file, &size));
+    byte_layout prefix = select_prefix(transfer->view, transfer->position, transfer->byte_count, size);
+    int64_t byte_count = prefix.size;
+    free_layout(&prefix);
+    RETURN_IF_ERROR(transfer_prefix(transfer, byte_count, false));
+    if (transfer->transferred_bytes == byte_count) return MPI_SUCCESS;
+    return report_error(MPI_ERR_IO, "\"%s\" was truncated during a read", transfer->file->path);
+}
+
+// Raises the known size to `size` if the file is that long. Unlike a size query, this normally involves one group.
+static int probe_size(pool_file *file, int64_t size) {
+    epochstore_file_span span = {.offset = size - 1, .length = 1, .count = 1};
+    size_t byte_count;
+    RETURN_IF_ERROR(convert_error(epochstore_read_file(file->data, &span, 1, &(char){0}, &byte_count)));
+    if (byte_count > 0) file->known_size = size;
+    return MPI_SUCCESS;
+}
+
+static int read_bytes(file_transfer *transfer) {
+    pool_file *file = transfer->file;
+    int64_t byte_count = transfer->byte_count;
+    int64_t end_offset = find_file_range(transfer->view, transfer->position, byte_count).end;
+    if (end_offset > file->known_size && byte_count > PACKED_BYTES_MAX) RETURN_IF_ERROR(probe_size(file, end_offset));
+    bool may_be_short = end_offset > file->known_size;
+    RETURN_IF_ERROR(transfer_prefix(transfer, byte_count, may_be_short));
+    bool is_short = transfer->transferred_bytes < byte_count;
+    if (may_be_short && !is_short) file->known_size = end_offset;
+    if (is_short && !may_be_short) reset_known_sizes(file);
+    return MPI_SUCCESS;
+}
+
+int read_view(file_transfer *transfer) {
+    if (transfer->byte_count == 0) return MPI_SUCCESS;
+    if (!has_writable_handle(transfer->file)) {
+        // This may use the cache. A short read is repeated, so that a cached size causes no false end of the file.
+        RETURN_IF_ERROR(read_bytes(transfer));
+        if (transfer->transferred_bytes == transfer->byte_count) return MPI_SUCCESS;
+    }
+    RETURN_IF_ERROR(sync_rank(transfer->file));
+    RETURN_IF_ERROR(read_bytes(transfer));
+    if (transfer->transferred_bytes == transfer->byte_count || is_ascending(transfer)) return MPI_SUCCESS;
+    return read_unordered_prefix(transfer);
+}
+
+int write_view(file_transfer *transfer) {
+    int error = transfer_prefix(transfer, transfer->byte_count, false);
+    // This leaves nothing queued, so the program can tell other ranks of the error without aborting the job.
+    if (error) RETURN_IF_ERROR(sync_rank(transfer->file));
+    return error;
+}
+
+int transfer_independently(file_transfer *transfer) {
+    if (!transfer->is_write) return read_view(transfer);
+    if (transfer->byte_count == 0) return MPI_SUCCESS;
+    RETURN_IF_ERROR(commit_other_handles(transfer->file));
+    RETURN_IF_ERROR(write_view(transfer));
+    mark_queued_writes(transfer->file, QUEUE_INDEPENDENT);
+    return MPI_SUCCESS;
 }

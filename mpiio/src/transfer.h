@@ -21,5 +21,11 @@ typedef struct {
 // Copies `byte_count` bytes, from byte number `start` of the transfer, to `packed` for a write and from it for a read.
 void copy_packed_bytes(const file_transfer *transfer, int64_t start, int64_t byte_count, char *packed);
 
+// Reads up to the end of the file, and leaves the rest of the memory unchanged.
+int read_view(file_transfer *transfer);
+
+// Queues all bytes. The caller orders them with earlier writes, and then commits them or calls mark_queued_writes().
+int write_view(file_transfer *transfer);
+
 // Transfers all bytes without communication between ranks.
 int transfer_independently(file_transfer *transfer);

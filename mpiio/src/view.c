@@ -1,9 +1,11 @@
 #include "view.h"
 
 #include <string.h>
+#include <sys/param.h>
 
 #include "datatype.h"
 #include "interpose.h"
+#include "write_order.h"
 
 // Below this mean length of a run, the copies of its index extent exceed about 1% of its data.
 enum { SHORT_RUN_BYTES = 32 << 10 };
@@ -64,6 +66,34 @@ byte_span find_file_span(const file_view *view, int64_t position, int64_t bytes_
     return span.stride < 0 ? (byte_span){span.offset, span.length, 0, 1} : span;
 }
 
+byte_layout select_prefix(const file_view *view, int64_t position, int64_t bytes_max, int64_t end_offset) {
+    byte_layout prefix = {0};
+    while (prefix.size < bytes_max) {
+        byte_span span = find_file_span(view, position + prefix.size, bytes_max - prefix.size);
+        int64_t available_bytes = end_offset - span.offset;
+        if (available_bytes <= 0) break;
+        if (span.length > available_bytes) span = (byte_span){span.offset, available_bytes, 0, 1};
+        if (span.stride > 0) span.count = MIN(span.count, (available_bytes - span.length) / span.stride + 1);
+        append_span(&prefix, span);
+    }
+    return prefix;
+}
+
+byte_range find_file_range(const file_view *view, int64_t position, int64_t byte_count) {
+    int64_t end = position + byte_count;
+    if (byte_count > 0 && end <= view->ascending_bytes) {
+        return (byte_range){find_file_span(view, position, 1).offset, find_file_span(view, end - 1, 1).offset + 1};
+    }
+    byte_range range = EMPTY_RANGE;
+    while (position < end) {
+        byte_span span = find_file_span(view, position, end - position);
+        range.start = MIN(range.start, span.offset);
+        range.end = MAX(range.end, span.offset + (span.count - 1) * span.stride + span.length);
+        position += span.length * span.count;
+    }
+    return range;
+}
+
 static int set_view(pool_file *file, MPI_Offset displacement, MPI_Datatype etype, MPI_Datatype filetype,
                     const char *representation) {
     file_view view;
@@ -71,6 +101,7 @@ static int set_view(pool_file *file, MPI_Offset displacement, MPI_Datatype etype
     int maxima[] = {error, compute_mean_run_length(&view.layout) < SHORT_RUN_BYTES};
     // This also commits queued writes. HDF5 resets the view after a collective write, which orders the ranks in ROMIO.
     PMPI_Allreduce(MPI_IN_PLACE, maxima, 2, MPI_INT, MPI_MAX, file->communicator);
+    file->collective_range = EMPTY_RANGE;
     error = maxima[0];
     free_view(error ? &view : &file->view);
     if (error) return error;
@@ -99,12 +130,12 @@ static int get_byte_offset(const file_view *view, MPI_Offset offset, MPI_Offset 
 // Finds the first etype of the view that starts at or after the end of the file.
 static int find_end_offset(pool_file *file, MPI_Offset *offset) {
     const file_view *view = &file->view;
-    uint64_t size;
-    RETURN_IF_ERROR(convert_error(epochstore_get_file_size(file->data, &size)));
+    MPI_Offset size;
+    RETURN_IF_ERROR(get_size(file, &size));
     int64_t low = 0, high = INT64_MAX / view->etype_bytes;
     while (low < high) {
         int64_t middle = low + (high - low) / 2, position = middle * view->etype_bytes;
-        if (is_addressable(view, position + 1) && find_file_span(view, position, 1).offset < (int64_t)size) {
+        if (is_addressable(view, position + 1) && find_file_span(view, position, 1).offset < size) {
             low = middle + 1;
         } else {
             high = middle;

@@ -12,3 +12,9 @@ int find_position(const file_view *view, MPI_Offset offset, int64_t byte_count, 
 
 // Like find_span(), with an offset in the file and a stride that is not negative.
 byte_span find_file_span(const file_view *view, int64_t position, int64_t bytes_max);
+
+// Returns the bytes from `position` on that precede the first one whose file offset is at least `end_offset`.
+byte_layout select_prefix(const file_view *view, int64_t position, int64_t bytes_max, int64_t end_offset);
+
+// Returns the smallest range of file offsets that contains `byte_count` bytes from `position`.
+byte_range find_file_range(const file_view *view, int64_t position, int64_t byte_count);

@@ -39,8 +39,53 @@ contains
     end subroutine
 end module
 
+module modern_binding
+    use mpi_f08
+    implicit none
+    private
+    public :: test_order_and_handler
+    integer :: handled_error = MPI_SUCCESS
+contains
+    subroutine record_error(file, error)
+        type(MPI_File) :: file
+        integer :: error
+        handled_error = error
+    end subroutine
+
+    subroutine test_order_and_handler(name, rank)
+        character(*), intent(in) :: name
+        integer, intent(in) :: rank
+        type(MPI_File) :: file
+        type(MPI_Comm) :: communicator
+        type(MPI_Errhandler) :: handler
+        integer :: value, unit, error
+        logical :: has_read
+
+        call MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_RDWR, MPI_INFO_NULL, file)
+        if (rank == 0) call MPI_File_write(file, -7, 1, MPI_INTEGER, MPI_STATUS_IGNORE)
+        call MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, communicator)
+        if (rank == 1) then
+            call MPI_File_read(file, value, 1, MPI_INTEGER, MPI_STATUS_IGNORE)
+            if (value /= -7) error stop "MPI_Comm_split_type did not commit the write"
+            open (newunit=unit, file="fortran.marker", status="new")
+        end if
+        ! Any further MPI call of rank 0 would commit the write too.
+        do
+            inquire (file="fortran.marker", exist=has_read)
+            if (has_read) exit
+        end do
+        call MPI_File_create_errhandler(record_error, handler)
+        call MPI_File_set_errhandler(file, handler)
+        call MPI_Errhandler_free(handler)
+        call MPI_File_set_atomicity(file, .true., error)
+        if (handled_error /= MPI_ERR_UNSUPPORTED_OPERATION) error stop "the mpi_f08 error handler was not called"
+        call MPI_File_close(file)
+    end subroutine
+end module
+
 program bindings
     use mpi_f08
+    use modern_binding
     use legacy_binding
     implicit none
     character(4096) :: name
@@ -65,6 +110,7 @@ program bindings
     if (read_count /= 100 * rank_count) error stop "the status has the wrong count"
     if (any(values(:read_count) /= [(index, index = 0, read_count - 1)])) error stop "the values differ"
     call MPI_File_close(file)
+    call test_order_and_handler(name, rank)
     if (rank == 0) call MPI_File_delete(name, MPI_INFO_NULL)
     call MPI_Finalize()
 end program

@@ -57,6 +57,19 @@ static void write_checkpoint(const char *name, int step, pid_t server_pid) {
     }
     CHECK_OK(ncmpi_close(file));
     CHECK_EQUAL(ncmpi_create(MPI_COMM_WORLD, name, NC_NOCLOBBER, MPI_INFO_NULL, &file), NC_EEXIST);
+    // A creation that fails must leave the checkpoint, which the next run reads.
+    int invalid_mode = NC_CLOBBER | NC_64BIT_DATA | NC_64BIT_OFFSET;
+    CHECK_EQUAL(ncmpi_create(MPI_COMM_WORLD, name, invalid_mode, MPI_INFO_NULL, &file), NC_EINVAL_CMODE);
+}
+
+static void test_deletion(const char *checkpoint_name) {
+    char name[4096];
+    int file;
+    snprintf(name, sizeof name, "%s.temporary", checkpoint_name);
+    CHECK_OK(ncmpi_create(MPI_COMM_SELF, name, NC_NOCLOBBER, MPI_INFO_NULL, &file));
+    CHECK_OK(ncmpi_close(file));
+    CHECK_OK(ncmpi_delete(name, MPI_INFO_NULL));
+    CHECK_EQUAL(ncmpi_open(MPI_COMM_SELF, name, NC_NOWRITE, MPI_INFO_NULL, &file), NC_ENOENT);
 }
 
 int main(int argument_count, char **arguments) {
@@ -70,5 +83,6 @@ int main(int argument_count, char **arguments) {
         for (int variable = 0; variable < VARIABLE_COUNT; variable++) advance_field(fields[variable]);
     }
     write_checkpoint(arguments[2], step, argument_count == 5 ? atoi(arguments[4]) : 0);
+    if (rank == 0) test_deletion(arguments[2]);
     return MPI_Finalize();
 }

@@ -109,6 +109,32 @@ static void test_reversed_memory(const char *name) {
     MPI_Type_free(&absolute);
 }
 
+static void test_short_reads(const char *name) {
+    MPI_File file = open_file(MPI_COMM_SELF, name, TEMPORARY_MODE);
+    MPI_Status status;
+    MPI_Datatype alternating, block, overlapping;
+    MPI_Type_create_resized(MPI_CHAR, 0, 2, &alternating);
+    MPI_Type_contiguous(4, MPI_CHAR, &block);
+    MPI_Type_create_resized(block, 0, 1, &overlapping);
+    MPI_Type_commit(&alternating);
+    MPI_Type_commit(&overlapping);
+    CHECK_OK(MPI_File_write(file, "abcde", 5, MPI_CHAR, &status));
+    char contiguous[] = ".......", strided[] = "............", repeated[24];
+    CHECK_OK(MPI_File_read_at(file, 0, contiguous, 7, MPI_CHAR, &status));
+    CHECK_OK(strcmp(contiguous, "abcde.."));
+    CHECK_OK(MPI_File_read_at(file, 2, strided, 6, alternating, &status));
+    CHECK_OK(strcmp(strided, "c.d.e......."));
+    // The view selects abcd, bcde, and cde before the end of the file. The bytes de after that do not count.
+    CHECK_OK(MPI_File_set_view(file, 0, MPI_CHAR, overlapping, "native", MPI_INFO_NULL));
+    CHECK_OK(MPI_File_read(file, repeated, sizeof repeated, MPI_CHAR, &status));
+    CHECK_EQUAL(get_count(&status, MPI_CHAR), 11);
+    CHECK_OK(memcmp(repeated, "abcdbcdecde", 11));
+    CHECK_OK(MPI_File_close(&file));
+    MPI_Type_free(&alternating);
+    MPI_Type_free(&block);
+    MPI_Type_free(&overlapping);
+}
+
 static char compute_byte(int64_t offset) {
     return 1 + offset % 251;
 }
@@ -140,10 +166,11 @@ static void test_aggregation(const char *name) {
     }
     // The file now ends inside the last run of rank 1.
     CHECK_OK(MPI_File_set_size(file, file_bytes - row_bytes + RUN_BYTES + TAIL_BYTES));
-    CHECK_OK(MPI_File_read_at_all(file, 0, actual, RANK_BYTES, MPI_BYTE, &status));
+    CHECK_OK(MPI_File_read_at_all(file, 0, memset(actual, 254, RANK_BYTES), RANK_BYTES, MPI_BYTE, &status));
     int expected_count = rank == 0 ? RANK_BYTES : RANK_BYTES - RUN_BYTES + (rank == 1 ? TAIL_BYTES : 0);
     CHECK_EQUAL(get_count(&status, MPI_BYTE), expected_count);
     CHECK_OK(memcmp(actual, expected, expected_count));
+    for (int index = expected_count; index < RANK_BYTES; index++) CHECK_EQUAL(actual[index], (char)254);
     CHECK_OK(MPI_File_close(&file));
     MPI_Type_free(&filetype);
     free(expected);
@@ -182,6 +209,9 @@ static void test_access_modes(const char *name) {
 
 static void test_errors(const char *name) {
     MPI_File file = open_file(MPI_COMM_WORLD, name, TEMPORARY_MODE), closed_file = file;
+#if MPI_VERSION >= 5
+    CHECK(MPI_File_fromint(MPI_File_toint(file)) == file);
+#endif
     MPI_Errhandler handler;
     MPI_File_create_errhandler(record_error, &handler);
     CHECK_OK(MPI_File_set_errhandler(file, handler));
@@ -224,6 +254,7 @@ int main(int argument_count, char **arguments) {
     test_visibility(arguments[1]);
     test_sizes_and_pointers(arguments[1]);
     if (rank == 0) test_reversed_memory(arguments[1]);
+    if (rank == 0) test_short_reads(arguments[1]);
     test_aggregation(arguments[1]);
     test_access_modes(arguments[1]);
     test_errors(arguments[1]);

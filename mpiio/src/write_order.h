@@ -1,0 +1,34 @@
+// Decides when queued writes are committed, so that they take effect in the order that the program can observe.
+#pragma once
+
+#include "file.h"
+
+// Starts and ends the ordering of `file` with this process's other handles.
+void track_handle(pool_file *file);
+void untrack_handle(pool_file *file);
+
+// Records that a write call of the given `kind` has succeeded, and that its bytes may still be queued.
+void mark_queued_writes(pool_file *file, queue_state kind);
+
+// Commits the writes that this process has queued through other handles of the same file. Every access calls it first.
+int commit_other_handles(pool_file *file);
+
+// Returns whether this process has a writable handle of the file, in which case its peers may write at any time.
+bool has_writable_handle(pool_file *file);
+
+// Records a truncation in every handle of the file.
+void reset_known_sizes(pool_file *file);
+
+// Commits this process's writes to the file, and drops the handle's cache. The caller must return an error to the
+// program, because that error no longer aborts the job.
+int sync_rank(pool_file *file);
+
+// Collective. Afterwards every rank reads what any rank wrote before.
+int sync_all_ranks(pool_file *file);
+
+// Collective. Commits the earlier writes of all ranks that a collective write of this rank's `range` must follow.
+int order_collective_write(pool_file *file, byte_range range);
+
+// Commits the queued writes of all files. A failure aborts the job: the calling MPI function cannot return a file's
+// error, and the other ranks would read old bytes.
+void commit_queued_writes(void);

@@ -1,0 +1,158 @@
+// Usage: ordering POOL_FILE
+//
+// Tests on 2 ranks that writes take effect in the order of the MPI calls between them, and across a rank's handles.
+
+#include <unistd.h>
+
+#include "check.h"
+
+enum { MODE = MPI_MODE_RDWR | MPI_MODE_CREATE | MPI_MODE_DELETE_ON_CLOSE };
+
+static void write_value(MPI_File file, int index, int value) {
+    CHECK_OK(MPI_File_write_at(file, index * sizeof value, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+}
+
+// Returns -1 beyond the end of the file.
+static int read_value(MPI_File file, int index) {
+    int value = -1;
+    CHECK_OK(MPI_File_read_at(file, index * sizeof value, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+    return value;
+}
+
+// Makes rank 0 wait for rank 1 without an MPI call, which would commit its writes.
+static void wait_for_reader(void) {
+    if (rank == 1) fclose(fopen("read.marker", "w"));
+    while (rank == 0 && unlink("read.marker") != 0) usleep(1000);
+}
+
+// Checks that rank 1 reads the write that rank 0 made before the given statements.
+#define CHECK_ORDER(...)                                             \
+    do {                                                             \
+        case_index++;                                                \
+        if (rank == 0) write_value(file, 0, case_index);             \
+        __VA_ARGS__;                                                 \
+        MPI_Wait(&request, MPI_STATUS_IGNORE);                       \
+        if (rank == 1) CHECK_EQUAL(read_value(file, 0), case_index); \
+        wait_for_reader();                                           \
+    } while (0)
+
+static void test_messages(MPI_File file) {
+    MPI_Comm world = MPI_COMM_WORLD;
+    MPI_Request request = MPI_REQUEST_NULL;
+    int token = 0;
+    CHECK_ORDER(rank ? MPI_Ssend(&token, 1, MPI_INT, 0, 0, world) : MPI_Irecv(&token, 1, MPI_INT, 1, 0, world, &request));
+    if (rank == 0) MPI_Send_init(&token, 1, MPI_INT, 1, 0, world, &request);
+    if (rank == 1) MPI_Recv_init(&token, 1, MPI_INT, 0, 0, world, &request);
+    CHECK_ORDER(MPI_Start(&request));
+    MPI_Request_free(&request);
+#if MPI_VERSION >= 4
+    CHECK_ORDER(MPI_Bcast_c(&token, 1, MPI_INT, 0, world));
+    MPI_Request partitioned;
+    if (rank == 0) MPI_Psend_init(&token, 1, 1, MPI_INT, 1, 0, world, MPI_INFO_NULL, &partitioned);
+    if (rank == 1) MPI_Precv_init(&token, 1, 1, MPI_INT, 0, 0, world, MPI_INFO_NULL, &partitioned);
+    MPI_Start(&partitioned);
+    CHECK_ORDER(if (rank == 0) MPI_Pready(0, partitioned); MPI_Wait(&partitioned, MPI_STATUS_IGNORE));
+    MPI_Request_free(&partitioned);
+#endif
+}
+
+static void test_communicators(MPI_File file) {
+    MPI_Comm communicator;
+    MPI_Request request = MPI_REQUEST_NULL;
+    int ranks[2];
+    CHECK_ORDER(MPI_Comm_idup(MPI_COMM_WORLD, &communicator, &request));
+    MPI_Comm_free(&communicator);
+    CHECK_ORDER(MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &communicator));
+    MPI_Comm_free(&communicator);
+    CHECK_ORDER(MPI_Cart_create(MPI_COMM_WORLD, 1, &rank_count, &(int){false}, false, &communicator));
+    CHECK_ORDER(MPI_Neighbor_allgather(&rank, 1, MPI_INT, ranks, 1, MPI_INT, communicator));
+    MPI_Comm_free(&communicator);
+}
+
+// Rank 0 sets a flag in the window, and rank 1 polls it.
+static void exchange_flag(MPI_Win window) {
+    int flag;
+    do {
+        MPI_Fetch_and_op(&(int){1}, &flag, MPI_INT, 1, 0, rank == 0 ? MPI_REPLACE : MPI_NO_OP, window);
+        MPI_Win_flush(1, window);
+    } while (rank == 1 && !flag);
+}
+
+static void test_windows(MPI_File file) {
+    MPI_Win window;
+    MPI_Request request = MPI_REQUEST_NULL;
+    int *flag;
+    CHECK_ORDER(MPI_Win_allocate(sizeof *flag, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &flag, &window));
+    *flag = 0;
+    MPI_Win_lock_all(0, window);
+    MPI_Barrier(MPI_COMM_WORLD);
+    CHECK_ORDER(exchange_flag(window));
+    MPI_Win_unlock_all(window);
+    CHECK_ORDER(MPI_Win_free(&window));
+}
+
+static void test_file_calls(MPI_File file) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_File local_file = open_file(MPI_COMM_WORLD, "local_ordering", MODE);
+    CHECK_ORDER(MPI_File_set_size(local_file, 10));
+    CHECK_ORDER(MPI_File_close(&local_file));
+    CHECK_ORDER(MPI_File_write_at_all(file, 100 + rank, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    // Rank 1 overwrites the collective write of rank 0, and commits first.
+    for (int writer = 0; writer < 2; writer++) {
+        CHECK_OK(MPI_File_write_at_all(file, 0, &rank, rank == writer, MPI_INT, MPI_STATUS_IGNORE));
+    }
+    if (rank == 1) CHECK_EQUAL(read_value(file, 0), 1);
+    wait_for_reader();
+    CHECK_OK(MPI_File_sync(file));
+    CHECK_EQUAL(read_value(file, 0), 1);
+}
+
+static void test_handles_of_one_rank(const char *name) {
+    enum { VALUE_COUNT = 12 };
+    MPI_File writers[] = {open_file(MPI_COMM_SELF, name, MPI_MODE_RDWR | MPI_MODE_CREATE),
+                          open_file(MPI_COMM_SELF, name, MPI_MODE_WRONLY)};
+    MPI_File reader = open_file(MPI_COMM_SELF, name, MPI_MODE_RDONLY | MPI_MODE_DELETE_ON_CLOSE);
+    for (int index = 0; index < VALUE_COUNT; index++) {
+        write_value(writers[index % 2], index, -2);
+        CHECK_EQUAL(get_size(reader), (index + 1) * sizeof index);
+    }
+    for (int index = 0; index < VALUE_COUNT - 1; index++) {
+        write_value(writers[index % 2], index, -3);
+        write_value(writers[1 - index % 2], index, index);
+        CHECK_EQUAL(read_value(reader, index), index);
+    }
+    write_value(writers[1], VALUE_COUNT - 1, 100);
+    CHECK_EQUAL(read_value(writers[0], VALUE_COUNT - 1), 100);
+    for (int index = 0; index < 2; index++) CHECK_OK(MPI_File_close(&writers[index]));
+    CHECK_EQUAL(read_value(reader, VALUE_COUNT - 1), 100);
+    CHECK_OK(MPI_File_close(&reader));
+}
+
+static void test_growing_file(const char *name) {
+    MPI_File file = rank == 0 ? open_file(MPI_COMM_SELF, name, MODE) : MPI_FILE_NULL;
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) file = open_file(MPI_COMM_SELF, name, MPI_MODE_RDONLY);
+    for (int index = 0; index < 5; index++) {
+        if (rank == 1) CHECK_EQUAL(read_value(file, index), -1);
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 0) write_value(file, index, index);
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 1) CHECK_EQUAL(read_value(file, index), index);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    CHECK_OK(MPI_File_close(&file));
+}
+
+int main(int argument_count, char **arguments) {
+    initialize_mpi();
+    CHECK(argument_count == 2 && rank_count == 2);
+    MPI_File file = open_file(MPI_COMM_WORLD, arguments[1], MODE);
+    test_messages(file);
+    test_communicators(file);
+    test_windows(file);
+    test_file_calls(file);
+    CHECK_OK(MPI_File_close(&file));
+    if (rank == 0) test_handles_of_one_rank(arguments[1]);
+    test_growing_file(arguments[1]);
+    return MPI_Finalize();
+}
