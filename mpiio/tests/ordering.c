@@ -40,7 +40,8 @@ static void test_messages(MPI_File file) {
     MPI_Comm world = MPI_COMM_WORLD;
     MPI_Request request = MPI_REQUEST_NULL;
     int token = 0;
-    CHECK_ORDER(rank ? MPI_Ssend(&token, 1, MPI_INT, 0, 0, world) : MPI_Irecv(&token, 1, MPI_INT, 1, 0, world, &request));
+    CHECK_ORDER(rank ? MPI_Ssend(&token, 1, MPI_INT, 0, 0, world)
+                     : MPI_Irecv(&token, 1, MPI_INT, 1, 0, world, &request));
     if (rank == 0) MPI_Send_init(&token, 1, MPI_INT, 1, 0, world, &request);
     if (rank == 1) MPI_Recv_init(&token, 1, MPI_INT, 0, 0, world, &request);
     CHECK_ORDER(MPI_Start(&request));

@@ -1,7 +1,7 @@
 // Usage: outage POOL_FILE barrier|sync COMMAND
 //
-// Rank 0 runs the shell COMMAND, which stops the pool, and queues a write. With `barrier`, every rank must read it after
-// a barrier. With `sync`, every rank must get an error from MPI_File_sync and be able to continue.
+// Rank 0 runs the shell COMMAND, which stops the pool, and queues a write. With `barrier`, every rank must read it
+// after a barrier. With `sync`, every rank must get an error from MPI_File_sync and be able to continue.
 
 #include "check.h"
 
