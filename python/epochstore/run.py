@@ -16,15 +16,22 @@ class Run(Container):
     """
 
     def begin_checkpoint(
-        self, step: int, *, base_step: int | None = None, base_id: int | None = None
+        self, step: int, *, base_step: int | None = None, base_id: int | None = None, writer_count: int | None = None
     ) -> CheckpointWriter:
         """Begin a checkpoint. Call it in one process, and pickle the result to the others.
 
         Each `Run` object is one job. Its first checkpoint takes the run over: unfinished attempts of earlier jobs are
         reclaimed, and their writes raise `FencedError`. Incremental variables continue from the base checkpoint.
+
+        With `writer_count`, the commit fails unless that many writers have finished. The result is one writer, and each
+        unpickled or forked copy is another once it has put, flushed or left a `with` block.
         """
         step = check_step(step)
+        if writer_count is not None:
+            writer_count = check_integer("writer_count", writer_count, 1, 2**32 - 1)
         native = self._get_native().begin_checkpoint(step, build_selector(base_step, base_id))
+        if writer_count is not None:
+            native.set_writer_count(writer_count)
         return CheckpointWriter(self.pool, step, native)
 
     def open_checkpoint(self, step: int | None = None, *, id: int | None = None) -> Checkpoint:

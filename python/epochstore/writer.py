@@ -140,14 +140,26 @@ class _LocalWriter:
             self.native.set_attributes([(owner, name, value) for owner in variable_names for name, value in encoded])
             self.flush_if_synchronous()
 
+    def enter_block(self) -> None:
+        """Make the commit fail until a flush after `native.exit_block`, whichever thread flushes meanwhile."""
+        self.native.enter_block()
+        try:
+            self.native.announce_puts()
+        except BaseException:
+            self.native.exit_block()
+            raise
+
     def run_put(self, queue_values: Callable[[], None]) -> None:
         """Call `queue_values`. A copy outside a `with` block then flushes, and fails the commit if it dies first."""
         if not self.is_synchronous:
             queue_values()
             return
-        self.native.announce_puts()
+        self.enter_block()
         try:
-            queue_values()
+            try:
+                queue_values()
+            finally:
+                self.native.exit_block()
         except InvalidArgumentError:
             # A refused put has changed nothing, so the attempt can still commit.
             self.native.flush()
@@ -275,7 +287,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
     def __enter__(self) -> Self:
         local = self._get_native()
         if not local.is_owner:
-            local.native.announce_puts()
+            local.enter_block()
         local.block_depth += 1
         if local.is_owner and not isinstance(self, _WorkerView):
             local.commits_after_last_block = True
@@ -303,6 +315,7 @@ class CheckpointWriter(Handle[_LocalWriter]):
                     self._fail_attempt(error, should_abort=True)
                 raise
         else:
+            local.native.exit_block()
             self.flush()
 
     def _fail_attempt(self, exception: BaseException, should_abort: bool) -> None:

@@ -101,6 +101,7 @@ impl Run {
             attempt,
             access: IncrementalAccess::Overlapping,
             creation_epoch,
+            writer_count: 1.into(),
             inherited_arrays,
         };
 
@@ -140,7 +141,7 @@ impl Run {
             required_checkpoints.extend(ownership.inherited_arrays.values());
             self.apply_retention(&required_checkpoints).await.map_err(Error::mark_possibly_applied)?;
         }
-        let writer = CheckpointWriter::new(self.get_container(), attempt, ownership.access, Some(ownership));
+        let writer = CheckpointWriter::from_ownership(ownership);
         Ok(CheckpointWriter { _commit_waiter: self.commit_waiter.clone(), ..writer })
     }
 

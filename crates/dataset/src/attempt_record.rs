@@ -9,6 +9,7 @@ use crate::format::open_attempt_object;
 use crate::incremental::discard_arrays;
 use crate::names::{ATTEMPTS_DKEY, AttemptId, WRITER_DKEY_COUNT};
 use crate::record::{decode_record, encode_record, list_array_names, read_records};
+use crate::write::WriterTable;
 
 /// Exists among an attempt's values for as long as none of its data has been removed. A rollback changes its epoch.
 const INTACT_AKEY: &[u8] = b"intact";
@@ -32,6 +33,9 @@ pub(crate) async fn create_record(object: &Object, record: AttemptRecord) -> Res
     batch.put_value(object, ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), encode_record(&record))?;
     batch.put_value(object, attempt.format_values_dkey().as_bytes(), INTACT_AKEY, "")?;
     batch.put_value(object, SETTINGS_DKEY, LAST_RECORD_AKEY, "")?;
+    if record.status == AttemptStatus::OpenOverlapping {
+        WriterTable::new(open_attempt_object(object.get_container(), attempt)).add_markers(&mut batch)?;
+    }
     batch.commit().await
 }
 

@@ -5,6 +5,7 @@
 //! verified. The data is always in the latest state or in the candidate, and neither expires, so a pause loses nothing.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
@@ -20,7 +21,7 @@ use crate::incremental::{ArraySources, DELETED_SERIAL, IncrementalAccess, remove
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
-use crate::write::{WriterTable, merge_records, sort_flush_records};
+use crate::write::{WriterTable, merge_records, sort_flush_records, verify_writers};
 use crate::{CheckpointInfo, CheckpointReader, Run};
 
 /// Upper bound of the time that a commit spends on reclaiming its data after the pool has failed to answer.
@@ -33,6 +34,8 @@ pub(crate) struct Ownership {
     pub(crate) access: IncrementalAccess,
     /// The epoch of the attempt's first record.
     pub(crate) creation_epoch: Epoch,
+    /// The least count of writers that must flush, this process included.
+    pub(crate) writer_count: AtomicU32,
     pub(crate) inherited_arrays: ArraySources,
 }
 
@@ -104,12 +107,12 @@ impl Ownership {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let writers = WriterTable::new(open_attempt_object(&container.with_fence_token(serial + 1), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
-        let closed = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
-        let stored = Box::pin(self.store_manifest(closed.states)).await?;
+        let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
+        let stored = Box::pin(self.store_manifest(states)).await?;
         let size_bytes = Some(stored.0.size_bytes);
         let candidate = container.create_candidate(self.attempt.into()).await?;
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
-        writers.remove_object(closed.is_fenced).await?;
+        writers.remove_object().await?;
         self.verify_candidate(&candidate, stored).await?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
         Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
@@ -127,6 +130,7 @@ impl Ownership {
 
     async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Arc<Manifest>)> {
         let container = self.run.get_container().with_fence_token(self.attempt.serial + 1);
+        verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
         let (head, manifest) = merge_records(&object, &records).await?.store(&object, self.attempt).await?;

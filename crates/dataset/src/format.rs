@@ -82,14 +82,18 @@ pub(crate) struct StreamLocation {
     pub(crate) last_ticket: Ticket,
 }
 
-/// What the pool knows about a stream. Only [`Self::Flushed`] lets the attempt commit.
+/// What the pool knows about a stream. [`Self::Open`], [`Self::Failed`] and [`Self::InBlock`] make the commit fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum WriterState {
     Open,
     Failed(String),
     Flushed(FlushRecord),
-    /// Not a stream's state, but a marker with which the commit refuses further states in its group.
-    Closed,
+    /// Not a stream's state, but the marker without which a group refuses the states of an overlapping attempt.
+    Accepting,
+    /// Beside the record of a stream that was flushed inside a block, until the block ends.
+    InBlock,
+    /// Counts a writer whose first flush had nothing to write.
+    Idle,
 }
 
 /// Describes a durable stream. Its size follows the count of distinct footprints, not of variables.
@@ -100,6 +104,8 @@ pub(crate) struct FlushRecord {
     pub(crate) schema_digest: [u8; 32],
     /// Whether the process that began the attempt wrote the stream.
     pub(crate) is_from_owner: bool,
+    /// True for the first stream of an attached handle, unless [`WriterState::Idle`] has counted that handle.
+    pub(crate) counts_writer: bool,
     /// The table's tickets. The index after them stands for [`StreamLocation::last_ticket`].
     pub(crate) tickets: Vec<Ticket>,
     /// The regions of the variables that have the same patterns, each with the index of its pieces' last ticket.

@@ -1,7 +1,9 @@
 //! The handle through which ranks write one attempt.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::num::NonZeroU32;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochstore_client::{Array, Container, ContainerHandle, Error, Pool, Result};
@@ -18,7 +20,7 @@ use crate::geometry::DecompositionCache;
 use crate::incremental::IncrementalAccess;
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
-use crate::write::{Declarations, Output};
+use crate::write::{AttachOptions, Declarations, Output};
 use crate::{Attribute, CheckpointInfo, VariableDefinition, VariableWriter};
 
 /// Upper bound of the wait in [`CheckpointWriter::abandon`].
@@ -38,6 +40,8 @@ pub(crate) struct SharedWriter {
     pub(crate) decompositions: DecompositionCache,
     incremental_access: IncrementalAccess,
     incremental_arrays: Mutex<HashMap<Arc<str>, IncrementalArray>>,
+    /// In the process that began the attempt, the writer count or the first export sets it.
+    attach_options: OnceLock<AttachOptions>,
     /// Present in the process that began the attempt.
     ownership: Option<Ownership>,
     /// The commit, once it has started. An abort holds the lock, so the two never overlap.
@@ -54,6 +58,7 @@ pub struct WriterHandle {
     pub(crate) container: ContainerHandle,
     pub(crate) attempt: AttemptId,
     pub(crate) incremental_access: IncrementalAccess,
+    pub(crate) options: AttachOptions,
 }
 
 impl WriterHandle {
@@ -71,17 +76,24 @@ impl WriterHandle {
 impl CheckpointWriter {
     /// Joins the attempt that another process began, without any request.
     pub fn attach(pool: &Pool, handle: WriterHandle) -> Result<Self> {
-        Ok(Self::new(&pool.attach_container(handle.container)?, handle.attempt, handle.incremental_access, None))
+        let WriterHandle { container, attempt, incremental_access, options } = handle;
+        Ok(Self::new(&pool.attach_container(container)?, attempt, incremental_access, Some(options), None))
     }
 
-    pub(crate) fn new(
+    /// Returns the handle of the process that began the attempt.
+    pub(crate) fn from_ownership(ownership: Ownership) -> Self {
+        Self::new(&ownership.run.get_container().clone(), ownership.attempt, ownership.access, None, Some(ownership))
+    }
+
+    fn new(
         container: &Container,
         attempt: AttemptId,
         incremental_access: IncrementalAccess,
+        attach_options: Option<AttachOptions>,
         ownership: Option<Ownership>,
     ) -> Self {
         let object = open_attempt_object(&container.with_fence_token(attempt.serial), attempt);
-        let output = Output::new(object, attempt.step, ownership.is_some());
+        let output = Output::new(object, attempt.step, attach_options);
         let shared = SharedWriter {
             attempt,
             declarations: Declarations::new(output.clone()),
@@ -89,6 +101,7 @@ impl CheckpointWriter {
             decompositions: DecompositionCache::default(),
             incremental_access,
             incremental_arrays: Mutex::default(),
+            attach_options: attach_options.map(OnceLock::from).unwrap_or_default(),
             ownership,
             commit: tokio::sync::Mutex::default(),
         };
@@ -98,7 +111,24 @@ impl CheckpointWriter {
     /// Returns the handle for [`Self::attach`].
     pub fn export_handle(&self) -> WriterHandle {
         let SharedWriter { attempt, incremental_access, .. } = *self.shared;
-        WriterHandle { container: self.get_container().export_handle(), attempt, incremental_access }
+        let options = *self.shared.attach_options.get_or_init(|| self.build_attach_options(false));
+        WriterHandle { container: self.get_container().export_handle(), attempt, incremental_access, options }
+    }
+
+    /// Makes the commit fail unless at least `writer_count` writers have flushed, also those without any put. This handle
+    /// is one writer, and each [`Self::attach`] creates another. Call it once, before [`Self::export_handle`].
+    pub fn set_writer_count(&self, writer_count: NonZeroU32) -> Result<()> {
+        match (&self.shared.ownership, self.shared.attach_options.set(self.build_attach_options(true))) {
+            (Some(ownership), Ok(())) => ownership.writer_count.store(writer_count.get(), Ordering::SeqCst),
+            _ => {
+                return Err(Error::InvalidArgument(format!(
+                    "writer_count={writer_count} is refused: only the process that began step {} can set it, once, and \
+                     before it exports the handle",
+                    self.get_step()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether this handle joined an attempt that another one began.
@@ -172,6 +202,21 @@ impl CheckpointWriter {
         self.shared.output.begin_call().await?.finish(Ok(()))
     }
 
+    /// Keeps flushes from counting this handle as finished, until a flush after the matching [`Self::exit_block`]. Blocks
+    /// nest. It sends no request, so call [`Self::announce_puts`] next.
+    pub fn enter_block(&self) {
+        self.shared.output.block_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Ends a block of [`Self::enter_block`], if there is one. Flush afterwards.
+    pub fn exit_block(&self) {
+        let _ = self
+            .shared
+            .output
+            .block_count
+            .fetch_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1));
+    }
+
     /// Returns when every earlier put and declaration of this handle is durable, or with the first failure. Each rank flushes
     /// before the commit.
     pub async fn flush(&self) -> Result<()> {
@@ -183,9 +228,9 @@ impl CheckpointWriter {
     /// the attempt can commit. The commit continues if this call is cancelled, and every further call returns the same
     /// result.
     ///
-    /// It fails with [`Error::ConditionFailed`] if a rank has unflushed puts or has reported a failure, after a rollback,
-    /// and if a variable without a fill value has unwritten elements although the run's latest checkpoint wrote it
-    /// completely. Any failure aborts the attempt.
+    /// It fails with [`Error::ConditionFailed`] if a writer is missing, has unflushed puts or has reported a failure, after
+    /// a rollback, and if a variable without a fill value has unwritten elements although the latest checkpoint that has it
+    /// wrote it completely. Any failure aborts the attempt.
     pub async fn commit(&self) -> Result<CheckpointInfo> {
         let result = self.spawn_commit().await?.await;
         self.get_ownership("commit")?.run.shared.job_id.mark_reported(self.shared.attempt.serial);
@@ -276,6 +321,11 @@ impl CheckpointWriter {
     /// Returns a clone that does not count as a handle of the application.
     fn clone_for_task(&self) -> Self {
         Self { shared: self.shared.clone(), _commit_waiter: None }
+    }
+
+    fn build_attach_options(&self, has_writer_count: bool) -> AttachOptions {
+        let overlapping = self.shared.ownership.as_ref().filter(|ownership| !ownership.access.is_exclusive());
+        AttachOptions { marker_epoch: overlapping.map(|ownership| ownership.creation_epoch), has_writer_count }
     }
 
     fn get_container(&self) -> &Container {

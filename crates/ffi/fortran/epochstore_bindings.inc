@@ -205,6 +205,11 @@ module epochstore_bindings
       integer(c_int64_t), intent(out) :: checkpoint
     end function
 
+    integer(c_int) function c_set_writer_count(checkpoint, writer_count) bind(c, name='epochstore_set_writer_count')
+      import
+      integer(c_int64_t), value :: checkpoint, writer_count
+    end function
+
     integer(c_int) function c_flush(checkpoint) bind(c, name='epochstore_flush')
       import
       integer(c_int64_t), value :: checkpoint

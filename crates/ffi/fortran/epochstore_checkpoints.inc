@@ -9,6 +9,7 @@ module epochstore_checkpoints
   public :: epochstore_delete_checkpoint, epochstore_begin_checkpoint, epochstore_open_checkpoint, epochstore_get_step
   public :: epochstore_export_checkpoint, epochstore_attach_checkpoint, epochstore_flush, epochstore_commit
   public :: epochstore_start_commit, epochstore_abort, epochstore_wait_for_gets, epochstore_close
+  public :: epochstore_set_writer_count
 
   type, public :: epochstore_checkpoint_entry
     integer(c_int64_t) :: id, step
@@ -94,6 +95,13 @@ contains
     integer, intent(out), optional :: status
     call report_status(c_begin_checkpoint(run, convert_integer(step), make_selector(base_step, base_id), checkpoint), &
                        status)
+  end subroutine
+
+  subroutine epochstore_set_writer_count(checkpoint, writer_count, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    class(*), intent(in) :: writer_count
+    integer, intent(out), optional :: status
+    call report_status(c_set_writer_count(checkpoint, convert_integer(writer_count)), status)
   end subroutine
 
   subroutine epochstore_open_checkpoint(run, checkpoint, step, id, status)

@@ -254,6 +254,10 @@ int epochstore_begin_checkpoint(epochstore_handle run,
                                 const struct epochstore_selector *base,
                                 epochstore_handle *checkpoint);
 
+// Makes the commit fail unless at least `writer_count` handles, this one included, have flushed or closed, also those
+// without any put. The process that began the checkpoint calls it once, before epochstore_export_checkpoint().
+int epochstore_set_writer_count(epochstore_handle checkpoint, int64_t writer_count);
+
 // Opens a complete checkpoint for reading, and keeps it from retention until it is closed. Returns
 // EPOCHSTORE_ERROR_NOT_FOUND if there is none.
 int epochstore_open_checkpoint(epochstore_handle run,

@@ -71,7 +71,11 @@ static int share_checkpoint(MPI_Comm comm, epochstore_handle run, epochstore_han
 int epochstore_mpi_begin_checkpoint(MPI_Comm comm, epochstore_handle run, int64_t step, const epochstore_selector *base,
                                     epochstore_handle *checkpoint) {
     epochstore_handle opened = 0;
-    int status = get_rank(comm) == ROOT_RANK ? epochstore_begin_checkpoint(run, step, base, &opened) : EPOCHSTORE_OK;
+    int rank_count, status = check_mpi(MPI_Comm_size(comm, &rank_count));
+    if (get_rank(comm) == ROOT_RANK && status == EPOCHSTORE_OK) {
+        status = epochstore_begin_checkpoint(run, step, base, &opened);
+        if (status == EPOCHSTORE_OK) status = epochstore_set_writer_count(opened, rank_count);
+    }
     return share_checkpoint(comm, run, opened, status, checkpoint);
 }
 

@@ -16,7 +16,8 @@ extern "C" {
 // Returns the `status` and sets the message of the lowest rank whose `status` is an error, or returns EPOCHSTORE_OK.
 int epochstore_mpi_share_status(MPI_Comm comm, int status);
 
-// Like epochstore_begin_checkpoint(), with rank 0's `step` and `base`. Every rank gets a handle.
+// Like epochstore_begin_checkpoint(), with rank 0's `step` and `base`. Every rank gets a handle, and the writer count is
+// the size of `comm`.
 int epochstore_mpi_begin_checkpoint(MPI_Comm comm, epochstore_handle run, int64_t step, const epochstore_selector *base,
                                     epochstore_handle *checkpoint);
 

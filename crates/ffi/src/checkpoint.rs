@@ -2,6 +2,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
+use std::num::NonZeroU32;
 
 use epochstore_dataset::{CheckpointReader, CheckpointWriter, ReaderHandle, WriterHandle};
 
@@ -32,6 +33,18 @@ pub extern "C" fn epochstore_begin_checkpoint(
         *checkpoint =
             insert_entry(Entry::Writer(get_run(run)?.open(async |run| run.begin_checkpoint(step, base).await)?));
         Ok(())
+    })
+}
+
+/// Makes the commit fail unless at least `writer_count` handles, this one included, have flushed or closed, also those
+/// without any put. The process that began the checkpoint calls it once, before epochstore_export_checkpoint().
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_set_writer_count(checkpoint: Handle, writer_count: i64) -> c_int {
+    run_call(|| {
+        let count = u32::try_from(writer_count).ok().and_then(NonZeroU32::new);
+        let count =
+            count.ok_or_else(|| reject_argument(format!("writer_count={writer_count} must be 1 to {}", u32::MAX)))?;
+        Ok(get_writer(checkpoint)?.set_writer_count(count)?)
     })
 }
 

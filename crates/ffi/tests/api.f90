@@ -194,6 +194,7 @@ contains
     call epochstore_delete_checkpoint(run, step=3)
     call epochstore_set_retention(run, 1)
     call epochstore_begin_checkpoint(run, 5, checkpoint, base_step=1)
+    call epochstore_set_writer_count(checkpoint, 2)
     call epochstore_export_checkpoint(checkpoint, bytes)
     call epochstore_attach_checkpoint(run, bytes, attached)
     call epochstore_define(attached, 'v', EPOCHSTORE_INT16, incremental=.true.)

@@ -1,5 +1,7 @@
 //! Checkpoints that are being written, and their variables.
 
+use std::num::NonZeroU32;
+
 use epochstore_client::{Bytes, Result};
 use epochstore_dataset::{CheckpointWriter, VariableWriter};
 use pyo3::prelude::*;
@@ -25,6 +27,10 @@ impl NativeWriter {
 impl NativeWriter {
     fn export_handle(&self) -> Vec<u8> {
         self.0.export_handle().encode()
+    }
+
+    fn set_writer_count(&self, py: Python<'_>, writer_count: NonZeroU32) -> PyResult<()> {
+        block_on(py, async || self.0.set_writer_count(writer_count))
     }
 
     fn define_variables(
@@ -62,6 +68,14 @@ impl NativeWriter {
 
     fn announce_puts(&self, py: Python<'_>) -> PyResult<()> {
         block_on(py, async || self.0.announce_puts().await)
+    }
+
+    fn enter_block(&self) {
+        self.0.enter_block();
+    }
+
+    fn exit_block(&self) {
+        self.0.exit_block();
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<()> {

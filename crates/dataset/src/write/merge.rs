@@ -31,7 +31,7 @@ const CONCURRENT_SCHEMA_COUNT: usize = 256;
 
 /// A manifest that is not stored yet.
 pub(crate) struct MergedAttempt {
-    manifest: Arc<Manifest>,
+    pub(crate) manifest: Arc<Manifest>,
     pages: Vec<Vec<u8>>,
     attributes: Vec<u8>,
     copy_count: u32,
@@ -48,7 +48,7 @@ pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<
     let (mut records, mut open_count) = (Vec::new(), 0);
     for state in states {
         match state {
-            WriterState::Closed => {}
+            WriterState::Accepting | WriterState::InBlock | WriterState::Idle => {}
             WriterState::Open => open_count += 1,
             WriterState::Failed(reason) => return Err(build_failure_error(step, &reason)),
             WriterState::Flushed(record) => records.push(record),

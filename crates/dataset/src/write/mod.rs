@@ -26,5 +26,5 @@ mod writers;
 pub(crate) use array::ArrayWriter;
 pub(crate) use declarations::Declarations;
 pub(crate) use merge::{merge_records, sort_flush_records};
-pub(crate) use output::{Output, OutputCall, PutData};
-pub(crate) use writers::WriterTable;
+pub(crate) use output::{AttachOptions, Output, OutputCall, PutData};
+pub(crate) use writers::{WriterTable, verify_writers};

@@ -4,18 +4,19 @@
 //! call adds to it. The flush replaces the registration with its record, and a commit is refused while any remains.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Object, Result, Stream};
+use epochstore_client::{Epoch, Error, Object, Result, Stream};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::queue::{FailureGuard, WriteQueue};
 use super::table::{TableBuilder, TableSummary};
 use super::tickets::TicketLog;
 use super::units::UnitWriter;
-use super::writers::store_state;
+use super::writers::StateWriter;
 use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
 use crate::geometry::{Strides, Target};
 use crate::{Hyperslab, VariableDefinition};
@@ -38,9 +39,26 @@ pub(crate) struct Output {
     /// Whether this process began the attempt. It needs no registration, because only it can commit.
     pub(super) is_owner: bool,
     pub(super) queue: Arc<WriteQueue>,
+    states: StateWriter,
     is_closed: AtomicBool,
+    /// Whether the attempt has a writer count, so that even a flush without any earlier call must be recorded.
+    has_writer_count: bool,
+    /// Whether the commit counts this handle as a writer already.
+    is_counted: AtomicBool,
+    /// The count of the blocks that have been entered and not left.
+    pub(crate) block_count: AtomicUsize,
+    /// The stream beside whose record [`WriterState::InBlock`] is stored. It changes only under the lock of `stream`.
+    block_stream: parking_lot::Mutex<Option<Stream>>,
     /// A call holds the lock until all its parts are queued, so that a flush sees all of them or none.
     stream: Arc<Mutex<Option<OpenStream>>>,
+}
+
+/// What a handle that joins an attempt must know about it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AttachOptions {
+    /// See [`StateWriter::marker_epoch`].
+    pub(crate) marker_epoch: Option<Epoch>,
+    pub(crate) has_writer_count: bool,
 }
 
 pub(crate) struct OpenStream {
@@ -56,10 +74,25 @@ pub(crate) struct OutputCall {
 }
 
 impl Output {
-    pub(crate) fn new(object: Object, step: i64, is_owner: bool) -> Arc<Self> {
-        let (is_closed, stream) = Default::default();
+    /// `attach_options` is `None` in the process that began the attempt.
+    pub(crate) fn new(object: Object, step: i64, attach_options: Option<AttachOptions>) -> Arc<Self> {
+        let is_owner = attach_options.is_none();
+        let AttachOptions { marker_epoch, has_writer_count } = attach_options.unwrap_or_default();
+        let (is_closed, block_count, block_stream, stream) = Default::default();
         let copy_bytes_max = object.get_container().get_pool().get_session().get_options().put_buffer_bytes;
-        Arc::new(Self { object, step, is_owner, queue: WriteQueue::new(step, copy_bytes_max), is_closed, stream })
+        Arc::new(Self {
+            states: StateWriter { object: object.clone(), marker_epoch },
+            object,
+            step,
+            is_owner,
+            queue: WriteQueue::new(step, copy_bytes_max),
+            is_closed,
+            has_writer_count,
+            is_counted: is_owner.into(),
+            block_count,
+            block_stream,
+            stream,
+        })
     }
 
     /// Refuses calls from now on. Those in progress continue.
@@ -94,12 +127,13 @@ impl Output {
     /// Waits until every earlier call is durable. The work continues if this future is dropped.
     pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
         let mut slot = self.stream.clone().lock_owned().await;
-        if let Some(stream) = slot.take() {
-            let (output, guard) = (self.clone(), self.queue.create_guard());
+        let is_uncounted = self.has_writer_count && !self.is_counted.load(Ordering::SeqCst);
+        if slot.is_some() || is_uncounted || self.block_stream.lock().is_some() {
+            let (output, guard, stream) = (self.clone(), self.queue.create_guard(), slot.take());
             // The lock is held until the last ticket is drawn, so that the next stream's tickets are higher.
             let call = OutputCall { guard, stream: slot };
             // The queue reports a failure, also if the task is cancelled.
-            let _ = tokio::spawn(async move { call.finish(output.finish_stream(stream).await) }).await;
+            let _ = tokio::spawn(async move { call.finish(output.queue_flush(stream).await) }).await;
         } else {
             drop(slot);
         }
@@ -124,7 +158,7 @@ impl Output {
     pub(crate) async fn report_failure(&self, reason: &str) -> Result<()> {
         let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
         self.queue.record_failure(build_failure_error(self.step, reason));
-        store_state(&self.object, &self.allocate_stream()?, &WriterState::Failed(reason.into()), &[]).await
+        self.states.store_state(&self.allocate_stream()?, &WriterState::Failed(reason.into())).await
     }
 
     fn allocate_stream(&self) -> Result<Stream> {
@@ -135,7 +169,7 @@ impl Output {
     async fn replace_stream(&self, slot: &mut Option<OpenStream>) -> Result<()> {
         let stream = self.allocate_stream()?;
         if !self.is_owner {
-            store_state(&self.object, &stream, &WriterState::Open, &[]).await?;
+            self.states.store_state(&stream, &WriterState::Open).await?;
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone());
@@ -143,6 +177,26 @@ impl Output {
             Some(old_stream) => self.finish_stream(old_stream).await,
             None => Ok(()),
         }
+    }
+
+    /// Queues the writes of a flush. The caller holds the lock from which it has taken `stream`.
+    async fn queue_flush(&self, stream: Option<OpenStream>) -> Result<()> {
+        if let Some(stream) = stream {
+            self.finish_stream(stream).await?;
+        } else if self.has_writer_count && !self.is_counted.swap(true, Ordering::SeqCst) {
+            let (states, stream) = (self.states.clone(), self.allocate_stream()?);
+            self.queue.start_write(None, async move |_| states.store_state(&stream, &WriterState::Idle).await)?;
+        }
+        let Some(stream) = self.block_stream.lock().take_if(|_| !self.is_in_block()) else { return Ok(()) };
+        let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
+        self.queue.start_write(None, async move |_| {
+            earlier_writes.await?;
+            states.remove_block_state(&stream).await
+        })
+    }
+
+    fn is_in_block(&self) -> bool {
+        !self.is_owner && self.block_count.load(Ordering::SeqCst) > 0
     }
 
     /// Queues the end of the stream, and its record, which is written once all earlier writes are durable.
@@ -157,18 +211,24 @@ impl Output {
             Some(&(piece_count, ticket)) if piece_count as usize == table.pieces.len() => ticket,
             _ => self.object.get_container().get_pool().draw_ticket().await?,
         };
-        let record = WriterState::Flushed(FlushRecord {
+        let record = FlushRecord {
             stream: StreamLocation { id: units.stream.get_id(), table_offset, length: units.get_length(), last_ticket },
             schema_digest: compute_digest(&schema),
             is_from_owner: self.is_owner,
+            counts_writer: !self.is_counted.swap(true, Ordering::SeqCst),
             tickets: table.tickets.iter().map(|&(_, ticket)| ticket).collect(),
             footprints,
             footprint_runs,
-        });
-        let (object, stream, earlier_writes) = (self.object.clone(), units.stream, self.queue.wait_for_writes());
+        };
+        let mut block_stream = self.block_stream.lock();
+        let adds_block_state = block_stream.is_none() && self.is_in_block();
+        if adds_block_state {
+            *block_stream = Some(units.stream.clone());
+        }
+        let (states, stream, earlier_writes) = (self.states.clone(), units.stream, self.queue.wait_for_writes());
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            store_state(&object, &stream, &record, &schema).await
+            states.store_record(&stream, record, &schema, adds_block_state).await
         })
     }
 }

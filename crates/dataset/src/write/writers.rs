@@ -1,14 +1,20 @@
 //! The states of an attempt's streams. Each is in the group of its stream's first unit, so no group hears from all ranks.
 
-use bytes::Bytes;
-use epochstore_client::{Batch, Error, Object, ReadPosition, Result, Stream};
-use futures::future::try_join_all;
+use std::time::Duration;
 
-use crate::format::{SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState};
+use bytes::Bytes;
+use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Stream};
+use futures::future::try_join_all;
+use tokio::time::Instant;
+
+use crate::format::{FlushRecord, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState};
 use crate::record::{encode_record, put_parts, read_records};
 
-/// The akey of [`WriterState::Closed`].
-const CLOSED_AKEY: &[u8] = b"closed";
+/// The akey of [`WriterState::Accepting`].
+const ACCEPTING_AKEY: &[u8] = b"accepting";
+/// How long a commit waits for writers that have flushed to leave their blocks. A barrier at the end of the block releases
+/// them and the committing process at the same time.
+const BLOCK_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct WriterTable {
     object: Object,
@@ -16,23 +22,82 @@ pub(crate) struct WriterTable {
     dkeys: Vec<Bytes>,
 }
 
-pub(crate) struct ClosedWriters {
-    pub(crate) states: Vec<WriterState>,
-    pub(crate) is_fenced: bool,
+/// Stores the states of one handle's streams.
+#[derive(Clone)]
+pub(super) struct StateWriter {
+    pub(super) object: Object,
+    /// The epoch that [`WriterState::Accepting`] must have. `None` if the write fence suffices to refuse late states.
+    pub(super) marker_epoch: Option<Epoch>,
 }
 
-/// Sets the state of `stream`, with its `schema` if it is flushed. It fails once the commit has reached the stream's group.
-pub(super) async fn store_state(object: &Object, stream: &Stream, state: &WriterState, schema: &[u8]) -> Result<()> {
-    let (dkey, akey) = (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), stream.get_id().name.to_be_bytes());
-    let mut batch = object.get_container().begin_batch();
-    batch.require_value(object, &dkey, CLOSED_AKEY, None)?.put_value(object, &dkey, &akey, encode_record(state))?;
-    if let WriterState::Flushed(record) = state {
+impl StateWriter {
+    /// Sets the state of `stream`. It fails once the commit has reached the stream's group.
+    pub(super) async fn store_state(&self, stream: &Stream, state: &WriterState) -> Result<()> {
+        self.commit_state(self.object.get_container().begin_batch(), stream, state).await
+    }
+
+    /// Like [`Self::store_state`], for a flushed stream. `adds_block_state` adds [`WriterState::InBlock`] atomically.
+    pub(super) async fn store_record(
+        &self,
+        stream: &Stream,
+        record: FlushRecord,
+        schema: &[u8],
+        adds_block_state: bool,
+    ) -> Result<()> {
+        let (object, mut batch) = (&self.object, self.object.get_container().begin_batch());
         put_parts(&mut batch, object, &stream.find_colocated_dkey(SCHEMA_DKEY_PREFIX), &record.schema_digest, schema)?;
+        if adds_block_state {
+            let (dkey, akey) = build_block_key(stream);
+            batch.put_value(object, &dkey, &akey, encode_record(&WriterState::InBlock))?;
+        }
+        self.commit_state(batch, stream, &WriterState::Flushed(record)).await
     }
-    match (batch.commit().await, object.get_container().get_fence_token()) {
-        (Err(Error::ConditionFailed(_)), Some(token)) => Err(Error::Fenced { token, fence: token + 1 }),
-        (result, _) => result.map(drop),
+
+    /// Removes the [`WriterState::InBlock`] of `stream`. It passes every fence, since the commit may be waiting for it.
+    pub(super) async fn remove_block_state(&self, stream: &Stream) -> Result<()> {
+        let object = self.object.get_container().with_fence_token(u64::MAX).open_object(self.object.get_id())?;
+        let (dkey, akey) = build_block_key(stream);
+        object.punch_akey(&dkey, &akey).await.map(drop)
     }
+
+    async fn commit_state(&self, mut batch: Batch<'_>, stream: &Stream, state: &WriterState) -> Result<()> {
+        let (dkey, akey) = (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), stream.get_id().name.to_be_bytes());
+        if self.marker_epoch.is_some() {
+            batch.require_value(&self.object, &dkey, ACCEPTING_AKEY, self.marker_epoch)?;
+        }
+        batch.put_value(&self.object, &dkey, &akey, encode_record(state))?;
+        match (batch.commit().await, self.object.get_container().get_fence_token()) {
+            (Err(Error::ConditionFailed(_)), Some(token)) => Err(Error::Fenced { token, fence: token + 1 }),
+            (result, _) => result.map(drop),
+        }
+    }
+}
+
+fn build_block_key(stream: &Stream) -> (Bytes, Vec<u8>) {
+    (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), [&stream.get_id().name.to_be_bytes()[..], b"/block"].concat())
+}
+
+/// Fails if a writer is still inside its block, or if fewer than `writer_count`, the owner included, have flushed.
+pub(crate) fn verify_writers(states: &[WriterState], writer_count: u32, step: i64) -> Result<()> {
+    let (mut flushed_count, mut in_block_count) = (1, 0);
+    for state in states {
+        match state {
+            // `sort_flush_records` reports these, which are the more specific cause.
+            WriterState::Open | WriterState::Failed(_) => return Ok(()),
+            WriterState::Flushed(record) => flushed_count += u32::from(record.counts_writer),
+            WriterState::Idle => flushed_count += 1,
+            WriterState::InBlock => in_block_count += 1,
+            WriterState::Accepting => {}
+        }
+    }
+    let reason = if in_block_count > 0 {
+        format!("{in_block_count} ranks have died inside their `with` block after a flush, or have not left it")
+    } else if flushed_count < writer_count {
+        format!("writer_count={writer_count}, but only {flushed_count} writers have flushed")
+    } else {
+        return Ok(());
+    };
+    Err(Error::ConditionFailed(format!("step {step} cannot commit: {reason}")))
 }
 
 impl WriterTable {
@@ -46,44 +111,58 @@ impl WriterTable {
         Ok(try_join_all(Vec::from_iter(loads)).await?.into_iter().flatten().collect())
     }
 
-    /// Raises each group's write fence to `fence`, and reads its states, which are then final. Unless the attempt
-    /// `is_fenced` by that, because an older one is still open, a marker refuses further states instead.
-    pub(crate) async fn close(&self, fence: u64, is_fenced: bool) -> Result<ClosedWriters> {
-        let closes = self.dkeys.iter().map(|dkey| self.close_group(dkey, fence, is_fenced));
-        Ok(ClosedWriters {
-            states: try_join_all(Vec::from_iter(closes)).await?.into_iter().flatten().collect(),
-            is_fenced,
-        })
+    /// Adds [`WriterState::Accepting`] in every group to `batch`, for an attempt that the write fence may be unable to
+    /// close because an older one is open. Writers require the marker's epoch, so no rollback or deletion can undo a close.
+    pub(crate) fn add_markers(&self, batch: &mut Batch<'_>) -> Result<()> {
+        let marker = Bytes::from(encode_record(&WriterState::Accepting));
+        self.dkeys
+            .iter()
+            .try_for_each(|dkey| batch.put_value(&self.object, dkey, ACCEPTING_AKEY, marker.clone()).map(drop))
     }
 
-    /// Removes the attempt's object from the latest state, with one commit in each group. Markers stay.
-    pub(crate) async fn remove_object(&self, is_fenced: bool) -> Result<()> {
+    /// Raises each group's write fence to `fence`, and reads its states, which are then final. Unless the attempt
+    /// `is_fenced` by that, because an older one is still open, the removal of its markers refuses further states.
+    pub(crate) async fn close(&self, fence: u64, is_fenced: bool) -> Result<Vec<WriterState>> {
+        let deadline = Instant::now() + BLOCK_EXIT_TIMEOUT;
+        let closes = self.dkeys.iter().map(|dkey| self.close_group(dkey, fence, is_fenced, deadline));
+        Ok(try_join_all(Vec::from_iter(closes)).await?.into_iter().flatten().collect())
+    }
+
+    /// Removes the attempt's object from the latest state, with one commit in each group.
+    pub(crate) async fn remove_object(&self) -> Result<()> {
         let mut commits = Vec::new();
         for dkey in &self.dkeys {
             let mut batch = self.object.get_container().begin_batch();
             batch.punch_object_in_group(&self.object, dkey);
-            self.add_marker(&mut batch, dkey, is_fenced)?;
             commits.push(batch.commit());
         }
         try_join_all(commits).await.map(drop)
     }
 
-    async fn close_group(&self, dkey: &[u8], fence: u64, is_fenced: bool) -> Result<Vec<WriterState>> {
+    async fn close_group(
+        &self,
+        dkey: &[u8],
+        fence: u64,
+        is_fenced: bool,
+        deadline: Instant,
+    ) -> Result<Vec<WriterState>> {
         let mut batch = self.object.get_container().begin_batch();
         batch.raise_dkey_fence(&self.object, dkey, fence);
-        self.add_marker(&mut batch, dkey, is_fenced)?;
-        // A leader answers a read at its own last commit without asking its backups.
-        match self.load_group(dkey, ReadPosition::Epoch(batch.commit().await?)).await {
-            Err(Error::EpochReclaimed { .. }) => self.load_group(dkey, ReadPosition::Latest).await,
-            result => result,
-        }
-    }
-
-    fn add_marker(&self, batch: &mut Batch<'_>, dkey: &[u8], is_fenced: bool) -> Result<()> {
         if !is_fenced {
-            batch.put_value(&self.object, dkey, CLOSED_AKEY, encode_record(&WriterState::Closed))?;
+            batch.punch_akey(&self.object, dkey, ACCEPTING_AKEY)?;
         }
-        Ok(())
+        // A leader answers a read at its own last commit without asking its backups.
+        let mut states = match self.load_group(dkey, ReadPosition::Epoch(batch.commit().await?)).await {
+            Err(Error::EpochReclaimed { .. }) => self.load_group(dkey, ReadPosition::Latest).await?,
+            result => result?,
+        };
+        let mut delay = Duration::from_millis(1);
+        while states.contains(&WriterState::InBlock) && Instant::now() < deadline {
+            tokio::time::sleep_until(deadline.min(Instant::now() + delay)).await;
+            delay *= 2;
+            states = self.load_group(dkey, ReadPosition::Latest).await?;
+        }
+        Ok(states)
     }
 
     async fn load_group(&self, dkey: &[u8], position: ReadPosition) -> Result<Vec<WriterState>> {

@@ -21,6 +21,7 @@ const CLOCK_LEAD: Epoch = 90;
 
 const COMPLETE: &str = "a checkpoint has its manifest, and the data of every rank that registered";
 const STABLE: &str = "a checkpoint never differs from what its commit verified";
+const ACKNOWLEDGED: &str = "a checkpoint has every acknowledged flush";
 const FENCED: &str = "a commit that starts after a takeover fails";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,7 +32,7 @@ enum Rule {
     OpenStreamFailsCommit,
     RemovalAboveSnapshot,
     RemovalBeforeVerification,
-    MarkerSurvivesRemoval,
+    RollbackInvalidatesMarker,
     DeletionEndsAttempt,
     RollbackEndsAttempt,
     TakeoverRaisesFence,
@@ -40,7 +41,7 @@ enum Rule {
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct CheckpointModel {
     removed_rule: Option<Rule>,
-    /// With an older attempt open, the commit closes a group with a marker instead of the write fence.
+    /// With an older attempt open, the commit closes a group by removing a marker instead of raising the write fence.
     is_overlapping: bool,
 }
 
@@ -58,7 +59,8 @@ struct Contents {
     /// The manifest, as whether it lists the rank's stream.
     manifest: Option<bool>,
     writer: Option<WriterState>,
-    has_marker: bool,
+    /// Whether the marker that a rank's states require is gone, or has lost the epoch of its creation.
+    lacks_marker: bool,
     has_data: bool,
     /// A write of an application that does not belong to the attempt.
     has_other_write: bool,
@@ -76,7 +78,7 @@ enum Phase {
     Closing([bool; GROUP_COUNT]),
     /// The snapshot's epoch is chosen. Per group, whether the attempt's object is removed.
     Removing(Epoch, [bool; GROUP_COUNT]),
-    /// The checkpoint is recorded at once, because nothing can prevent that.
+    /// The candidate can be promoted, which the candidate model covers.
     Verified(Epoch, [Contents; GROUP_COUNT]),
 }
 
@@ -137,8 +139,7 @@ impl State {
 
 impl Contents {
     fn remove_object(&mut self) {
-        *self =
-            Self { is_attempt_ended: self.is_attempt_ended, has_other_write: self.has_other_write, ..Self::default() };
+        *self = Self { manifest: None, writer: None, lacks_marker: true, has_data: false, ..*self };
     }
 }
 
@@ -148,7 +149,8 @@ impl CheckpointModel {
     }
 
     fn store_writer_state(&self, state: &mut State, writer: WriterState) -> Option<()> {
-        let is_closed = state.groups[WRITER_GROUP].refuses_rank || state.get_latest(WRITER_GROUP).1.has_marker;
+        let is_closed = state.groups[WRITER_GROUP].refuses_rank
+            || (self.is_overlapping && state.get_latest(WRITER_GROUP).1.lacks_marker);
         (!is_closed).then_some(())?;
         if writer == WriterState::Flushed || self.has_rule(Rule::RegisterBeforePut) {
             state.rank_epoch =
@@ -190,8 +192,7 @@ impl CheckpointModel {
             (Action::Close(group), Phase::Closing(mut closed)) if !closed[group] => {
                 let is_refusing = self.has_rule(Rule::CloseRefusesStates);
                 // The requests of a round are sent together, so none knows the epoch of another.
-                let epoch =
-                    state.commit(&[group], 0, |contents| contents.has_marker = is_refusing && self.is_overlapping);
+                let epoch = state.commit(&[group], 0, |contents| contents.lacks_marker |= is_refusing);
                 state.groups[group].refuses_rank |= is_refusing && !self.is_overlapping;
                 state.committer_epoch = state.committer_epoch.max(epoch);
                 state.closed_writer = state.closed_writer.or(state.get_latest(group).1.writer);
@@ -207,10 +208,7 @@ impl CheckpointModel {
             }
             (Action::Remove(group), Phase::Removing(epoch, mut removed)) if !removed[group] => {
                 let minimum = if self.has_rule(Rule::RemovalAboveSnapshot) { epoch } else { 0 };
-                state.commit(&[group], minimum, |contents| {
-                    contents.remove_object();
-                    contents.has_marker = self.is_overlapping && self.has_rule(Rule::MarkerSurvivesRemoval);
-                });
+                state.commit(&[group], minimum, Contents::remove_object);
                 removed[group] = true;
                 Phase::Removing(epoch, removed)
             }
@@ -223,6 +221,7 @@ impl CheckpointModel {
         state.commit(&ALL_GROUPS, 0, |contents| {
             contents.remove_object();
             contents.is_attempt_ended = self.has_rule(rule);
+            contents.lacks_marker = rule != Rule::RollbackEndsAttempt || self.has_rule(Rule::RollbackInvalidatesMarker);
         });
     }
 }
@@ -298,6 +297,10 @@ impl Model for CheckpointModel {
                 STABLE,
                 |_, state: &State| !matches!(state.phase, Phase::Verified(epoch, verified) if state.read_snapshot(epoch) != verified),
             ),
+            Property::always(ACKNOWLEDGED, |_, state: &State| {
+                let Phase::Verified(_, snapshot) = state.phase else { return true };
+                state.rank != Some(WriterState::Flushed) || snapshot[RUN_GROUP].manifest == Some(true)
+            }),
             Property::always(FENCED, |_, state: &State| {
                 !(state.is_commit_forbidden && matches!(state.phase, Phase::Verified(..)))
             }),
@@ -325,12 +328,12 @@ fn removing_any_rule_yields_a_counterexample() {
         (Rule::OpenStreamFailsCommit, COMPLETE),
         (Rule::RemovalAboveSnapshot, COMPLETE),
         (Rule::RemovalBeforeVerification, STABLE),
-        (Rule::MarkerSurvivesRemoval, COMPLETE),
+        (Rule::RollbackInvalidatesMarker, ACKNOWLEDGED),
         (Rule::DeletionEndsAttempt, COMPLETE),
         (Rule::RollbackEndsAttempt, COMPLETE),
         (Rule::TakeoverRaisesFence, FENCED),
     ] {
-        let is_overlapping = rule == Rule::MarkerSurvivesRemoval;
+        let is_overlapping = rule == Rule::RollbackInvalidatesMarker;
         assert_counterexample(CheckpointModel { removed_rule: Some(rule), is_overlapping }, property);
     }
 }

@@ -21,6 +21,7 @@ mod commit;
 mod incremental;
 mod retention;
 mod variables;
+mod writers;
 
 const FILL: u8 = 9;
 

@@ -51,8 +51,8 @@ impl Job {
         Ok(Self { world: world.clone(), processes, pools, run })
     }
 
-    pub async fn write_checkpoint(&self, has_incremental_variable: bool, is_overlapping: bool) -> Result<()> {
-        let attempt = self.begin_attempt(has_incremental_variable, is_overlapping).await?;
+    pub async fn write_checkpoint(&self, has_incremental_variable: bool) -> Result<()> {
+        let attempt = self.begin_attempt(has_incremental_variable).await?;
         let result = attempt.write_variables(has_incremental_variable).await;
         match result {
             Ok(is_flushed) => {
@@ -63,7 +63,7 @@ impl Job {
         }
     }
 
-    async fn begin_attempt(&self, is_base_chosen: bool, is_overlapping: bool) -> Result<OpenAttempt<'_>> {
+    async fn begin_attempt(&self, is_base_chosen: bool) -> Result<OpenAttempt<'_>> {
         let (world, process) = (&self.world, &self.processes[0]);
         let mut base = None;
         if is_base_chosen {
@@ -71,7 +71,7 @@ impl Job {
             checkpoints.retain(|checkpoint| checkpoint.snapshot.is_some());
             base = if world.draw_bool(0.8) { checkpoints.pop() } else { world.draw_item(&checkpoints) };
         }
-        let step = world.ledger.borrow_mut().add_attempt(process.id, is_overlapping);
+        let step = world.ledger.borrow_mut().add_attempt(process.id);
         let foreign_steps = world.ledger.borrow().list_foreign_steps(process.id);
         let selector = base.as_ref().map_or(CheckpointSelector::Latest, |base| CheckpointSelector::Id(base.id));
         let mut writers = vec![process.run_operation(self.run.begin_checkpoint(step as i64, selector)).await?];
@@ -148,9 +148,7 @@ impl OpenAttempt<'_> {
             if has_late_rank {
                 world.sleep_for(world.draw_duration(0..10) * world.draw_number(0..10)).await;
                 let is_acknowledged = self.write_blocks(1, &[LATE_VARIABLE], 0, true).await.is_ok();
-                let has_removal = world.ledger.borrow().has_removal;
-                let may_lack_markers = has_removal && self.get_record().is_overlapping;
-                self.get_record().is_late_flush_required = is_acknowledged && !may_lack_markers;
+                self.get_record().is_late_flush_required = is_acknowledged;
                 world.count_event(if is_acknowledged { "late flush acknowledged" } else { "late flush refused" });
             }
         };

@@ -30,8 +30,6 @@ pub(super) struct Attempt {
     pub obstacle: Option<&'static str>,
     /// Whether a newer job has taken the run over.
     pub is_fenced: bool,
-    /// Whether its job had another attempt in progress. A marker then refuses late ranks instead of the fence.
-    pub is_overlapping: bool,
     pub is_late_flush_required: bool,
     pub may_be_deleted: bool,
     /// Present once a reader has seen the checkpoint.
@@ -42,13 +40,11 @@ pub(super) struct Attempt {
 #[derive(Default)]
 pub(in crate::scenario) struct Ledger {
     pub(super) attempts: Vec<Attempt>,
-    /// Whether a rollback or a deletion has been requested.
-    pub(super) has_removal: bool,
 }
 
 impl Ledger {
-    pub(super) fn add_attempt(&mut self, job: u64, is_overlapping: bool) -> usize {
-        self.attempts.push(Attempt { job, is_overlapping, ..Attempt::default() });
+    pub(super) fn add_attempt(&mut self, job: u64) -> usize {
+        self.attempts.push(Attempt { job, ..Attempt::default() });
         self.attempts.len() - 1
     }
 

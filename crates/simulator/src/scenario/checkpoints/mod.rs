@@ -57,8 +57,7 @@ async fn run_job(world: Rc<World>, processes: Vec<Rc<Process>>) {
         while world.is_fault_phase.get() && !is_fenced && processes.iter().all(|process| process.is_alive()) {
             let attempt_count = if !is_incremental && world.draw_bool(OVERLAP_PROBABILITY) { 2 } else { 1 };
             let start_time = world.get_time();
-            let results =
-                join_all((0..attempt_count).map(|_| job.write_checkpoint(is_incremental, attempt_count > 1))).await;
+            let results = join_all((0..attempt_count).map(|_| job.write_checkpoint(is_incremental))).await;
             if results == [Ok(()), Ok(())] {
                 world.count_event("overlapping checkpoints");
             }
@@ -107,12 +106,10 @@ async fn run_operator_action(world: &World, pool: &Pool) -> Result<()> {
     };
     match (world.draw_number(0..10), &entry.snapshot) {
         (0, snapshot) => {
-            world.ledger.borrow_mut().has_removal = true;
             run.get_container().roll_back(snapshot.as_ref().map_or(EMPTY_SNAPSHOT, |snapshot| &snapshot.name)).await?;
             world.count_event("run rolled back");
         }
         (1..3, snapshot) => {
-            world.ledger.borrow_mut().has_removal = true;
             world.ledger.borrow_mut().attempts[entry.step as usize].may_be_deleted = true;
             run.delete_checkpoint(CheckpointSelector::Id(entry.id)).await?;
             world.count_event(if snapshot.is_some() { "checkpoint deleted" } else { "attempt deleted" });
@@ -149,9 +146,9 @@ async fn read_checkpoint(world: &World, run: &Run, checkpoint: &CheckpointInfo) 
 /// Has a new job write a checkpoint, and reads all checkpoints. Then deletes them, which must free all data of the run.
 pub(super) async fn run_final_operations(world: &Rc<World>, pool: &Pool) -> Result<()> {
     let job = Job::connect(world, create_ranks(world)).await?;
-    job.write_checkpoint(world.parameters.has_incremental_variable, false).await?;
+    job.write_checkpoint(world.parameters.has_incremental_variable).await?;
     // This one removes the incremental variable from the latest state.
-    job.write_checkpoint(false, false).await?;
+    job.write_checkpoint(false).await?;
     let (run, mut steps) = (Run::new(pool.open_container(RUN_NAME).await?), Vec::new());
     for checkpoint in run.list_checkpoints().await?.iter().filter(|entry| entry.snapshot.is_some()) {
         read_checkpoint(world, &run, checkpoint).await?;

@@ -1,0 +1,68 @@
+//! Which writers a commit requires, and which it refuses as late.
+
+use super::*;
+
+#[tokio::test]
+async fn commit_requires_the_writer_count_and_counts_each_handle_once() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for writer_count in [4, 3, 2] {
+        let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+        checkpoint.set_writer_count(NonZeroU32::new(writer_count).unwrap()).unwrap();
+        // One rank flushes three streams. The other flushes twice without a put, and then once with one.
+        for is_idle in [false, true] {
+            let rank = attach_rank(&cluster, &checkpoint).await;
+            assert_error(rank.set_writer_count(NonZeroU32::MIN), "only the process that began");
+            for index in 0..3 {
+                if !is_idle || index == 2 {
+                    put_element(&define_row(&rank, "row", false).await, index, 1).await.unwrap();
+                }
+                rank.flush().await.unwrap();
+            }
+        }
+        match writer_count {
+            4 => assert_error(checkpoint.commit().await, "writer_count=4, but only 3 writers"),
+            _ => drop(checkpoint.commit().await.unwrap()),
+        }
+    }
+    let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
+    checkpoint.export_handle();
+    assert_error(checkpoint.set_writer_count(NonZeroU32::MIN), "before it exports");
+}
+
+#[tokio::test]
+async fn commit_waits_for_a_flushed_rank_to_leave_its_block() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+    let rank = attach_rank(&cluster, &checkpoint).await;
+    rank.enter_block();
+    for index in 0..2 {
+        put_element(&define_row(&rank, "row", false).await, index, 1).await.unwrap();
+        rank.flush().await.unwrap();
+    }
+    let fenced = run.get_container().with_fence_token(run.list_checkpoints().await.unwrap()[0].id);
+    checkpoint.start_commit().await.unwrap();
+    while fenced.open_object(ObjectId(1)).unwrap().put(b"dkey", b"akey", "").await.is_ok() {}
+    assert_eq!(list_steps(&run).await, [(1, false)]);
+    rank.exit_block();
+    rank.flush().await.unwrap();
+    checkpoint.commit().await.unwrap();
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [1, 1, FILL, FILL]);
+}
+
+#[tokio::test]
+async fn rollback_does_not_reopen_a_committed_overlapping_attempt() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    run.get_container().create_snapshot("before").await.unwrap();
+    let _older = run.begin_checkpoint(1, Latest).await.unwrap();
+    let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
+    run.get_container().create_snapshot("during").await.unwrap();
+    checkpoint.commit().await.unwrap();
+    for snapshot in ["before", "during"] {
+        run.get_container().roll_back(snapshot).await.unwrap();
+        let result = attach_rank(&cluster, &checkpoint).await.announce_puts().await;
+        assert!(matches!(result, Err(Error::Fenced { .. })), "snapshot={snapshot}: {result:?}");
+    }
+}

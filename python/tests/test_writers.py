@@ -1,0 +1,75 @@
+"""When a worker counts as finished."""
+
+from __future__ import annotations
+
+import concurrent.futures
+import multiprocessing
+import os
+import pickle
+
+import pytest
+
+import epochstore
+
+# The tests fork a process that has threads on purpose.
+pytestmark = pytest.mark.filterwarnings("ignore:This process .* is multi-threaded:DeprecationWarning")
+
+
+def put_in_block(variable: epochstore.VariableWriter) -> None:
+    with variable.checkpoint:
+        variable[0] = 1
+
+
+def put_in_thread(variable: epochstore.VariableWriter) -> None:
+    with concurrent.futures.ThreadPoolExecutor(1) as threads:
+        threads.submit(put_in_block, variable).result()
+
+
+def flush_in_block(variable: epochstore.VariableWriter, flush_cause: str, should_die: bool) -> None:
+    class LazyValue:
+        def __array__(self) -> None:
+            put_in_thread(variable)
+            os._exit(0)
+
+    if flush_cause == "thread_during_conversion":
+        variable[0] = LazyValue()  # type: ignore[assignment]
+    with variable.checkpoint:
+        variable[0] = 1
+        if flush_cause == "call":
+            variable.checkpoint.flush()
+        elif flush_cause == "pickle":
+            pickle.dumps(variable)
+        elif flush_cause == "thread":
+            put_in_thread(variable)
+        elif os.fork() == 0:
+            os._exit(0)
+        if should_die:
+            os._exit(0)
+
+
+def run_workers(checkpoint: epochstore.CheckpointWriter, flush_causes: list[str], should_die: bool) -> None:
+    variable = checkpoint.define("v", 2, "i8", fill_value=-1)
+    for cause in flush_causes:
+        worker = multiprocessing.get_context("fork").Process(target=flush_in_block, args=(variable, cause, should_die))
+        worker.start()
+        worker.join()
+        assert worker.exitcode == 0
+
+
+def test_flush_inside_a_block_does_not_finish_the_worker(run: epochstore.Run) -> None:
+    flush_causes = ["call", "pickle", "thread", "fork"]
+    with run.begin_checkpoint(1, writer_count=5) as checkpoint:
+        run_workers(checkpoint, flush_causes, should_die=False)
+    with pytest.raises(epochstore.ConditionFailedError, match="5 ranks have died"), run.begin_checkpoint(2) as failing:
+        run_workers(failing, [*flush_causes, "thread_during_conversion"], should_die=True)
+    assert run.open_checkpoint().step == 1
+
+
+def test_commit_requires_the_writer_count(run: epochstore.Run) -> None:
+    with pytest.raises(epochstore.InvalidArgumentError, match="writer_count"):
+        run.begin_checkpoint(1, writer_count=0)
+    assert run.list_checkpoints() == []
+    checkpoint = run.begin_checkpoint(1, writer_count=3)
+    run_workers(checkpoint, ["thread"], should_die=False)
+    with pytest.raises(epochstore.ConditionFailedError, match="writer_count=3, but only 2 writers"):
+        checkpoint.commit()
