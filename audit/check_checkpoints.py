@@ -48,7 +48,7 @@ def _check_commit(model: CheckpointModel, commit: Call) -> Iterator[Violation]:
     if model.has_conflict(attempt_id):
         yield Violation("commit", "the commit succeeded although definitions or attributes conflict", commit)
     if all(model.evaluate_coverage_rule(commit)):
-        yield Violation("coverage", "a variable lacks elements that the latest checkpoint has", commit)
+        yield Violation("coverage", "a variable lacks elements that its latest checkpoint has", commit)
     for rollback in model.rollbacks:
         is_after_begin = rollback.is_acknowledged and model.begins[attempt_id].end_time < rollback.start_time
         if is_after_begin and rollback.result["epoch"] <= commit.result["epoch"]:

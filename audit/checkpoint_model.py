@@ -77,7 +77,7 @@ class CheckpointModel:
         )
 
     def evaluate_coverage_rule(self, commit: Call) -> list[bool]:
-        """Return, for each checkpoint that may have been the latest, whether it makes the commit fail."""
+        """Return the possible answers to whether the checkpoints that may exist make the commit fail."""
         attempt_id = commit.arguments["id"]
         names = [
             name
@@ -87,7 +87,23 @@ class CheckpointModel:
         known_id = max(self.list_committed_ids(commit.start_time), default=0)
         other_ids = [key for key in self.commits if key > known_id and self.may_be_complete(key, commit.end_time)]
         latest_ids = {known_id, *other_ids} - {attempt_id}
-        return [any(self.is_written_completely(key, name) for name in names) for key in latest_ids]
+        results = []
+        for latest_id in latest_ids:
+            answers = [self._list_earlier_coverage(commit, latest_id, name) for name in names]
+            results += [any(map(all, answers)), any(map(any, answers))]
+        return results
+
+    def _list_earlier_coverage(self, commit: Call, latest_id: int, name: str) -> list[bool]:
+        """Return, for each checkpoint up to `latest_id` that may be the last with `name`, whether it is complete."""
+        if name in self.list_variable_names(latest_id):
+            return [self.is_written_completely(latest_id, name)]
+        answers, committed_ids = [], set(self.list_committed_ids(commit.start_time))
+        for key in sorted((key for key in self.commits if key < latest_id), reverse=True):
+            if self.may_be_complete(key, commit.end_time) and name in self.list_variable_names(key):
+                answers.append(self.is_written_completely(key, name))
+                if key in committed_ids and not self.may_be_expired(key, commit.end_time):
+                    return answers
+        return [*answers, False]
 
     def may_be_rolled_back(self, start_time: float, end_time: float) -> bool:
         return any(rollback.overlaps_period(start_time, end_time) for rollback in self.rollbacks)

@@ -13,7 +13,9 @@ use epochstore_protocol::{RunMarker, SnapshotKind};
 use self::job_identity::{JobIdentity, JobKind};
 use crate::attempt_record::{AttemptRecord, AttemptStatus, create_record, load_attempt_records, remove_attempt};
 use crate::commit::Ownership;
-use crate::incremental::{ArraySources, DELETED_SERIAL, IncrementalAccess, Lineage, restore_arrays};
+use crate::format::Manifest;
+use crate::incremental::history::SharedHistory;
+use crate::incremental::{ArraySources, IncrementalAccess, Lineage, restore_arrays};
 use crate::names::{ATTEMPTS_DKEY, AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
 use crate::retention::list_superseded;
@@ -33,19 +35,55 @@ pub(crate) struct JobState {
     fence: Option<u64>,
     /// The serial numbers of the attempts that can still commit.
     pub(crate) open_serials: BTreeSet<u64>,
+    /// Those of them whose commit has started.
+    committing_serials: BTreeSet<u64>,
+    /// The attempt that began last, unless the job has opened a checkpoint since.
+    last_attempt: Option<LastAttempt>,
     /// The checkpoint that the incremental arrays equal, if that is known.
     incremental_base: Option<AttemptId>,
-    /// Whether the last attempt inherited incremental arrays. Its commit or abort may have removed them since.
+    /// Whether the last attempt inherited or committed incremental arrays. Its commit or abort may have removed them since.
     has_inherited_arrays: bool,
-    pub(crate) lineage: Lineage,
+    lineage: Lineage,
+}
+
+#[derive(Clone)]
+struct LastAttempt {
+    attempt: AttemptId,
+    access: IncrementalAccess,
+    history: SharedHistory,
+    lacks_predecessor: bool,
 }
 
 impl JobState {
-    pub(crate) fn record_commit(&mut self, attempt: AttemptId, access: IncrementalAccess) {
-        self.lineage.record_commit(attempt, access);
-        if access.is_exclusive() {
+    pub(crate) fn record_open(&mut self, checkpoint: AttemptId) {
+        self.lineage.record_open(checkpoint);
+        self.last_attempt = None;
+    }
+
+    pub(crate) fn record_commit_start(&mut self, attempt: AttemptId) {
+        self.lineage.record_commit_start();
+        self.committing_serials.insert(attempt.serial);
+    }
+
+    pub(crate) fn record_commit(&mut self, ownership: &Ownership, manifest: &Manifest) {
+        let Ownership { attempt, access, ref history, lacks_predecessor, .. } = *ownership;
+        history.lock().add_checkpoint(attempt, manifest);
+        self.lineage.record_commit(attempt, access, (!lacks_predecessor).then_some(history));
+        self.has_inherited_arrays |= manifest.variables.iter().any(|variable| variable.definition.is_incremental);
+        // An attempt that has begun meanwhile may change the arrays.
+        if access.is_exclusive() && self.last_begin.as_ref().is_some_and(|(_, epoch)| epoch.0 == attempt.serial) {
             self.incremental_base = Some(attempt);
         }
+    }
+
+    pub(crate) fn record_end(&mut self, attempt: AttemptId) {
+        self.open_serials.remove(&attempt.serial);
+        self.committing_serials.remove(&attempt.serial);
+    }
+
+    /// Returns the last attempt, if one with `step` and `base` is certain to continue from it.
+    fn find_predecessor(&self, step: i64, base: CheckpointSelector) -> Option<&LastAttempt> {
+        self.last_attempt.as_ref().filter(|last| base == CheckpointSelector::Latest && last.attempt.step <= step)
     }
 }
 
@@ -78,9 +116,19 @@ impl Run {
         }
         let incremental_names =
             list_array_names(self.get_container(), INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
-        let has_incremental = !incremental_names.is_empty() || self.shared.job.lock().has_inherited_arrays;
-        if has_incremental {
-            // Two attempts cannot share the incremental arrays, so commits in progress end first.
+        let (has_incremental, are_all_committing, predecessor) = {
+            let job = self.shared.job.lock();
+            let has_incremental = !incremental_names.is_empty() || job.has_inherited_arrays;
+            (has_incremental, job.open_serials == job.committing_serials, job.find_predecessor(step, base).cloned())
+        };
+        let overlapping_access = match predecessor.as_ref().map(|predecessor| predecessor.access) {
+            Some(IncrementalAccess::Allowed | IncrementalAccess::AfterCommits) if are_all_committing => {
+                IncrementalAccess::AfterCommits
+            }
+            _ => IncrementalAccess::Overlapping,
+        };
+        if has_incremental || (are_all_committing && overlapping_access == IncrementalAccess::Overlapping) {
+            // The arrays or the base of this attempt depend on the commits in progress, so those end first.
             drop(self.shared.commit_lock.write().await);
         }
         self.check_background_commits()?;
@@ -99,10 +147,12 @@ impl Run {
         let mut ownership = Ownership {
             run: self.clone_for_task(),
             attempt,
-            access: IncrementalAccess::Overlapping,
+            access: overlapping_access,
             creation_epoch,
             writer_count: 1.into(),
             inherited_arrays,
+            history: SharedHistory::default(),
+            lacks_predecessor: !is_exclusive,
         };
 
         let object = open_run_object(&self.get_container().with_fence_token(attempt.serial));
@@ -129,18 +179,29 @@ impl Run {
             self.reclaim_leftovers(&object, attempt.serial).await.map_err(Error::mark_possibly_applied)?;
         }
         // From here on a rollback fails the commit, so none can undo the restoration below unnoticed.
-        let status = if is_exclusive { AttemptStatus::Open } else { AttemptStatus::OpenOverlapping };
-        ownership.creation_epoch =
-            create_record(&object, AttemptRecord { attempt, status }).await.map_err(Error::mark_possibly_applied)?;
-        if is_exclusive {
-            (ownership.inherited_arrays, ownership.access) =
-                self.inherit_arrays(&object, attempt, base).await.map_err(Error::mark_possibly_applied)?;
+        let status = if is_exclusive || overlapping_access.is_exclusive() {
+            AttemptStatus::Open
+        } else {
+            AttemptStatus::OpenOverlapping
+        };
+        ownership.creation_epoch = create_record(&object, AttemptRecord { attempt, status }, !is_exclusive)
+            .await
+            .map_err(Error::mark_possibly_applied)?;
+        match predecessor.filter(|_| !is_exclusive) {
+            Some(last) => (ownership.history, ownership.lacks_predecessor) = (last.history, last.lacks_predecessor),
+            None => self
+                .inherit_variables(&object, &mut ownership, base, is_exclusive)
+                .await
+                .map_err(Error::mark_possibly_applied)?,
         }
         // A reader or a kill may have kept the last commit from deleting a checkpoint whose space this attempt needs.
         if keep_count.is_some_and(|keep_count| !list_superseded(&snapshots, keep_count).is_empty()) {
             required_checkpoints.extend(ownership.inherited_arrays.values());
             self.apply_retention(&required_checkpoints).await.map_err(Error::mark_possibly_applied)?;
         }
+        let Ownership { access, lacks_predecessor, .. } = ownership;
+        self.shared.job.lock().last_attempt =
+            Some(LastAttempt { attempt, access, history: ownership.history.clone(), lacks_predecessor });
         let writer = CheckpointWriter::from_ownership(ownership);
         Ok(CheckpointWriter { _commit_waiter: self.commit_waiter.clone(), ..writer })
     }
@@ -162,31 +223,40 @@ impl Run {
         Ok(true)
     }
 
-    /// Chooses the base of `attempt`, and restores its incremental arrays.
-    async fn inherit_arrays(
+    /// Chooses the base of an attempt and loads its history. If no other attempt is open, which `is_exclusive` says, it also
+    /// restores the incremental arrays.
+    async fn inherit_variables(
         &self,
         object: &Object,
-        attempt: AttemptId,
+        ownership: &mut Ownership,
         base: CheckpointSelector,
-    ) -> Result<(ArraySources, IncrementalAccess)> {
+        is_exclusive: bool,
+    ) -> Result<()> {
+        let (container, attempt) = (object.get_container(), ownership.attempt);
         let (checkpoints, last_begin) = tokio::try_join!(
             self.load_checkpoints(),
             object.get(SETTINGS_DKEY, LAST_BEGIN_AKEY, &ReadPosition::Latest)
         )?;
-        let (base, access) = match base {
-            CheckpointSelector::Latest => {
-                let lineage = self.shared.job.lock().lineage.clone();
-                lineage.find_base(object.get_container(), attempt.step, &checkpoints).await?
+        let lineage = self.shared.job.lock().lineage.clone();
+        let (base, mut history, access) = match base {
+            CheckpointSelector::Latest => lineage.find_base(container, attempt.step, &checkpoints).await?,
+            _ => {
+                let base = self.select_checkpoint(&checkpoints, base).await?;
+                (Some(base), lineage.load_history(container, &checkpoints, base).await?, IncrementalAccess::Allowed)
             }
-            _ => (Some(self.select_checkpoint(&checkpoints, base).await?), IncrementalAccess::Allowed),
         };
-        // A base that is only a guess must not reach later attempts through this one.
-        let base = base.filter(|_| access == IncrementalAccess::Allowed);
+        history.mark_deleted_arrays(&checkpoints);
+        let sources = history.list_arrays();
+        *ownership.history.lock() = history;
+        if !is_exclusive {
+            return Ok(());
+        }
         let is_rolled_back = last_begin.value.is_none_or(|stored| stored.epoch.0 != attempt.serial);
         let is_base_current = self.shared.job.lock().incremental_base.take() == base && !is_rolled_back;
-        let sources = restore_arrays(object.get_container(), &checkpoints, base, is_base_current).await?;
-        self.shared.job.lock().has_inherited_arrays = sources.values().any(|source| source.serial != DELETED_SERIAL);
-        Ok((sources, access))
+        restore_arrays(container, &checkpoints, &sources, is_base_current).await?;
+        self.shared.job.lock().has_inherited_arrays = !sources.is_empty();
+        (ownership.inherited_arrays, ownership.access) = (sources, access);
+        Ok(())
     }
 
     /// Returns the attempts from before `serial` that have a candidate in `snapshots`, and are not open in this job.

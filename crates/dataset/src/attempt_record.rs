@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::open_attempt_object;
 use crate::incremental::discard_arrays;
-use crate::names::{ATTEMPTS_DKEY, AttemptId, WRITER_DKEY_COUNT};
+use crate::names::{ATTEMPTS_DKEY, AttemptId, INCREMENTAL_PREFIX, WRITER_DKEY_COUNT};
 use crate::record::{decode_record, encode_record, list_array_names, read_records};
 use crate::write::WriterTable;
 
@@ -28,12 +28,12 @@ pub(crate) async fn load_attempt_records(object: &Object) -> Result<Vec<AttemptR
 }
 
 /// Stores the first record of an attempt, and returns the epoch for [`is_attempt_intact`].
-pub(crate) async fn create_record(object: &Object, record: AttemptRecord) -> Result<Epoch> {
+pub(crate) async fn create_record(object: &Object, record: AttemptRecord, has_predecessor: bool) -> Result<Epoch> {
     let (mut batch, attempt) = (object.get_container().begin_batch(), record.attempt);
     batch.put_value(object, ATTEMPTS_DKEY.as_bytes(), attempt.format_key().as_bytes(), encode_record(&record))?;
     batch.put_value(object, attempt.format_values_dkey().as_bytes(), INTACT_AKEY, "")?;
     batch.put_value(object, SETTINGS_DKEY, LAST_RECORD_AKEY, "")?;
-    if record.status == AttemptStatus::OpenOverlapping {
+    if has_predecessor {
         WriterTable::new(open_attempt_object(object.get_container(), attempt)).add_markers(&mut batch)?;
     }
     batch.commit().await
@@ -91,7 +91,8 @@ async fn remove_data(object: &Object, attempt: AttemptId, discards_incremental: 
     let (_, names) = tokio::try_join!(batch.commit(), list_array_names(container, &prefix, &ReadPosition::Latest))?;
     container.delete_arrays(&Vec::from_iter(names)).await?;
     if discards_incremental {
-        discard_arrays(container, attempt).await?;
+        let names = list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
+        discard_arrays(container, attempt, &Vec::from_iter(names)).await?;
     }
     Ok(())
 }

@@ -17,7 +17,8 @@ use crate::attempt_record::{AttemptStatus, finish_record, is_attempt_intact, loa
 use crate::background::RunningCommit;
 use crate::coverage::{verify_coverage, verify_rewrite};
 use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
-use crate::incremental::{ArraySources, DELETED_SERIAL, IncrementalAccess, remove_omitted_arrays};
+use crate::incremental::history::SharedHistory;
+use crate::incremental::{ArraySources, IncrementalAccess, remove_omitted_arrays};
 use crate::names::AttemptId;
 use crate::record::open_run_object;
 use crate::variable_reader::Storage;
@@ -37,6 +38,9 @@ pub(crate) struct Ownership {
     /// The least count of writers that must flush, this process included.
     pub(crate) writer_count: AtomicU32,
     pub(crate) inherited_arrays: ArraySources,
+    pub(crate) history: SharedHistory,
+    /// Whether an older attempt was open at the beginning, and does not share `history`.
+    pub(crate) lacks_predecessor: bool,
 }
 
 /// Tells the job's next attempt and the process's exit that a commit is in progress.
@@ -50,6 +54,7 @@ impl Ownership {
     pub(crate) async fn announce_commit(&self, close_queue: impl FnOnce() -> Result<()>) -> Result<CommitGuard> {
         let lock = self.run.shared.commit_lock.clone().read_owned().await;
         close_queue()?;
+        self.run.shared.job.lock().record_commit_start(self.attempt);
         let (name, AttemptId { serial, step }) = (self.run.get_container().get_name(), self.attempt);
         let description = format!("the background commit of step {step} of run {name:?}");
         Ok(CommitGuard { running: RunningCommit::register(self.run.shared.job_id, serial, description), _lock: lock })
@@ -109,12 +114,13 @@ impl Ownership {
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
         let stored = Box::pin(self.store_manifest(states)).await?;
-        let size_bytes = Some(stored.0.size_bytes);
+        let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
         self.verify_candidate(&candidate, stored).await?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
+        self.run.shared.job.lock().record_commit(self, &manifest);
         Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
     }
 
@@ -133,9 +139,14 @@ impl Ownership {
         verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
-        let (head, manifest) = merge_records(&object, &records).await?.store(&object, self.attempt).await?;
-        remove_omitted_arrays(&container, self.attempt, &manifest, &self.inherited_arrays).await?;
-        Ok((head, manifest))
+        let merged = merge_records(&object, &records).await?;
+        let has_open_predecessor = self.run.shared.job.lock().open_serials.first() != Some(&self.attempt.serial);
+        let omitted =
+            self.history.lock().build_record(&merged.manifest, self.lacks_predecessor || has_open_predecessor);
+        let (stored, ()) =
+            tokio::try_join!(merged.store(&object, self.attempt), omitted.store(&container, self.attempt))?;
+        remove_omitted_arrays(&container, &stored.1, &self.inherited_arrays).await?;
+        Ok(stored)
     }
 
     async fn verify_intact(&self, position: &ReadPosition) -> Result<()> {
@@ -155,34 +166,26 @@ impl Ownership {
         (head, manifest): (ManifestHead, Arc<Manifest>),
     ) -> Result<()> {
         let (container, position) = (self.run.get_container(), ReadPosition::Epoch(candidate.epoch));
-        let ((), mut checkpoints) = tokio::try_join!(self.verify_intact(&position), self.run.load_checkpoints())?;
+        let ((), checkpoints) = tokio::try_join!(self.verify_intact(&position), self.run.load_checkpoints())?;
         let candidate =
             CheckpointReader::new(container, self.attempt, candidate.clone()).with_manifest(head, manifest)?;
         let mut variables = Vec::new();
         for variable in candidate.list_variables().await? {
-            let array_name = if let Storage::Array(array) = &variable.storage { Some(array.get_name()) } else { None };
-            match array_name.and_then(|name| self.inherited_arrays.get(name)) {
-                Some(source) if source.serial == DELETED_SERIAL => verify_rewrite(&variable, source.step).await?,
+            let loss = match &variable.storage {
                 // It has every element of its base, which need not be the latest checkpoint.
-                Some(_) => {}
+                Storage::Array(array) if self.inherited_arrays.contains_key(array.get_name()) => continue,
+                Storage::Array(_) => self.history.lock().describe_loss(&variable.name),
+                Storage::Streams(..) => None,
+            };
+            match loss {
+                Some(loss) => verify_rewrite(&variable, &loss).await?,
                 None => variables.push(variable),
             }
         }
-        let mut latest = checkpoints.pop_last();
-        while let Some((attempt, snapshot)) = latest {
-            let result = verify_coverage(&variables, &CheckpointReader::new(container, attempt, snapshot)).await;
-            let Err(Error::EpochReclaimed { .. }) = result else { return result };
-            // The comparison is repeated only if the latest checkpoint was deleted meanwhile.
-            latest = self.run.load_checkpoints().await?.pop_last();
-            if latest.as_ref().is_some_and(|(current, _)| *current == attempt) {
-                return result;
-            }
-        }
-        Ok(())
+        verify_coverage(&self.run, variables, checkpoints).await
     }
 
     async fn finish_commit(&self) -> Result<()> {
-        self.run.shared.job.lock().record_commit(self.attempt, self.access);
         let (container, status) = (self.run.get_container(), self.run.choose_final_status(self.attempt, false));
         let object = open_run_object(container);
         let remove_record = async {
@@ -196,7 +199,7 @@ impl Ownership {
     }
 
     fn release(&self) {
-        self.run.shared.job.lock().open_serials.remove(&self.attempt.serial);
+        self.run.shared.job.lock().record_end(self.attempt);
     }
 }
 

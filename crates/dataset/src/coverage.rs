@@ -1,15 +1,19 @@
 //! Which elements of a variable were written, from metadata alone, and the rule that a commit must not lose any.
 
-use epochstore_client::{Error, Result};
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use epochstore_client::{Error, Result, Snapshot};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::format::Tiling;
 use crate::geometry::Union;
+use crate::names::AttemptId;
 use crate::variable_reader::Storage;
-use crate::{CheckpointReader, VariableReader};
+use crate::{CheckpointReader, Run, VariableReader};
 
-/// A commit checks this many variables at once.
-const CONCURRENT_VARIABLE_COUNT: usize = 32;
+/// A commit checks this many variables, or loads this many manifests, at once.
+const CONCURRENT_LOAD_COUNT: usize = 32;
 
 /// How much of a variable was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,41 +49,75 @@ impl VariableReader {
     }
 }
 
-/// Fails if one of `variables` has unwritten elements and no fill value, although `latest` wrote it completely.
-pub(crate) async fn verify_coverage(variables: &[VariableReader], latest: &CheckpointReader) -> Result<()> {
-    let checks: Vec<_> = variables.iter().map(|variable| verify_variable(variable, latest)).collect();
-    stream::iter(checks).buffered(CONCURRENT_VARIABLE_COUNT).try_collect().await
-}
-
-async fn verify_variable(variable: &VariableReader, latest: &CheckpointReader) -> Result<()> {
-    if variable.definition.fill_value.is_some() || variable.is_complete().await? {
+/// Fails if one of `variables` has unwritten elements and no fill value, although the latest of the run's `checkpoints`
+/// that has it wrote it completely.
+pub(crate) async fn verify_coverage(
+    run: &Run,
+    variables: Vec<VariableReader>,
+    checkpoints: BTreeMap<AttemptId, Snapshot>,
+) -> Result<()> {
+    if checkpoints.is_empty() {
         return Ok(());
     }
-    let earlier = match latest.open_variable(&variable.name).await {
-        Err(Error::NotFound(_)) => return Ok(()),
+    let mut remaining = run_checks(variables.into_iter().map(select_if_incomplete).collect()).await?;
+    let loads = checkpoints.into_iter().rev().map(|(attempt, snapshot)| async move {
+        let checkpoint = CheckpointReader::new(run.get_container(), attempt, snapshot);
+        // This only loads the manifest ahead. The comparison reports a failure if it needs this checkpoint.
+        let _ = checkpoint.list_definitions().await;
+        checkpoint
+    });
+    let mut loads = Vec::from_iter(loads.take_while(|_| !remaining.is_empty())).into_iter();
+    // The latest checkpoint usually has every variable, so it is loaded alone.
+    let mut readers =
+        pin!(stream::iter(loads.next()).buffered(1).chain(stream::iter(loads).buffered(CONCURRENT_LOAD_COUNT)));
+    while !remaining.is_empty()
+        && let Some(checkpoint) = readers.next().await
+    {
+        match run_checks(remaining.iter().map(|variable| compare_variable(variable, &checkpoint)).collect()).await {
+            Err(Error::EpochReclaimed { .. }) if !run.load_checkpoints().await?.contains_key(&checkpoint.attempt) => {}
+            result => remaining = result?,
+        }
+    }
+    Ok(())
+}
+
+/// Returns the variables that `checks` yield.
+async fn run_checks(checks: Vec<impl Future<Output = Result<Option<VariableReader>>>>) -> Result<Vec<VariableReader>> {
+    let results: Vec<_> = stream::iter(checks).buffered(CONCURRENT_LOAD_COUNT).try_collect().await?;
+    Ok(results.into_iter().flatten().collect())
+}
+
+async fn select_if_incomplete(variable: VariableReader) -> Result<Option<VariableReader>> {
+    Ok((variable.definition.fill_value.is_none() && !variable.is_complete().await?).then_some(variable))
+}
+
+/// Fails if `checkpoint` wrote the incomplete `variable` completely. Returns the variable if `checkpoint` lacks it.
+async fn compare_variable(variable: &VariableReader, checkpoint: &CheckpointReader) -> Result<Option<VariableReader>> {
+    let earlier = match checkpoint.open_variable(&variable.name).await {
+        Err(Error::NotFound(_)) => return Ok(Some(variable.clone())),
         result => result?,
     };
-    if earlier.definition.shape.contains(&0) || !earlier.is_complete().await? {
-        return Ok(());
+    if !earlier.definition.shape.contains(&0) && earlier.is_complete().await? {
+        let step = checkpoint.get_step();
+        reject_gap(
+            variable,
+            format!("although step {step} wrote it completely; write every element, or declare a fill value"),
+        )
+        .await?;
     }
-    reject_gap(variable, format!("although step {} wrote it completely", latest.get_step())).await
+    Ok(None)
 }
 
-/// Fails if `variable` has unwritten elements and no fill value. It is incremental, but its last contents were deleted with
-/// the checkpoint at `source_step`.
-pub(crate) async fn verify_rewrite(variable: &VariableReader, source_step: i64) -> Result<()> {
-    if variable.definition.fill_value.is_some() {
-        return Ok(());
-    }
-    reject_gap(variable, format!("and step {source_step}, from which it would continue, has been deleted")).await
+/// Fails if the incremental `variable` has unwritten elements, whose earlier values are missing because of `loss`.
+pub(crate) async fn verify_rewrite(variable: &VariableReader, loss: &str) -> Result<()> {
+    reject_gap(variable, format!("and {loss}; write every element")).await
 }
 
 async fn reject_gap(variable: &VariableReader, reason: String) -> Result<()> {
     let Some(gap) = variable.measure_coverage(true).await?.gap else { return Ok(()) };
     let dimension_count = variable.definition.shape.len();
     Err(Error::ConditionFailed(format!(
-        "step {} cannot commit: variable {:?} has unwritten elements at start={:?} count={:?}, {reason}; write every \
-         element, or declare a fill value",
+        "step {} cannot commit: variable {:?} has unwritten elements at start={:?} count={:?}, {reason}",
         variable.checkpoint.get_step(),
         variable.name,
         &gap.start[..dimension_count],

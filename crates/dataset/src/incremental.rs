@@ -1,23 +1,27 @@
 //! The checkpoint that incremental variables continue from, and the arrays that carry them across attempts.
 //!
 //! A checkpoint's snapshot has the arrays of only those variables that it defines, so deleting the last checkpoint with
-//! a variable frees it. For each variable that it omits, it records the ancestor from which a later attempt restores it.
+//! a variable frees it. The attempt's [`VariableHistory`] names the ancestor from which each array is restored.
+
+pub(crate) mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use crate::attempt_record::{AttemptStatus, load_status};
+use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::format::Manifest;
+use crate::incremental::history::{SharedHistory, VariableHistory};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
-use crate::record::{decode_record, encode_record, list_array_names, open_run_object};
+use crate::record::{list_array_names, open_run_object};
 
-/// Holds the [`ArraySources`] of the incremental variables that a checkpoint inherited and did not define.
-const OMITTED_AKEY: &[u8] = b"omitted_incremental";
-
-/// Replaces the serial number of a source that has been deleted.
-pub(crate) const DELETED_SERIAL: u64 = 0;
+/// The delay between two checks for the end of earlier commits doubles from the minimum to the maximum.
+const POLL_DELAY_MIN: Duration = Duration::from_millis(5);
+const POLL_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// For each incremental array's name, the checkpoint that has its contents.
 pub(crate) type ArraySources = BTreeMap<String, AttemptId>;
@@ -30,6 +34,8 @@ pub(crate) enum IncrementalAccess {
     Overlapping,
     /// The job may have restarted from another checkpoint than the default base.
     AmbiguousBase,
+    /// Allowed once the commits that were running at the beginning have ended. There are no arrays to inherit.
+    AfterCommits,
 }
 
 /// What shows which checkpoint a job continues from.
@@ -41,6 +47,10 @@ pub(crate) struct Lineage {
     is_ambiguous: bool,
     /// The checkpoints that the job has opened since then.
     opened: BTreeSet<AttemptId>,
+    /// Those that it has opened since it last started a commit. The end of that commit does not forget them.
+    opened_during_commit: BTreeSet<AttemptId>,
+    /// The history of one of the job's checkpoints, which spares the next beginning from loading it.
+    cached_history: Option<(AttemptId, SharedHistory)>,
 }
 
 impl IncrementalAccess {
@@ -49,9 +59,14 @@ impl IncrementalAccess {
         self != Self::Overlapping
     }
 
+    /// Returns whether another attempt of the job had not ended when this one began.
+    pub(crate) fn has_predecessor(self) -> bool {
+        matches!(self, Self::Overlapping | Self::AfterCommits)
+    }
+
     pub(crate) fn check_definition(self, name: &str, step: i64) -> Result<()> {
         let reason = match self {
-            Self::Allowed => return Ok(()),
+            Self::Allowed | Self::AfterCommits => return Ok(()),
             Self::Overlapping => "began while another checkpoint was open",
             Self::AmbiguousBase => {
                 "may not continue from the checkpoint that the job last opened or committed; begin it with the intended \
@@ -65,45 +80,71 @@ impl IncrementalAccess {
 impl Lineage {
     pub(crate) fn record_open(&mut self, checkpoint: AttemptId) {
         self.opened.insert(checkpoint);
+        self.opened_during_commit.insert(checkpoint);
     }
 
-    pub(crate) fn record_commit(&mut self, checkpoint: AttemptId, access: IncrementalAccess) {
-        *self = Self {
-            committed: Some(checkpoint),
-            is_ambiguous: access == IncrementalAccess::AmbiguousBase,
-            opened: BTreeSet::new(),
-        };
+    pub(crate) fn record_commit_start(&mut self) {
+        self.opened_during_commit.clear();
     }
 
-    /// Returns the default base of `step`. An ambiguity counts only if a possible base has incremental variables.
+    /// `history` is that of `checkpoint`, or `None` if it lacks a predecessor.
+    pub(crate) fn record_commit(
+        &mut self,
+        checkpoint: AttemptId,
+        access: IncrementalAccess,
+        history: Option<&SharedHistory>,
+    ) {
+        self.committed = Some(checkpoint);
+        self.is_ambiguous = access == IncrementalAccess::AmbiguousBase;
+        self.opened = self.opened_during_commit.clone();
+        self.cached_history = history.map(|history| match &self.cached_history {
+            // A shared history is that of the latest attempt that has committed with it.
+            Some((other, cached)) if Arc::ptr_eq(cached, history) => (checkpoint.max(*other), history.clone()),
+            _ => (checkpoint, history.clone()),
+        });
+    }
+
+    /// Returns the history of `base`, which is empty if that is neither among `checkpoints` nor cached.
+    pub(crate) async fn load_history(
+        &self,
+        container: &Container,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        base: AttemptId,
+    ) -> Result<VariableHistory> {
+        match &self.cached_history {
+            Some((checkpoint, history)) if *checkpoint == base => Ok(history.lock().clone()),
+            _ if checkpoints.contains_key(&base) => Box::pin(VariableHistory::load(container, checkpoints, base)).await,
+            _ => Ok(VariableHistory::default()),
+        }
+    }
+
+    /// Returns the default base of `step` if it is certain, and the history that the attempt continues. An ambiguity
+    /// restricts the access only if a possible base has incremental variables.
     pub(crate) async fn find_base(
         &self,
         container: &Container,
         step: i64,
         checkpoints: &BTreeMap<AttemptId, Snapshot>,
-    ) -> Result<(Option<AttemptId>, IncrementalAccess)> {
+    ) -> Result<(Option<AttemptId>, VariableHistory, IncrementalAccess)> {
         let ids = Vec::from_iter(checkpoints.keys().copied());
         let (base, access) = self.choose_base(step, &ids);
-        if self.is_ambiguous && base == self.committed {
-            return Ok((base, IncrementalAccess::AmbiguousBase));
-        }
-        let mut current =
-            if self.opened.is_empty() { BTreeSet::from_iter(self.committed) } else { self.opened.clone() };
-        current.retain(|checkpoint| checkpoint.step < step || checkpoints.contains_key(checkpoint));
-        if !current.is_empty() && !current.iter().any(|checkpoint| checkpoints.contains_key(checkpoint)) {
-            // The checkpoint that the job continues from has been deleted.
-            return Ok((base, IncrementalAccess::AmbiguousBase));
-        }
-        if access == IncrementalAccess::AmbiguousBase {
-            for (id, snapshot) in checkpoints {
-                let is_possible = base == Some(*id) || ids.last() == Some(id) || self.opened.contains(id);
-                if is_possible && !load_sources(container, *id, &ReadPosition::Epoch(snapshot.epoch)).await?.is_empty()
-                {
-                    return Ok((base, access));
-                }
+        let current = if self.opened.is_empty() { BTreeSet::from_iter(self.committed) } else { self.opened.clone() };
+        let is_current_deleted = current.iter().any(|checkpoint| checkpoint.step < step)
+            && !current.iter().any(|checkpoint| checkpoints.contains_key(checkpoint));
+        let is_refused = is_current_deleted || (self.is_ambiguous && base == self.committed);
+        let mut history = VariableHistory::default();
+        if access == IncrementalAccess::Allowed && !is_refused {
+            if let Some(base) = base {
+                history = self.load_history(container, checkpoints, base).await?;
             }
+            return Ok((base, history, access));
         }
-        Ok((base, IncrementalAccess::Allowed))
+        // A base that is only a guess must not reach later attempts through this one, but its variables' names must.
+        for possible_base in BTreeSet::from_iter(current.into_iter().chain(base).chain(ids.last().copied())) {
+            history.add_possible_ancestor(self.load_history(container, checkpoints, possible_base).await?);
+        }
+        let is_ambiguous = is_refused || history.has_incremental_variables();
+        Ok((None, history, if is_ambiguous { IncrementalAccess::AmbiguousBase } else { IncrementalAccess::Allowed }))
     }
 
     /// Returns the default base of `step` among `checkpoints`, which ascend: the latest with a lower step, or the one of
@@ -129,81 +170,68 @@ impl Lineage {
     }
 }
 
-/// Makes the incremental arrays equal to those that `base` has or inherits from one of `checkpoints`, and removes all
-/// others. With `is_base_current`, those that exist are known to equal `base` already.
+/// Makes the incremental arrays equal to their `sources` among `checkpoints`, and removes all others. With
+/// `is_base_current`, those that exist are known to be equal already.
 pub(crate) async fn restore_arrays(
     container: &Container,
     checkpoints: &BTreeMap<AttemptId, Snapshot>,
-    base: Option<AttemptId>,
+    sources: &ArraySources,
     is_base_current: bool,
-) -> Result<ArraySources> {
-    let mut sources = match base {
-        Some(base) => load_sources(container, base, &ReadPosition::Epoch(checkpoints[&base].epoch)).await?,
-        None => ArraySources::new(),
-    };
-    sources
-        .values_mut()
-        .filter(|source| !checkpoints.contains_key(source))
-        .for_each(|source| source.serial = DELETED_SERIAL);
-    let is_restored = |name: &String| sources.get(name).is_some_and(|source| source.serial != DELETED_SERIAL);
+) -> Result<()> {
     let existing_names = list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?;
     let mut names_by_source = BTreeMap::<_, Vec<_>>::new();
-    for (name, source) in
-        sources.iter().filter(|(name, _)| is_restored(name) && !(is_base_current && existing_names.contains(*name)))
-    {
+    for (name, source) in sources.iter().filter(|(name, _)| !(is_base_current && existing_names.contains(*name))) {
         names_by_source.entry(source).or_default().push(name.clone());
     }
     for (source, names) in names_by_source {
         container.roll_back_arrays(&checkpoints[source].name, &names).await?;
     }
-    let other_names: Vec<_> = existing_names.into_iter().filter(|name| !is_restored(name)).collect();
-    container.delete_arrays(&other_names).await?;
-    Ok(sources)
+    let other_names: Vec<_> = existing_names.into_iter().filter(|name| !sources.contains_key(name)).collect();
+    container.delete_arrays(&other_names).await.map(drop)
 }
 
-/// Removes those arrays of `sources` whose variables `attempt` has not defined, and records where they remain.
+/// Removes those of the `inherited` arrays whose variables `manifest` lacks, or has as not incremental.
 pub(crate) async fn remove_omitted_arrays(
     container: &Container,
-    attempt: AttemptId,
     manifest: &Manifest,
-    sources: &ArraySources,
+    inherited: &ArraySources,
 ) -> Result<()> {
-    let (mut omitted, mut removed_names) = (sources.clone(), Vec::new());
-    for variable in &manifest.variables {
-        // A variable that is no longer incremental ends the history of its name.
-        let source = omitted.remove_entry(&format!("{INCREMENTAL_PREFIX}{}", variable.name));
-        removed_names.extend(source.filter(|_| !variable.definition.is_incremental).map(|(name, _)| name));
+    let mut omitted = inherited.clone();
+    for variable in manifest.variables.iter().filter(|variable| variable.definition.is_incremental) {
+        omitted.remove(&format!("{INCREMENTAL_PREFIX}{}", variable.name));
     }
-    if !omitted.is_empty() {
-        let dkey = attempt.format_values_dkey();
-        open_run_object(container).put(dkey.as_bytes(), OMITTED_AKEY, encode_record(&omitted)).await?;
-    }
-    removed_names.extend(omitted.into_keys());
-    container.delete_arrays(&removed_names).await.map(drop)
+    container.delete_arrays(&Vec::from_iter(omitted.into_keys())).await.map(drop)
 }
 
-/// Frees what the failed `attempt` wrote to the incremental arrays, by removing them from the latest state.
-pub(crate) async fn discard_arrays(container: &Container, attempt: AttemptId) -> Result<()> {
-    let names = Vec::from_iter(list_array_names(container, INCREMENTAL_PREFIX, &ReadPosition::Latest).await?);
-    match container.with_fence_token(attempt.serial.saturating_add(1)).delete_arrays(&names).await {
+/// Removes the incremental arrays `names` from the latest state, if `attempt` is the last that has owned them.
+pub(crate) async fn discard_arrays(container: &Container, attempt: AttemptId, names: &[String]) -> Result<()> {
+    match container.with_fence_token(attempt.serial.saturating_add(1)).delete_arrays(names).await {
         // A later attempt raises the fence before it restores the arrays, which then belong to it.
         Ok(_) | Err(Error::Fenced { .. }) => Ok(()),
         Err(error) => Err(error),
     }
 }
 
-async fn load_sources(container: &Container, base: AttemptId, position: &ReadPosition) -> Result<ArraySources> {
-    let (object, dkey) = (open_run_object(container), base.format_values_dkey());
-    let (status, omitted, names) = tokio::try_join!(
-        load_status(&object, base, position),
-        object.get(dkey.as_bytes(), OMITTED_AKEY, position),
-        list_array_names(container, INCREMENTAL_PREFIX, position),
-    )?;
-    let mut sources = omitted.value.map_or(Ok(ArraySources::new()), |stored| decode_record(&stored.value))?;
-    if status == Some(AttemptStatus::Open) {
-        sources.extend(names.into_iter().map(|name| (name, base)));
+/// Gives the incremental arrays to an `attempt` with [`IncrementalAccess::AfterCommits`], once no older one is open.
+pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) -> Result<()> {
+    let timeout = container.get_pool().get_session().get_options().timeout;
+    let (deadline, mut delay) = (Instant::now() + timeout, POLL_DELAY_MIN);
+    while let Some(older) = load_attempt_records(&open_run_object(container)).await?.into_iter().find(|record| {
+        record.attempt < attempt && matches!(record.status, AttemptStatus::Open | AttemptStatus::OpenOverlapping)
+    }) {
+        if Instant::now() >= deadline {
+            return Err(Error::Unavailable(format!(
+                "an incremental variable of step {} waited for the commit of step {} for timeout={timeout:?}",
+                attempt.step, older.attempt.step
+            )));
+        }
+        tokio::time::sleep(delay).await;
+        delay = POLL_DELAY_MAX.min(delay * 2);
     }
-    Ok(sources)
+    // Keeps a repeated abort or a deletion of an older attempt from discarding this one's arrays.
+    let mut batch = container.begin_batch();
+    batch.raise_directory_fence(attempt.serial);
+    batch.commit().await.map(drop)
 }
 
 #[cfg(test)]
@@ -231,8 +259,8 @@ mod tests {
         ] {
             let lineage = Lineage {
                 committed: committed.map(build_id),
-                is_ambiguous: false,
                 opened: opened.map(build_id).into_iter().collect(),
+                ..Lineage::default()
             };
             assert_eq!(
                 lineage.choose_base(step, &[10, 20, 30].map(build_id)),

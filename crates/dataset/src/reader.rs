@@ -71,7 +71,7 @@ impl Run {
             let reader = CheckpointReader::new(self.get_container(), attempt, snapshot);
             match tokio::try_join!(reader.clone().protect(), reader.load_head()).map(|(reader, _)| reader) {
                 Err(Error::EpochReclaimed { .. }) if retry_count < OPEN_RETRY_COUNT_MAX => retry_count += 1,
-                result => return result.inspect(|_| self.shared.job.lock().lineage.record_open(attempt)),
+                result => return result.inspect(|_| self.shared.job.lock().record_open(attempt)),
             }
         }
     }
@@ -186,6 +186,25 @@ impl CheckpointReader {
 
     pub(crate) fn get_position(&self) -> ReadPosition {
         ReadPosition::Epoch(self.snapshot.epoch)
+    }
+
+    /// Returns the name and definition of every variable, without opening any.
+    pub(crate) async fn list_definitions(&self) -> Result<Vec<(Arc<str>, Arc<VariableDefinition>)>> {
+        let Some(streamed) = self.load_manifest().await? else {
+            return Ok(self
+                .list_variables()
+                .await?
+                .into_iter()
+                .map(|variable| (variable.name, variable.definition))
+                .collect());
+        };
+        Ok(streamed
+            .index
+            .manifest
+            .variables
+            .iter()
+            .map(|listed| (listed.name.clone(), listed.definition.clone()))
+            .collect())
     }
 
     pub(crate) async fn load_size_bytes(&self) -> Result<u64> {

@@ -8,10 +8,12 @@ use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::{RunMarker, SnapshotKind};
 
+use crate::incremental::discard_arrays;
+use crate::incremental::history::list_owned_arrays;
 use crate::names::AttemptId;
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::run::{index_checkpoints, is_pin};
-use crate::{CheckpointSelector, Run};
+use crate::{CheckpointReader, CheckpointSelector, Run};
 
 impl Run {
     /// Deletes a checkpoint once `keep_count` newer ones have at least its step, unless it is pinned or has open readers.
@@ -58,6 +60,12 @@ impl Run {
                 "the checkpoint at step {} is pinned; unpin it first",
                 attempt.step
             )));
+        }
+        // The latest state shares the incremental arrays of the last checkpoint. They go first, so that an interrupted
+        // deletion can be repeated; an attempt that needs them restores them from the snapshot.
+        match list_owned_arrays(&CheckpointReader::new(self.get_container(), attempt, snapshot)).await {
+            Err(Error::EpochReclaimed { .. }) => {}
+            names => discard_arrays(self.get_container(), attempt, &names?).await?,
         }
         self.remove_marker(RunMarker::Checkpoint, attempt).await
     }

@@ -17,7 +17,7 @@ use crate::commit::Ownership;
 use crate::fill_value::{FILL_VALUE_ATTRIBUTE, normalize_fill_attribute};
 use crate::format::{Schema, open_attempt_object};
 use crate::geometry::DecompositionCache;
-use crate::incremental::IncrementalAccess;
+use crate::incremental::{IncrementalAccess, acquire_arrays};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX, validate_name};
 use crate::record::{decode_record, encode_record};
 use crate::write::{AttachOptions, Declarations, Output};
@@ -39,6 +39,8 @@ pub(crate) struct SharedWriter {
     pub(crate) declarations: Declarations,
     pub(crate) decompositions: DecompositionCache,
     incremental_access: IncrementalAccess,
+    /// Set once [`IncrementalAccess::AfterCommits`] has waited for the commits.
+    acquired_arrays: tokio::sync::OnceCell<()>,
     incremental_arrays: Mutex<HashMap<Arc<str>, IncrementalArray>>,
     /// In the process that began the attempt, the writer count or the first export sets it.
     attach_options: OnceLock<AttachOptions>,
@@ -100,6 +102,7 @@ impl CheckpointWriter {
             output,
             decompositions: DecompositionCache::default(),
             incremental_access,
+            acquired_arrays: tokio::sync::OnceCell::new(),
             incremental_arrays: Mutex::default(),
             attach_options: attach_options.map(OnceLock::from).unwrap_or_default(),
             ownership,
@@ -324,7 +327,7 @@ impl CheckpointWriter {
     }
 
     fn build_attach_options(&self, has_writer_count: bool) -> AttachOptions {
-        let overlapping = self.shared.ownership.as_ref().filter(|ownership| !ownership.access.is_exclusive());
+        let overlapping = self.shared.ownership.as_ref().filter(|ownership| ownership.access.has_predecessor());
         AttachOptions { marker_epoch: overlapping.map(|ownership| ownership.creation_epoch), has_writer_count }
     }
 
@@ -372,6 +375,16 @@ impl CheckpointWriter {
         }
         self.shared.incremental_access.check_definition(name, self.get_step())?;
         let container = self.get_container();
+        if self.shared.incremental_access == IncrementalAccess::AfterCommits {
+            let acquire = async || {
+                if let Some(ownership) = &self.shared.ownership {
+                    // The commits run in this process, which therefore needs no timeout.
+                    drop(ownership.run.shared.commit_lock.write().await);
+                }
+                acquire_arrays(container, self.shared.attempt).await
+            };
+            self.shared.acquired_arrays.get_or_try_init(acquire).await?;
+        }
         let server_count = container.get_pool().get_session().get_placement().get_map().servers.len();
         let array_definition = definition.build_array_definition(name, server_count)?;
         let array = container.open_or_create_array(&format!("{INCREMENTAL_PREFIX}{name}"), array_definition).await?;

@@ -62,7 +62,8 @@ impl Run {
                         // A rollback may have changed the incremental arrays.
                         self.shared.job.lock().incremental_base = None;
                     }
-                    let fenced_object = open_run_object(&self.get_container().with_fence_token(token));
+                    // A rank of the last attempt may have raised some fences to that attempt's serial number.
+                    let fenced_object = open_run_object(&self.get_container().with_fence_token(token.max(own_epoch.0)));
                     fenced_object.put_if(dkey, LAST_BEGIN_AKEY, stored_epoch, value).await
                 }
                 (None, JobKind::Import { may_take_over: false }) => {

@@ -1,6 +1,20 @@
 //! The checkpoint that an incremental variable continues from.
 
+use epochstore_dataset::CheckpointSelector;
+
 use super::*;
+
+/// Commits a checkpoint that writes only the first element of the incremental variable "row", and returns that variable.
+async fn commit_first_element(run: &Run, step: i64, base: CheckpointSelector) -> Result<[u8; 4], Error> {
+    let checkpoint = run.begin_checkpoint(step, base).await?;
+    put_element(&define_row(&checkpoint, "row", true).await, 0, step as u8).await?;
+    checkpoint.commit().await?;
+    Ok(get_row(&run.open_checkpoint(Latest).await?, "row").await)
+}
+
+async fn commit_without_variables(run: &Run, step: i64) {
+    run.begin_checkpoint(step, Latest).await.unwrap().commit().await.unwrap();
+}
 
 #[tokio::test]
 async fn incremental_variable_continues_from_its_base_and_never_from_an_aborted_attempt() {
@@ -105,8 +119,7 @@ async fn omitted_incremental_variable_lasts_as_long_as_a_checkpoint_contains_it(
     run.set_retention(NonZeroU32::new(1)).await.unwrap();
     commit_empty(5).await;
     assert_eq!((list_steps(&run).await, count_arrays(&run, &ReadPosition::Latest).await), (vec![(5, true)], 0));
-    commit_element(&run, 6, 2, true).await;
-    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [FILL, FILL, 6, FILL]);
+    assert_error(commit_first_element(&run, 6, Latest).await, "step 4, from which it would continue, has been deleted");
 }
 
 #[tokio::test]
@@ -122,7 +135,7 @@ async fn incremental_variable_never_continues_silently_from_other_contents() {
     };
     commit_prefix(1, 4, true).await.unwrap();
     commit_prefix(2, 4, false).await.unwrap();
-    assert_error(commit_prefix(3, 1, true).await, "although step 2 wrote it completely");
+    assert_error(commit_prefix(3, 1, true).await, "step 2, from which it would continue, did not store it");
 
     commit_prefix(4, 4, true).await.unwrap();
     run.begin_checkpoint(5, Latest).await.unwrap().commit().await.unwrap();
@@ -133,4 +146,116 @@ async fn incremental_variable_never_continues_silently_from_other_contents() {
     commit_prefix(8, 1, true).await.unwrap();
     run.delete_checkpoint(Step(8)).await.unwrap();
     assert_error(commit_prefix(9, 1, true).await, "as its base");
+}
+
+#[tokio::test]
+async fn variable_that_was_not_incremental_does_not_restart_as_its_fill_value() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    run.set_retention(NonZeroU32::new(1)).await.unwrap();
+    commit_element(&run, 1, 1, false).await;
+    let expected = "step 1, from which it would continue, did not store it as incremental";
+    assert_error(commit_first_element(&run, 2, Latest).await, expected);
+    // Restarted jobs find the variable in the manifest, and then in the record of checkpoints that omit it.
+    for step in 2..5 {
+        let run = start_job(&cluster).await;
+        assert_error(commit_first_element(&run, step, Latest).await, expected);
+        commit_without_variables(&run, step).await;
+    }
+}
+
+#[tokio::test]
+async fn checkpoint_with_an_ambiguous_base_remembers_the_variables_that_it_omits() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    commit_element(&run, 1, 1, true).await;
+    commit_element(&run, 2, 2, true).await;
+    run.open_checkpoint(Step(1)).await.unwrap();
+    commit_without_variables(&run, 3).await;
+    assert_error(commit_first_element(&run, 4, Step(3)).await, "step 2, from which it would continue, is not known");
+    let run = start_job(&cluster).await;
+    assert_error(commit_first_element(&run, 4, Latest).await, "step 2, from which it would continue, is not known");
+    assert_eq!(commit_first_element(&run, 4, Step(2)).await.unwrap(), [4, 1, 2, FILL]);
+}
+
+#[tokio::test]
+async fn overlapping_checkpoint_does_not_hide_the_variable_of_its_predecessor() {
+    for is_restarted in [false, true] {
+        let cluster = start_cluster(5);
+        let run = start_job(&cluster).await;
+        let older = run.begin_checkpoint(1, Latest).await.unwrap();
+        commit_without_variables(&run, 2).await;
+        put_element(&define_row(&older, "row", true).await, 1, 1).await.unwrap();
+        older.commit().await.unwrap();
+        if is_restarted {
+            assert_error(commit_first_element(&start_job(&cluster).await, 3, Latest).await, "step 1, from which");
+        } else {
+            assert_eq!(commit_first_element(&run, 3, Latest).await.unwrap(), [3, 1, FILL, FILL]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn attempt_that_begins_during_a_commit_defines_the_first_incremental_variable() {
+    for earlier_name in ["other", "row"] {
+        let cluster = start_cluster(5);
+        let run = start_job(&cluster).await;
+        let first = run.begin_checkpoint(1, Latest).await.unwrap();
+        // The commit runs until this rank leaves its block.
+        let slow_rank = attach_rank(&cluster, &first).await;
+        slow_rank.enter_block();
+        put_element(&define_row(&slow_rank, earlier_name, false).await.make_synchronous(), 1, 1).await.unwrap();
+        first.start_commit().await.unwrap();
+
+        let second = run.begin_checkpoint(2, Latest).await.unwrap();
+        let rank = attach_rank(&cluster, &second).await;
+        assert_eq!(list_steps(&run).await, [(1, false), (2, false)]);
+        slow_rank.exit_block();
+        let (row, flush_result) = futures::join!(define_row(&rank, "row", true), slow_rank.flush());
+        let snapshot = flush_result.and(first.commit().await).unwrap().snapshot.unwrap();
+        assert_eq!(count_arrays(&run, &ReadPosition::Epoch(snapshot.epoch)).await, 0);
+        put_element(&row.make_synchronous(), 2, 2).await.unwrap();
+        put_element(&define_row(&second, "row", true).await, 3, 2).await.unwrap();
+        if earlier_name == "row" {
+            assert_error(second.commit().await, "did not store it as incremental");
+        } else {
+            second.commit().await.unwrap();
+            let row = commit_first_element(&start_job(&cluster).await, 3, Latest).await;
+            assert_eq!(row.unwrap(), [3, FILL, 2, 2]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn deleting_the_last_checkpoint_frees_its_incremental_variable_unless_an_attempt_has_it() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    commit_element(&run, 1, 1, true).await;
+    let checkpoint = run.begin_checkpoint(2, Latest).await.unwrap();
+    run.delete_checkpoint(Step(1)).await.unwrap();
+    define_row(&checkpoint, "row", true).await;
+    checkpoint.commit().await.unwrap();
+    assert_eq!(get_row(&run.open_checkpoint(Latest).await.unwrap(), "row").await, [FILL, 1, FILL, FILL]);
+    start_job(&cluster).await.delete_checkpoint(Step(2)).await.unwrap();
+    assert_eq!(count_latest_data(&run).await, 0);
+}
+
+#[tokio::test]
+async fn coverage_is_compared_with_the_latest_checkpoint_that_has_the_variable() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let commit_prefix = async |step, length: u64, fill_value| {
+        let checkpoint = run.begin_checkpoint(step, Latest).await?;
+        let definition = VariableDefinition { fill_value, ..VariableDefinition::new(DataType::UInt8, &[4]) };
+        let variable = checkpoint.define_variable("ocean", definition).await?;
+        variable.put(&Selection::from(0..length).into(), &vec![1; length as usize], &Dense).await?;
+        checkpoint.commit().await
+    };
+    commit_prefix(1, 4, None).await.unwrap();
+    commit_element(&run, 2, 0, false).await;
+    commit_element(&run, 3, 0, false).await;
+    assert_error(commit_prefix(4, 2, None).await, "although step 1 wrote it completely");
+    commit_prefix(4, 2, Some(vec![FILL])).await.unwrap();
+    commit_without_variables(&run, 5).await;
+    commit_prefix(6, 2, None).await.unwrap();
 }

@@ -1,0 +1,241 @@
+//! The last ancestor of an attempt that has each variable, so that an incremental variable continues or is refused.
+//!
+//! A checkpoint's history is its own variables, plus a stored record of those that it omits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochstore_client::{Container, Error, Result, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::CheckpointReader;
+use crate::attempt_record::{AttemptStatus, load_status};
+use crate::format::{Manifest, compress_record, decompress_record};
+use crate::names::{AttemptId, INCREMENTAL_PREFIX};
+use crate::record::{decode_record, list_array_names, open_run_object};
+
+/// Holds the [`OmittedRecord`], among the attempt's values in the run's object.
+const OMITTED_AKEY: &[u8] = b"omitted";
+/// Up to disk format 3, this holds the source of each omitted incremental array, with serial number 0 if it is deleted.
+const LEGACY_OMITTED_AKEY: &[u8] = b"omitted_incremental";
+/// Of the omitted variables that were not incremental, this many of the latest stay in the history. It bounds the work of
+/// a run that uses new names in every checkpoint.
+const OMITTED_COUNT_MAX: usize = 16_384;
+
+/// Attempts that begin before their predecessor has ended share its history, and so learn of its commit.
+pub(crate) type SharedHistory = Arc<parking_lot::Mutex<VariableHistory>>;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VariableHistory {
+    sources: BTreeMap<Arc<str>, Source>,
+    /// The step of an ancestor whose variables are unknown, because it had lost its manifest.
+    unreadable_step: Option<i64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Source {
+    attempt: AttemptId,
+    kind: SourceKind,
+}
+
+/// Only [`Self::Array`] can be continued.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum SourceKind {
+    Array,
+    NotIncremental,
+    Deleted,
+    /// An array of a checkpoint that may or may not be an ancestor.
+    Ambiguous,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OmittedRecord {
+    history: VariableHistory,
+    /// Whether the history may lack the variables of an older attempt that was open at the same time.
+    lacks_predecessor: bool,
+}
+
+impl VariableHistory {
+    /// Loads the history of `base`, which is one of `checkpoints`.
+    pub(crate) async fn load(
+        container: &Container,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        base: AttemptId,
+    ) -> Result<Self> {
+        let mut history = Self::default();
+        for (&attempt, snapshot) in checkpoints.range(..=base).rev() {
+            let record = load_checkpoint(&CheckpointReader::new(container, attempt, snapshot.clone())).await?;
+            if attempt == base {
+                history = record.history;
+            } else {
+                history.add_possible_ancestor(record.history);
+            }
+            if !record.lacks_predecessor {
+                break;
+            }
+        }
+        Ok(history)
+    }
+
+    /// Returns whether any variable was incremental when it was last stored.
+    pub(crate) fn has_incremental_variables(&self) -> bool {
+        self.sources.values().any(|source| source.kind != SourceKind::NotIncremental)
+    }
+
+    /// Returns the name of each array that can be continued, with the checkpoint that has its contents.
+    pub(crate) fn list_arrays(&self) -> BTreeMap<String, AttemptId> {
+        let arrays = self.sources.iter().filter(|(_, source)| source.kind == SourceKind::Array);
+        arrays.map(|(name, source)| (format!("{INCREMENTAL_PREFIX}{name}"), source.attempt)).collect()
+    }
+
+    /// Returns why `name`, an incremental variable whose array was not inherited, lacks earlier values. `None` means that
+    /// no ancestor had any.
+    pub(crate) fn describe_loss(&self, name: &str) -> Option<String> {
+        let Some(Source { attempt, kind }) = self.sources.get(name) else {
+            return self.unreadable_step.map(|step| format!("step {step}, from which it may continue, was unreadable"));
+        };
+        let cause = match kind {
+            SourceKind::Array => "was still being committed",
+            SourceKind::NotIncremental => "did not store it as incremental",
+            SourceKind::Deleted => "has been deleted",
+            SourceKind::Ambiguous => "is not known to be an ancestor unless it is named as the base",
+        };
+        Some(format!("step {}, from which it would continue, {cause}", attempt.step))
+    }
+
+    /// Adds the variables of a checkpoint that the job may have continued from. None of them can be continued.
+    pub(crate) fn add_possible_ancestor(&mut self, other: Self) {
+        self.unreadable_step = self.unreadable_step.or(other.unreadable_step);
+        for (name, mut source) in other.sources {
+            if source.kind == SourceKind::Array {
+                source.kind = SourceKind::Ambiguous;
+            }
+            if self.sources.get(&name).is_none_or(|existing| existing.attempt < source.attempt) {
+                self.sources.insert(name, source);
+            }
+        }
+    }
+
+    /// Marks the arrays whose sources are not among `checkpoints`.
+    pub(crate) fn mark_deleted_arrays(&mut self, checkpoints: &BTreeMap<AttemptId, Snapshot>) {
+        for source in self.sources.values_mut() {
+            if source.kind == SourceKind::Array && !checkpoints.contains_key(&source.attempt) {
+                source.kind = SourceKind::Deleted;
+            }
+        }
+    }
+
+    /// Makes the committed `attempt` the source of its variables.
+    pub(crate) fn add_checkpoint(&mut self, attempt: AttemptId, manifest: &Manifest) {
+        for variable in &manifest.variables {
+            self.add_variable(variable.name.clone(), attempt, variable.definition.is_incremental);
+        }
+        self.remove_oldest(manifest.variables.len() + OMITTED_COUNT_MAX);
+    }
+
+    /// Returns what a checkpoint with `manifest` must store of this history.
+    pub(crate) fn build_record(&self, manifest: &Manifest, lacks_predecessor: bool) -> OmittedRecord {
+        let mut history = self.clone();
+        for variable in &manifest.variables {
+            history.sources.remove(&variable.name);
+        }
+        OmittedRecord { history, lacks_predecessor }
+    }
+
+    fn add_variable(&mut self, name: Arc<str>, attempt: AttemptId, is_incremental: bool) {
+        let kind = if is_incremental { SourceKind::Array } else { SourceKind::NotIncremental };
+        let source = self.sources.entry(name).or_insert(Source { attempt, kind });
+        // Overlapping attempts commit in any order.
+        if source.attempt <= attempt {
+            *source = Source { attempt, kind };
+        }
+    }
+
+    /// Keeps the latest `count_max` of the variables that are not incremental.
+    fn remove_oldest(&mut self, count_max: usize) {
+        if self.sources.len() > count_max {
+            let removable = self.sources.iter().filter(|(_, source)| source.kind == SourceKind::NotIncremental);
+            let mut removable = Vec::from_iter(removable.map(|(name, source)| (source.attempt, name.clone())));
+            removable.sort_unstable();
+            for (_, name) in removable.iter().rev().skip(count_max) {
+                self.sources.remove(name);
+            }
+        }
+    }
+}
+
+impl OmittedRecord {
+    /// Stores the record, unless its absence means the same.
+    pub(crate) async fn store(&self, container: &Container, attempt: AttemptId) -> Result<()> {
+        if *self == Self::default() {
+            return Ok(());
+        }
+        let dkey = attempt.format_values_dkey();
+        open_run_object(container).put(dkey.as_bytes(), OMITTED_AKEY, compress_record(self)).await.map(drop)
+    }
+}
+
+/// Lists the incremental arrays in the snapshot of `checkpoint`, unless they belong to an older attempt.
+pub(crate) async fn list_owned_arrays(checkpoint: &CheckpointReader) -> Result<Vec<String>> {
+    let (object, position) = (open_run_object(&checkpoint.container), checkpoint.get_position());
+    let (status, names) = tokio::try_join!(
+        load_status(&object, checkpoint.attempt, &position),
+        list_array_names(&checkpoint.container, INCREMENTAL_PREFIX, &position),
+    )?;
+    Ok(if status == Some(AttemptStatus::Open) { Vec::from_iter(names) } else { Vec::new() })
+}
+
+/// Returns the record of `checkpoint`, with its own variables added.
+async fn load_checkpoint(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
+    let (record, definitions, arrays) =
+        tokio::join!(load_record(checkpoint), checkpoint.list_definitions(), list_owned_arrays(checkpoint));
+    let (mut record, definitions) = match record.and_then(|record| Ok((record, definitions?))) {
+        // A damaged checkpoint must not keep the job from writing the next one.
+        Err(Error::DataUnreadable(_) | Error::Corrupt(_)) => {
+            let history = VariableHistory { unreadable_step: Some(checkpoint.get_step()), ..Default::default() };
+            (OmittedRecord { history, lacks_predecessor: false }, Vec::new())
+        }
+        result => result?,
+    };
+    for array_name in arrays? {
+        // A definition that was refused may have left an empty array, which must not replace a known source.
+        let source = Source { attempt: checkpoint.attempt, kind: SourceKind::Array };
+        record.history.sources.entry(array_name[INCREMENTAL_PREFIX.len()..].into()).or_insert(source);
+    }
+    for (name, definition) in definitions {
+        record.history.add_variable(name, checkpoint.attempt, definition.is_incremental);
+    }
+    Ok(record)
+}
+
+async fn load_record(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
+    let (object, dkey) = (open_run_object(&checkpoint.container), checkpoint.attempt.format_values_dkey());
+    let keys = [OMITTED_AKEY, LEGACY_OMITTED_AKEY].map(|akey| (dkey.as_bytes(), akey));
+    let mut record = OmittedRecord::default();
+    match &object.get_many(&keys, &checkpoint.get_position()).await?.value[..] {
+        [Some(stored), _] => record = decompress_record(&stored.value)?,
+        [_, Some(legacy)] => {
+            for (array_name, source) in decode_record::<BTreeMap<String, AttemptId>>(&legacy.value)? {
+                let name = array_name.strip_prefix(INCREMENTAL_PREFIX).unwrap_or(&array_name);
+                record.history.add_variable(name.into(), source, true);
+            }
+        }
+        _ => {}
+    }
+    Ok(record)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_oldest_variables_that_are_not_incremental_are_removed() {
+        let mut history = VariableHistory::default();
+        for (serial, name) in (0..).zip(["total", "c", "a", "b"]) {
+            history.add_variable(name.into(), AttemptId { serial, step: 0 }, name == "total");
+        }
+        history.remove_oldest(2);
+        assert!(history.sources.keys().map(|name| &**name).eq(["a", "b", "total"]));
+    }
+}
