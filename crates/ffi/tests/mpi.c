@@ -36,6 +36,7 @@ int main(int argc, char **argv) {
 
     // Another job takes the run over before the commit.
     CHECK_OK(epochstore_mpi_begin_checkpoint(comm, run, 3, NULL, &checkpoint));
+    CHECK_OK(epochstore_mpi_share_status(comm, epochstore_flush(checkpoint)));
     if (rank == 1) {
         epochstore_handle newer_checkpoint;
         CHECK(!epochstore_begin_checkpoint(run, 4, NULL, &newer_checkpoint) && !epochstore_close(newer_checkpoint));
