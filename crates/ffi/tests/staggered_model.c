@@ -207,5 +207,7 @@ int main(int argc, char **argv) {
     }
     verify_state(&cells, &expected);
     CHECK_OK(epochstore_close(run));
+    MPI_Barrier(comm);
+    if (rank == 0) printf("%d ranks verified step %lld\n", rank_count, (long long)last_step);
     return MPI_Finalize();
 }
