@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, Result, Segment, Selection, Versioned};
+use epochstore_protocol::{Threshold, define_threshold};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -15,9 +16,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{FILE_BYTES_MAX, File};
 
-const WINDOW_BYTES_MAX: u64 = 4 << 20;
-const WINDOW_RANGE_COUNT_MAX: u64 = 1024;
-const WINDOW_COUNT_MAX: usize = 32;
+const WINDOW_BYTES_MAX: Threshold<u64> = define_threshold!(4 << 20, 1024..=65_536);
+const WINDOW_RANGE_COUNT_MAX: Threshold<u64> = define_threshold!(1024, 2..=16);
+const WINDOW_COUNT_MAX: Threshold<usize> = define_threshold!(32, 1..=3);
 /// A new pattern is read ahead by this multiple of its length so far, up to the initial distance.
 const SEQUENTIAL_RAMP_FACTOR: u64 = 8;
 const STRIDED_RAMP_FACTOR: u64 = 64;
@@ -95,16 +96,16 @@ impl ReadAhead {
         if distance < length {
             return;
         }
-        let window_bytes = distance.div_ceil(2).min(WINDOW_BYTES_MAX);
+        let window_bytes = WINDOW_BYTES_MAX.limit_size(distance.div_ceil(2));
         let (range_bytes, range_count) = match self.gap {
             // Reads of equal length then do not span two windows, which may have different epochs.
             0 if length <= window_bytes => (window_bytes / length * length, 1),
             0 => (window_bytes, 1),
-            _ => (length, (window_bytes / length).clamp(1, WINDOW_RANGE_COUNT_MAX)),
+            _ => (length, WINDOW_RANGE_COUNT_MAX.limit_size(window_bytes / length).max(1)),
         };
         let remainder = range.end..FILE_BYTES_MAX;
         let mut ahead_bytes: u64 = self.windows.iter().map(|window| window.count_bytes_in(&remainder)).sum();
-        while ahead_bytes < distance && self.windows.len() < WINDOW_COUNT_MAX {
+        while ahead_bytes < distance && !WINDOW_COUNT_MAX.is_reached_by(self.windows.len()) {
             let first_start = self.windows.back().map_or(0, |window| window.get_end()).max(range.end) + self.gap;
             let starts = (first_start..size).step_by((range_bytes + self.gap) as usize).take(range_count as usize);
             let ranges = Vec::from_iter(starts.map(|start| start..start + range_bytes));

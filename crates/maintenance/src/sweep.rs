@@ -18,7 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope};
+use epochstore_protocol::{
+    CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope, Threshold, define_threshold,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -34,7 +36,7 @@ const MAP_CHANGE_DELAY: Duration = Duration::from_secs(1);
 const DURABILITY_DELAY: Duration = Duration::from_secs(1);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// Upper bound of the copies in one request, which the leader classifies while commits wait.
-const BATCH_COUNT_MAX: usize = 2048;
+const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(2048, 1..=4);
 const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
 /// Upper bound of the scheduled scopes. The full sweep covers those that do not fit.
 const SCOPE_COUNT_MAX: usize = 1 << 20;
@@ -256,7 +258,7 @@ async fn sweep_scope(
     for store in &context.stores {
         let mut copies = store.list_copies(scope);
         copies.retain(|copy| copy.generation >= first_generation);
-        for batch in copies.chunks(BATCH_COUNT_MAX) {
+        for batch in copies.chunks(BATCH_COUNT_MAX.get_value_for(copies.len())) {
             let (garbage, mut undecided) = classify_copies(context, scope, batch).await?;
             undecided.retain(is_selected);
             store.delete_copies(scope, &garbage);

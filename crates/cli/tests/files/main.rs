@@ -12,6 +12,7 @@ use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::common::thresholds::run_with_tiny_thresholds;
 use crate::common::{build_cluster_options, generate_bytes, poll_status, start_cluster};
 
 const SMALL_CHUNKS: OpenOptions = OpenOptions { chunk_bytes: Some(256 << 10), ..OpenOptions::CREATE };
@@ -37,6 +38,16 @@ async fn files_match_a_model_and_survive_races() {
         check_opposite_moves(&tree, &format!("moves-{index}")).await;
         check_creation_in_removed_directory(&tree, &format!("removal-{index}"), index as u64).await;
     }
+}
+
+#[test]
+fn files_match_the_model_on_both_sides_of_their_thresholds() {
+    let is_required = |side: &str| side.starts_with("files::");
+    run_with_tiny_thresholds(2, is_required, async |cluster, seed| {
+        let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+        let container = pool.create_container("model", Default::default()).await.unwrap();
+        check_model(&FileSystem::open(container, None, Default::default()).await.unwrap(), seed).await;
+    });
 }
 
 async fn assert_read(file: &File, model: &[u8], offset: usize, length: usize) {
