@@ -11,4 +11,4 @@ mod scenario;
 
 pub use cluster::{CONTAINER, Cluster, ClusterOptions, Counters, Disk, HostConfigurator, Notification, Server};
 #[cfg(feature = "scenarios")]
-pub use scenario::{DeliberateBugs, Report, TINY_THRESHOLD_SEEDS, Violation, run_scenario};
+pub use scenario::{DeliberateBugs, FILE_SEED_MIN, Report, TINY_THRESHOLD_SEEDS, Violation, run_scenario};

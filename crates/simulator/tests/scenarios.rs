@@ -4,9 +4,10 @@ use std::rc::Rc;
 
 use epochstore_group::{HostOptions, InjectedFault};
 use epochstore_protocol::list_uncovered_sides;
-use epochstore_simulator::{Counters, DeliberateBugs, TINY_THRESHOLD_SEEDS, run_scenario};
+use epochstore_simulator::{Counters, DeliberateBugs, FILE_SEED_MIN, TINY_THRESHOLD_SEEDS, run_scenario};
 
 const SEED_COUNT: u64 = 90;
+const FILE_SEED_COUNT: u64 = 40;
 const REPEATED_SEED_COUNT: u64 = 9;
 /// The search for a deliberate bug stops at the first seed that detects it, which is normally below 50.
 const DETECTION_SEED_COUNT_MAX: u64 = 500;
@@ -101,9 +102,19 @@ fn seeds_with_tiny_thresholds_pass_and_run_both_sides_of_those_that_need_faults(
 }
 
 #[test]
+fn files_match_their_model() {
+    let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
+    let counters: Counters = (0..FILE_SEED_COUNT).flat_map(|index| run(FILE_SEED_MIN + index).counters).collect();
+    let updates = ["append", "removal", "rename", "sequential blocks", "truncation", "write-through"];
+    for event in updates.into_iter().chain(["failed call", "read", "use after removal"]) {
+        assert!(counters.contains_key(format!("file: {event}").as_str()), "no seed reached {event:?}");
+    }
+}
+
+#[test]
 fn a_seed_determines_the_whole_run() {
     let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap();
-    let seeds = (0..REPEATED_SEED_COUNT).chain(TINY_THRESHOLD_SEEDS.take(3));
+    let seeds = (0..REPEATED_SEED_COUNT).chain(TINY_THRESHOLD_SEEDS.take(3)).chain(FILE_SEED_MIN..FILE_SEED_MIN + 2);
     let reports: Vec<_> = seeds.clone().map(run).collect();
     seeds.zip(&reports).for_each(|(seed, report)| assert_eq!(*report, run(seed), "seed {seed}"));
     assert_ne!(reports[0], reports[1]);

@@ -116,9 +116,10 @@ impl Array {
         // Any chunk of the highest row of chunks can reach furthest.
         let row_chunk_count = definition.get_grid()[1..].iter().product::<u64>().max(1);
         let limit = SIZE_PAGE_CHUNK_COUNT_MAX.limit_size(row_chunk_count) as u32;
+        // Another handle of an owned array may be longer.
+        let before = Some(definition.get_chunk_count());
         let groups = self.get_container().list_array_groups(self.get_record()).into_iter();
-        let mut queries: Vec<_> =
-            groups.map(|group| (group, Query::ListChunks { object, before: None, limit })).collect();
+        let mut queries: Vec<_> = groups.map(|group| (group, Query::ListChunks { object, before, limit })).collect();
         let mut size = 0;
         while !queries.is_empty() {
             let results = view.run_queries(queries.clone()).await?;

@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::data::{ITEM_KINDS, Item, ItemKind, Region};
 use super::exhaustion::is_refusal_explained;
+use super::files;
 use super::history::Update;
 use super::items::Items;
 use super::process::Process;
@@ -44,6 +45,9 @@ impl Client {
         let Ok(pool) = process.connect_pool().await else { return };
         let client = Self::new(&world, &pool, Some(process.id)).expect("the handles belong to the pool");
         let run_task = async |_| {
+            if world.parameters.has_files && world.is_fault_phase.get() {
+                return files::run_workload(&world, &process, &pool).await;
+            }
             while world.has_load.get() && process.is_alive() {
                 let start_time = world.get_time();
                 if let Err(error) = process.run_operation(client.run_random_operation(process.id)).await

@@ -8,6 +8,7 @@
 //! | `service`, `holder`, `server` | a server's request handler, stored fragments and production background work |
 //! | `data`, `items`, `client`, `history` | the workload on arrays and values, and its epoch-ordered model |
 //! | `checkpoints` | the workload on a run, and its model |
+//! | `files` | the workload on files, and its model |
 //! | `faults`, `exhaustion` | fault injection and failure detection |
 //! | `audit` | the checks of stored state |
 
@@ -17,6 +18,7 @@ mod client;
 mod data;
 mod exhaustion;
 mod faults;
+mod files;
 mod history;
 mod holder;
 mod items;
@@ -59,6 +61,9 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 /// Longer than the lifetimes of leases and of the snapshots that commits verify.
 const SNAPSHOT_EXPIRY_DELAY: Duration = Duration::from_secs(660);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// From this seed on, the clients use files instead of arrays and values.
+pub const FILE_SEED_MIN: u64 = 1_000_000_000;
 
 /// These seeds have tiny thresholds, as do all that are congruent to them modulo the end of the range.
 pub const TINY_THRESHOLD_SEEDS: Range<u64> = 90..130;
@@ -114,6 +119,7 @@ struct Parameters {
     /// The probability that a commit or the reply to a lookup is delayed by up to seconds.
     pub stall_probability: f64,
     pub has_checkpoints: bool,
+    pub has_files: bool,
     pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
     /// The probability of a new fault, about every 50 ms.
@@ -168,7 +174,8 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         loss_probability: choose_value(rng, if is_mild { &[0.0, 0.001] } else { &[0.0, 0.003, 0.03] }),
         short_timeout_probability: choose_value(rng, &[0.02, 0.8, 0.8]),
         stall_probability: if is_mild { 0.003 } else { 0.03 },
-        has_checkpoints: is_mild || rng.random_bool(0.5),
+        has_checkpoints: seed < FILE_SEED_MIN && (is_mild || rng.random_bool(0.5)),
+        has_files: seed >= FILE_SEED_MIN,
         has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),
         fault_probability: choose_value(rng, if is_mild { &[0.005, 0.02] } else { &[0.05, 0.15, 0.3] }),
@@ -227,6 +234,9 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
 
     run_client(world, executor, async |world, pool| {
         Client::new(world, pool, None)?.run_final_operations().await?;
+        if world.parameters.has_files {
+            files::run_final_operations(world, pool).await.map_err(|error| Error::Io(error.to_string()))?;
+        }
         verify_exhaustion(world, pool).await?;
         checkpoints::run_final_operations(world, pool).await?;
         world.sleep_for(SNAPSHOT_EXPIRY_DELAY).await;
@@ -245,12 +255,16 @@ fn run_phases(world: &Rc<World>, executor: &mut LocalPool) -> Result<(), String>
     }
     verify_convergence(world)?;
     verify_history(world)?;
+    verify_empty(world, files::CONTAINER_NAME)?;
     verify_empty(world, checkpoints::RUN_NAME)
 }
 
 async fn create_containers(world: &Rc<World>, pool: &Pool) -> Result<(), Error> {
     let container = pool.open_container(CONTAINER_NAME).await?;
     checkpoints::create_run(pool, container.get_options()).await?;
+    if world.parameters.has_files {
+        pool.create_container(files::CONTAINER_NAME, container.get_options()).await?;
+    }
     let group_count = world.get_cluster().list_groups().len() as u16;
     let handles = ItemHandles::create(container, group_count).await?;
     world.item_handles.get_or_init(|| handles);

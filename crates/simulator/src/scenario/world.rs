@@ -28,6 +28,7 @@ use super::Parameters;
 use super::audit::describe_pending_work;
 use super::checkpoints::Ledger;
 use super::exhaustion::Resource;
+use super::files::FileEntry;
 use super::history::History;
 use super::holder::FragmentDisk;
 use super::items::ItemHandles;
@@ -48,6 +49,7 @@ pub(super) struct World {
     pub parameters: Parameters,
     pub history: RefCell<History>,
     pub ledger: RefCell<Ledger>,
+    pub files: RefCell<Vec<FileEntry>>,
     pub observer: RefCell<Observer>,
     /// No handshake is simulated, so only its pool id has an effect.
     pub credential: Credential,
@@ -83,6 +85,7 @@ impl World {
             parameters,
             history: RefCell::default(),
             ledger: RefCell::default(),
+            files: RefCell::default(),
             observer: RefCell::default(),
             credential,
             item_handles: OnceCell::new(),

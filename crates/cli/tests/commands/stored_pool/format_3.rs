@@ -77,7 +77,7 @@ async fn write_files(container: &Container) {
         Node::ROOT,
         b"link",
         NewNode::SymbolicLink("output/renamed".into()),
-        Creator::from_process(0o750),
+        Creator { mode: 0o750, user_id: 0, group_id: 0 },
     )
     .await
     .unwrap();
