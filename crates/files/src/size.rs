@@ -14,7 +14,7 @@ use crate::{ATOMIC_WRITE_BYTES_MAX, FileError, FileSystem, Node, Result};
 /// Upper bound of the chunks below the end of a file that one commit of a truncation punches.
 const PUNCH_CHUNK_COUNT_MAX: u64 = 1 << 16;
 /// A truncation also punches at least this many chunks beyond the end, to cover writes that commit just before it.
-const PUNCH_MARGIN_CHUNK_COUNT: u64 = 16;
+const PUNCH_MARGIN_CHUNK_COUNT: u64 = 1024;
 
 /// The size of a file at one epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -110,10 +110,15 @@ impl FileSystem {
         if punched == tail {
             return Ok(true);
         }
-        match data.get_size(&ReadPosition::Epoch(epoch)).await {
-            Err(Error::EpochReclaimed { .. }) => Ok(false),
-            result => Ok(result?.value <= size),
+        if punched.start > size {
+            return Ok(false);
         }
+        // Only data beyond the punch justifies another, which would also erase the writes since this one.
+        let mut data_end = data.get_size(&ReadPosition::Epoch(epoch)).await;
+        if let Err(Error::EpochReclaimed { .. }) = data_end {
+            data_end = data.get_size(&ReadPosition::Latest).await;
+        }
+        Ok(data_end.map_err(|error| convert_data_error(&data, error))?.value <= punched.end)
     }
 }
 

@@ -19,13 +19,16 @@ use crate::{File, Result};
 
 /// A queued range of up to this length is never divided between commits.
 pub const ATOMIC_WRITE_BYTES_MAX: usize = 16 << 20;
-/// Only a block that has a single atomic range is longer.
-const BLOCK_BYTES_MAX: usize = 4 << 20;
+const BLOCK_BYTES: usize = 4 << 20;
+/// Sequential blocks commit one at a time, so they are longer while this many are in flight. See
+/// `journal/file-consistency.md`.
+const BACKLOG_BLOCK_COUNT_MIN: usize = 2;
+const BACKLOG_BLOCK_BYTES: usize = 8 << 20;
 /// A file's first block starts at this size and grows, so that small files take little memory.
 const BLOCK_BYTES_MIN: usize = 16 << 10;
 /// Keeps a commit far below the size limit of a log entry.
 const BLOCK_RANGE_COUNT_MAX: usize = 8192;
-/// An estimate of the memory for one range of a block in flight.
+/// An estimate of the memory for each further range of a block in flight.
 const RANGE_COST_BYTES: usize = 256;
 pub(crate) const BLOCK_COST_MAX: usize = ATOMIC_WRITE_BYTES_MAX;
 /// Upper bound of the commits that one block has in flight.
@@ -37,11 +40,14 @@ pub(crate) struct WriteQueue {
     in_flight: Vec<BlockInFlight>,
     /// The length of the previous block, which predicts that of the next.
     previous_block_bytes: usize,
+    has_backlog: bool,
 }
 
 struct Block {
     buffer: Buffer,
     length: usize,
+    /// Only a single atomic range exceeds it.
+    length_max: usize,
     /// Where the buffer's bytes go, in the order of the calls.
     ranges: Vec<Range<u64>>,
     /// The buffer's share of the filling budget.
@@ -68,20 +74,20 @@ impl WriteQueue {
 }
 
 impl Block {
-    fn new(capacity: usize) -> Self {
+    fn new(capacity: usize, length_max: usize) -> Self {
         let buffer = Buffer::allocate(capacity);
-        Self { buffer, length: 0, ranges: Vec::new(), permit: None }
+        Self { buffer, length: 0, length_max, ranges: Vec::new(), permit: None }
     }
 
     fn get_capacity(&self) -> usize {
-        self.buffer.as_ref().len().min(BLOCK_BYTES_MAX.max(self.length))
+        self.buffer.as_ref().len().min(self.length_max.max(self.length))
     }
 
     fn append_bytes(&mut self, offset: u64, data: &[u8]) {
         let byte_count = data.len();
         let new_length = self.length + byte_count;
         if new_length > self.buffer.as_ref().len() {
-            let mut buffer = Buffer::allocate((new_length * 8).min(BLOCK_BYTES_MAX));
+            let mut buffer = Buffer::allocate((new_length * 8).min(self.length_max));
             buffer.as_mut()[..self.length].copy_from_slice(&self.buffer.as_ref()[..self.length]);
             (self.buffer, self.permit) = (buffer, None);
         }
@@ -121,19 +127,25 @@ impl File {
             let is_atomic = end - start <= ATOMIC_WRITE_BYTES_MAX as u64;
             while start < end {
                 self.check_write_error()?;
-                let free_bytes = BLOCK_BYTES_MAX.saturating_sub(queue.filling.as_ref().map_or(0, |block| block.length));
                 let mut byte_count = (end - start) as usize;
-                if !is_atomic {
-                    byte_count = byte_count.min(free_bytes);
-                } else if byte_count > free_bytes {
+                if is_atomic && queue.filling.as_ref().is_some_and(|block| block.length + byte_count > block.length_max)
+                {
                     self.submit_block(queue).await;
                 }
-                let expected_bytes = data.len().max(queue.previous_block_bytes).clamp(BLOCK_BYTES_MIN, BLOCK_BYTES_MAX);
-                let block =
-                    queue.filling.get_or_insert_with(|| Block::new(expected_bytes.next_power_of_two().max(byte_count)));
+                let block = queue.filling.get_or_insert_with(|| {
+                    let length_max = if queue.has_backlog { BACKLOG_BLOCK_BYTES } else { BLOCK_BYTES };
+                    let expected_bytes = data.len().max(queue.previous_block_bytes).clamp(BLOCK_BYTES_MIN, length_max);
+                    Block::new(
+                        expected_bytes.next_power_of_two().max(if is_atomic { byte_count } else { 0 }),
+                        length_max,
+                    )
+                });
+                if !is_atomic {
+                    byte_count = byte_count.min(block.length_max - block.length);
+                }
                 block.append_bytes(start, &data[..byte_count]);
                 (start, data) = (start + byte_count as u64, &data[byte_count..]);
-                if block.length >= BLOCK_BYTES_MAX || block.ranges.len() == BLOCK_RANGE_COUNT_MAX {
+                if block.length >= block.length_max || block.ranges.len() == BLOCK_RANGE_COUNT_MAX {
                     self.submit_block(queue).await;
                 }
             }
@@ -167,7 +179,7 @@ impl File {
 
     async fn submit_block(&self, queue: &mut WriteQueue) {
         let Some(block) = &queue.filling else { return };
-        let cost = (block.get_capacity() + block.ranges.len() * RANGE_COST_BYTES).min(BLOCK_COST_MAX);
+        let cost = (block.get_capacity() + (block.ranges.len() - 1) * RANGE_COST_BYTES).min(BLOCK_COST_MAX);
         // The block stays in the queue during the wait, so a cancelled call loses nothing.
         let permit = self.0.file_system.in_flight_budget.clone().acquire_many_owned(cost as u32).await;
         let Some(mut block) = queue.filling.take() else { return };
@@ -178,6 +190,7 @@ impl File {
         queue.remove_completed();
         let adjacent = queue.in_flight.iter().filter(|earlier| overlaps_or_adjoins(&earlier.ranges, &ranges));
         let completions = Vec::from_iter(adjacent.map(|earlier| earlier.completion.clone()));
+        queue.has_backlog = !completions.is_empty() && queue.in_flight.len() >= BACKLOG_BLOCK_COUNT_MIN;
         let predecessor = (!completions.is_empty()).then(|| {
             let file = self.clone();
             // `write_error` keeps the cause, so the caller never gets this error.
