@@ -26,7 +26,7 @@ conditional on all values read for it. The group protocol already guarded condit
 - A subdirectory's entry is in all 16 shards, and a path lookup asks a random one. The price is that `mkdir` and `rmdir`
   involve up to 32 groups.
 - Removal destroys the data in the same commit. Keeping removed files for their open handles would need leases and a
-  collector, so those handles get `ESTALE`, as on another NFS client.
+  collector, so those handles get `ESTALE`, as on another NFS client. A mount later got both; see [file-consistency.md](file-consistency.md).
 
 ## Size
 
