@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
 import tempfile
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -28,6 +30,10 @@ class LocalPool:
         assert result.returncode == 0 or not is_checked, result.stderr.decode()
         return result.stdout
 
+    def get_live_bytes(self, container_name: str) -> int:
+        containers = json.loads(self.run_command("status", "--json"))["containers"]
+        return sum(container["live_bytes"] for container in containers if container["name"] == container_name)
+
     def signal_server(self, server_index: int, signal_number: signal.Signals) -> None:
         os.kill(int((self.directory / f"server-{server_index}/pid").read_text()), signal_number)
 
@@ -43,3 +49,9 @@ def start_local_pool(server_count: int, *options: str) -> Iterator[LocalPool]:
             yield pool
         finally:
             pool.run_command("cluster", "stop", "--dir", pool.directory)
+
+
+def wait_until(is_reached: Callable[[], bool]) -> None:
+    """Poll until the test's timeout."""
+    while not is_reached():
+        time.sleep(0.1)

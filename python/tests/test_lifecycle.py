@@ -9,13 +9,13 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import numpy as np
 import pytest
 
 import epochstore
-from local_pool import BINARY_PATH, LocalPool, start_local_pool
+from local_pool import BINARY_PATH, LocalPool, start_local_pool, wait_until
 
 MIB = 1 << 20
 
@@ -49,12 +49,6 @@ def small_pool() -> Iterator[LocalPool]:
     """Holds three checkpoints of 56 MiB, but not four."""
     with start_local_pool(6, "--capacity", "64MiB") as pool:
         yield pool
-
-
-def wait_until(is_reached: Callable[[], bool]) -> None:
-    """Poll until the test's timeout."""
-    while not is_reached():
-        time.sleep(0.1)
 
 
 def get_pool_bytes(local_pool: LocalPool, field_name: str) -> int:

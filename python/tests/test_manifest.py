@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+import pickle
+import time
+
 import numpy as np
 import pytest
 
 import epochstore
+from local_pool import LocalPool, wait_until
 
 
 @pytest.mark.parametrize(("field_count", "small_count"), [(4, 1), (1, 300)])
@@ -39,3 +43,34 @@ def test_a_get_with_more_steps_than_one_plan_keeps_the_order_of_puts(run: epochs
     with run.open_checkpoint() as reader:
         columns = reader["field"].get_many([(0, column) for column in range(length)], (length, 1))
     np.testing.assert_array_equal(columns.reshape(expected.shape).T, expected)
+
+
+def test_a_later_put_of_another_variable_does_not_reorder_streams(run: epochstore.Run) -> None:
+    with run.begin_checkpoint(1) as writer:
+        total, handle = writer.define("total", (), "f8"), pickle.dumps(writer)
+        total[...] = 0.0
+        # The unflushed put draws its ticket in the background.
+        time.sleep(3)
+        with pickle.loads(handle) as worker:
+            worker["total"][...] = worker.define("time", (), "f8")[...] = 42.0
+        writer.define("time", (), "f8")[...] = 900.0
+    with run.open_checkpoint() as reader:
+        assert (reader["total"][...], reader["time"][...]) == (42.0, 900.0)
+
+
+@pytest.mark.parametrize("mode", ["flushed", "unflushed", "new_handles"])
+def test_overwritten_units_are_freed(local_pool: LocalPool, run: epochstore.Run, mode: str) -> None:
+    generator, expected = np.random.default_rng(1), np.zeros((1500, 1024), "u8")
+    with run.begin_checkpoint(1) as writer:
+        writer.define("field", expected.shape, "u8")
+        writer.define("first", (), "i4")[...] = 7
+        for _ in range(12):
+            rank = pickle.loads(pickle.dumps(writer)) if mode == "new_handles" else writer
+            expected[:], split = generator.integers(1 << 63, size=expected.shape), int(generator.integers(1, 1024))
+            rank["field"][:, :split], rank["field"][:, split:] = expected[:, :split], expected[:, split:]
+            if mode != "unflushed":
+                rank.flush()
+    with run.open_checkpoint() as reader:
+        np.testing.assert_array_equal(reader["field"][:], expected)
+        assert reader["first"][...] == 7
+    wait_until(lambda: local_pool.get_live_bytes(run.name) < 2 * expected.nbytes)

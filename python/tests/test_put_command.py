@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import concurrent.futures
-import json
 import signal
 import subprocess
 import time
@@ -24,11 +23,6 @@ def start_put(run: epochstore.Run, name: str) -> subprocess.Popen[bytes]:
 
 def put_bytes(run: epochstore.Run, data: bytes) -> int:
     return int(start_put(run, "a").communicate(data)[0])
-
-
-def get_live_bytes(local_pool: LocalPool, run: epochstore.Run) -> int:
-    containers = json.loads(local_pool.run_command("status", "--json"))["containers"]
-    return sum(container["live_bytes"] for container in containers if container["name"] == run.name)
 
 
 def test_concurrent_puts_each_replace_the_contents(run: epochstore.Run) -> None:
@@ -67,6 +61,6 @@ def test_staged_put_is_atomic_and_reclaimed_if_killed(local_pool: LocalPool, poo
     run.delete_snapshot("during")
     run.delete_array("a")
     # Aggregation runs in the background, so this polls until the test's timeout.
-    while get_live_bytes(local_pool, run) > 1 << 20:
+    while local_pool.get_live_bytes(run.name) > 1 << 20:
         time.sleep(0.2)
     pool.delete_container(run.name)

@@ -4,6 +4,7 @@
 //! it contains. Servers know nothing of streams. `journal/writer-streams.md` has the design and its measurements.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -58,6 +59,7 @@ pub struct StreamReader {
     stream: Stream,
     length: u64,
     position: ReadPosition,
+    removed_units: Vec<Range<u64>>,
     batches: Mutex<HashMap<u64, CachedBatch>>,
 }
 
@@ -67,6 +69,7 @@ type CachedBatch = Arc<OnceCell<Arc<[Unit]>>>;
 enum Unit {
     Inline(Bytes),
     Striped(Vec<(StripeLocation, Span)>),
+    Removed,
 }
 
 impl Pool {
@@ -139,9 +142,24 @@ impl Stream {
         container.commit_with_redundancy(vec![operation], Redundancy { data_count }).await.map(drop)
     }
 
+    /// Removes written units. See [`StreamReader::with_removed_units`].
+    pub async fn remove_units(self, indexes: Range<u64>) -> Result<()> {
+        let (batch_unit_count, indexes, mut commits) =
+            (BATCH_UNIT_COUNT.get_value(), Vec::from_iter(indexes), Vec::new());
+        for indexes in indexes.chunk_by(|left, right| left / batch_unit_count == right / batch_unit_count) {
+            let dkey = self.find_dkey(UNIT_DKEY_PREFIX, self.locate_batch(indexes[0] / batch_unit_count));
+            let mut batch = self.object.get_container().begin_batch();
+            for &index in indexes {
+                batch.punch_akey(&self.object, &dkey, &self.build_key(dkey.clone(), index).akey)?;
+            }
+            commits.push(batch.commit());
+        }
+        try_join_all(commits).await.map(drop)
+    }
+
     /// Returns a reader of the stream's `length` bytes.
     pub fn open_reader(self, length: u64, position: ReadPosition) -> StreamReader {
-        StreamReader { stream: self, length, position, batches: Mutex::default() }
+        StreamReader { stream: self, length, position, removed_units: Vec::new(), batches: Mutex::default() }
     }
 
     fn locate_batch(&self, batch: u64) -> GroupId {
@@ -169,6 +187,11 @@ fn compute_unit_checksum(key: &ValueKey, length: u64, parts: &[Bytes]) -> u32 {
 }
 
 impl StreamReader {
+    /// Lets the units in the ascending ranges `removed_units` read as zeros. Any other missing unit is an error.
+    pub fn with_removed_units(self, removed_units: Vec<Range<u64>>) -> Self {
+        Self { removed_units, ..self }
+    }
+
     /// Returns the bytes from `start` to the end.
     pub async fn read_tail(&self, start: u64) -> Result<Bytes> {
         self.read_range(start, self.length.saturating_sub(start)).await
@@ -228,6 +251,10 @@ impl StreamReader {
             other => return Err(reject_reply(other)),
         };
         let convert_value = |((index, key), value): ((u64, ValueKey), Option<VersionedValue>)| {
+            let removed = self.removed_units.get(self.removed_units.partition_point(|units| units.end <= index));
+            if removed.is_some_and(|units| units.contains(&index)) {
+                return Ok(Unit::Removed);
+            }
             let length = unit_bytes.min(self.length - index * unit_bytes);
             let unit = value.and_then(|stored| Unit::verify(&key, length, stored, &stripes));
             let (name, epoch) = (self.stream.id.name, view.get_epoch());
@@ -269,6 +296,7 @@ impl Unit {
                 let runs = spans.iter().flat_map(|span| span.iter_runs());
                 Ok(runs.map(|run| bytes.slice(run.start as usize..run.end as usize)).collect())
             }
+            Self::Removed => Ok(vec![vec![0; spans.iter().map(|span| span.get_byte_count() as usize).sum()].into()]),
             Self::Striped(slices) => {
                 let (mut reads, mut start) = (Vec::new(), 0);
                 for (location, range) in slices {

@@ -4,17 +4,19 @@
 //! and a [`FlushRecord`]. The commit merges those records into a [`Manifest`], which leads a reader to the streams that
 //! it needs.
 
+mod legacy;
+
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use epochstore_client::{Container, Error, Object, ObjectId, Result, Stream, StreamId};
-use epochstore_protocol::Ticket;
+use epochstore_protocol::{Ticket, decode, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::geometry::{Fingerprint, Hull, Pattern};
 use crate::names::AttemptId;
-use crate::record::{decode_record, encode_record};
 use crate::{Attribute, VariableDefinition};
 
 /// The dkeys of [`WriterState`] values start with this. The akey is the stream's name.
@@ -25,6 +27,8 @@ pub(crate) const SCHEMA_DKEY_PREFIX: &[u8] = b"s";
 pub(crate) const MANIFEST_AKEY: &[u8] = b"manifest";
 /// An attempt's object has this id plus its serial number.
 const FIRST_ATTEMPT_OBJECT: u128 = (1 << 127) - (1 << 65);
+/// The first byte of a compressed record, after its decompression.
+const LAYOUT_VERSION: u8 = 2;
 /// LZ4 expands no input by more than this factor.
 const EXPANSION_MAX: usize = 255;
 
@@ -57,8 +61,6 @@ pub(crate) struct Piece {
     /// The index in the stream's schema.
     pub(crate) variable: u32,
     pub(crate) pattern: u32,
-    /// The index in the variable's footprint.
-    pub(crate) region: u32,
 }
 
 /// A summary of some pieces that one stream has of one variable.
@@ -94,6 +96,30 @@ pub(crate) enum WriterState {
     InBlock,
     /// Counts a writer whose first flush had nothing to write.
     Idle,
+    /// Units that a handle has overwritten and removed.
+    Freed(Vec<FreedUnits>),
+}
+
+/// Consecutive units that were removed, because later pieces have all their elements.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FreedUnits {
+    pub(crate) stream: StreamId,
+    pub(crate) units: Range<u64>,
+}
+
+impl FreedUnits {
+    /// Sorts `ranges`, and merges those that touch.
+    pub(crate) fn merge_ranges(mut ranges: Vec<Self>) -> Vec<Self> {
+        ranges.sort_unstable_by_key(|range| (range.stream, range.units.start));
+        ranges.dedup_by(|next, last| {
+            let is_merged = next.stream == last.stream && next.units.start <= last.units.end;
+            if is_merged {
+                last.units.end = last.units.end.max(next.units.end);
+            }
+            is_merged
+        });
+        ranges
+    }
 }
 
 /// Describes a durable stream. Its size follows the count of distinct footprints, not of variables.
@@ -108,10 +134,23 @@ pub(crate) struct FlushRecord {
     pub(crate) counts_writer: bool,
     /// The table's tickets. The index after them stands for [`StreamLocation::last_ticket`].
     pub(crate) tickets: Vec<Ticket>,
-    /// The regions of the variables that have the same patterns, each with the index of its pieces' last ticket.
-    pub(crate) footprints: Vec<Vec<(Region, u32)>>,
+    /// For consecutive variables of the schema: the index after the last, and those of each one's first and last ticket.
+    pub(crate) ticket_runs: Vec<(u32, (u32, u32))>,
+    pub(crate) piece_count: u32,
+    /// The regions of the variables that have the same patterns.
+    pub(crate) footprints: Vec<Vec<Region>>,
     /// The footprint of each of the schema's variables, as runs of a count and a footprint index.
     pub(crate) footprint_runs: Vec<(u32, u32)>,
+}
+
+impl FlushRecord {
+    /// Returns bounds of the tickets of the pieces of the schema's `variable`.
+    pub(crate) fn get_ticket_range(&self, variable: u32) -> RangeInclusive<Ticket> {
+        let get_ticket = |index: u32| *self.tickets.get(index as usize).unwrap_or(&self.stream.last_ticket);
+        let run = self.ticket_runs.get(self.ticket_runs.partition_point(|&(end, _)| end <= variable));
+        let (first, last) = run.map_or((0, u32::MAX), |&(_, indexes)| indexes);
+        get_ticket(first)..=get_ticket(last)
+    }
 }
 
 /// Locates the copies of a manifest. A checkpoint without it stores each variable as an array.
@@ -142,7 +181,7 @@ pub(crate) struct Manifest {
     pub(crate) server_count: usize,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ManifestVariable {
     pub(crate) name: Arc<str>,
     /// With the fill value that the attribute `_FillValue` declares.
@@ -154,19 +193,28 @@ pub(crate) struct ManifestVariable {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Directory {
     pub(crate) tiling: Tiling,
-    pub(crate) entry_count: usize,
+    /// The count of distinct regions.
+    pub(crate) region_count: usize,
     pub(crate) pages: Vec<(Hull, Page)>,
 }
 
 /// How the regions of a directory cover their variable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Tiling {
-    /// Each element is in exactly one stream.
+    /// Each element is in exactly one distinct region, which several streams may have.
     Exact,
     /// The regions have too few elements to cover the variable.
     Incomplete,
     /// Some regions overlap, and only their union tells whether there are gaps.
     Overlapping,
+    /// Each element is in exactly one piece.
+    Disjoint,
+}
+
+impl Tiling {
+    pub(crate) fn is_exact(self) -> bool {
+        matches!(self, Self::Exact | Self::Disjoint)
+    }
 }
 
 /// Neighbouring entries of a directory.
@@ -178,12 +226,26 @@ pub(crate) enum Page {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DirectoryEntry {
-    pub(crate) stream: StreamLocation,
+    pub(crate) stream: StreamEntry,
+    pub(crate) region: Region,
+}
+
+/// What a reader needs to open a stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StreamEntry {
+    pub(crate) location: StreamLocation,
     /// The index in [`Manifest::schemas`].
     pub(crate) schema: u32,
-    /// See [`Piece::region`].
-    pub(crate) region_index: u32,
-    pub(crate) region: Region,
+    /// See [`FreedUnits`]. They ascend.
+    pub(crate) freed_units: Vec<Range<u64>>,
+}
+
+impl StreamEntry {
+    /// Returns whether the piece table was freed, and so every piece is overwritten.
+    pub(crate) fn is_freed(&self) -> bool {
+        let table_unit = self.location.table_offset / Stream::UNIT_BYTES.get_value() as u64;
+        self.freed_units.last().is_some_and(|units| units.end > table_unit)
+    }
 }
 
 /// The streams that a commit writes.
@@ -219,13 +281,37 @@ pub(crate) fn compute_digest(stored_schema: &[u8]) -> [u8; 32] {
 }
 
 pub(crate) fn compress_record(record: &impl Serialize) -> Vec<u8> {
-    lz4_flex::compress_prepend_size(&encode_record(record))
+    lz4_flex::compress_prepend_size(&encode_into(record, vec![LAYOUT_VERSION]))
 }
 
+/// Decodes a record that is the same in all layout versions.
 pub(crate) fn decompress_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    decompress_any_version::<T, T>(bytes)
+}
+
+pub(crate) fn decompress_manifest(bytes: &[u8]) -> Result<Manifest> {
+    decompress_any_version::<_, legacy::Manifest>(bytes)
+}
+
+pub(crate) fn decompress_page(bytes: &[u8]) -> Result<Arc<[DirectoryEntry]>> {
+    decompress_any_version::<_, legacy::PageEntries>(bytes)
+}
+
+pub(crate) fn decompress_table(bytes: &[u8]) -> Result<PieceTable> {
+    decompress_any_version::<_, legacy::PieceTable>(bytes)
+}
+
+fn decompress_any_version<T: DeserializeOwned, Legacy: DeserializeOwned + Into<T>>(bytes: &[u8]) -> Result<T> {
     let decompressed = lz4_flex::block::uncompressed_size(bytes)
         .and_then(|(length, block)| lz4_flex::decompress(block, length.min(block.len() * EXPANSION_MAX)));
-    decode_record(&decompressed.map_err(|error| Error::Malformed(format!("a checkpoint record: {error}")))?)
+    match &decompressed.map_err(|error| Error::Malformed(format!("a checkpoint record: {error}")))?[..] {
+        [LAYOUT_VERSION, body @ ..] => decode(body),
+        [legacy::LAYOUT_VERSION, body @ ..] => decode::<Legacy>(body).map(Into::into),
+        other => Err(Error::Malformed(format!(
+            "a checkpoint record has layout version {:?}; this client reads versions up to {LAYOUT_VERSION}",
+            other.first()
+        ))),
+    }
 }
 
 /// Returns `items[index]`, for an index that was read from the pool.

@@ -33,4 +33,4 @@ pub use memory::MemoryLayout;
 pub(crate) use memory::{ByteCursor, Strides};
 pub(crate) use pattern::Pattern;
 pub(crate) use transfer::{Transfer, plan_transfers};
-pub(crate) use union::{Union, measure_union};
+pub(crate) use union::{Union, is_covered, measure_union};

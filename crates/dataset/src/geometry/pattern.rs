@@ -11,7 +11,7 @@ use super::box_tree::Intervals;
 use super::runs::RunList;
 
 /// A non-empty set of elements, in ascending flat index.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "StoredPattern", try_from = "StoredPattern")]
 pub(crate) enum Pattern {
     Slab(Hyperslab),

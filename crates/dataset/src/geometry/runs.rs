@@ -1,5 +1,6 @@
 //! Lists of runs of flat indexes, and their intersections with each other and with hyperslabs.
 
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -37,6 +38,12 @@ impl PartialEq for RunList {
 }
 
 impl Eq for RunList {}
+
+impl Hash for RunList {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.runs.len(), self.runs[0].start, self.runs[self.runs.len() / 2].start).hash(state);
+    }
+}
 
 /// Runs in the order of their starts, to each of which `start_offset` and `position_offset` are added.
 #[derive(Clone, Copy)]

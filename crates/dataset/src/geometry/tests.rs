@@ -122,6 +122,12 @@ fn hulls_unions_and_fingerprints_agree_with_the_elements() {
         assert_eq!(union.gap.is_some(), union.element_count < whole.get_element_count());
         assert!(union.gap.is_none_or(|gap| gap.get_element_count() > 0 && !is_touched(&gap.into())));
 
+        let elements = sort_distinct(indexes[0].clone());
+        let start = rng.random_range(0..elements.len());
+        let end = rng.random_range(start + 1..=elements.len());
+        let expected = elements[start..end].iter().all(|index| indexes[1..].iter().any(|other| other.contains(index)));
+        assert_eq!(is_covered(&patterns[0], start as u64..end as u64, shape, |_| patterns[1..].to_vec()), expected);
+
         let others = whole.iter_slabs(|_| false).zip(0..).filter(|(_, index)| !indexes[0].contains(index));
         let others: Fingerprint =
             others.map(|(element, _)| Fingerprint::compute(&Pattern::Slab(element.part), shape)).sum();

@@ -1,6 +1,8 @@
 //! Measures the union of patterns that may overlap or leave gaps. The work follows boxes and runs, not elements.
 
-use epochstore_client::Selection;
+use std::ops::Range;
+
+use epochstore_client::{Coordinates, Selection};
 use epochstore_protocol::{Threshold, define_threshold};
 use num_integer::gcd;
 
@@ -85,6 +87,53 @@ pub(crate) fn measure_union(patterns: &[Pattern], shape: &[u64], whole: Selectio
         }
     }
     union
+}
+
+/// Returns whether other patterns have all elements at `positions` of a piece of `pattern`. `find_others` returns those
+/// that overlap a box.
+pub(crate) fn is_covered(
+    pattern: &Pattern,
+    positions: Range<u64>,
+    shape: &[u64],
+    find_others: impl Fn(&[Interval]) -> Vec<Pattern>,
+) -> bool {
+    let is_box_covered = |region: Selection| {
+        let mut patterns = find_others(&Hyperslab::from(region.clone()).list_intervals());
+        let other_count = measure_union(&patterns, shape, region.clone()).element_count;
+        patterns.push(pattern.clone());
+        other_count < u64::MAX && measure_union(&patterns, shape, region).element_count == other_count
+    };
+    // One element settles most cases. At the golden ratio, it is rarely in a halo.
+    let sample =
+        pattern.get_index(positions.start + ((positions.end - positions.start) as f64 * 0.618_034) as u64, shape);
+    let sample = Hyperslab::from(Selection { start: sample, count: Coordinates::from_elem(1, shape.len()) });
+    let (others, sample, mut has_sample) = (find_others(&sample.list_intervals()), Target::Slab(sample), false);
+    others.iter().for_each(|other| visit_copies(other, &sample, shape, |_, _, _| has_sample = true));
+    if !has_sample {
+        return false;
+    }
+    let (first, last) = (pattern.get_index(positions.start, shape), pattern.get_index(positions.end - 1, shape));
+    list_boxes_between(&first, &last, pattern.compute_bounds(shape)).into_iter().all(is_box_covered)
+}
+
+/// Returns the elements of `bounds` from `first` to `last`, in row-major order, as boxes.
+fn list_boxes_between(first: &[u64], last: &[u64], bounds: Selection) -> Vec<Selection> {
+    let (mut boxes, mut stack) = (Vec::new(), vec![bounds]);
+    while let Some(region) = stack.pop() {
+        let high =
+            Coordinates::from_iter(region.start.iter().zip(&region.count).map(|(start, count)| start + count - 1));
+        if *first <= *region.start && *high <= *last {
+            boxes.push(region);
+        } else if *first <= *high && *region.start <= *last {
+            let mut cuts = (0..high.len()).flat_map(|dimension| {
+                [first[dimension], first[dimension] + 1, last[dimension], last[dimension] + 1]
+                    .map(|index| (dimension, index))
+            });
+            let cut = cuts.find(|&(dimension, index)| region.start[dimension] < index && index <= high[dimension]);
+            stack.extend(<[_; 2]>::from(split_box(region, cut.expect("an end of the range is inside the region"))));
+        }
+    }
+    boxes
 }
 
 /// Iterates over the cuts of `extent` at which a pattern with `bounds` starts or stops being periodic.

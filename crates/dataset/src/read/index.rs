@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::format::{
-    Directory, DirectoryEntry, Manifest, ManifestHead, ManifestStream, ManifestVariable, Page, PieceTable, Tiling,
-    decompress_record, get_stored_item,
+    Directory, DirectoryEntry, Manifest, ManifestHead, ManifestStream, ManifestVariable, Page, PieceTable, StreamEntry,
+    Tiling, decompress_manifest, decompress_page, decompress_record, decompress_table, get_stored_item,
 };
 use crate::geometry::{BoxTree, Hull, Pattern, Union, measure_union};
 use crate::{Attribute, Decomposition, Hyperslab};
@@ -39,23 +39,23 @@ pub(crate) struct CheckpointIndex {
 }
 
 /// A stream whose pieces have been checked against the manifest.
-pub(super) struct LoadedTable {
-    pub(super) id: StreamId,
+pub(crate) struct LoadedTable {
+    pub(crate) id: StreamId,
     pub(super) reader: StreamReader,
-    pub(super) patterns: Vec<Pattern>,
-    /// By variable and pattern. Of the pieces that agree in both, only the last is kept.
-    pieces: Vec<LoadedPiece>,
+    pub(crate) patterns: Vec<Pattern>,
+    /// By variable, and then in the order of their puts.
+    pub(crate) pieces: Vec<LoadedPiece>,
     /// By variable, the bounds of its pieces.
     trees: Mutex<HashMap<u32, Arc<BoxTree>>>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct LoadedPiece {
+pub(crate) struct LoadedPiece {
     /// The index in the manifest.
-    variable: u32,
-    pub(super) pattern: u32,
-    pub(super) address: u64,
-    pub(super) ticket: Ticket,
+    pub(crate) variable: u32,
+    pub(crate) pattern: u32,
+    pub(crate) address: u64,
+    ticket: Ticket,
 }
 
 /// Loads each value once, also for concurrent callers. It is emptied when it is full.
@@ -80,7 +80,7 @@ impl<K: Eq + Hash, V: Clone> LoadCache<K, V> {
 }
 
 /// Runs `loads` with bounded concurrency, and returns their results in order.
-pub(super) async fn run_loads<T>(loads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+pub(crate) async fn run_loads<T>(loads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
     stream::iter(loads).buffered(CONCURRENT_LOAD_COUNT).try_collect().await
 }
 
@@ -90,7 +90,7 @@ impl CheckpointIndex {
         let copy = ManifestStream::Copy((draw_random_id()? % u64::from(head.copy_count.max(1))) as u32);
         let stream = copy.open(&object);
         let (id, reader) = (stream.get_id(), stream.open_reader(head.length, position.clone()));
-        let index = Self::new(object, position, decompress_record(&reader.read_tail(head.offset).await?)?)?;
+        let index = Self::new(object, position, decompress_manifest(&reader.read_tail(head.offset).await?)?.into())?;
         let (mut table, mut address) =
             (LoadedTable { id, reader, patterns: Vec::new(), pieces: Vec::new(), trees: Mutex::default() }, 0u64);
         for (pattern, &variable) in (0..).zip(&index.manifest.replicated) {
@@ -156,20 +156,22 @@ impl CheckpointIndex {
 
     async fn compute_union(&self, variable: u32) -> Result<Union> {
         let whole = Hyperslab::select_all(&self.get_variable(variable).definition.shape);
-        if self.get_tiling(variable) == Tiling::Exact || whole.get_element_count() == 0 {
+        if self.get_tiling(variable).is_exact() || whole.get_element_count() == 0 {
             return Ok(Union { element_count: whole.get_element_count(), gap: None });
         }
         let (entries, mut streams) = (self.find_entries(variable, |_| true).await?, HashSet::default());
-        let others =
-            Vec::from_iter(entries.iter().filter(|entry| !entry.region.is_box && streams.insert(entry.stream.id)));
-        let boxes = entries.iter().filter(|entry| !streams.contains(&entry.stream.id));
+        let others = Vec::from_iter(
+            entries.iter().filter(|entry| !entry.region.is_box && streams.insert(entry.stream.location.id)),
+        );
+        let boxes = entries.iter().filter(|entry| !streams.contains(&entry.stream.location.id));
         let mut patterns = Vec::from_iter(boxes.map(|entry| Pattern::Slab(entry.region.hull.get_box().into())));
         patterns.retain(|pattern| pattern.is_valid(&whole.count));
-        let tables = run_loads(others.iter().map(|entry| self.load_table(entry)).collect()).await?;
+        let tables = run_loads(others.iter().map(|entry| self.load_table(&entry.stream)).collect()).await?;
         for table in tables {
             let pieces = table.find_pieces(variable);
             patterns.extend(pieces.iter().map(|piece| table.patterns[piece.pattern as usize].clone()));
         }
+        let patterns = Vec::from_iter(indexmap::IndexSet::<_>::from_iter(patterns));
         Ok(measure_union(&patterns, &whole.count, self.get_variable(variable).definition.select_all()))
     }
 
@@ -186,17 +188,18 @@ impl CheckpointIndex {
         Ok(entries.filter(|entry| is_match(&entry.region.hull)).cloned().collect())
     }
 
-    pub(super) async fn load_table(&self, entry: &DirectoryEntry) -> Result<Arc<LoadedTable>> {
+    pub(crate) async fn load_table(&self, entry: &StreamEntry) -> Result<Arc<LoadedTable>> {
         let load = async {
             let reader =
-                self.object.open_stream(entry.stream.id).open_reader(entry.stream.length, self.position.clone());
-            let table: PieceTable = decompress_record(&Box::pin(reader.read_tail(entry.stream.table_offset)).await?)?;
+                self.object.open_stream(entry.location.id).open_reader(entry.location.length, self.position.clone());
+            let reader = reader.with_removed_units(entry.freed_units.clone());
+            let table = decompress_table(&Box::pin(reader.read_tail(entry.location.table_offset)).await?)?;
             let pieces = self.check_pieces(&table, entry)?;
             let byte_count =
                 size_of_val(&pieces[..]) + table.patterns.iter().map(Pattern::get_memory_bytes).sum::<usize>();
             Ok((
                 Arc::new(LoadedTable {
-                    id: entry.stream.id,
+                    id: entry.location.id,
                     reader,
                     patterns: table.patterns,
                     pieces,
@@ -205,10 +208,10 @@ impl CheckpointIndex {
                 byte_count,
             ))
         };
-        self.tables.get_or_load(entry.stream.id, load).await
+        self.tables.get_or_load(entry.location.id, load).await
     }
 
-    fn check_pieces(&self, table: &PieceTable, entry: &DirectoryEntry) -> Result<Vec<LoadedPiece>> {
+    fn check_pieces(&self, table: &PieceTable, entry: &StreamEntry) -> Result<Vec<LoadedPiece>> {
         let variables = get_stored_item(&self.manifest.schemas, entry.schema, "schema")?;
         let (mut pieces, mut address) = (Vec::with_capacity(table.pieces.len()), 0u64);
         for (piece_index, piece) in (0..).zip(&table.pieces) {
@@ -216,19 +219,18 @@ impl CheckpointIndex {
             let definition = &get_stored_item(&self.manifest.variables, variable, "variable")?.definition;
             let pattern = get_stored_item(&table.patterns, piece.pattern, "pattern")?;
             let ticket_index = table.tickets.partition_point(|&(piece_count, _)| piece_count <= piece_index);
-            let ticket = table.tickets.get(ticket_index).map_or(entry.stream.last_ticket, |&(_, ticket)| ticket);
+            let ticket = table.tickets.get(ticket_index).map_or(entry.location.last_ticket, |&(_, ticket)| ticket);
             pieces.push(LoadedPiece { variable, pattern: piece.pattern, address, ticket });
             address = address
                 .saturating_add(pattern.get_element_count().saturating_mul(definition.get_element_bytes() as u64));
-            if !pattern.is_valid(&definition.shape) || address > entry.stream.table_offset.min(isize::MAX as u64) {
+            if !pattern.is_valid(&definition.shape) || address > entry.location.table_offset.min(isize::MAX as u64) {
                 return Err(Error::Malformed(format!(
                     "{piece:?} of {:?} is outside its variable or its stream",
-                    entry.stream
+                    entry.location
                 )));
             }
         }
-        pieces.sort_by_key(|piece| (piece.variable, piece.pattern, std::cmp::Reverse(piece.address)));
-        pieces.dedup_by_key(|piece| (piece.variable, piece.pattern));
+        pieces.sort_by_key(|piece| piece.variable);
         Ok(pieces)
     }
 
@@ -240,8 +242,7 @@ impl CheckpointIndex {
         let load = async {
             let stream_bytes = *get_stored_item(&self.manifest.page_stream_lengths, stream_index, "page stream")?;
             let reader = self.open_reader(ManifestStream::Pages(stream_index), stream_bytes);
-            let entries: Arc<[DirectoryEntry]> =
-                decompress_record(&Box::pin(reader.read_range(offset, length)).await?)?;
+            let entries = decompress_page(&Box::pin(reader.read_range(offset, length)).await?)?;
             Ok((entries.clone(), size_of_val(&*entries)))
         };
         self.pages.get_or_load((stream_index, offset), load).await
@@ -253,6 +254,13 @@ impl CheckpointIndex {
 
     fn open_reader(&self, stream: ManifestStream, length: u64) -> StreamReader {
         stream.open(&self.object).open_reader(length, self.position.clone())
+    }
+}
+
+impl LoadedPiece {
+    /// Where pieces overlap, the one with the highest result wins.
+    pub(crate) fn get_order(&self, table: &LoadedTable) -> (Ticket, StreamId, u64) {
+        (self.ticket, table.id, self.address)
     }
 }
 

@@ -19,6 +19,6 @@ mod queue;
 pub(crate) use ahead::StreamedCheckpoint;
 pub(crate) use array::ArrayReader;
 pub(crate) use fetch::Destination;
-pub(crate) use index::CheckpointIndex;
+pub(crate) use index::{CheckpointIndex, run_loads};
 pub(crate) use queue::GetQueue;
 pub use queue::PendingGet;

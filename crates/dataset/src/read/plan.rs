@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::index::{CheckpointIndex, LoadedPiece, LoadedTable, run_loads};
 use crate::Decomposition;
 use crate::format::Tiling;
-use crate::geometry::{Pattern, Transfer, plan_transfers};
+use crate::geometry::{Target, Transfer, plan_transfers};
 
 /// A plan ends with the piece that reaches this many steps. It also bounds the transfers that a planner caches.
 const STEP_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 16, 1..=16);
@@ -80,15 +80,24 @@ impl Planner {
             let overlapping = table.find_overlapping_pieces(variable, &self.decomposition);
             pieces.extend(overlapping.into_iter().map(|piece| (table_index, piece)));
         }
-        pieces.sort_unstable_by_key(|(table_index, piece)| (piece.ticket, tables[*table_index].id, piece.address));
-        // Of the pieces with one hyperslab, only the latest is visible.
-        let mut slabs = HashSet::default();
-        pieces.reverse();
-        pieces.retain(|(table_index, piece)| match &tables[*table_index].patterns[piece.pattern as usize] {
-            Pattern::Slab(slab) => slabs.insert(slab),
-            Pattern::Runs(_) => true,
-        });
-        pieces.reverse();
+        pieces.sort_unstable_by_key(|(table_index, piece)| piece.get_order(&tables[*table_index]));
+        let get_pattern =
+            |(table_index, piece): &(usize, LoadedPiece)| &tables[*table_index].patterns[piece.pattern as usize];
+        if pieces.len() > 1 {
+            // Of the pieces with one pattern, only the latest is visible.
+            #[expect(clippy::mutable_key_type, reason = "the hash and the equality ignore the cached bounds")]
+            let mut patterns = HashSet::default();
+            pieces.reverse();
+            pieces.retain(|piece| patterns.insert(get_pattern(piece)));
+            pieces.reverse();
+            // The bounds of scattered lists all overlap, but a disjoint piece with the target's list is its only source.
+            if let [target @ Target::Runs(_)] = self.decomposition.get_targets()
+                && self.index.get_tiling(variable) == Tiling::Disjoint
+                && let Some(&equal) = patterns.get(&target.get_pattern())
+            {
+                pieces.retain(|piece| std::ptr::eq(get_pattern(piece), equal));
+            }
+        }
         self.continue_plan(PlanCursor { variable, tables, pieces: pieces.into_iter(), delivered_count: 0 })
     }
 
@@ -110,7 +119,7 @@ impl Planner {
         // A piece that has the whole target hides all earlier ones.
         let mut step_indexes = 0..;
         steps.retain(|step| step_indexes.next() >= first_visible.get(&step.target).copied());
-        let (is_tiled, is_last) = (self.index.get_tiling(cursor.variable) == Tiling::Exact, cursor.pieces.len() == 0);
+        let (is_tiled, is_last) = (self.index.get_tiling(cursor.variable).is_exact(), cursor.pieces.len() == 0);
         if is_tiled && is_last && cursor.delivered_count < self.decomposition.get_element_count() {
             return Err(Error::Corrupt(format!(
                 "variable {:?} is recorded as complete, but its streams have {} of {} selected elements",
@@ -134,7 +143,7 @@ impl Planner {
         let mut entries = self.index.find_entries(variable, |hull| decomposition.has_target_in(hull, |_| true)).await?;
         // In a tiling, the regions with exactly a target's elements are the only ones that have any. So a restart on
         // the same irregular decomposition reads one stream, although all hulls overlap.
-        if self.index.get_tiling(variable) == Tiling::Exact && entries.len() > 1 {
+        if self.index.get_tiling(variable).is_exact() && entries.len() > 1 {
             let stored = HashSet::from_iter(entries.iter().map(|entry| entry.region.fingerprint));
             let fingerprints = decomposition.list_fingerprints();
             let selected = HashSet::from_iter(fingerprints);
@@ -144,8 +153,8 @@ impl Planner {
             });
         }
         let mut streams = HashSet::default();
-        entries.retain(|entry| streams.insert(entry.stream.id));
-        let tables = run_loads(entries.iter().map(|entry| self.index.load_table(entry)).collect()).await?;
+        entries.retain(|entry| streams.insert(entry.stream.location.id));
+        let tables = run_loads(entries.iter().map(|entry| self.index.load_table(&entry.stream)).collect()).await?;
         Ok(self.tables.lock().entry(directory).or_insert(tables.into()).clone())
     }
 

@@ -1,9 +1,11 @@
 //! Builds the directory of one decomposition from the regions of all streams. No I/O.
 
+use std::ops::RangeInclusive;
+
 use epochstore_client::{Error, Result};
 use epochstore_protocol::{Threshold, Ticket, define_threshold};
-use foldhash::HashMap;
 
+use crate::Hyperslab;
 use crate::format::{Directory, DirectoryEntry, Page, Tiling, compress_record};
 use crate::geometry::{BoxArray, Fingerprint, Hull};
 
@@ -11,9 +13,6 @@ use crate::geometry::{BoxArray, Fingerprint, Hull};
 const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(128, 1..=4);
 /// A manifest holds up to this many entries itself, so that a small job's reader needs no page.
 const INLINE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(256, 0..=8);
-
-/// An entry with the last ticket of its pieces.
-pub(super) type RankedEntry = (Ticket, DirectoryEntry);
 
 /// Deals pages to up to one stream per group, so that the readers of a large job spread over the pool.
 pub(super) struct PageStreams {
@@ -23,38 +22,51 @@ pub(super) struct PageStreams {
     inline_entry_count: usize,
 }
 
+/// `get_tickets(entry index, variable)` bounds the tickets of an entry's pieces, for each of `variable_count` variables.
 pub(super) fn build_directory(
-    entries: Vec<RankedEntry>,
+    entries: &[DirectoryEntry],
     shape: &[u64],
+    variable_count: usize,
+    get_tickets: impl Fn(usize, usize) -> RangeInclusive<Ticket>,
     streams: &mut PageStreams,
 ) -> Result<Directory> {
-    if let Some((_, entry)) = entries.iter().find(|(_, entry)| !entry.region.hull.is_valid(shape)) {
+    if let Some(entry) = entries.iter().find(|entry| !entry.region.hull.is_valid(shape)) {
         return Err(Error::Malformed(format!("{entry:?} is outside shape {shape:?}")));
     }
-    // Many ranks may write the same elements, such as a scalar or a coordinate. Only the last of them counts.
-    let mut winners = HashMap::default();
-    for (ticket, entry) in &entries {
-        let candidate = (*ticket, entry.stream.id);
-        let winner = winners.entry(entry.region.fingerprint).or_insert(candidate);
-        *winner = candidate.max(*winner);
+    let mut sorted = Vec::from_iter(entries.iter().map(|entry| entry.region.fingerprint).zip(0..entries.len()));
+    sorted.sort_unstable();
+    let (mut is_kept, mut region_count, mut written_count) = (vec![false; entries.len()], 0, 0u64);
+    let mut fingerprint = Fingerprint::default();
+    for equal in sorted.chunk_by(|left, right| left.0 == right.0) {
+        region_count += 1;
+        written_count = written_count.saturating_add(entries[equal[0].1].region.element_count);
+        fingerprint = fingerprint + equal[0].0;
+        if let [(_, index)] = equal {
+            is_kept[*index] = true;
+            continue;
+        }
+        // Many ranks may write the same elements, such as a scalar or a coordinate. An entry is dropped only if, for
+        // each variable, all its pieces are earlier than all pieces of an equal entry.
+        for variable in 0..variable_count {
+            let ranges = equal
+                .iter()
+                .map(|&(_, index)| (index, get_tickets(index, variable), entries[index].stream.location.id));
+            let latest_start = ranges.clone().map(|(_, tickets, id)| (*tickets.start(), id)).max();
+            ranges.for_each(|(index, tickets, id)| is_kept[index] |= Some((*tickets.end(), id)) >= latest_start);
+        }
     }
-    let element_count = shape.iter().fold(1u64, |product, &length| product.saturating_mul(length));
-    let written_count = entries.iter().fold(0u64, |sum, (_, entry)| sum.saturating_add(entry.region.element_count));
-    let tiling = if written_count < element_count {
+    let tiling = if written_count < Hyperslab::select_all(shape).get_element_count() {
         Tiling::Incomplete
-    } else if winners.keys().copied().sum::<Fingerprint>() == Fingerprint::compute_whole(shape) {
+    } else if fingerprint != Fingerprint::compute_whole(shape) {
+        Tiling::Overlapping
+    } else if region_count < entries.len() {
         Tiling::Exact
     } else {
-        Tiling::Overlapping
+        Tiling::Disjoint
     };
-    let mut entries = Vec::from_iter(entries.into_iter().map(|(_, entry)| entry));
-    // A piece that partly overlapped the repeated ones could be ordered between them, so only a tiling drops any.
-    if tiling == Tiling::Exact {
-        entries.retain(|entry| winners[&entry.region.fingerprint].1 == entry.stream.id);
-    }
 
     let boxes = BoxArray::from_iter(entries.iter().map(|entry| entry.region.hull.list_intervals()));
-    let mut order = Vec::from_iter(0..entries.len() as u32);
+    let mut order = Vec::from_iter((0..entries.len() as u32).filter(|&index| is_kept[index as usize]));
     let (mut pages, mut stack) = (Vec::new(), vec![&mut order[..]]);
     while let Some(indexes) = stack.pop().filter(|indexes| !indexes.is_empty()) {
         if PAGE_ENTRY_COUNT_MAX.is_exceeded_by(indexes.len()) {
@@ -65,7 +77,7 @@ pub(super) fn build_directory(
             pages.push((Hull::enclose_hulls(page.iter().map(|entry| &entry.region.hull)), streams.add_page(&page)));
         }
     }
-    Ok(Directory { tiling, entry_count: entries.len(), pages })
+    Ok(Directory { tiling, region_count, pages })
 }
 
 impl PageStreams {

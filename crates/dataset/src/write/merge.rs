@@ -12,15 +12,17 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 
-use super::directory::{PageStreams, RankedEntry, build_directory};
+use super::directory::{PageStreams, build_directory};
 use super::output::build_failure_error;
+use super::reclamation::{find_overwritten_units, is_search_worthwhile, remove_units};
 use super::replication::{choose_variables, read_variables};
 use crate::VariableDefinition;
 use crate::attributes::AttributeSet;
 use crate::fill_value::FILL_VALUE_ATTRIBUTE;
 use crate::format::{
-    DirectoryEntry, FlushRecord, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable,
-    SCHEMA_DKEY_PREFIX, Schema, WriterState, compress_record, compute_digest, decompress_record, get_stored_item,
+    Directory, DirectoryEntry, FlushRecord, FreedUnits, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream,
+    ManifestVariable, SCHEMA_DKEY_PREFIX, Schema, StreamEntry, WriterState, compress_record, compute_digest,
+    decompress_record, get_stored_item,
 };
 use crate::names::AttemptId;
 use crate::record::{encode_record, open_run_object, read_parts};
@@ -37,21 +39,43 @@ pub(crate) struct MergedAttempt {
     copy_count: u32,
 }
 
-/// The records that have the same schema and give each variable the same footprint index.
-type Profiles<'a> = IndexMap<(usize, &'a [(u32, u32)]), Vec<&'a FlushRecord>>;
-/// A variable's definition, and the profile index and footprint index of each profile that has it.
-type MergedVariable = (Arc<VariableDefinition>, Vec<(usize, u32)>);
+/// The final states of an attempt whose streams are all flushed.
+#[derive(Default)]
+pub(crate) struct FlushedStreams {
+    records: Vec<FlushRecord>,
+    freed: Vec<FreedUnits>,
+}
+
+/// The indexes of the records that have the same schema and give each variable the same footprint index.
+type Profiles<'a> = IndexMap<(usize, &'a [(u32, u32)]), Vec<usize>>;
+
+/// The variables that share a directory.
+#[derive(PartialEq, Eq, Hash)]
+struct DirectoryKey {
+    shape: Vec<u64>,
+    /// The profile index and the footprint index of each profile that has them.
+    footprints: Vec<(u32, u32)>,
+}
+
+struct MergedVariable {
+    definition: Arc<VariableDefinition>,
+    /// See [`DirectoryKey::footprints`].
+    footprints: Vec<(u32, u32)>,
+    /// The variable's index in the schema of each of those profiles.
+    schema_indexes: Vec<u32>,
+}
 
 /// Returns the records of the attempt at `step`, the owner's first and the others in the order of their flushes. Fails if
 /// a rank has reported a failure or has not flushed.
-pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<Vec<FlushRecord>> {
-    let (mut records, mut open_count) = (Vec::new(), 0);
+pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<FlushedStreams> {
+    let (mut flushed, mut open_count) = (FlushedStreams::default(), 0);
     for state in states {
         match state {
             WriterState::Accepting | WriterState::InBlock | WriterState::Idle => {}
             WriterState::Open => open_count += 1,
             WriterState::Failed(reason) => return Err(build_failure_error(step, &reason)),
-            WriterState::Flushed(record) => records.push(record),
+            WriterState::Flushed(record) => flushed.records.push(record),
+            WriterState::Freed(freed) => flushed.freed.extend(freed),
         }
     }
     if open_count > 0 {
@@ -59,8 +83,8 @@ pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<
             "step {step} cannot commit: {open_count} ranks have failed, died or not flushed since their last put or define"
         )));
     }
-    records.sort_unstable_by_key(|record| (!record.is_from_owner, record.stream.last_ticket, record.stream.id));
-    Ok(records)
+    flushed.records.sort_unstable_by_key(|record| (!record.is_from_owner, record.stream.last_ticket, record.stream.id));
+    Ok(flushed)
 }
 
 /// Reads each distinct schema of `records` once, in their order.
@@ -84,13 +108,16 @@ async fn load_schema(object: &Object, record: &FlushRecord) -> Result<([u8; 32],
 }
 
 /// Fails with [`Error::AlreadyExists`] if two ranks gave one name different definitions or values.
-pub(crate) async fn merge_records(object: &Object, records: &[FlushRecord]) -> Result<MergedAttempt> {
+pub(crate) async fn merge_records(object: &Object, flushed: &FlushedStreams) -> Result<MergedAttempt> {
+    let records = &flushed.records;
     let schemas = load_schemas(object, records).await?;
-    let mut profiles = Profiles::new();
-    for record in records {
+    let (mut profiles, mut streams) = (Profiles::new(), Vec::new());
+    for (record_index, record) in records.iter().enumerate() {
         let schema = schemas.get_index_of(&record.schema_digest).expect("every record's schema was loaded");
-        profiles.entry((schema, &record.footprint_runs)).or_default().push(record);
+        profiles.entry((schema, &record.footprint_runs)).or_default().push(record_index);
+        streams.push(StreamEntry { location: record.stream, schema: schema as u32, freed_units: Vec::new() });
     }
+    assign_freed_units(&mut streams, flushed.freed.clone());
     let (mut variables, mut attributes) = (IndexMap::<Arc<str>, MergedVariable>::new(), AttributeSet::default());
     let mut schema_variables = Vec::new();
     for schema in schemas.into_values() {
@@ -98,66 +125,96 @@ pub(crate) async fn merge_records(object: &Object, records: &[FlushRecord]) -> R
         for (name, definition) in schema.variables {
             let entry = variables.entry(name.clone());
             indexes.push(entry.index() as u32);
-            entry.or_insert((definition.clone(), Vec::new())).0.check_repetition(&name, &definition, "another rank")?;
+            let variable =
+                MergedVariable { definition: definition.clone(), footprints: Vec::new(), schema_indexes: Vec::new() };
+            entry.or_insert(variable).definition.check_repetition(&name, &definition, "another rank")?;
         }
         schema_variables.push(indexes);
         schema.attributes.into_iter().try_for_each(|attribute| attributes.add_attribute(attribute))?;
     }
-    for (profile_index, (schema, runs)) in profiles.keys().enumerate() {
+    for (profile_index, (schema, runs)) in (0..).zip(profiles.keys()) {
         let footprints = runs.iter().flat_map(|&(count, footprint)| std::iter::repeat_n(footprint, count as usize));
-        for (&variable, footprint) in schema_variables[*schema].iter().zip(footprints) {
-            variables[variable as usize].1.push((profile_index, footprint));
+        for ((schema_index, &variable), footprint) in (0..).zip(&schema_variables[*schema]).zip(footprints) {
+            variables[variable as usize].footprints.push((profile_index, footprint));
+            variables[variable as usize].schema_indexes.push(schema_index);
         }
+    }
+    let (mut keys, mut listed) = (IndexMap::<_, Vec<_>>::new(), Vec::new());
+    for (name, MergedVariable { definition, footprints, schema_indexes }) in variables {
+        let entry = keys.entry(DirectoryKey { shape: definition.shape.clone(), footprints });
+        let fill_value = definition.resolve_fill_value(attributes.find_value(&name, FILL_VALUE_ATTRIBUTE));
+        let definition = Arc::new(VariableDefinition { fill_value, ..VariableDefinition::clone(&definition) });
+        listed.push(ManifestVariable { name, definition, directory: entry.index() as u32 });
+        entry.or_default().push(schema_indexes);
     }
 
     let map = object.get_container().get_pool().get_session().get_placement().get_map().clone();
-    let group_count = usize::from(map.parameters.group_count);
-    let (mut directories, mut pages, mut listed) = (IndexMap::new(), PageStreams::new(group_count), Vec::new());
-    for (name, (definition, footprints)) in &variables {
-        let key = (&definition.shape, footprints);
-        let directory = match directories.get_index_of(&key) {
-            Some(index) => index,
-            None => {
-                let directory = build_directory(list_entries(&profiles, footprints)?, &definition.shape, &mut pages)?;
-                directories.insert_full(key, directory).0
-            }
-        };
-        let fill_value = definition.resolve_fill_value(attributes.find_value(name, FILL_VALUE_ATTRIBUTE));
-        let definition = Arc::new(VariableDefinition { fill_value, ..VariableDefinition::clone(definition) });
-        listed.push(ManifestVariable { name: name.clone(), definition, directory: directory as u32 });
-    }
-    let (attributes, pages) = (attributes.into_list(), pages.into_streams());
+    let (group_count, attributes) = (usize::from(map.parameters.group_count), attributes.into_list());
     let attributes = if attributes.is_empty() { Vec::new() } else { compress_record(&attributes) };
-    let mut manifest = Manifest {
-        variables: listed,
-        replicated: Vec::new(),
-        schemas: schema_variables,
-        directories: directories.into_values().collect(),
-        page_stream_lengths: pages.iter().map(|stream| stream.len() as u64).collect(),
-        attribute_bytes: attributes.len() as u64,
-        server_count: map.servers.len(),
+    let build_manifest = |streams: &[StreamEntry]| {
+        let mut pages = PageStreams::new(group_count);
+        let build =
+            |(key, variables): (_, &Vec<_>)| merge_directory(key, variables, &profiles, (records, streams), &mut pages);
+        let directories = keys.iter().map(build).collect::<Result<_>>()?;
+        let pages = pages.into_streams();
+        let manifest = Manifest {
+            variables: listed.clone(),
+            replicated: Vec::new(),
+            schemas: schema_variables.clone(),
+            directories,
+            page_stream_lengths: pages.iter().map(|stream| stream.len() as u64).collect(),
+            attribute_bytes: attributes.len() as u64,
+            server_count: map.servers.len(),
+        };
+        let copy_count =
+            (records.len() / STREAMS_PER_COPY.get_value_for(records.len() / 2)).clamp(1, group_count) as u32;
+        let replicated = if copy_count > 1 { choose_variables(&manifest) } else { Vec::new() };
+        Result::Ok(MergedAttempt {
+            manifest: Arc::new(Manifest { replicated, ..manifest }),
+            pages,
+            attributes: attributes.clone(),
+            copy_count,
+        })
     };
-    let copy_count = (records.len() / STREAMS_PER_COPY.get_value_for(records.len() / 2)).clamp(1, group_count) as u32;
-    if copy_count > 1 {
-        manifest.replicated = choose_variables(&manifest);
+    let merged = build_manifest(&streams)?;
+    let piece_count = records.iter().map(|record| u64::from(record.piece_count)).sum();
+    if !is_search_worthwhile(&merged.manifest, &streams, piece_count) {
+        return Ok(merged);
     }
-    Ok(MergedAttempt { manifest: Arc::new(manifest), pages, attributes, copy_count })
+    let freed = find_overwritten_units(object, &merged.manifest, &streams).await?;
+    remove_units(object, &freed).await?;
+    assign_freed_units(&mut streams, [&flushed.freed[..], &freed].concat());
+    build_manifest(&streams)
 }
 
-fn list_entries(profiles: &Profiles<'_>, footprints: &[(usize, u32)]) -> Result<Vec<RankedEntry>> {
-    let mut entries = Vec::new();
-    for &(profile_index, footprint) in footprints {
-        let schema = profiles.keys()[profile_index].0 as u32;
-        for record in &profiles[profile_index] {
-            let regions = get_stored_item(&record.footprints, footprint, "footprint")?;
-            for (region_index, (region, ticket_index)) in (0..).zip(regions) {
-                let entry = DirectoryEntry { stream: record.stream, schema, region_index, region: region.clone() };
-                entries
-                    .push((*record.tickets.get(*ticket_index as usize).unwrap_or(&record.stream.last_ticket), entry));
+fn assign_freed_units(streams: &mut [StreamEntry], freed: Vec<FreedUnits>) {
+    let freed = FreedUnits::merge_ranges(freed);
+    for StreamEntry { location, freed_units, .. } in streams {
+        let later = freed[freed.partition_point(|range| range.stream < location.id)..].iter();
+        *freed_units = later.take_while(|range| range.stream == location.id).map(|range| range.units.clone()).collect();
+    }
+}
+
+/// `variables` has the [`MergedVariable::schema_indexes`] of each variable of `key`.
+fn merge_directory(
+    key: &DirectoryKey,
+    variables: &[Vec<u32>],
+    profiles: &Profiles<'_>,
+    (records, streams): (&[FlushRecord], &[StreamEntry]),
+    pages: &mut PageStreams,
+) -> Result<Directory> {
+    let (mut entries, mut origins) = (Vec::new(), Vec::new());
+    for (key_index, &(profile_index, footprint)) in key.footprints.iter().enumerate() {
+        for &index in profiles[profile_index as usize].iter().filter(|&&index| !streams[index].is_freed()) {
+            for region in get_stored_item(&records[index].footprints, footprint, "footprint")? {
+                entries.push(DirectoryEntry { stream: streams[index].clone(), region: region.clone() });
+                origins.push((&records[index], key_index));
             }
         }
     }
-    Ok(entries)
+    let get_tickets =
+        |entry: usize, variable: usize| origins[entry].0.get_ticket_range(variables[variable][origins[entry].1]);
+    build_directory(&entries, &key.shape, variables.len(), get_tickets, pages)
 }
 
 impl MergedAttempt {

@@ -5,6 +5,7 @@
 //! | `queue` | the writes in flight, their memory bound and their first failure |
 //! | `output` | a handle's current stream, from its registration to its flush record |
 //! | `units`, `table`, `tickets` | a stream's bytes, its piece table, and the order of its pieces among all ranks |
+//! | `overwrites`, `reclamation` | finds and frees the units that later puts have overwritten |
 //! | `writers` | the stored state of each stream |
 //! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
 //! | `array` | puts of incremental variables |
@@ -15,8 +16,10 @@ mod declarations;
 mod directory;
 mod merge;
 mod output;
+mod overwrites;
 mod publications;
 mod queue;
+mod reclamation;
 mod replication;
 mod table;
 mod tickets;

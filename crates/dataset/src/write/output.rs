@@ -12,7 +12,9 @@ use epochstore_client::{Epoch, Error, Object, Result, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use super::overwrites::PieceLog;
 use super::queue::{FailureGuard, WriteQueue};
+use super::reclamation::remove_units;
 use super::table::{TableBuilder, TableSummary};
 use super::tickets::TicketLog;
 use super::units::UnitWriter;
@@ -25,6 +27,8 @@ use crate::{Hyperslab, VariableDefinition};
 const PIECE_COUNT_MAX: usize = 1 << 18;
 /// Upper bound of the bytes that are gathered from a strided buffer at once.
 const GATHER_BYTES_MAX: u64 = 256 << 10;
+/// Between flushes, a handle looks for overwritten units whenever it has written this many.
+const SEARCH_INTERVAL_UNIT_COUNT: u64 = 8;
 const REASON_BYTES_MAX: usize = 512;
 /// Pooled buffers are freed this long after a flush, unless the handle is writing again.
 const RELEASE_DELAY: Duration = Duration::from_millis(200);
@@ -49,6 +53,8 @@ pub(crate) struct Output {
     pub(crate) block_count: AtomicUsize,
     /// The stream beside whose record [`WriterState::InBlock`] is stored. It changes only under the lock of `stream`.
     block_stream: parking_lot::Mutex<Option<Stream>>,
+    /// The pieces of all streams so far. It changes only under the lock of `stream`.
+    pieces: Arc<parking_lot::Mutex<PieceLog>>,
     /// A call holds the lock until all its parts are queued, so that a flush sees all of them or none.
     stream: Arc<Mutex<Option<OpenStream>>>,
 }
@@ -65,6 +71,7 @@ pub(crate) struct OpenStream {
     units: UnitWriter,
     table: TableBuilder,
     tickets: TicketLog,
+    pieces: Arc<parking_lot::Mutex<PieceLog>>,
 }
 
 /// A call that adds to the stream. Dropping it without [`Self::finish`] fails the attempt.
@@ -91,6 +98,7 @@ impl Output {
             is_counted: is_owner.into(),
             block_count,
             block_stream,
+            pieces: Arc::default(),
             stream,
         })
     }
@@ -119,6 +127,9 @@ impl Output {
         if stream.as_ref().is_none_or(|stream| stream.table.get_piece_count() >= PIECE_COUNT_MAX)
             && let Err(error) = Box::pin(self.replace_stream(&mut stream)).await
         {
+            return guard.record_result(Err(error.clone())).and(Err(error));
+        }
+        if let Err(error) = self.free_overwritten_units(SEARCH_INTERVAL_UNIT_COUNT) {
             return guard.record_result(Err(error.clone())).and(Err(error));
         }
         Ok(OutputCall { guard, stream })
@@ -173,7 +184,7 @@ impl Output {
         }
         let tickets = TicketLog::new(self.object.get_container().get_pool().clone());
         let units = UnitWriter::new(stream, self.queue.clone());
-        match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets }) {
+        match slot.replace(OpenStream { units, table: TableBuilder::default(), tickets, pieces: self.pieces.clone() }) {
             Some(old_stream) => self.finish_stream(old_stream).await,
             None => Ok(()),
         }
@@ -199,14 +210,36 @@ impl Output {
         !self.is_owner && self.block_count.load(Ordering::SeqCst) > 0
     }
 
+    /// Queues the removal of overwritten units, if `unit_count` have been written since the last search. The later pieces
+    /// need not be durable: their stream is unfinished, and its record, without which no commit succeeds, follows this write.
+    fn free_overwritten_units(&self, unit_count: u64) -> Result<()> {
+        let mut pieces = self.pieces.lock();
+        if pieces.get_new_bytes() < unit_count * Stream::UNIT_BYTES.get_value() as u64 {
+            return Ok(());
+        }
+        let freed = pieces.find_overwritten_units();
+        if freed.is_empty() {
+            return Ok(());
+        }
+        let (states, stream, earlier_writes) =
+            (self.states.clone(), self.allocate_stream()?, self.queue.wait_for_writes());
+        self.queue.start_write(None, async move |_| {
+            earlier_writes.await?;
+            remove_units(&states.object, &freed).await?;
+            states.store_state(&stream, &WriterState::Freed(freed)).await
+        })
+    }
+
     /// Queues the end of the stream, and its record, which is written once all earlier writes are durable.
-    async fn finish_stream(&self, OpenStream { mut units, table, tickets }: OpenStream) -> Result<()> {
+    async fn finish_stream(&self, OpenStream { mut units, table, tickets, .. }: OpenStream) -> Result<()> {
         self.queue.check_failure()?;
         let schema = compress_record(table.get_schema());
-        let (table, TableSummary { footprints, footprint_runs }) = table.finish(tickets.finish());
+        let (table, TableSummary { footprints, ticket_runs, footprint_runs }) = table.finish(tickets.finish());
         let table_offset = units.get_length();
         units.append_copy(&compress_record(&table)).await?;
         units.queue_unit().await?;
+        self.pieces.lock().finish_stream(units.stream.get_id(), table_offset..units.get_length());
+        self.free_overwritten_units(1)?;
         let last_ticket = match table.tickets.last() {
             Some(&(piece_count, ticket)) if piece_count as usize == table.pieces.len() => ticket,
             _ => self.object.get_container().get_pool().draw_ticket().await?,
@@ -217,6 +250,8 @@ impl Output {
             is_from_owner: self.is_owner,
             counts_writer: !self.is_counted.swap(true, Ordering::SeqCst),
             tickets: table.tickets.iter().map(|&(_, ticket)| ticket).collect(),
+            ticket_runs,
+            piece_count: table.pieces.len() as u32,
             footprints,
             footprint_runs,
         };
@@ -267,6 +302,8 @@ impl OpenStream {
     ) -> Result<()> {
         let (pattern, element_bytes) = (target.get_pattern(), definition.get_element_bytes());
         let byte_count = pattern.get_element_count() as usize * element_bytes;
+        let (id, address) = (self.units.stream.get_id(), self.units.get_length());
+        self.pieces.lock().add_piece((name, definition), id, address, pattern.clone());
         self.table.add_piece(name, definition, pattern);
         self.tickets.add_piece();
         let slab = match target {

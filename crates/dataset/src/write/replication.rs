@@ -15,15 +15,15 @@ use crate::{Decomposition, Hyperslab};
 /// Upper bound of the total size of the replicated variables.
 const REPLICATED_BYTES_MAX: Threshold<u64> = define_threshold!(256 << 10, 8..=2048);
 /// The readers of a variable with more regions than this are spread over its writers' groups already.
-const ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(16, 1..=4);
+const REGION_COUNT_MAX: Threshold<usize> = define_threshold!(16, 1..=4);
 
 /// Returns the smallest variables that few streams have.
 pub(super) fn choose_variables(manifest: &Manifest) -> Vec<u32> {
     let get_bytes = |index: &u32| manifest.variables[*index as usize].definition.get_byte_count();
-    let count_entries =
-        |index: &u32| manifest.directories[manifest.variables[*index as usize].directory as usize].entry_count;
+    let count_regions =
+        |index: &u32| manifest.directories[manifest.variables[*index as usize].directory as usize].region_count;
     let mut indexes = Vec::from_iter(0..manifest.variables.len() as u32);
-    indexes.retain(|index| count_entries(index) > 0 && !ENTRY_COUNT_MAX.is_exceeded_by(count_entries(index)));
+    indexes.retain(|index| count_regions(index) > 0 && !REGION_COUNT_MAX.is_exceeded_by(count_regions(index)));
     indexes.sort_by_cached_key(get_bytes);
     let mut byte_count = 0u64;
     indexes.retain(|index| {

@@ -35,7 +35,8 @@ enum PatternKey {
 
 /// The parts of a flush record that describe a table.
 pub(super) struct TableSummary {
-    pub(super) footprints: Vec<Vec<(Region, u32)>>,
+    pub(super) footprints: Vec<Vec<Region>>,
+    pub(super) ticket_runs: Vec<(u32, (u32, u32))>,
     pub(super) footprint_runs: Vec<(u32, u32)>,
 }
 
@@ -67,12 +68,12 @@ impl TableBuilder {
             Pattern::Runs(list) => PatternKey::Runs(Arc::as_ptr(list).addr()),
         };
         let pattern = self.patterns.insert_full((shape_index, key), pattern).0 as u32;
-        self.pieces.push(Piece { variable, pattern, region: 0 });
+        self.pieces.push(Piece { variable, pattern });
     }
 
-    pub(super) fn finish(mut self, tickets: Vec<(u32, Ticket)>) -> (PieceTable, TableSummary) {
+    pub(super) fn finish(self, tickets: Vec<(u32, Ticket)>) -> (PieceTable, TableSummary) {
         let mut variable_patterns = vec![(Vec::new(), 0u64); self.schema.variables.len()];
-        for &Piece { variable, pattern, .. } in &self.pieces {
+        for &Piece { variable, pattern } in &self.pieces {
             let element_bytes = self.schema.variables[variable as usize].1.get_element_bytes() as u64;
             let (patterns, byte_count) = &mut variable_patterns[variable as usize];
             patterns.push(pattern);
@@ -92,27 +93,28 @@ impl TableBuilder {
         let region_bytes_min = REGION_BYTES_MIN.get_value_for(stream_bytes);
         let region_count_max = REGION_COUNT_MAX.get_value_for((stream_bytes / region_bytes_min) as usize);
         let region_bytes = region_bytes_min.max(stream_bytes / region_count_max as u64);
-        let (mut footprints, mut region_indexes) = (Vec::new(), HashMap::default());
-        for (footprint_index, (mut patterns, byte_count)) in (0u32..).zip(pattern_sets) {
+        let mut footprints = Vec::new();
+        for (mut patterns, byte_count) in pattern_sets {
             patterns.sort_by_cached_key(|&pattern| self.get_first_index(pattern));
             let region_count = REGION_COUNT_MIN.get_value_for(patterns.len()).max((byte_count / region_bytes) as usize);
-            let mut regions = Vec::new();
-            for members in patterns.chunks(patterns.len().div_ceil(region_count).max(1)) {
-                region_indexes
-                    .extend(members.iter().map(|&pattern| ((footprint_index, pattern), regions.len() as u32)));
-                regions.push((self.summarize_patterns(members), 0));
-            }
-            footprints.push(regions);
+            let chunks = patterns.chunks(patterns.len().div_ceil(region_count).max(1));
+            footprints.push(chunks.map(|members| self.summarize_patterns(members)).collect());
         }
-        for (piece_index, piece) in (0..).zip(&mut self.pieces) {
-            let footprint_index = footprint_indexes[piece.variable as usize];
-            piece.region = region_indexes[&(footprint_index, piece.pattern)];
-            let ticket_index = tickets.partition_point(|&(piece_count, _)| piece_count <= piece_index);
-            footprints[footprint_index as usize][piece.region as usize].1 = ticket_index as u32;
-        }
+        let ticket_runs = self.list_ticket_runs(&tickets);
         let footprint_runs = footprint_indexes.chunk_by(PartialEq::eq).map(|run| (run.len() as u32, run[0])).collect();
         let table = PieceTable { patterns: self.patterns.into_values().collect(), pieces: self.pieces, tickets };
-        (table, TableSummary { footprints, footprint_runs })
+        (table, TableSummary { footprints, ticket_runs, footprint_runs })
+    }
+
+    /// See `FlushRecord::ticket_runs`. A variable without pieces belongs to the next run.
+    fn list_ticket_runs(&self, tickets: &[(u32, Ticket)]) -> Vec<(u32, (u32, u32))> {
+        let mut ranges = vec![None; self.schema.variables.len()];
+        for (piece_index, piece) in (0..).zip(&self.pieces) {
+            let ticket_index = tickets.partition_point(|&(piece_count, _)| piece_count <= piece_index) as u32;
+            ranges[piece.variable as usize].get_or_insert((ticket_index, ticket_index)).1 = ticket_index;
+        }
+        let runs = Vec::from_iter((1..).zip(ranges).filter_map(|(end, range)| Some((end, range?))));
+        runs.chunk_by(|left, right| left.1 == right.1).map(|run| run[run.len() - 1]).collect()
     }
 
     fn get_shape(&self, pattern: u32) -> &[u64] {

@@ -87,7 +87,7 @@ pub(crate) fn verify_writers(states: &[WriterState], writer_count: u32, step: i6
             WriterState::Flushed(record) => flushed_count += u32::from(record.counts_writer),
             WriterState::Idle => flushed_count += 1,
             WriterState::InBlock => in_block_count += 1,
-            WriterState::Accepting => {}
+            WriterState::Accepting | WriterState::Freed(_) => {}
         }
     }
     let reason = if in_block_count > 0 {

@@ -1,0 +1,158 @@
+//! Finds the units of streams of which later pieces have overwritten every element. No I/O.
+//!
+//! The search may miss a unit, so that its time stays proportional to the pieces and bytes that were added. It never
+//! reports a unit that has a visible element.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochstore_client::{Stream, StreamId};
+use epochstore_protocol::{Threshold, define_threshold};
+use foldhash::{HashMap, HashSet};
+use indexmap::IndexMap;
+use smallvec::SmallVec;
+
+use crate::VariableDefinition;
+use crate::format::FreedUnits;
+use crate::geometry::{BoxTree, Pattern, is_covered};
+
+/// The log forgets its pieces when it has more than this many.
+pub(super) const LOGGED_PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 18, 2..=32);
+/// Each comparison of two pieces is charged to this many written bytes.
+const COMPARISON_BYTES: u64 = 4096;
+/// A part of a piece is compared with at least this many pieces, however small it is.
+const COMPARISON_COUNT_MIN: u64 = 32;
+
+#[derive(Default)]
+pub(super) struct PieceLog {
+    variables: IndexMap<Arc<str>, VariableLog, foldhash::fast::RandomState>,
+    /// The indexes of the variables that have enough new pieces for a search.
+    due_variables: Vec<usize>,
+    streams: HashMap<StreamId, StreamUsage>,
+    piece_count: usize,
+    /// The bytes that were added since the last search.
+    new_bytes: u64,
+}
+
+struct VariableLog {
+    definition: Arc<VariableDefinition>,
+    /// From the earliest to the latest. A piece is removed once it is overwritten entirely.
+    pieces: Vec<LoggedPiece>,
+    /// The comparisons that new pieces have paid for. A search is due when there is one for each piece.
+    comparison_budget: u64,
+}
+
+struct LoggedPiece {
+    stream: StreamId,
+    address: u64,
+    pattern: Pattern,
+    /// The indexes of the units in which the piece may have visible elements.
+    visible_units: SmallVec<[u64; 2]>,
+}
+
+#[derive(Default)]
+struct StreamUsage {
+    /// The offset of the piece table and the length, once the stream is finished.
+    table_range: Option<Range<u64>>,
+    overwritten_bytes: u64,
+    /// By index, the overwritten bytes of each unit.
+    unit_bytes: HashMap<u64, u64>,
+}
+
+impl PieceLog {
+    pub(super) fn get_new_bytes(&self) -> u64 {
+        self.new_bytes
+    }
+
+    /// Adds a piece that wins over all earlier ones.
+    pub(super) fn add_piece(
+        &mut self,
+        (name, definition): (&Arc<str>, &Arc<VariableDefinition>),
+        stream: StreamId,
+        address: u64,
+        pattern: Pattern,
+    ) {
+        if LOGGED_PIECE_COUNT_MAX.is_exceeded_by(self.piece_count) {
+            *self = Self::default();
+        }
+        let index = self.variables.get_index_of(name).unwrap_or_else(|| {
+            let variable = VariableLog { definition: definition.clone(), pieces: Vec::new(), comparison_budget: 0 };
+            self.variables.insert_full(name.clone(), variable).0
+        });
+        let (variable, unit_bytes) = (&mut self.variables[index], Stream::UNIT_BYTES.get_value() as u64);
+        let byte_count = pattern.get_element_count() * definition.get_element_bytes() as u64;
+        let visible_units = (address / unit_bytes..(address + byte_count).div_ceil(unit_bytes)).collect();
+        let was_due = variable.is_due();
+        variable.pieces.push(LoggedPiece { stream, address, pattern, visible_units });
+        variable.comparison_budget += (byte_count / COMPARISON_BYTES).max(2);
+        self.due_variables.extend((variable.is_due() && !was_due).then_some(index));
+        self.streams.entry(stream).or_default();
+        self.piece_count += 1;
+        self.new_bytes += byte_count;
+    }
+
+    pub(super) fn finish_stream(&mut self, stream: StreamId, table_range: Range<u64>) {
+        self.streams.entry(stream).and_modify(|usage| usage.table_range = Some(table_range));
+    }
+
+    /// Returns the units that no reader needs, each once. Those of a piece table are among them only if all pieces are.
+    pub(super) fn find_overwritten_units(&mut self) -> Vec<FreedUnits> {
+        let (mut units, unit_bytes) = (Vec::new(), Stream::UNIT_BYTES.get_value() as u64);
+        for index in std::mem::take(&mut self.due_variables) {
+            let variable = &mut self.variables[index];
+            self.piece_count -= variable.pieces.len();
+            for (stream, unit, byte_count) in variable.remove_overwritten_parts(unit_bytes) {
+                let usage = self.streams.get_mut(&stream).expect("a stream stays until its last piece is overwritten");
+                let overwritten_bytes = usage.unit_bytes.entry(unit).or_default();
+                *overwritten_bytes += byte_count;
+                usage.overwritten_bytes += byte_count;
+                units.extend((*overwritten_bytes == unit_bytes).then_some((stream, unit)));
+                if let Some(table) = usage.table_range.take_if(|table| table.start == usage.overwritten_bytes) {
+                    units.extend((table.start / unit_bytes..table.end.div_ceil(unit_bytes)).map(|unit| (stream, unit)));
+                    self.streams.remove(&stream);
+                }
+            }
+            self.piece_count += variable.pieces.len();
+        }
+        self.new_bytes = 0;
+        FreedUnits::merge_ranges(
+            units.into_iter().map(|(stream, unit)| FreedUnits { stream, units: unit..unit + 1 }).collect(),
+        )
+    }
+}
+
+impl VariableLog {
+    fn is_due(&self) -> bool {
+        self.pieces.len() > 1 && self.comparison_budget >= self.pieces.len() as u64
+    }
+
+    /// Returns the stream, the unit and the size of each part of a piece that is found to be overwritten.
+    fn remove_overwritten_parts(&mut self, unit_bytes: u64) -> Vec<(StreamId, u64, u64)> {
+        let (shape, element_bytes) = (&self.definition.shape, self.definition.get_element_bytes() as u64);
+        let tree = BoxTree::new(self.pieces.iter().map(|piece| piece.pattern.list_intervals(shape)).collect());
+        let (patterns, mut pieces): (Vec<_>, Vec<_>) = (self.pieces.iter_mut())
+            .map(|piece| (&piece.pattern, (piece.stream, piece.address, &mut piece.visible_units)))
+            .unzip();
+        let (mut parts, mut later_patterns) = (Vec::new(), HashSet::default());
+        for (index, (stream, address, visible_units)) in pieces.iter_mut().enumerate().rev() {
+            let (pattern, address) = (patterns[index], *address);
+            let is_repeated = !later_patterns.insert(pattern);
+            visible_units.retain(|&mut unit| {
+                let start = (unit * unit_bytes).saturating_sub(address);
+                let end = ((unit + 1) * unit_bytes - address).min(pattern.get_element_count() * element_bytes);
+                let comparison_count = COMPARISON_COUNT_MIN.max((end - start) / 64) as usize;
+                let find_later = |bounds: &[_]| {
+                    let overlapping = tree.iter_overlapping(bounds).take(comparison_count);
+                    overlapping.filter(|&other| other > index).map(|other| patterns[other].clone()).collect()
+                };
+                let positions = start / element_bytes..end.div_ceil(element_bytes);
+                let is_overwritten = is_repeated || is_covered(pattern, positions, shape, find_later);
+                parts.extend(is_overwritten.then_some((*stream, unit, end - start)));
+                !is_overwritten
+            });
+        }
+        self.pieces.retain(|piece| !piece.visible_units.is_empty());
+        self.comparison_budget = 0;
+        parts
+    }
+}
