@@ -68,7 +68,7 @@ pub(crate) struct OpenFile {
     handle: FileHandle,
     reserved_bytes: tokio::sync::Mutex<u64>,
     /// An attached handle leaves the modification time to its exporter, so that ranks do not all update one key.
-    is_attached: bool,
+    pub(crate) is_attached: bool,
     is_exported: AtomicBool,
     is_modified: AtomicBool,
     /// Whether the next write must first clear the set-ID bits that the file had when it was opened.

@@ -1,7 +1,7 @@
 //! The open files of one file system, so that an operation on a node is ordered after the writes of all its handles.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
@@ -25,6 +25,8 @@ struct Handles {
 pub(crate) struct SharedState {
     /// Incremented whenever their caches become invalid.
     pub(crate) cache_version: AtomicU64,
+    /// Whether this file system has opened the node, and not only attached to it.
+    pub(crate) is_opened_locally: AtomicBool,
     /// Held during an append, so that only appends of other file systems cause conflicts.
     pub(crate) append_lock: tokio::sync::Mutex<()>,
 }
@@ -34,6 +36,7 @@ impl OpenFiles {
         let mut nodes = self.0.lock();
         let handles = nodes.entry(node.id).or_default();
         let file = Arc::new(create_file(handles.shared.clone()));
+        handles.shared.is_opened_locally.fetch_or(!file.is_attached, Ordering::SeqCst);
         handles.files.push(Arc::downgrade(&file));
         File(file)
     }

@@ -6,6 +6,7 @@
 //! block commits after it, so a reader sees a prefix of sequential writes.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use epochstore_client::{Error, Predecessor};
@@ -188,7 +189,9 @@ impl File {
         let mut ranges = block.ranges.clone();
         ranges.sort_unstable_by_key(|range| range.start);
         queue.remove_completed();
-        let adjacent = queue.in_flight.iter().filter(|earlier| overlaps_or_adjoins(&earlier.ranges, &ranges));
+        // The parts of a shared file leave holes until all ranks are done, so only the opener's writes form a prefix.
+        let margin = u64::from(self.0.shared.is_opened_locally.load(Ordering::SeqCst));
+        let adjacent = queue.in_flight.iter().filter(|earlier| has_overlap(&earlier.ranges, &ranges, margin));
         let completions = Vec::from_iter(adjacent.map(|earlier| earlier.completion.clone()));
         queue.has_backlog = !completions.is_empty() && queue.in_flight.len() >= BACKLOG_BLOCK_COUNT_MIN;
         let predecessor = (!completions.is_empty()).then(|| {
@@ -245,12 +248,12 @@ pub(crate) fn copy_bytes(data: &[u8]) -> Bytes {
     buffer.freeze().slice(..data.len())
 }
 
-/// Both lists are sorted by their starts.
-fn overlaps_or_adjoins(mut left: &[Range<u64>], mut right: &[Range<u64>]) -> bool {
+/// Both lists are sorted by their starts. With a `margin` of 1, adjacent ranges count too.
+fn has_overlap(mut left: &[Range<u64>], mut right: &[Range<u64>], margin: u64) -> bool {
     while let (Some(left_range), Some(right_range)) = (left.first(), right.first()) {
-        if left_range.end < right_range.start {
+        if left_range.end + margin <= right_range.start {
             left = &left[1..];
-        } else if right_range.end < left_range.start {
+        } else if right_range.end + margin <= left_range.start {
             right = &right[1..];
         } else {
             return true;
