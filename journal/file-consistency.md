@@ -29,6 +29,7 @@ Fragments are stored concurrently, and only the commit waits for its predecessor
 | ordered commits of 4 MiB | one process, 1 MiB calls | 0.53 to 0.65 | 0.33 to 0.36 |
 | and blocks of 8 MiB under a backlog | the same | 0.40 to 0.45 | 0.41 to 0.47 |
 | the same | 16 processes, 48 MiB each | 0.65 to 0.98 | 0.45 to 0.85 |
+| no chain in ranks that attach; lower load | the same | 1.15 to 2.46 | 1.26 to 2.42 |
 
 The guess that many writers would hide the chain was wrong, probably because a burst ends with serial commits. A shared file
 has holes until all ranks are done anyway, so ranks that only attach order only overlapping blocks.
