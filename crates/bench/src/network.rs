@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use epochstore_client::{Blocking, PoolFile, ServerState, SessionOptions};
+use epochstore_client::{Blocking, PoolFile, SessionOptions};
 use epochstore_server::parse_size;
 use epochstore_transport::{bind_listener, configure_stream};
 use futures::future::try_join_all;
@@ -86,7 +86,7 @@ pub(crate) fn measure_network(pool_path: &Path, options: &NetworkOptions) -> Res
     let hosts = HostGroup::join(&pool, &options.hosts)?;
     let sinks: BTreeSet<String> = hosts.share_from_root("sinks", || {
         let placement = pool.get_session().get_placement();
-        let servers = placement.get_map().servers.iter().filter(|entry| entry.state == ServerState::Up);
+        let servers = placement.get_map().servers.iter().filter(|entry| entry.state.is_up());
         let names = servers.filter_map(|entry| Some(entry.address.rsplit_once(':')?.0));
         Ok(names.map(|name| format!("{name}:{}", options.port)).collect())
     })?;

@@ -60,11 +60,6 @@ pub struct ReplayOptions {
     /// Decode around a server that has been silent for this long; 0 disables hedged reads
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, help_heading = TUNING_HEADING)]
     pub hedge_delay: Option<Duration>,
-    /// Wait for a slow server instead of writing narrower stripes around it
-    // It keeps every stripe at full width, which saves 0.7% of the space. It is off because one slow disk then sets the
-    // checkpoint time. Turn it on to measure what avoidance gains; see journal/slow-members.md.
-    #[arg(long, help_heading = TUNING_HEADING)]
-    pub wait_for_slow_servers: bool,
 }
 
 impl ReplayOptions {
@@ -100,7 +95,6 @@ impl ReplayOptions {
         }
         options.memory_bytes_max = self.memory_size.map_or(options.memory_bytes_max, |size| size as usize);
         options.hedge_delay = self.hedge_delay.or(options.hedge_delay).filter(|delay| !delay.is_zero());
-        options.is_slow_member_avoided = !self.wait_for_slow_servers;
         options
     }
 }

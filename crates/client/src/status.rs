@@ -35,7 +35,7 @@ pub struct PoolStatus {
     pub health: Health,
     /// A description of each exhausted resource and wrong clock.
     pub problems: Vec<String>,
-    /// Count of servers that are `Up` in the map.
+    /// Count of servers that are up in the map, slow ones included.
     pub servers_up: usize,
     /// Count of servers that are `Down` in the map.
     pub servers_down: usize,
@@ -153,7 +153,7 @@ pub struct ServerSummary {
     pub address: String,
     /// Its fault domain.
     pub fault_domain: String,
-    /// Its state in the map.
+    /// Its state in the map. `SlowBackup` is reported as `Slow`, and `Recovered` as `Up`.
     pub state: ServerState,
     /// Count of its process starts.
     pub incarnation: u32,
@@ -235,7 +235,7 @@ fn aggregate_status(
     for (id, entry) in map.iter_servers() {
         let report = reports_by_server.get(&id);
         match entry.state {
-            ServerState::Up => {
+            ServerState::Up | ServerState::Slow | ServerState::SlowBackup | ServerState::Recovered => {
                 status.servers_up += 1;
                 match report {
                     None => status.unresponsive_servers.push(id),
@@ -251,7 +251,11 @@ fn aggregate_status(
             id,
             address: entry.address.clone(),
             fault_domain: entry.fault_domain.clone(),
-            state: entry.state,
+            state: match entry.state {
+                ServerState::SlowBackup => ServerState::Slow,
+                ServerState::Recovered => ServerState::Up,
+                state => state,
+            },
             incarnation: entry.incarnation.0,
             led_group_count: report.map_or(0, |report| report.groups.len()),
             storage: report.map(|report| report.storage),

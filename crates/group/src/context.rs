@@ -121,6 +121,11 @@ impl Context {
             .map_or_else(Vec::new, |placement| list_instances(placement, &placement.get_layout(group).members))
     }
 
+    /// Returns the most fragments that a new stripe of `group` can have under the map.
+    pub fn get_stripe_width_max(&self, group: GroupId) -> usize {
+        self.get_placement(group).map_or(0, |placement| placement.get_layout(group).get_stripe_width_max())
+    }
+
     /// Returns the current instance of `server` if the map expects it to answer.
     pub fn get_reachable_instance(&self, server: ServerId) -> Option<ServerInstance> {
         let map = self.placement.as_ref()?.get_map();

@@ -67,7 +67,9 @@ pub fn plan_repair(
             false => layout.choose_replacement(stripe.id, &holders),
         };
         let Some(destination) = destination else {
-            return RepairPlan::Rewrite { data_count_max: (layout.members.len() - PARITY_FRAGMENT_COUNT) as u8 };
+            return RepairPlan::Rewrite {
+                data_count_max: (layout.get_stripe_width_max() - PARITY_FRAGMENT_COUNT) as u8,
+            };
         };
         holders[usize::from(index)] = destination;
         moves.push(FragmentMove { index, destination, is_readable });
@@ -136,6 +138,20 @@ mod tests {
             for FragmentMove { destination, .. } in moves {
                 assert!(placement.get_layout(GROUP).members.contains(&destination));
                 assert!(!stripe.holders.contains(&destination));
+            }
+        }
+    }
+
+    #[test]
+    fn fragments_stay_on_a_slow_holder_and_on_its_substitutes() {
+        let old_stripe = create_stripe(36, 16);
+        let create_placement = |state| create_placement(36, &[(old_stripe.holders[0], state)]);
+        let holders = create_placement(ServerState::Slow).get_layout(GROUP).choose_holders(old_stripe.id, 18).collect();
+        let new_stripe = StripeLocation { holders, ..old_stripe.clone() };
+        assert!(!new_stripe.holders.contains(&old_stripe.holders[0]));
+        for placement in [ServerState::Slow, ServerState::SlowBackup, ServerState::Recovered].map(create_placement) {
+            for stripe in [&old_stripe, &new_stripe] {
+                assert_eq!(plan_repair(&placement, GROUP, stripe, &[]), RepairPlan::Healthy);
             }
         }
     }

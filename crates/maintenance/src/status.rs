@@ -69,8 +69,9 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let (map, layout) = (placement.get_map(), placement.get_layout(group));
     let led_group = context.get_group(group).filter(|_| layout.get_leader() == Some(context.instance.server))?;
     // The index replicas are members, and tolerate as many losses as a stripe.
-    let tolerated_domain_failure_count =
-        placement.count_tolerated_domain_failures(layout.members.iter().copied(), PARITY_FRAGMENT_COUNT) as u8;
+    let tolerated_domain_failure_count = placement
+        .count_tolerated_domain_failures(layout.get_regular_members().iter().copied(), PARITY_FRAGMENT_COUNT)
+        as u8;
     let mut status = GroupStatus { group, tolerated_domain_failure_count, ..GroupStatus::default() };
 
     let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;

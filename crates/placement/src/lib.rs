@@ -11,11 +11,12 @@ mod extension;
 mod hash;
 mod initial;
 mod layout;
+mod slow_servers;
 mod table;
 
 use std::sync::{Arc, OnceLock};
 
-use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, ServerState, StripeId};
+use epochstore_protocol::{ContainerId, GROUP_COUNT_MAX, GroupId, ObjectId, PoolMap, ServerId, StripeId};
 
 use crate::hash::{choose_index, hash_bytes, hash_words};
 pub use crate::layout::GroupLayout;
@@ -104,8 +105,7 @@ impl Placement {
     /// # Panics
     /// If `group` is not below the map's `group_count`.
     pub fn get_layout(&self, group: GroupId) -> &GroupLayout {
-        self.layouts[usize::from(group.0)]
-            .get_or_init(|| self.get_table().compute_layout(group, |server| self.is_up(server)))
+        self.layouts[usize::from(group.0)].get_or_init(|| self.get_table().compute_layout(group, &self.map))
     }
 
     /// Returns the layout of a group that a disk or a peer names, or `None` if the map has no such group.
@@ -115,13 +115,12 @@ impl Placement {
 
     /// Returns the groups of which `server` is an index replica, in ascending order.
     pub fn list_replicated_groups(&self, server: ServerId) -> Vec<GroupId> {
-        if !self.is_up(server) {
+        if !self.map.get_server(server).is_some_and(|entry| entry.state.is_up()) {
             return Vec::new();
         }
         let table = self.get_table();
         let is_replica = |group: &GroupId| {
-            table.may_replicate(*group, server, |server| self.is_up(server))
-                && self.get_layout(*group).replicas.contains(&server)
+            table.may_replicate(*group, server, &self.map) && self.get_layout(*group).replicas.contains(&server)
         };
         (0..self.map.parameters.group_count).map(GroupId).filter(is_replica).collect()
     }
@@ -138,9 +137,5 @@ impl Placement {
 
     fn get_table(&self) -> &PreferenceTable {
         self.table.get_or_init(|| PreferenceTable::new(&self.map))
-    }
-
-    fn is_up(&self, server: ServerId) -> bool {
-        self.map.get_server(server).is_some_and(|entry| entry.state == ServerState::Up)
     }
 }

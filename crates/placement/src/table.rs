@@ -6,6 +6,7 @@ use crate::domains::FaultDomains;
 use crate::extension::Extension;
 use crate::initial::Ring;
 use crate::layout::GroupLayout;
+use crate::slow_servers::{add_substitutes, choose_replicas};
 
 /// The preference lists. They do not depend on the servers' states.
 #[derive(Debug)]
@@ -35,19 +36,23 @@ impl PreferenceTable {
     }
 
     /// Returns `false` only if `server` is certainly no index replica of `group`. Much cheaper than the layout.
-    pub(crate) fn may_replicate(&self, group: GroupId, server: ServerId, is_up: impl Fn(ServerId) -> bool) -> bool {
-        let mut up_members = self.split_row(group).0.iter().filter(|&&member| is_up(member));
+    pub(crate) fn may_replicate(&self, group: GroupId, server: ServerId, map: &PoolMap) -> bool {
+        let is_preferred = |member: ServerId| map.servers[member.0 as usize].state.is_up() && !map.is_slow(member);
+        let mut up_members = self.split_row(group).0.iter().filter(|&&member| member == server || is_preferred(member));
         (0..INDEX_REPLICA_COUNT).any(|_| up_members.next().is_none_or(|&member| member == server))
     }
 
-    pub(crate) fn compute_layout(&self, group: GroupId, is_up: impl Fn(ServerId) -> bool) -> GroupLayout {
+    pub(crate) fn compute_layout(&self, group: GroupId, map: &PoolMap) -> GroupLayout {
+        let is_up = |server: ServerId| map.servers[server.0 as usize].state.is_up();
         let preferred = self.split_row(group).0;
         let mut ranked: Vec<_> = preferred.iter().copied().filter(|&server| is_up(server)).collect();
         let survivor_count = ranked.len();
-        self.add_spares(group, &mut ranked, &is_up);
+        self.add_spares(group, &mut ranked, is_up);
         let mut spares = ranked[survivor_count..].iter().copied();
         let members = preferred.iter().filter_map(|&server| if is_up(server) { Some(server) } else { spares.next() });
-        GroupLayout { members: members.collect(), replicas: ranked.iter().copied().take(INDEX_REPLICA_COUNT).collect() }
+        let mut layout = GroupLayout::new(members.collect(), choose_replicas(map, ranked));
+        add_substitutes(&mut layout, map, &self.domains, self.iter_spares(group));
+        layout
     }
 
     /// Fills `members` up to the group's width. The limit per fault domain rises only when no spare satisfies it.

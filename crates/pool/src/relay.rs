@@ -175,6 +175,8 @@ fn find_parent(map: &PoolMap, leader: ServerId, server: ServerId) -> Option<Serv
     let mut ranking: Vec<_> = reachable.map(|(id, _)| id).collect();
     let leader_index = ranking.binary_search(&leader).ok()?;
     ranking.rotate_left(leader_index);
+    // The last ranks have no children.
+    ranking[1..].sort_by_key(|&id| map.is_slow(id));
     let rank = ranking.iter().position(|&id| id == server)?;
     Some(ranking[rank.checked_sub(1)? / CHILD_COUNT_MAX.get_value_for(rank)])
 }

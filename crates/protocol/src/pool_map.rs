@@ -20,6 +20,29 @@ pub enum ServerState {
     Draining,
     /// Removed by an administrator.
     Excluded,
+    /// A member whose fragments count and stay. Substitutes take its new fragments, and it has no index role.
+    Slow,
+    /// Like `Slow`, but a backup of its groups, while its index roles wait to move away or are copied back.
+    SlowBackup,
+    /// `Up` after being slow. Its substitutes remain members, so that their fragments need not move.
+    Recovered,
+}
+
+impl ServerState {
+    /// Returns whether the server is a member of groups.
+    pub fn is_up(self) -> bool {
+        self == Self::Up || self.has_substitutes()
+    }
+
+    /// Returns whether new fragments, leaderships and relayed requests avoid the server.
+    pub fn is_slow(self) -> bool {
+        matches!(self, Self::Slow | Self::SlowBackup)
+    }
+
+    /// Returns whether the server's groups have substitutes among their members.
+    pub fn has_substitutes(self) -> bool {
+        self.is_slow() || self == Self::Recovered
+    }
 }
 
 /// One server in the pool map.
@@ -40,7 +63,7 @@ pub struct ServerEntry {
 impl ServerEntry {
     /// Returns whether the server is expected to answer requests.
     pub fn is_reachable(&self) -> bool {
-        matches!(self.state, ServerState::Up | ServerState::Draining)
+        self.state.is_up() || self.state == ServerState::Draining
     }
 
     /// Returns whether the server has ever registered, so that it may hold data.
@@ -93,6 +116,11 @@ impl PoolMap {
     /// Returns a server's entry.
     pub fn get_server(&self, server: ServerId) -> Option<&ServerEntry> {
         self.servers.get(server.0 as usize)
+    }
+
+    /// Returns whether `server` is slow. It still serves its fragments, at a fraction of its peers' rate.
+    pub fn is_slow(&self, server: ServerId) -> bool {
+        self.get_server(server).is_some_and(|entry| entry.state.is_slow())
     }
 
     /// Returns the server that advertises `address`.

@@ -164,7 +164,8 @@ fn compute_catalog_usage_ratio(service: &ServerService) -> f64 {
 /// Returns the name, help text and value of each metric.
 fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'static str, f64)> {
     let ServerStatus { storage, maintenance, groups, .. } = status;
-    let count_servers = |state| map.servers.iter().filter(|entry| entry.state == state).count() as u64;
+    let count_servers =
+        |is_counted: fn(ServerState) -> bool| map.servers.iter().filter(|entry| is_counted(entry.state)).count() as u64;
     let sum_groups = |get_value: fn(&GroupStatus) -> u64| groups.iter().map(get_value).sum::<u64>();
     let entry_count = sum_groups(|group| group.containers.iter().map(|usage| usage.index_entry_count).sum());
     let degraded_count = sum_groups(|group| group.degraded_stripe_count);
@@ -172,8 +173,13 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
     let missing_count_max = groups.iter().map(|group| u64::from(group.missing_fragment_count_max)).max().unwrap_or(0);
     let integers = [
         ("map_version", "Version of this server's pool map.", map.version.0),
-        ("servers_up", "Servers that are up in this server's map.", count_servers(ServerState::Up)),
-        ("servers_down", "Servers that are down in this server's map.", count_servers(ServerState::Down)),
+        ("servers_up", "Servers that are up in this server's map.", count_servers(ServerState::is_up)),
+        ("servers_slow", "Servers that are up but slow in this server's map.", count_servers(ServerState::is_slow)),
+        (
+            "servers_down",
+            "Servers that are down in this server's map.",
+            count_servers(|state| state == ServerState::Down),
+        ),
         ("pool_groups", "Groups in the pool.", u64::from(map.parameters.group_count)),
         ("served_groups", "Groups that this server leads and serves.", groups.len() as u64),
         ("index_entries", "Index entries of the served groups.", entry_count),

@@ -28,7 +28,6 @@ mod read;
 mod report;
 mod retry;
 mod session;
-mod slow_members;
 mod watchdog;
 mod write;
 

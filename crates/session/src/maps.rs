@@ -119,7 +119,7 @@ impl MapCache {
 
     /// Iterates over the servers that can be asked for a map, in random order.
     fn iter_candidates<'a>(&'a self, map: &'a PoolMap) -> impl Iterator<Item = &'a str> + Send {
-        let reachable = iter_shuffled(&map.servers).filter(|entry| entry.is_reachable());
+        let reachable = iter_shuffled(&map.servers).filter(|entry| entry.is_reachable() && !entry.state.is_slow());
         let mapped = reachable.map(|entry| &entry.address).take(MAPPED_CANDIDATE_COUNT_MAX);
         mapped.chain(iter_shuffled(&self.seeds)).map(String::as_str)
     }
@@ -192,6 +192,9 @@ impl Session {
             return;
         }
         for (old, new) in placement.get_map().servers.iter().zip(&map.servers) {
+            if new.state.is_slow() {
+                maps.abandon_contact(&new.address);
+            }
             if old.is_reachable() && (!new.is_reachable() || new.incarnation != old.incarnation) {
                 maps.abandon_contact(&old.address);
                 data_connections.close_connections(&old.address);

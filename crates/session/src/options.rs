@@ -39,9 +39,6 @@ pub struct SessionOptions {
     /// A read decodes around a holder that has been silent for this long, and for much longer than recent reads took.
     /// `None` disables hedging. See `journal/hedged-reads.md`.
     pub hedge_delay: Option<Duration>,
-    /// Whether stripes leave out a member that is several times slower than its peers. They keep both parities, so 16+2
-    /// becomes 15+2, for 0.7% more space. See `journal/slow-members.md`.
-    pub is_slow_member_avoided: bool,
 }
 
 impl Default for SessionOptions {
@@ -57,7 +54,6 @@ impl Default for SessionOptions {
             pack_bytes_max: 4 << 20,
             is_inlining_enabled: true,
             hedge_delay: Some(Duration::from_millis(50)),
-            is_slow_member_avoided: true,
         }
     }
 }

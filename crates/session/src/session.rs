@@ -7,7 +7,6 @@ use std::time::Duration;
 use epochstore_placement::Placement;
 use epochstore_protocol::{Epoch, Generation, PoolMap, Result, SharedClock};
 use epochstore_transport::{Connector, Credential, PoolFile, raise_open_file_limit, refresh_address};
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
@@ -19,7 +18,6 @@ use crate::ids::IdAllocator;
 use crate::maps::MapCache;
 use crate::read::ReadLatency;
 use crate::report::ReportLimits;
-use crate::slow_members::SlowMembers;
 use crate::watchdog::Watchdog;
 use crate::write::OpenPacks;
 
@@ -40,7 +38,6 @@ pub(crate) struct Shared {
     pub events: Notify,
     pub maps: MapCache,
     pub watchdog: Watchdog,
-    pub slow_members: Mutex<SlowMembers>,
     pub report_limits: ReportLimits,
     pub clock: ServerClock,
     pub ids: IdAllocator,
@@ -72,8 +69,6 @@ impl Session {
         mut maps: watch::Receiver<Option<Arc<PoolMap>>>,
         clock: SharedClock,
     ) -> Self {
-        // Aggregation exists to produce full-width stripes, and no checkpoint waits for it.
-        let options = SessionOptions { is_slow_member_avoided: false, ..options };
         let session = Self::new(credential, Vec::new(), options, Some(clock));
         if let Some(map) = maps.borrow_and_update().clone() {
             session.install_server_map(map);
@@ -101,7 +96,6 @@ impl Session {
             data_connections: DataConnections::new(&credential),
             control_connector: Connector::new(credential.clone()),
             watchdog: Watchdog::default(),
-            slow_members: Mutex::default(),
             report_limits: ReportLimits::new(),
             clock: ServerClock::new(clock),
             ids: IdAllocator::new(),

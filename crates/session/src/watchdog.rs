@@ -108,27 +108,14 @@ impl Session {
             let tick_duration = (now - std::mem::replace(&mut last_tick_time, now)).min(TICK_DURATION_MAX);
             watchdog.active_milliseconds.fetch_add(tick_duration.as_millis() as u64, Ordering::Relaxed);
             if watchdog.try_stop() {
-                self.shared.slow_members.lock().clear_measurements();
                 return;
             }
             if self.shared.data_connections.main.take_progress_report() {
                 watchdog.record_progress();
             }
             self.check_connections(tick_index);
-            self.check_slow_members();
             self.check_map_version();
             self.shared.events.notify_waiters();
-        }
-    }
-
-    /// Disconnects from each member that has turned out to be slow. That discards the fragments which are queued for it
-    /// in socket buffers, where they would delay the commits of the groups that it leads.
-    fn check_slow_members(&self) {
-        let (active_time, load_factor) = (self.shared.watchdog.get_active_time(), self.shared.maps.get_load_factor());
-        let slow_servers = self.shared.slow_members.lock().finish_tick(active_time, load_factor);
-        let placement = self.get_placement();
-        for entry in slow_servers.into_iter().filter_map(|server| placement.get_map().get_server(server)) {
-            self.shared.data_connections.close_connections(&entry.address);
         }
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
-use epochstore_client::{ContainerSpace, Error, Health, PoolStatus, ServerId, ServerState, ServerSummary};
+use epochstore_client::{ContainerSpace, Error, Health, PoolStatus, ServerId, ServerSummary};
 use indicatif::HumanDuration;
 
 use crate::context::Context;
@@ -104,7 +104,7 @@ fn describe_health(status: &PoolStatus) -> String {
 
 /// Returns `None` if no server has a named fault domain.
 fn describe_fault_domains(status: &PoolStatus) -> Option<String> {
-    let up_servers = status.servers.iter().filter(|server| server.state == ServerState::Up);
+    let up_servers = status.servers.iter().filter(|server| server.state.is_up());
     let names = up_servers.map(|server| server.fault_domain.as_str());
     let named_count = names.clone().filter(|name| !name.is_empty()).collect::<BTreeSet<_>>().len();
     let domain_count = named_count + names.filter(|name| name.is_empty()).count();

@@ -131,7 +131,7 @@ impl Leader {
         if self.retention.stepping_containers.contains(&record.id) {
             return;
         }
-        let data_count_max = self.members.len().saturating_sub(PARITY_FRAGMENT_COUNT).max(1);
+        let data_count_max = context.get_stripe_width_max(self.group).saturating_sub(PARITY_FRAGMENT_COUNT).max(1);
         let data_count_max = record.options.redundancy.data_count.min(data_count_max as u8);
         if let Some(step) = self.replica.state.index.plan_retention(record.id, &record.retention, data_count_max) {
             self.retention.stepping_containers.insert(record.id);

@@ -97,7 +97,7 @@ impl Leader {
         while let Some(queued) = next {
             match queued.0 {
                 MembershipChange::Register { previous, .. } => drop(registered.insert(previous.server)),
-                MembershipChange::MarkDown(_) => has_failure = true,
+                MembershipChange::MarkDown(_) | MembershipChange::SetSpeed(..) => has_failure = true,
                 MembershipChange::Readmit(_) => {}
             }
             batch.push(queued);

@@ -70,8 +70,7 @@ async fn fetch_group_statuses(connector: &Connector, map: &PoolMap) -> Vec<Group
             _ => Vec::new(),
         }
     };
-    let requests: Vec<_> =
-        map.servers.iter().filter(|entry| entry.state == ServerState::Up).map(&fetch_groups).collect();
+    let requests: Vec<_> = map.servers.iter().filter(|entry| entry.state.is_up()).map(&fetch_groups).collect();
     stream::iter(requests).buffer_unordered(REQUEST_COUNT_MAX).concat().await
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{PoolMap, Result, ServerId, ServerState, VOTER_COUNT};
+use epochstore_protocol::{PoolMap, Result, ServerId, VOTER_COUNT};
 use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
@@ -82,26 +82,29 @@ impl Leader {
         // Registration starts only once there are five voters, so the first ones are on servers that are not up yet.
         let is_forming = membership.voter_ids().count() < VOTER_COUNT;
         let is_healthy = |(id, host): &(&VoterId, &VoterHost)| {
-            let is_usable = map.get_server(host.server).is_some_and(|entry| {
-                entry.state == ServerState::Up || !entry.has_started() && (is_new_pool || is_forming)
-            });
+            let is_usable = map
+                .get_server(host.server)
+                .is_some_and(|entry| entry.state.is_up() || !entry.has_started() && (is_new_pool || is_forming));
             is_usable && !self.health.is_lost(**id)
         };
         let (healthy, mut unhealthy): (Vec<_>, Vec<_>) = membership.nodes().partition(is_healthy);
+        // A slow server stays a voter, because no quorum waits for it, but it passes the leadership on.
+        let fast: Vec<_> = healthy.iter().copied().filter(|(_, host)| !map.is_slow(host.server)).collect();
+        let successors = if fast.is_empty() { &healthy } else { &fast };
+        if successors.iter().all(|(id, _)| **id != self.leadership.1) && !successors.is_empty() {
+            let successor = *successors[rand::random_range(0..successors.len())].0;
+            return self.raft.trigger().transfer_leader(successor).await.map(|()| false).map_err(convert_raft_error);
+        }
         if healthy.len() >= VOTER_COUNT {
             return Ok(true);
         }
-        if unhealthy.iter().any(|(id, _)| **id == self.leadership.1) && !healthy.is_empty() {
-            let successor = *healthy[rand::random_range(0..healthy.len())].0;
-            return self.raft.trigger().transfer_leader(successor).await.map(|()| false).map_err(convert_raft_error);
-        }
 
         let mut servers: Vec<_> = healthy.iter().map(|(_, host)| host.server).collect();
-        let is_eligible =
-            |server| is_forming || map.get_server(server).is_some_and(|entry| entry.state == ServerState::Up);
+        let is_eligible = |server| is_forming || map.get_server(server).is_some_and(|entry| entry.state.is_up());
         while servers.len() < VOTER_COUNT
-            && let Some(server) =
-                choose_voter_host(&map, &servers, is_eligible, |server| attempt_times.contains_key(&server))
+            && let Some(server) = choose_voter_host(&map, &servers, is_eligible, |server| {
+                attempt_times.contains_key(&server) || map.is_slow(server)
+            })
         {
             servers.push(server);
         }

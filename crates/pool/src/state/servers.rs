@@ -17,8 +17,12 @@ const DOWN_FRACTION_DIVISOR: usize = 4;
 const DOWN_COUNT_ALLOWANCE: usize = 3;
 /// Automatic exclusion leaves enough servers for the narrowest stripe.
 const UP_COUNT_MIN: usize = 1 + PARITY_FRAGMENT_COUNT;
+/// At most one in this many servers is slow. If more appear to be, the pool is busy.
+const SLOW_FRACTION_DIVISOR: usize = 16;
+/// In a small pool, up to this many can be slow although they exceed the fraction: one per `SERVER_COUNT_MIN` servers.
+const SLOW_COUNT_ALLOWANCE: usize = 2;
 
-/// A change of a server's liveness, decided by the pool service's leader.
+/// A change of a server's liveness or speed, decided by the pool service's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MembershipChange {
     /// Gives a new process the incarnation after `previous`, if that is still the current one. The comparison keeps a
@@ -33,6 +37,8 @@ pub enum MembershipChange {
     MarkDown(ServerInstance),
     /// Returns a live instance that is `Down` to the pool, with the same incarnation.
     Readmit(ServerInstance),
+    /// Moves an instance that is up to `Slow` or `SlowBackup`, unless too many are slow, or a slow one to `Recovered`.
+    SetSpeed(ServerInstance, ServerState),
 }
 
 /// What the pool service knows about a server beyond its map entry.
@@ -180,7 +186,7 @@ impl ServerTable {
     pub fn exclude_unused_servers(&mut self, servers: &[ServerId]) -> Result<()> {
         let indexes = self.resolve_servers(servers)?;
         // A server that has come up since the groups reported may have received fragments.
-        if indexes.iter().any(|&index| self.map.servers[index].state == ServerState::Up) {
+        if indexes.iter().any(|&index| self.map.servers[index].state.is_up()) {
             return self.exclude_servers(servers);
         }
         self.verify_remaining_servers(&indexes)?;
@@ -199,6 +205,7 @@ impl ServerTable {
         for change in changes {
             let (MembershipChange::Register { previous: instance, .. }
             | MembershipChange::MarkDown(instance)
+            | MembershipChange::SetSpeed(instance, _)
             | MembershipChange::Readmit(instance)) = *change;
             if self.map.get_instance(instance.server) != Some(instance) {
                 continue;
@@ -211,12 +218,21 @@ impl ServerTable {
                     if self.records[index].process_token.replace(process_token) != Some(process_token) {
                         let entry = self.change_entry(index, version);
                         entry.incarnation.0 = entry.incarnation.0.saturating_add(1);
-                        entry.state = assigned_state;
+                        // A new process has no evidence of slowness, and a restart moves no fragments.
+                        entry.state =
+                            if entry.state.has_substitutes() { ServerState::Recovered } else { assigned_state };
                     }
                 }
                 MembershipChange::MarkDown(_) => {
                     if entry.is_reachable() && self.is_automatic_exclusion_allowed() {
                         self.change_entry(index, version).state = ServerState::Down;
+                    }
+                }
+                MembershipChange::SetSpeed(_, state) => {
+                    let is_allowed = entry.state.is_slow() && state.has_substitutes()
+                        || entry.state.is_up() && state.is_slow() && is_another_slow_server_allowed(&self.map);
+                    if is_allowed && state != entry.state {
+                        self.change_entry(index, version).state = state;
                     }
                 }
                 MembershipChange::Readmit(_) => {
@@ -264,7 +280,7 @@ impl ServerTable {
 
     /// Refuses to take `indexes` out of their groups if too few servers would remain.
     fn verify_remaining_servers(&self, indexes: &BTreeSet<usize>) -> Result<()> {
-        let is_up = |index: &usize| self.map.servers[*index].state == ServerState::Up;
+        let is_up = |index: &usize| self.map.servers[*index].state.is_up();
         let is_assigned = |index: &usize| self.records[*index].assigned_state == ServerState::Up;
         let others = (0..self.records.len()).filter(|index| !indexes.contains(index));
         // Servers that are down count as remaining only if the request removes none that is up.
@@ -292,6 +308,12 @@ impl ServerTable {
             }
         }
     }
+}
+
+pub(crate) fn is_another_slow_server_allowed(map: &PoolMap) -> bool {
+    let up_count = map.servers.iter().filter(|entry| entry.state.is_up()).count();
+    let slow_count = map.servers.iter().filter(|entry| entry.state.is_slow()).count();
+    slow_count < (up_count / SERVER_COUNT_MIN).min(SLOW_COUNT_ALLOWANCE).max(up_count / SLOW_FRACTION_DIVISOR)
 }
 
 fn validate_server(NewServer { address, fault_domain }: &NewServer) -> Result<()> {

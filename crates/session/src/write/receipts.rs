@@ -21,14 +21,14 @@ pub struct ReceiptTable {
 }
 
 impl ReceiptTable {
-    /// `layout` must have at least as many members as `shape` has fragments.
+    /// `layout` must allow stripes as wide as `shape`.
     pub fn new(id: StripeId, shape: StripeShape, map: &PoolMap, layout: &GroupLayout) -> Self {
         let holders = layout.choose_holders(id, shape.get_width()).map(|server| get_instance(map, server)).collect();
         Self { id, shape, holders, missing_receipts: (1 << shape.get_width()) - 1, map_version: map.version }
     }
 
     /// Replaces the holders that are no longer members, and discards the receipts of those and of restarted ones.
-    /// Returns false if the group has become too small for this shape.
+    /// It also replaces the slow holders that have given no receipt. Returns false if the group has become too small for this shape.
     pub fn apply_map(&mut self, map: &PoolMap, layout: &GroupLayout) -> bool {
         if map.version == self.map_version {
             return true;
@@ -39,10 +39,12 @@ impl ReceiptTable {
         }
         for index in 0..self.holders.len() {
             let mut server = self.holders[index].server;
-            if !layout.members.contains(&server) {
-                let servers: SmallVec<[_; MEMBER_COUNT_MAX]> =
-                    self.holders.iter().map(|holder| holder.server).collect();
-                let Some(replacement) = layout.choose_replacement(self.id, &servers) else { return false };
+            let is_awaited = self.missing_receipts & 1 << index != 0;
+            if !layout.members.contains(&server) || is_awaited && layout.is_avoided(server) {
+                let others: SmallVec<[_; MEMBER_COUNT_MAX]> =
+                    self.holders.iter().map(|holder| holder.server).filter(|&other| other != server).collect();
+                let replacement = layout.choose_replacement(self.id, &others);
+                let Some(replacement) = replacement.filter(|&member| !layout.is_avoided(member)) else { return false };
                 server = replacement;
             }
             let holder = get_instance(map, server);
@@ -112,7 +114,7 @@ mod tests {
     }
 
     fn make_layout(members: &[u32]) -> GroupLayout {
-        GroupLayout { members: members.iter().copied().map(ServerId).collect(), replicas: Vec::new() }
+        GroupLayout::new(members.iter().copied().map(ServerId).collect(), Vec::new())
     }
 
     fn make_complete_table() -> ReceiptTable {

@@ -95,14 +95,6 @@ impl PendingStripe {
         self.receipts.as_ref().is_some_and(ReceiptTable::is_complete)
     }
 
-    fn discard_if_waiting_for_slow_member(&mut self, session: &Session, placement: &Placement) {
-        self.receipts.take_if(|receipts| {
-            let layout = placement.get_layout(self.scope.group);
-            let layout = session.shared.slow_members.lock().filter_layout(layout, self.redundancy);
-            receipts.iter_missing_indexes().any(|index| !layout.members.contains(&receipts.get_holder(index).server))
-        });
-    }
-
     fn choose_shape(&self, session: &Session, layout: &GroupLayout) -> StripeShape {
         let fragment_bytes_min = FRAGMENT_BYTES_TARGET.limit_size(session.shared.options.fragment_bytes_min);
         choose_shape(self.payload_bytes, get_data_count_max(self.redundancy, layout), fragment_bytes_min)
@@ -111,7 +103,7 @@ impl PendingStripe {
 
 /// Returns the data fragment count of the widest stripe that `layout` can hold, but at least 1.
 pub(super) fn get_data_count_max(redundancy: Redundancy, layout: &GroupLayout) -> u8 {
-    redundancy.data_count.min(layout.members.len().saturating_sub(PARITY_FRAGMENT_COUNT) as u8).max(1)
+    redundancy.data_count.min(layout.get_stripe_width_max().saturating_sub(PARITY_FRAGMENT_COUNT) as u8).max(1)
 }
 
 impl Session {
@@ -173,7 +165,9 @@ impl Session {
                 in_flight: Some(queue_head.acquire_bytes(&budgets.in_flight, in_flight_bytes).await?),
                 window: Some(
                     queue_head
-                        .wait_for_permit(budgets.windows.acquire_permit(&layout.members, compute_cost(shape)))
+                        .wait_for_permit(
+                            budgets.windows.acquire_permit(layout.get_regular_members(), compute_cost(shape)),
+                        )
                         .await?,
                 ),
                 enqueue_time: queue_head.enqueue_time,
@@ -204,7 +198,6 @@ impl Session {
                     .for_each(|receipts| self.shared.budgets.store_rate.record_stripe(receipts.shape));
                 return Ok(());
             }
-            stripe.discard_if_waiting_for_slow_member(self, &placement);
             if stripe.receipts.is_none() {
                 calls.calls.clear();
                 fragments.clear();
@@ -246,9 +239,8 @@ impl Session {
         placement: &Placement,
     ) -> Result<Option<ReceiptTable>, StoreError> {
         let layout = placement.get_layout(stripe.scope.group);
-        let layout = &self.shared.slow_members.lock().filter_layout(layout, stripe.redundancy);
         let shape = stripe.choose_shape(self, layout);
-        if shape.get_width() > layout.members.len() {
+        if shape.get_width() > layout.get_stripe_width_max() {
             return Ok(None);
         }
         shape.validate().map_err(|_| StoreError::PayloadTooLarge)?;
@@ -323,10 +315,6 @@ impl FragmentCalls<'_> {
             if is_finished.await {
                 return Ok(());
             }
-            if shared.options.is_slow_member_avoided {
-                let holders = self.calls.iter().map(|(_, call)| call.instance.server);
-                shared.slow_members.lock().record_waiting_stripe(holders);
-            }
             self.calls.iter().try_for_each(|(_, call)| call.check_timeout(self.session))?;
             self.session.check_queued_timeout(permits.enqueue_time)?;
         }
@@ -369,8 +357,6 @@ impl FragmentCalls<'_> {
                 self.session.shared.budgets.windows.record_grant(call.instance.server, window_bytes);
                 if receipts.record_receipt(index, receipt) {
                     self.has_new_receipt = true;
-                    let fragment_bytes = receipts.shape.get_fragment_bytes();
-                    self.session.shared.slow_members.lock().record_receipt(receipt.server, fragment_bytes);
                     return Poll::Ready(());
                 }
                 self.session.request_map(MapVersion(0));

@@ -185,19 +185,30 @@ async fn concurrent_writers_survive_a_crash_a_pause_and_restarts() {
 }
 
 #[tokio::test]
-async fn stripes_leave_out_a_slow_member_and_keep_both_parities() {
-    let pool = MockPool::start(18);
-    let session = pool.connect(SessionOptions { pack_bytes_max: 0, ..SessionOptions::default() }).await;
-    let slow_server = ServerId(5);
-    pool.lock_state().slow_server = Some((slow_server, Duration::from_millis(400)));
-    let data = make_data(1, 128 << 10);
-    let epochs = join_all((0..40).map(|chunk| write_chunk(&session, chunk, &data))).await;
-    let last_epoch = write_chunk(&session, 40, &data).await.unwrap();
-    let stripe = pool.lock_state().commits.last().unwrap().1.parts[0].stripes[0].clone();
-    assert_eq!((stripe.shape.data_count, stripe.receipts.len()), (15, 17));
-    assert!(stripe.receipts.iter().all(|receipt| receipt.server != slow_server));
-    for epoch in epochs.into_iter().map(Result::unwrap).chain([last_epoch]) {
-        assert_eq!(pool.read_write(&session, epoch).await, data);
+async fn waiting_and_new_stripes_leave_out_a_slow_member_and_keep_both_parities() {
+    // Without a substitute the stripes become narrower.
+    for (server_count, expected_data_count) in [(18, 15), (20, 16)] {
+        let pool = MockPool::start(server_count);
+        let session = pool.connect(SessionOptions { pack_bytes_max: 0, ..SessionOptions::default() }).await;
+        let slow_server = ServerId(5);
+        pool.lock_state().slow_server = Some((slow_server, Duration::from_secs(3600)));
+        let data = make_data(1, 128 << 10);
+        let mark_slow = async {
+            while pool.lock_state().store_count < 36 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            pool.lock_state().change_server(slow_server, |entry| entry.state = epochstore_protocol::ServerState::Slow);
+        };
+        let (epochs, ()) = tokio::join!(join_all((0..40).map(|chunk| write_chunk(&session, chunk, &data))), mark_slow);
+        let last_epoch = write_chunk(&session, 40, &data).await.unwrap();
+        for stripe in pool.lock_state().commits.iter().flat_map(|(_, commit)| &commit.parts[0].stripes) {
+            assert_eq!(stripe.shape.data_count, expected_data_count);
+            assert_eq!(stripe.receipts.len(), usize::from(expected_data_count) + 2);
+            assert!(stripe.receipts.iter().all(|receipt| receipt.server != slow_server));
+        }
+        for epoch in epochs.into_iter().map(Result::unwrap).chain([last_epoch]) {
+            assert_eq!(pool.read_write(&session, epoch).await, data);
+        }
     }
 }
 

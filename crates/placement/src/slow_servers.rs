@@ -1,0 +1,62 @@
+//! Changes a group's layout for its slow servers. See `journal/slow-members.md`.
+
+use epochstore_protocol::{
+    Generation, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PoolMap, ServerId, ServerState, StripeId,
+};
+
+use crate::domains::FaultDomains;
+use crate::layout::{GroupLayout, Substitution};
+
+/// With fewer, the busiest substitute of a small pool gets several times its share of a slow server's fragments.
+const SUBSTITUTE_COUNT_MAX: usize = MEMBER_COUNT_MAX;
+
+fn get_state(map: &PoolMap, server: ServerId) -> ServerState {
+    map.servers[server.0 as usize].state
+}
+
+/// Returns the index replicas among `ranked`, the members in order of preference. A slow server is one only if the
+/// group would otherwise have too few, and leads only if all are slow.
+pub(crate) fn choose_replicas(map: &PoolMap, mut ranked: Vec<ServerId>) -> Vec<ServerId> {
+    ranked.sort_by_key(|&server| get_state(map, server) == ServerState::Slow);
+    ranked.truncate(INDEX_REPLICA_COUNT);
+    ranked.sort_by_key(|&server| map.is_slow(server));
+    ranked
+}
+
+/// Appends the first of `spares` to the members, if the state of a regular member calls for substitutes.
+pub(crate) fn add_substitutes(
+    layout: &mut GroupLayout,
+    map: &PoolMap,
+    domains: &FaultDomains,
+    spares: impl Iterator<Item = ServerId>,
+) {
+    let members = &mut layout.members;
+    if !members.iter().any(|&member| get_state(map, member).has_substitutes()) {
+        return;
+    }
+    let regular_member_count = members.len();
+    let domain_holder_count_max = members.iter().map(|&member| domains.count_in_domain(members, member)).max();
+    // The list does not depend on which servers are slow, so a change of speed ends no membership.
+    for spare in spares.filter(|&spare| get_state(map, spare).is_up()) {
+        if members.len() == regular_member_count + SUBSTITUTE_COUNT_MAX {
+            break;
+        } else if !members.contains(&spare) {
+            members.push(spare);
+        }
+    }
+    let mut substitution = Substitution {
+        regular_member_count,
+        avoided_members: members.iter().copied().filter(|&member| map.is_slow(member)).collect(),
+        domains: members.iter().map(|&member| domains.get_domain(member)).collect(),
+        domain_holder_count_max: domain_holder_count_max.unwrap_or(1),
+        stripe_width_max: regular_member_count,
+    };
+    layout.substitution = Some(substitution.clone());
+    // Every order of the candidates fills each fault domain equally far, so one stripe shows the width of all.
+    let stripe = StripeId { generation: Generation(0), client: 0, sequence: 0 };
+    match layout.choose_holders(stripe, regular_member_count).count() {
+        ..INDEX_REPLICA_COUNT => substitution.avoided_members.clear(),
+        width => substitution.stripe_width_max = width,
+    }
+    layout.substitution = Some(substitution);
+}
