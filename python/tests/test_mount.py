@@ -317,6 +317,19 @@ def is_destroyed(descriptor: int) -> bool:
     return False
 
 
+def test_full_pool_fails_the_write_and_no_later_call(tmp_path: Path) -> None:
+    with start_local_pool(SERVER_COUNT, "--capacity", "64MiB") as local_pool:
+        run = epochstore.connect(local_pool.pool_path).container("run", create=True)
+        with (
+            mount_container(run, tmp_path / "full") as directory,
+            (directory / "file").open("w+b", buffering=0) as file,
+        ):
+            with pytest.raises(OSError, match="No space"):
+                file.writelines([b"x" * (1 << 20)] * 1000)
+            assert os.fstat(file.fileno()).st_size == file.tell() > 0
+            assert os.pread(file.fileno(), 2, file.tell() - 1) == b"x"
+
+
 def test_local_locks_exclude_descriptors_of_one_mount(run: epochstore.Run, tmp_path: Path) -> None:
     with (
         mount_container(run, tmp_path / "locking", "--local-locks") as directory,

@@ -55,6 +55,8 @@ impl Inode {
     }
 
     pub(crate) fn add_descriptor(&self, handle: FileHandle, reader: File, uses_page_cache: bool) {
+        // An older descriptor's read-ahead could otherwise refill the pages that this open drops.
+        reader.invalidate_cache();
         let mut state = self.open_state.lock();
         state.writer.get_or_insert_with(|| reader.clone());
         state.cached_descriptor_count += usize::from(uses_page_cache);
