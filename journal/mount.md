@@ -1,0 +1,67 @@
+# The mount's writes, pages and signals
+
+## Problem
+
+fbaf202 queued a mount's writes for up to a second. Parallel HDF5 on two mounts stored fill values, because one host's
+queued write committed after another's later one. A gfortran program on a full pool saw no error, because its runtime
+ignores `close`. Cached pages never expired. 32 threads served one request each, and not even SIGKILL ended a blocked call.
+
+## Committing each write
+
+A queue that keeps the order between hosts needs leases, which make one host wait for another, and it still reports errors
+late. So each write is committed before it returns. The queued design is in fbaf202.
+
+Three alternating runs on 18 servers, in order. **The 32-core host had a load average of 140 to 295, mostly from compilers**,
+and the new binary had no link-time optimization and an unoptimized `cli` crate. Only large ratios mean anything.
+
+| | queued (fbaf202) | committed |
+|---|---|---|
+| one `dd`, 1 MiB calls, MB/s | 252, 446, 631 | 51, 60, 89 |
+| 4 KiB calls | 49, 26, 61 | 0.58, 0.75, 1.4 |
+| 4 KiB appends | 21, 11, 23 | 0.16, 0.19, 0.23 |
+| reads of 1 MiB | 165, 492, 573 | 270, 249, 312 |
+| IOR, 256 ranks, one file of 1 GiB: write, GiB/s | 0.14, 0.10, 0.21 | 0.08, 0.30, 0.12 |
+| read | 0.20, 0.20, 0.45 | 0.24, 0.38, 0.46 |
+| device bytes per byte read | 1.1, 1.1, 1.1 | 1.7, 1.9, 2.3 |
+| a file per rank, one run: write; read | 0.13; 0.24 | 0.09; 0.32 |
+
+One writer pays a commit's latency per request: it is 5 to 7 times slower with large calls, and 35 to 130 times with small
+ones. With 256 writers the difference is within the noise. Each descriptor now has its own read-ahead, which probably explains the
+extra device reads when a rank reads only 4 MiB. No change was timed alone, and nothing was measured on an idle host.
+
+Two limits are the kernel's. It sends one call's 1 MiB requests in sequence, and it holds the inode's lock during a write
+that extends the file. Reporting a larger size would avoid that lock, but `lseek(SEEK_END)` could then return it.
+
+## Cached pages
+
+The kernel pads a short read with zeros, and relies on its own file size to hide them. It ignores the size in any reply
+that was overtaken by another reply or by an invalidation. The first three options were not built.
+
+| option | result |
+|---|---|
+| direct I/O for all descriptors | Exact, but shared read-only mappings fail, so `numpy.load(mmap_mode="r")` does. |
+| the same with `FUSE_DIRECT_IO_ALLOW_MMAP` | Needs Linux 6.6, and cannot refuse writable mappings, whose pages overwrite other hosts' bytes and fail late. |
+| `FUSE_AUTO_INVAL_DATA` | Compares modification times, which unsynced writes do not change. |
+| refuse a short reply within 50 ms after a larger size | Passed once. Then three readers of a file under random truncations and appends got 21,963 zeros. |
+| also hold back larger sizes after such a reply | Zeros in 6 of 6 runs on the truncating mount. A trace showed that the kernel ignores sizes for the whole `setattr` request. |
+| also count that whole request as a size event | No zeros in 11 runs of all four variants, at load averages up to 200. Chosen; see `page_cache.rs`. |
+
+The chosen rules assume that a request arrives, and that the kernel applies a reply, within 200 ms. FUSE confirms neither. A
+reader that is descheduled for longer during a truncation, or between the kernel's page lookup and its size check while
+another process learns a larger size, could still get padding. Writable descriptors have no such race. A truncation that races with readers
+on its own mount takes about 0.4 s.
+
+Pages expire by range, 0.5 to 1 s after their read. Invalidating whole files would wait for pages that are being read, and a
+mount that is killed during that wait cannot exit until `umount -f`.
+
+## Signals
+
+Each request is a task of `fuser`'s asynchronous adapter. The kernel reports every handled signal and ignores `SA_RESTART`,
+so the mount waits 1 s and then reads the pending signals from `/proc`. With asynchronous read-ahead, SIGALRM did not end a
+blocked read, because only fatal signals end a wait for a page. The kernel's read-ahead is therefore synchronous.
+
+An interrupted change is not cancelled, since its commit may have been sent. The mount's later changes wait for it.
+
+## Locks
+
+The kernel's own locks would let data sieving on two hosts corrupt a file without an error, so `--local-locks` is off by default.
