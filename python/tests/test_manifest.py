@@ -74,3 +74,17 @@ def test_overwritten_units_are_freed(local_pool: LocalPool, run: epochstore.Run,
         np.testing.assert_array_equal(reader["field"][:], expected)
         assert reader["first"][...] == 7
     wait_until(lambda: local_pool.get_live_bytes(run.name) < 2 * expected.nbytes)
+
+
+def test_coverage_is_compared_past_an_empty_variable_and_after_a_change_of_ghost_cells(run: epochstore.Run) -> None:
+    def write_step(step: int, length: int, keys: list[slice]) -> None:
+        with run.begin_checkpoint(step) as writer:
+            field = writer.define("field", length, "f8")
+            for key in keys:
+                field[key] = 1
+
+    for step in (1, 2):
+        write_step(step, 10, [slice(0, 6), slice(4, 10)])
+    write_step(3, 0, [])
+    with pytest.raises(epochstore.ConditionFailedError, match="step 2 wrote it completely"):
+        write_step(4, 10, [slice(0, 7), slice(4, 9)])

@@ -3,7 +3,7 @@
 //! A stream is cut into units, and each unit is a single value: one stripe, one commit and one index entry, whatever
 //! it contains. Servers know nothing of streams. `journal/writer-streams.md` has the design and its measurements.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -94,14 +94,14 @@ impl Object {
         Stream { object: self.clone(), id }
     }
 
-    /// Returns the result of [`Stream::find_colocated_dkey`] for every group.
+    /// Returns the result of [`Stream::find_colocated_dkey`] for every group, in the order of the groups.
     pub fn list_group_dkeys(&self, prefix: &[u8]) -> Vec<Bytes> {
         let mut is_found = vec![false; self.container.get_pool().shared.group_count.into()];
         let group_count = is_found.len();
         let dkeys = self
             .iter_counted_dkeys(prefix)
             .filter(|(group, _)| !std::mem::replace(&mut is_found[usize::from(group.0)], true));
-        dkeys.take(group_count).map(|(_, dkey)| Bytes::copy_from_slice(&dkey)).collect()
+        BTreeMap::from_iter(dkeys.take(group_count)).into_values().map(|dkey| Bytes::copy_from_slice(&dkey)).collect()
     }
 
     /// Iterates over `prefix` followed by an ascending counter, with the group of each such dkey.

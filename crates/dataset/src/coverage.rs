@@ -6,7 +6,7 @@ use std::pin::pin;
 use epochstore_client::{Error, Result, Snapshot};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::format::Tiling;
+use crate::format::{Directory, Tiling};
 use crate::geometry::Union;
 use crate::names::AttemptId;
 use crate::variable_reader::Storage;
@@ -33,12 +33,13 @@ impl VariableReader {
     }
 
     async fn is_complete(&self) -> Result<bool> {
-        match &self.storage {
-            Storage::Streams(checkpoint, variable) if checkpoint.index.get_tiling(*variable) == Tiling::Incomplete => {
-                Ok(false)
-            }
-            _ => Ok(self.measure_coverage(true).await?.gap.is_none()),
-        }
+        let lacks_elements = self.find_directory().is_some_and(|directory| directory.tiling == Tiling::Incomplete);
+        Ok(!lacks_elements && self.measure_coverage(true).await?.gap.is_none())
+    }
+
+    fn find_directory(&self) -> Option<&Directory> {
+        let Storage::Streams(checkpoint, variable) = &self.storage else { return None };
+        Some(checkpoint.index.directories.get_directory(*variable))
     }
 
     async fn measure_coverage(&self, needs_only_gap: bool) -> Result<Union> {
@@ -59,7 +60,11 @@ pub(crate) async fn verify_coverage(
     if checkpoints.is_empty() {
         return Ok(());
     }
-    let mut remaining = run_checks(variables.into_iter().map(select_if_incomplete).collect()).await?;
+    let mut remaining = variables;
+    remaining.retain(|variable| {
+        variable.definition.fill_value.is_none()
+            && variable.find_directory().is_none_or(|directory| !directory.tiling.is_exact())
+    });
     let loads = checkpoints.into_iter().rev().map(|(attempt, snapshot)| async move {
         let checkpoint = CheckpointReader::new(run.get_container(), attempt, snapshot);
         // This only loads the manifest ahead. The comparison reports a failure if it needs this checkpoint.
@@ -87,17 +92,20 @@ async fn run_checks(checks: Vec<impl Future<Output = Result<Option<VariableReade
     Ok(results.into_iter().flatten().collect())
 }
 
-async fn select_if_incomplete(variable: VariableReader) -> Result<Option<VariableReader>> {
-    Ok((variable.definition.fill_value.is_none() && !variable.is_complete().await?).then_some(variable))
-}
-
-/// Fails if `checkpoint` wrote the incomplete `variable` completely. Returns the variable if `checkpoint` lacks it.
+/// Fails if `checkpoint` wrote `variable` completely, and it is now incomplete. Returns the variable if `checkpoint` lacks it.
 async fn compare_variable(variable: &VariableReader, checkpoint: &CheckpointReader) -> Result<Option<VariableReader>> {
     let earlier = match checkpoint.open_variable(&variable.name).await {
         Err(Error::NotFound(_)) => return Ok(Some(variable.clone())),
         result => result?,
     };
-    if !earlier.definition.shape.contains(&0) && earlier.is_complete().await? {
+    if earlier.definition.shape.contains(&0) {
+        return Ok(Some(variable.clone()));
+    }
+    // A model that keeps its decomposition, ghost cells included, needs no union.
+    let [fingerprint, earlier_fingerprint] = [variable, &earlier].map(|reader| reader.find_directory()?.fingerprint);
+    let is_unchanged = fingerprint.is_some()
+        && (fingerprint, &variable.definition.shape) == (earlier_fingerprint, &earlier.definition.shape);
+    if !is_unchanged && !variable.is_complete().await? && earlier.is_complete().await? {
         let step = checkpoint.get_step();
         reject_gap(
             variable,

@@ -4,18 +4,23 @@
 //! and a [`FlushRecord`]. The commit merges those records into a [`Manifest`], which leads a reader to the streams that
 //! it needs.
 
+mod directory;
 mod legacy;
+mod summary;
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochstore_client::{Container, Error, Object, ObjectId, Result, Stream, StreamId};
 use epochstore_protocol::{Ticket, decode, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::geometry::{Fingerprint, Hull, Pattern};
+pub(crate) use self::directory::*;
+pub(crate) use self::summary::*;
+use crate::geometry::Pattern;
 use crate::names::AttemptId;
 use crate::{Attribute, VariableDefinition};
 
@@ -27,6 +32,10 @@ pub(crate) const SCHEMA_DKEY_PREFIX: &[u8] = b"s";
 pub(crate) const MANIFEST_AKEY: &[u8] = b"manifest";
 /// An attempt's object has this id plus its serial number.
 const FIRST_ATTEMPT_OBJECT: u128 = (1 << 127) - (1 << 65);
+/// The object of the run's [`DeferredIndex`] values and their pages.
+const INDEX_OBJECT: ObjectId = ObjectId(FIRST_ATTEMPT_OBJECT - 1);
+/// The dkeys of their copies, one in each group, start with this.
+pub(crate) const INDEX_DKEY_PREFIX: &[u8] = b"i";
 /// The first byte of a compressed record, after its decompression.
 const LAYOUT_VERSION: u8 = 2;
 /// LZ4 expands no input by more than this factor.
@@ -63,17 +72,6 @@ pub(crate) struct Piece {
     pub(crate) pattern: u32,
 }
 
-/// A summary of some pieces that one stream has of one variable.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Region {
-    pub(crate) hull: Hull,
-    /// The sums over the distinct patterns.
-    pub(crate) fingerprint: Fingerprint,
-    pub(crate) element_count: u64,
-    /// Whether the only pattern is the hull's box.
-    pub(crate) is_box: bool,
-}
-
 /// Where a stream and its piece table are.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StreamLocation {
@@ -89,7 +87,7 @@ pub(crate) struct StreamLocation {
 pub(crate) enum WriterState {
     Open,
     Failed(String),
-    Flushed(FlushRecord),
+    Flushed(Arc<FlushRecord>),
     /// Not a stream's state, but the marker without which a group refuses the states of an overlapping attempt.
     Accepting,
     /// Beside the record of a stream that was flushed inside a block, until the block ends.
@@ -122,7 +120,7 @@ impl FreedUnits {
     }
 }
 
-/// Describes a durable stream. Its size follows the count of distinct footprints, not of variables.
+/// Describes a durable stream. Its size has a fixed bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FlushRecord {
     pub(crate) stream: StreamLocation,
@@ -132,25 +130,11 @@ pub(crate) struct FlushRecord {
     pub(crate) is_from_owner: bool,
     /// True for the first stream of an attached handle, unless [`WriterState::Idle`] has counted that handle.
     pub(crate) counts_writer: bool,
-    /// The table's tickets. The index after them stands for [`StreamLocation::last_ticket`].
-    pub(crate) tickets: Vec<Ticket>,
-    /// For consecutive variables of the schema: the index after the last, and those of each one's first and last ticket.
-    pub(crate) ticket_runs: Vec<(u32, (u32, u32))>,
     pub(crate) piece_count: u32,
-    /// The regions of the variables that have the same patterns.
-    pub(crate) footprints: Vec<Vec<Region>>,
-    /// The footprint of each of the schema's variables, as runs of a count and a footprint index.
-    pub(crate) footprint_runs: Vec<(u32, u32)>,
-}
-
-impl FlushRecord {
-    /// Returns bounds of the tickets of the pieces of the schema's `variable`.
-    pub(crate) fn get_ticket_range(&self, variable: u32) -> RangeInclusive<Ticket> {
-        let get_ticket = |index: u32| *self.tickets.get(index as usize).unwrap_or(&self.stream.last_ticket);
-        let run = self.ticket_runs.get(self.ticket_runs.partition_point(|&(end, _)| end <= variable));
-        let (first, last) = run.map_or((0, u32::MAX), |&(_, indexes)| indexes);
-        get_ticket(first)..=get_ticket(last)
-    }
+    pub(crate) summary: Summary,
+    /// The footprints of `summary`.
+    pub(crate) footprints: Bytes,
+    pub(crate) spill: Option<Spill>,
 }
 
 /// Locates the copies of a manifest. A checkpoint without it stores each variable as an array.
@@ -165,7 +149,7 @@ pub(crate) struct ManifestHead {
 }
 
 /// The variables of a checkpoint, and the first level of their directories.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub(crate) variables: Vec<ManifestVariable>,
     /// The indexes of the small variables that each copy contains whole, because every rank may read them.
@@ -173,6 +157,8 @@ pub(crate) struct Manifest {
     /// For each distinct schema, the index in `variables` of each of its variables.
     pub(crate) schemas: Vec<Vec<u32>>,
     pub(crate) directories: Vec<Directory>,
+    /// The pages of the table of all streams, each with the index of its first one.
+    pub(crate) stream_table: Vec<(u32, Page)>,
     /// The length of each [`ManifestStream::Pages`].
     pub(crate) page_stream_lengths: Vec<u64>,
     /// The length of [`ManifestStream::Attributes`], which is absent if this is 0.
@@ -189,65 +175,6 @@ pub(crate) struct ManifestVariable {
     pub(crate) directory: u32,
 }
 
-/// The regions of all streams, for the variables that were decomposed in the same way.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Directory {
-    pub(crate) tiling: Tiling,
-    /// The count of distinct regions.
-    pub(crate) region_count: usize,
-    pub(crate) pages: Vec<(Hull, Page)>,
-}
-
-/// How the regions of a directory cover their variable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Tiling {
-    /// Each element is in exactly one distinct region, which several streams may have.
-    Exact,
-    /// The regions have too few elements to cover the variable.
-    Incomplete,
-    /// Some regions overlap, and only their union tells whether there are gaps.
-    Overlapping,
-    /// Each element is in exactly one piece.
-    Disjoint,
-}
-
-impl Tiling {
-    pub(crate) fn is_exact(self) -> bool {
-        matches!(self, Self::Exact | Self::Disjoint)
-    }
-}
-
-/// Neighbouring entries of a directory.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Page {
-    Inline(Arc<[DirectoryEntry]>),
-    Stored { stream_index: u32, offset: u64, length: u64 },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct DirectoryEntry {
-    pub(crate) stream: StreamEntry,
-    pub(crate) region: Region,
-}
-
-/// What a reader needs to open a stream.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct StreamEntry {
-    pub(crate) location: StreamLocation,
-    /// The index in [`Manifest::schemas`].
-    pub(crate) schema: u32,
-    /// See [`FreedUnits`]. They ascend.
-    pub(crate) freed_units: Vec<Range<u64>>,
-}
-
-impl StreamEntry {
-    /// Returns whether the piece table was freed, and so every piece is overwritten.
-    pub(crate) fn is_freed(&self) -> bool {
-        let table_unit = self.location.table_offset / Stream::UNIT_BYTES.get_value() as u64;
-        self.freed_units.last().is_some_and(|units| units.end > table_unit)
-    }
-}
-
 /// The streams that a commit writes.
 #[derive(Clone, Copy)]
 pub(crate) enum ManifestStream {
@@ -257,10 +184,18 @@ pub(crate) enum ManifestStream {
 }
 
 impl ManifestStream {
-    /// Opens the stream in an attempt's `object`. Copies and pages take groups in opposite directions from a start that
-    /// differs between attempts.
+    /// Opens the stream in an attempt's `object`.
     pub(crate) fn open(self, object: &Object) -> Stream {
-        let first_name = (object.get_id().0 as u64).rotate_right(14);
+        self.open_at(object, Self::get_first_name(object))
+    }
+
+    /// Returns a name that differs between attempts.
+    pub(crate) fn get_first_name(object: &Object) -> u64 {
+        (object.get_id().0 as u64).rotate_right(14)
+    }
+
+    /// Copies and pages take names, and so groups, in opposite directions from `first_name`.
+    pub(crate) fn open_at(self, object: &Object, first_name: u64) -> Stream {
         let name = match self {
             Self::Attributes => first_name,
             Self::Copy(index) => first_name.wrapping_add(1 + u64::from(index)),
@@ -274,6 +209,15 @@ impl ManifestStream {
 pub(crate) fn open_attempt_object(container: &Container, attempt: AttemptId) -> Object {
     let id = ObjectId(FIRST_ATTEMPT_OBJECT + u128::from(attempt.serial));
     container.open_object(id).expect("the id is not reserved for arrays")
+}
+
+pub(crate) fn open_index_object(container: &Container) -> Object {
+    container.open_object(INDEX_OBJECT).expect("the id is not reserved for arrays")
+}
+
+/// Returns the akey of the [`DeferredIndex`] of an attempt's `object`.
+pub(crate) fn get_index_akey(object: &Object) -> [u8; 8] {
+    (object.get_id().0 as u64).to_be_bytes()
 }
 
 pub(crate) fn compute_digest(stored_schema: &[u8]) -> [u8; 32] {
@@ -293,7 +237,7 @@ pub(crate) fn decompress_manifest(bytes: &[u8]) -> Result<Manifest> {
     decompress_any_version::<_, legacy::Manifest>(bytes)
 }
 
-pub(crate) fn decompress_page(bytes: &[u8]) -> Result<Arc<[DirectoryEntry]>> {
+pub(crate) fn decompress_page(bytes: &[u8]) -> Result<PageContents> {
     decompress_any_version::<_, legacy::PageEntries>(bytes)
 }
 

@@ -13,6 +13,7 @@ use crate::incremental::history::list_owned_arrays;
 use crate::names::AttemptId;
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::run::{index_checkpoints, is_pin};
+use crate::write::remove_deferred_index;
 use crate::{CheckpointReader, CheckpointSelector, Run};
 
 impl Run {
@@ -67,6 +68,7 @@ impl Run {
             Err(Error::EpochReclaimed { .. }) => {}
             names => discard_arrays(self.get_container(), attempt, &names?).await?,
         }
+        remove_deferred_index(self.get_container(), attempt).await?;
         self.remove_marker(RunMarker::Checkpoint, attempt).await
     }
 

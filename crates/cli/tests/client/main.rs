@@ -5,6 +5,7 @@ mod checkpoint_model;
 #[path = "../common/mod.rs"]
 pub mod common;
 mod credentials;
+mod deferred_index;
 mod model;
 mod quorum_loss;
 mod read_ahead;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochstore_protocol::Ticket;
 use serde::Deserialize;
 
-use super::{ManifestVariable, Piece, Region, StreamEntry, StreamLocation, Tiling};
+use super::{Leaf, ManifestVariable, PageContents, Piece, Region, StreamEntry, StreamLocation, Tiling};
 use crate::geometry::{Hull, Pattern};
 
 pub(super) const LAYOUT_VERSION: u8 = 1;
@@ -52,13 +52,19 @@ impl From<PieceTable> for super::PieceTable {
     }
 }
 
-impl From<PageEntries> for Arc<[super::DirectoryEntry]> {
+impl From<PageEntries> for Arc<Leaf> {
     fn from(entries: PageEntries) -> Self {
         let convert_entry = |(location, schema, _, region)| super::DirectoryEntry {
             stream: StreamEntry { location, schema, freed_units: Vec::new() },
             region,
         };
-        entries.0.into_iter().map(convert_entry).collect()
+        Arc::new(Leaf::Entries(entries.0.into_iter().map(convert_entry).collect()))
+    }
+}
+
+impl From<PageEntries> for PageContents {
+    fn from(entries: PageEntries) -> Self {
+        Self::Leaf(entries.into())
     }
 }
 
@@ -70,7 +76,12 @@ impl From<Directory> for super::Directory {
                 (hull, super::Page::Stored { stream_index, offset, length })
             }
         };
-        Self { tiling, region_count: entry_count, pages: pages.into_iter().map(convert_page).collect() }
+        Self {
+            tiling,
+            fingerprint: None,
+            region_count: entry_count,
+            pages: Some(pages.into_iter().map(convert_page).collect()),
+        }
     }
 }
 
@@ -81,6 +92,7 @@ impl From<Manifest> for super::Manifest {
             replicated: manifest.replicated,
             schemas: manifest.schemas,
             directories: manifest.directories.into_iter().map(Into::into).collect(),
+            stream_table: Vec::new(),
             page_stream_lengths: manifest.page_stream_lengths,
             attribute_bytes: manifest.attribute_bytes,
             server_count: manifest.server_count,

@@ -10,7 +10,9 @@ use std::ops::{Add, Mul, Sub};
 
 use epochstore_protocol::mix_bits;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
+use super::box_tree::Interval;
 use super::pattern::split_flat_index;
 use super::{Hyperslab, Pattern};
 
@@ -32,6 +34,19 @@ impl Fingerprint {
     /// Returns the fingerprint of all elements of `shape`.
     pub(crate) fn compute_whole(shape: &[u64]) -> Self {
         sum_hyperslab(&Hyperslab::select_all(shape))
+    }
+
+    pub(crate) fn compute_box(intervals: &[Interval]) -> Self {
+        intervals
+            .iter()
+            .enumerate()
+            .map(|(dimension, &(start, end))| sum_interval(dimension, start, end))
+            .fold(Self(1), Mul::mul)
+    }
+
+    /// Returns the factor that makes the fingerprints of the variable `name` independent of those of others.
+    pub(crate) fn compute_weight(name: &str) -> Self {
+        Self::reduce(u128::from_le_bytes(Sha256::digest(name).as_chunks().0[0]))
     }
 
     fn reduce(value: u128) -> Self {

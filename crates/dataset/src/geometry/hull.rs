@@ -5,12 +5,12 @@ use num_integer::gcd;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::box_tree::Intervals;
+use super::box_tree::{Interval, Intervals};
 use super::{Hyperslab, Pattern};
 
 /// A bounding box that also records a period in each dimension, so that it tells interleaved writers apart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hull(SmallVec<[PeriodicInterval; 3]>);
+pub(crate) struct Hull(SmallVec<[PeriodicInterval; 4]>);
 
 /// The indexes from `start` up to `start + length` that lie in the first `block` of each `period`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +51,37 @@ impl Hull {
 
     /// Returns the hull of at least one valid hull.
     pub(crate) fn enclose_hulls<'a>(hulls: impl Iterator<Item = &'a Self>) -> Self {
-        Self::enclose_slabs(&Vec::from_iter(hulls.map(|hull| hull.get_box().into())))
+        let boxes = Vec::from_iter(hulls.map(Self::list_intervals));
+        Self::enclose_boxes(boxes.iter().map(|intervals| &intervals[..]), boxes[0].len())
+    }
+
+    /// Returns the bounding box of at least one box.
+    pub(crate) fn enclose_boxes<'a>(boxes: impl Iterator<Item = &'a [Interval]>, dimension_count: usize) -> Self {
+        let mut bounds = Intervals::from_elem((u64::MAX, 0), dimension_count);
+        for intervals in boxes {
+            bounds
+                .iter_mut()
+                .zip(intervals)
+                .for_each(|(bound, &(start, end))| *bound = (bound.0.min(start), bound.1.max(end)));
+        }
+        Self::from_intervals(&bounds)
+    }
+
+    pub(crate) fn from_intervals(intervals: &[Interval]) -> Self {
+        Self(
+            intervals
+                .iter()
+                .map(|&(start, end)| PeriodicInterval { start, length: end - start, period: 1, block: 1 })
+                .collect(),
+        )
+    }
+
+    /// Returns the element count of a hull that [`Self::enclose_patterns`] has returned.
+    pub(crate) fn count_elements(&self) -> u64 {
+        let count_indexes = |&PeriodicInterval { length, period, block, .. }| {
+            length / period * block + u64::min(block, length % period)
+        };
+        self.0.iter().map(count_indexes).fold(1, u64::saturating_mul)
     }
 
     fn enclose_slabs(slabs: &[Hyperslab]) -> Self {

@@ -20,7 +20,7 @@ mod tests;
 mod transfer;
 mod union;
 
-pub(crate) use box_tree::{BoxArray, BoxTree};
+pub(crate) use box_tree::{BoxArray, BoxTree, Intervals};
 pub use decomposition::{BoxList, Decomposition};
 pub(crate) use decomposition::{DecompositionCache, OwnedBoxList, Target};
 pub(crate) use fingerprint::Fingerprint;
@@ -31,6 +31,6 @@ pub(crate) use hyperslab::{
 };
 pub use memory::MemoryLayout;
 pub(crate) use memory::{ByteCursor, Strides};
-pub(crate) use pattern::Pattern;
+pub(crate) use pattern::{Pattern, coalesce_boxes};
 pub(crate) use transfer::{Transfer, plan_transfers};
 pub(crate) use union::{Union, is_covered, measure_union};

@@ -121,6 +121,35 @@ impl Pattern {
     }
 }
 
+/// Merges the dense patterns that share a whole face. The multiset of elements stays the same.
+pub(crate) fn coalesce_boxes(patterns: Vec<Pattern>) -> Vec<Pattern> {
+    let (mut boxes, mut others) = (Vec::new(), Vec::new());
+    for pattern in patterns {
+        match pattern {
+            Pattern::Slab(slab) if slab.is_dense() => boxes.push(slab.list_intervals()),
+            other => others.push(other),
+        }
+    }
+    // Each round merges along the last dimension and then rotates the dimensions, which end in their first order.
+    for _ in 0..boxes.first().map_or(0, Intervals::len) {
+        boxes.sort_unstable();
+        boxes.dedup_by(|next, merged| {
+            let last = next.len() - 1;
+            let is_adjacent = next[..last] == merged[..last] && next[last].0 == merged[last].1;
+            if is_adjacent {
+                merged[last].1 = next[last].1;
+            }
+            is_adjacent
+        });
+        boxes.iter_mut().for_each(|intervals| intervals.rotate_right(1));
+    }
+    others.extend(boxes.into_iter().map(|intervals| {
+        let (start, count) = intervals.into_iter().map(|(start, end)| (start, end - start)).unzip();
+        Pattern::Slab(Selection { start, count }.into())
+    }));
+    others
+}
+
 /// Returns `None` if the variable is too large for flat indexes.
 pub(super) fn count_elements(shape: &[u64]) -> Option<u64> {
     shape.iter().try_fold(1u64, |product, &length| product.checked_mul(length))

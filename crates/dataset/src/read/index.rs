@@ -1,27 +1,23 @@
-//! A checkpoint's manifest, with the directory pages and piece tables that this process has loaded.
+//! A checkpoint's manifest, with the piece tables that this process has loaded.
 
-use std::hash::Hash;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamId, StreamReader};
 use epochstore_protocol::{Threshold, Ticket, define_threshold, draw_random_id};
 use foldhash::{HashMap, HashSet};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
+use super::cache::{LoadCache, run_loads};
+use super::directory::DirectoryReader;
 use crate::format::{
-    Directory, DirectoryEntry, Manifest, ManifestHead, ManifestStream, ManifestVariable, Page, PieceTable, StreamEntry,
-    Tiling, decompress_manifest, decompress_page, decompress_record, decompress_table, get_stored_item,
+    Manifest, ManifestHead, ManifestStream, ManifestVariable, PieceTable, StreamEntry, Tiling, decompress_manifest,
+    decompress_record, decompress_table, get_stored_item,
 };
-use crate::geometry::{BoxTree, Hull, Pattern, Union, measure_union};
+use crate::geometry::{BoxTree, Pattern, Union, measure_union};
 use crate::{Attribute, Decomposition, Hyperslab};
 
-/// Upper bound of the memory of the cached pages, and of the cached tables.
-const CACHE_BYTES_MAX: Threshold<usize> = define_threshold!(256 << 20, 0..=2048);
 /// A stream with more pieces of one variable than this gets a tree of them.
 const SCANNED_PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(128, 0..=3);
-const CONCURRENT_LOAD_COUNT: usize = 512;
 
 pub(crate) struct CheckpointIndex {
     /// The attempt's object.
@@ -31,8 +27,7 @@ pub(crate) struct CheckpointIndex {
     /// The manifest's copy, with one piece for each replicated variable.
     replicas: Option<Arc<LoadedTable>>,
     variable_indexes: HashMap<Arc<str>, u32>,
-    /// By stream index and offset.
-    pages: LoadCache<(u32, u64), Arc<[DirectoryEntry]>>,
+    pub(crate) directories: DirectoryReader,
     tables: LoadCache<StreamId, Arc<LoadedTable>>,
     /// By directory.
     unions: LoadCache<u32, Union>,
@@ -56,32 +51,6 @@ pub(crate) struct LoadedPiece {
     pub(crate) pattern: u32,
     pub(crate) address: u64,
     ticket: Ticket,
-}
-
-/// Loads each value once, also for concurrent callers. It is emptied when it is full.
-struct LoadCache<K, V>(Mutex<(CacheCells<K, V>, usize)>);
-type CacheCells<K, V> = HashMap<K, Arc<OnceCell<V>>>;
-
-impl<K: Eq + Hash, V: Clone> LoadCache<K, V> {
-    /// `load` also returns the value's size in memory.
-    async fn get_or_load(&self, key: K, load: impl Future<Output = Result<(V, usize)>>) -> Result<V> {
-        let cell = self.0.lock().0.entry(key).or_default().clone();
-        let load_and_count = async {
-            let (value, byte_count) = load.await?;
-            let (cells, cached_bytes) = &mut *self.0.lock();
-            if CACHE_BYTES_MAX.is_exceeded_by(*cached_bytes) {
-                (*cells, *cached_bytes) = Default::default();
-            }
-            *cached_bytes += byte_count;
-            Ok(value)
-        };
-        cell.get_or_try_init(|| Box::pin(load_and_count)).await.cloned()
-    }
-}
-
-/// Runs `loads` with bounded concurrency, and returns their results in order.
-pub(crate) async fn run_loads<T>(loads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
-    stream::iter(loads).buffered(CONCURRENT_LOAD_COUNT).try_collect().await
 }
 
 impl CheckpointIndex {
@@ -112,16 +81,16 @@ impl CheckpointIndex {
             get_stored_item(&manifest.directories, *directory, "directory")?;
         }
         let variable_indexes = manifest.variables.iter().map(|variable| variable.name.clone()).zip(0..).collect();
-        let (pages, tables) = (LoadCache(Mutex::default()), LoadCache(Mutex::default()));
+        let directories = DirectoryReader::new(object.clone(), position.clone(), manifest.clone());
         Ok(Self {
             object,
             position,
             manifest,
             replicas: None,
             variable_indexes,
-            pages,
-            tables,
-            unions: LoadCache(Mutex::default()),
+            directories,
+            tables: LoadCache::default(),
+            unions: LoadCache::default(),
         })
     }
 
@@ -138,7 +107,7 @@ impl CheckpointIndex {
     }
 
     pub(crate) fn get_tiling(&self, variable: u32) -> Tiling {
-        self.get_directory(variable).tiling
+        self.directories.get_directory(variable).tiling
     }
 
     pub(crate) async fn load_attributes(&self) -> Result<Vec<Attribute>> {
@@ -159,7 +128,7 @@ impl CheckpointIndex {
         if self.get_tiling(variable).is_exact() || whole.get_element_count() == 0 {
             return Ok(Union { element_count: whole.get_element_count(), gap: None });
         }
-        let (entries, mut streams) = (self.find_entries(variable, |_| true).await?, HashSet::default());
+        let (entries, mut streams) = (self.directories.find_entries(variable, |_| true).await?, HashSet::default());
         let others = Vec::from_iter(
             entries.iter().filter(|entry| !entry.region.is_box && streams.insert(entry.stream.location.id)),
         );
@@ -173,19 +142,6 @@ impl CheckpointIndex {
         }
         let patterns = Vec::from_iter(indexmap::IndexSet::<_>::from_iter(patterns));
         Ok(measure_union(&patterns, &whole.count, self.get_variable(variable).definition.select_all()))
-    }
-
-    /// Returns the entries of `variable` whose hulls, and those of their pages, `is_match` accepts.
-    pub(super) async fn find_entries(
-        &self,
-        variable: u32,
-        is_match: impl Fn(&Hull) -> bool,
-    ) -> Result<Vec<DirectoryEntry>> {
-        let pages = self.get_directory(variable).pages.iter().filter(|(hull, _)| is_match(hull));
-        let loads = pages.map(|(_, page)| self.load_page(page)).collect();
-        let pages = run_loads(loads).await?;
-        let entries = pages.iter().flat_map(|page| page.iter());
-        Ok(entries.filter(|entry| is_match(&entry.region.hull)).cloned().collect())
     }
 
     pub(crate) async fn load_table(&self, entry: &StreamEntry) -> Result<Arc<LoadedTable>> {
@@ -232,24 +188,6 @@ impl CheckpointIndex {
         }
         pieces.sort_by_key(|piece| piece.variable);
         Ok(pieces)
-    }
-
-    async fn load_page(&self, page: &Page) -> Result<Arc<[DirectoryEntry]>> {
-        let (stream_index, offset, length) = match *page {
-            Page::Inline(ref entries) => return Ok(entries.clone()),
-            Page::Stored { stream_index, offset, length } => (stream_index, offset, length),
-        };
-        let load = async {
-            let stream_bytes = *get_stored_item(&self.manifest.page_stream_lengths, stream_index, "page stream")?;
-            let reader = self.open_reader(ManifestStream::Pages(stream_index), stream_bytes);
-            let entries = decompress_page(&Box::pin(reader.read_range(offset, length)).await?)?;
-            Ok((entries.clone(), size_of_val(&*entries)))
-        };
-        self.pages.get_or_load((stream_index, offset), load).await
-    }
-
-    fn get_directory(&self, variable: u32) -> &Directory {
-        &self.manifest.directories[self.get_variable(variable).directory as usize]
     }
 
     fn open_reader(&self, stream: ManifestStream, length: u64) -> StreamReader {

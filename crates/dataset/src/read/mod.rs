@@ -2,7 +2,9 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `index` | the manifest, and the directory pages and piece tables that have been loaded |
+//! | `index` | the manifest, and the piece tables that have been loaded |
+//! | `directory` | the streams that may have some elements |
+//! | `cache` | loads metadata once, within a bound |
 //! | `plan` | the transfers of one variable for one decomposition |
 //! | `fetch` | reads the bytes of transfers from their streams, and delivers them |
 //! | `ahead` | predicts the next gets, and starts their fetches |
@@ -11,6 +13,8 @@
 
 mod ahead;
 mod array;
+mod cache;
+mod directory;
 mod fetch;
 mod index;
 mod plan;
@@ -18,7 +22,9 @@ mod queue;
 
 pub(crate) use ahead::StreamedCheckpoint;
 pub(crate) use array::ArrayReader;
+pub(crate) use cache::run_loads;
+pub(crate) use directory::DirectoryReader;
 pub(crate) use fetch::Destination;
-pub(crate) use index::{CheckpointIndex, run_loads};
+pub(crate) use index::CheckpointIndex;
 pub(crate) use queue::GetQueue;
 pub use queue::PendingGet;

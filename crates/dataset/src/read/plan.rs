@@ -10,7 +10,8 @@ use epochstore_protocol::{Threshold, define_threshold};
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 
-use super::index::{CheckpointIndex, LoadedPiece, LoadedTable, run_loads};
+use super::cache::run_loads;
+use super::index::{CheckpointIndex, LoadedPiece, LoadedTable};
 use crate::Decomposition;
 use crate::format::Tiling;
 use crate::geometry::{Target, Transfer, plan_transfers};
@@ -136,11 +137,13 @@ impl Planner {
         if let Some(table) = self.index.find_replica(variable) {
             return Ok([table.clone()].into());
         }
-        let (directory, decomposition) = (self.index.get_variable(variable).directory, &self.decomposition);
+        let (directory, decomposition) =
+            (self.index.directories.resolve_directory(variable).await, &self.decomposition);
         if let Some(tables) = self.tables.lock().get(&directory) {
             return Ok(tables.clone());
         }
-        let mut entries = self.index.find_entries(variable, |hull| decomposition.has_target_in(hull, |_| true)).await?;
+        let mut entries =
+            self.index.directories.find_entries(variable, |hull| decomposition.has_target_in(hull, |_| true)).await?;
         // In a tiling, the regions with exactly a target's elements are the only ones that have any. So a restart on
         // the same irregular decomposition reads one stream, although all hulls overlap.
         if self.index.get_tiling(variable).is_exact() && entries.len() > 1 {

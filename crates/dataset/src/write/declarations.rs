@@ -98,7 +98,8 @@ impl Declarations {
         if !self.output.is_owner && load_publications(&self.output, learn_schemas).await? {
             return Ok(());
         }
-        let states = WriterTable::new(object.clone()).load_states().await?.into_iter();
+        let states =
+            WriterTable::new(object.clone()).load_states(&epochstore_client::ReadPosition::Latest).await?.into_iter();
         let records =
             states.filter_map(|state| if let WriterState::Flushed(record) = state { Some(record) } else { None });
         match load_schemas(object, &Vec::from_iter(records)).await {

@@ -2,103 +2,101 @@
 
 use std::ops::RangeInclusive;
 
-use epochstore_client::{Error, Result};
-use epochstore_protocol::{Threshold, Ticket, define_threshold};
+use epochstore_client::{Result, StreamId};
+use epochstore_protocol::Ticket;
 
-use crate::Hyperslab;
-use crate::format::{Directory, DirectoryEntry, Page, Tiling, compress_record};
+use super::pages::PAGE_ENTRY_COUNT_MAX;
+use crate::format::{ElementSum, Leaf, PageContents, StoredRegion, Tiling, compress_record};
 use crate::geometry::{BoxArray, Fingerprint, Hull};
 
-/// Upper bound of a page's entries.
-const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(128, 1..=4);
-/// A manifest holds up to this many entries itself, so that a small job's reader needs no page.
-const INLINE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(256, 0..=8);
-
-/// Deals pages to up to one stream per group, so that the readers of a large job spread over the pool.
-pub(super) struct PageStreams {
-    streams: Vec<Vec<u8>>,
-    group_count: usize,
-    page_count: usize,
-    inline_entry_count: usize,
+/// The encoded footprints of one decomposition.
+#[derive(Default)]
+pub(super) struct RegionList {
+    bytes: Vec<u8>,
+    /// The index in the stream table and the length of each footprint.
+    footprints: Vec<(u32, u32)>,
 }
 
-/// `get_tickets(entry index, variable)` bounds the tickets of an entry's pieces, for each of `variable_count` variables.
-pub(super) fn build_directory(
-    entries: &[DirectoryEntry],
-    shape: &[u64],
-    variable_count: usize,
-    get_tickets: impl Fn(usize, usize) -> RangeInclusive<Ticket>,
-    streams: &mut PageStreams,
-) -> Result<Directory> {
-    if let Some(entry) = entries.iter().find(|entry| !entry.region.hull.is_valid(shape)) {
-        return Err(Error::Malformed(format!("{entry:?} is outside shape {shape:?}")));
-    }
-    let mut sorted = Vec::from_iter(entries.iter().map(|entry| entry.region.fingerprint).zip(0..entries.len()));
-    sorted.sort_unstable();
-    let (mut is_kept, mut region_count, mut written_count) = (vec![false; entries.len()], 0, 0u64);
-    let mut fingerprint = Fingerprint::default();
-    for equal in sorted.chunk_by(|left, right| left.0 == right.0) {
-        region_count += 1;
-        written_count = written_count.saturating_add(entries[equal[0].1].region.element_count);
-        fingerprint = fingerprint + equal[0].0;
-        if let [(_, index)] = equal {
-            is_kept[*index] = true;
-            continue;
-        }
-        // Many ranks may write the same elements, such as a scalar or a coordinate. An entry is dropped only if, for
-        // each variable, all its pieces are earlier than all pieces of an equal entry.
-        for variable in 0..variable_count {
-            let ranges = equal
-                .iter()
-                .map(|&(_, index)| (index, get_tickets(index, variable), entries[index].stream.location.id));
-            let latest_start = ranges.clone().map(|(_, tickets, id)| (*tickets.start(), id)).max();
-            ranges.for_each(|(index, tickets, id)| is_kept[index] |= Some((*tickets.end(), id)) >= latest_start);
-        }
-    }
-    let tiling = if written_count < Hyperslab::select_all(shape).get_element_count() {
-        Tiling::Incomplete
-    } else if fingerprint != Fingerprint::compute_whole(shape) {
-        Tiling::Overlapping
-    } else if region_count < entries.len() {
-        Tiling::Exact
-    } else {
-        Tiling::Disjoint
-    };
+/// See [`Directory`](crate::format::Directory).
+pub(super) struct BuiltDirectory {
+    pub(super) tiling: Tiling,
+    pub(super) fingerprint: Fingerprint,
+    pub(super) region_count: usize,
+    /// The compressed pages of the regions.
+    pub(super) leaves: Vec<(Hull, Vec<u8>)>,
+}
 
-    let boxes = BoxArray::from_iter(entries.iter().map(|entry| entry.region.hull.list_intervals()));
-    let mut order = Vec::from_iter((0..entries.len() as u32).filter(|&index| is_kept[index as usize]));
-    let (mut pages, mut stack) = (Vec::new(), vec![&mut order[..]]);
+impl RegionList {
+    pub(super) fn add_footprint(&mut self, stream: u32, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+        self.footprints.push((stream, bytes.len() as u32));
+    }
+
+    pub(super) fn get_byte_count(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+}
+
+/// `get_order(stream, variable)` bounds the order of a stream's pieces, for each of the directory's `variables`.
+pub(super) fn build_directory(
+    list: &RegionList,
+    shape: &[u64],
+    variables: &[u32],
+    get_order: impl Fn(u32, u32) -> RangeInclusive<(Ticket, StreamId)>,
+) -> Result<BuiltDirectory> {
+    let (mut boxes, mut streams, mut sums, mut offsets) = (BoxArray::default(), Vec::new(), Vec::new(), vec![0]);
+    for &(stream, length) in &list.footprints {
+        let end = offsets[streams.len()] + length as usize;
+        let mut bytes = &list.bytes[end - length as usize..end];
+        while !bytes.is_empty() {
+            let region = StoredRegion::decode_next(&mut bytes, shape)?;
+            boxes.add_box(&region.list_intervals());
+            sums.push((region.sum_elements(), streams.len() as u32));
+            streams.push(stream);
+            offsets.push(end - bytes.len());
+        }
+    }
+    let mut total = sums.iter().fold(ElementSum::default(), |total, &(sum, _)| total + sum);
+    let (mut order, mut region_count) = (Vec::from_iter(0..sums.len() as u32), sums.len());
+    if total.classify_tiling(shape) != Tiling::Disjoint {
+        let mut is_kept = vec![false; sums.len()];
+        sums.sort_unstable_by_key(|(sum, _)| sum.fingerprint);
+        (total, region_count) = Default::default();
+        for equal in sums.chunk_by(|left, right| left.0.fingerprint == right.0.fingerprint) {
+            (total, region_count) = (total + equal[0].0, region_count + 1);
+            if let [(_, index)] = equal {
+                is_kept[*index as usize] = true;
+                continue;
+            }
+            // Many ranks may write the same elements, such as a scalar or a coordinate. A region is dropped only if,
+            // for each variable, all its pieces are earlier than all pieces of an equal region.
+            for &variable in variables {
+                let ranges =
+                    equal.iter().map(|&(_, index)| (index as usize, get_order(streams[index as usize], variable)));
+                let latest_start = ranges.clone().map(|(_, range)| *range.start()).max();
+                ranges.for_each(|(index, range)| is_kept[index] |= Some(*range.end()) >= latest_start);
+            }
+        }
+        order.retain(|&index| is_kept[index as usize]);
+    }
+    let tiling = match total.classify_tiling(shape) {
+        Tiling::Disjoint if region_count < sums.len() => Tiling::Exact,
+        tiling => tiling,
+    };
+    drop(sums);
+
+    let (mut leaves, mut stack) = (Vec::new(), vec![&mut order[..]]);
     while let Some(indexes) = stack.pop().filter(|indexes| !indexes.is_empty()) {
         if PAGE_ENTRY_COUNT_MAX.is_exceeded_by(indexes.len()) {
             boxes.bisect_boxes(indexes);
             stack.extend(<[_; 2]>::from(indexes.split_at_mut(indexes.len() / 2)));
-        } else {
-            let page = Vec::from_iter(indexes.iter().map(|&index| entries[index as usize].clone()));
-            pages.push((Hull::enclose_hulls(page.iter().map(|entry| &entry.region.hull)), streams.add_page(&page)));
+            continue;
         }
+        let (indexes, mut regions) = (indexes.iter().map(|&index| index as usize), Vec::new());
+        indexes.clone().for_each(|index| regions.extend_from_slice(&list.bytes[offsets[index]..offsets[index + 1]]));
+        let hull = Hull::enclose_boxes(indexes.clone().map(|index| boxes.get_box(index)), shape.len());
+        let leaf = Leaf::Regions { streams: indexes.map(|index| streams[index]).collect(), regions: regions.into() };
+        leaves.push((hull, compress_record(&PageContents::Leaf(leaf.into()))));
     }
-    Ok(Directory { tiling, region_count, pages })
-}
-
-impl PageStreams {
-    pub(super) fn new(group_count: usize) -> Self {
-        Self { streams: Vec::new(), group_count, page_count: 0, inline_entry_count: 0 }
-    }
-
-    pub(super) fn into_streams(self) -> Vec<Vec<u8>> {
-        self.streams
-    }
-
-    fn add_page(&mut self, entries: &[DirectoryEntry]) -> Page {
-        if !INLINE_ENTRY_COUNT_MAX.is_exceeded_by(self.inline_entry_count + entries.len()) {
-            self.inline_entry_count += entries.len();
-            return Page::Inline(entries.into());
-        }
-        let (stream_index, bytes) = (self.page_count % self.group_count, compress_record(&entries));
-        self.page_count += 1;
-        self.streams.resize(self.page_count.min(self.group_count), Vec::new());
-        let offset = self.streams[stream_index].len() as u64;
-        self.streams[stream_index].extend(&bytes);
-        Page::Stored { stream_index: stream_index as u32, offset, length: bytes.len() as u64 }
-    }
+    Ok(BuiltDirectory { tiling, fingerprint: total.fingerprint, region_count, leaves })
 }

@@ -9,18 +9,26 @@
 //! | `writers` | the stored state of each stream |
 //! | `declarations`, `publications` | definitions and attributes, and how other ranks learn of them |
 //! | `array` | puts of incremental variables |
-//! | `merge`, `directory`, `replication` | the commit's merge of all flush records |
+//! | `summary` | the regions of a stream, for its flush record |
+//! | `merge`, `replication` | the commit's merge of all flush records |
+//! | `stream_set`, `grouping`, `directory`, `pages` | the directories of all variables |
+//! | `deferred` | the directories that the commit had no time for |
 
 mod array;
 mod declarations;
+mod deferred;
 mod directory;
+mod grouping;
 mod merge;
 mod output;
 mod overwrites;
+mod pages;
 mod publications;
 mod queue;
 mod reclamation;
 mod replication;
+mod stream_set;
+mod summary;
 mod table;
 mod tickets;
 mod units;
@@ -28,6 +36,7 @@ mod writers;
 
 pub(crate) use array::ArrayWriter;
 pub(crate) use declarations::Declarations;
+pub(crate) use deferred::{remove_deferred_index, store_deferred_index};
 pub(crate) use merge::{merge_records, sort_flush_records};
 pub(crate) use output::{AttachOptions, Output, OutputCall, PutData};
 pub(crate) use writers::{WriterTable, verify_writers};

@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_client::{Epoch, Error, Object, Result, Stream};
+use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::overwrites::PieceLog;
 use super::queue::{FailureGuard, WriteQueue};
 use super::reclamation::remove_units;
-use super::table::{TableBuilder, TableSummary};
+use super::summary::StreamSummary;
+use super::table::TableBuilder;
 use super::tickets::TicketLog;
 use super::units::UnitWriter;
 use super::writers::StateWriter;
@@ -24,9 +26,9 @@ use crate::geometry::{Strides, Target};
 use crate::{Hyperslab, VariableDefinition};
 
 /// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
-const PIECE_COUNT_MAX: usize = 1 << 18;
+const PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 18, 2..=12);
 /// Upper bound of the bytes that are gathered from a strided buffer at once.
-const GATHER_BYTES_MAX: u64 = 256 << 10;
+const GATHER_BYTES_MAX: Threshold<u64> = define_threshold!(256 << 10, 1..=256);
 /// Between flushes, a handle looks for overwritten units whenever it has written this many.
 const SEARCH_INTERVAL_UNIT_COUNT: u64 = 8;
 const REASON_BYTES_MAX: usize = 512;
@@ -124,7 +126,7 @@ impl Output {
         if let Err(error) = self.check_open().and_then(|()| self.queue.check_failure()) {
             return guard.record_result(Ok(())).and(Err(error));
         }
-        if stream.as_ref().is_none_or(|stream| stream.table.get_piece_count() >= PIECE_COUNT_MAX)
+        if stream.as_ref().is_none_or(|stream| PIECE_COUNT_MAX.is_reached_by(stream.table.get_piece_count()))
             && let Err(error) = Box::pin(self.replace_stream(&mut stream)).await
         {
             return guard.record_result(Err(error.clone())).and(Err(error));
@@ -234,11 +236,13 @@ impl Output {
     async fn finish_stream(&self, OpenStream { mut units, table, tickets, .. }: OpenStream) -> Result<()> {
         self.queue.check_failure()?;
         let schema = compress_record(table.get_schema());
-        let (table, TableSummary { footprints, ticket_runs, footprint_runs }) = table.finish(tickets.finish());
+        let (table, StreamSummary { summary, footprints, spill, spilled_bytes }) =
+            table.finish(tickets.finish(), units.get_length());
+        units.append_copy(&spilled_bytes).await?;
         let table_offset = units.get_length();
         units.append_copy(&compress_record(&table)).await?;
         units.queue_unit().await?;
-        self.pieces.lock().finish_stream(units.stream.get_id(), table_offset..units.get_length());
+        self.pieces.lock().finish_stream(units.stream.get_id(), units.get_length());
         self.free_overwritten_units(1)?;
         let last_ticket = match table.tickets.last() {
             Some(&(piece_count, ticket)) if piece_count as usize == table.pieces.len() => ticket,
@@ -249,11 +253,10 @@ impl Output {
             schema_digest: compute_digest(&schema),
             is_from_owner: self.is_owner,
             counts_writer: !self.is_counted.swap(true, Ordering::SeqCst),
-            tickets: table.tickets.iter().map(|&(_, ticket)| ticket).collect(),
-            ticket_runs,
             piece_count: table.pieces.len() as u32,
+            summary,
             footprints,
-            footprint_runs,
+            spill,
         };
         let mut block_stream = self.block_stream.lock();
         let adds_block_state = block_stream.is_none() && self.is_in_block();
@@ -317,7 +320,7 @@ impl OpenStream {
             (Some(range), None) => self.units.append_copy(&buffer[range]).await,
             (None, _) => {
                 let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(element_bytes as u64);
-                for slab in slab.iter_slabs(|part| count_bytes(part) <= GATHER_BYTES_MAX) {
+                for slab in slab.iter_slabs(|part| !GATHER_BYTES_MAX.is_exceeded_by(count_bytes(part))) {
                     let strides = strides.move_to(&slab.origin);
                     let gather = |mut output: &mut [u8]| strides.gather(&slab.part.count, buffer, &mut output);
                     self.units.append_with(count_bytes(&slab.part) as usize, gather).await?;

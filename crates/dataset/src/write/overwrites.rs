@@ -3,7 +3,6 @@
 //! The search may miss a unit, so that its time stays proportional to the pieces and bytes that were added. It never
 //! reports a unit that has a visible element.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use epochstore_client::{Stream, StreamId};
@@ -52,8 +51,10 @@ struct LoggedPiece {
 
 #[derive(Default)]
 struct StreamUsage {
-    /// The offset of the piece table and the length, once the stream is finished.
-    table_range: Option<Range<u64>>,
+    /// The end of the last piece.
+    piece_bytes: u64,
+    /// Present once the stream is finished.
+    length: Option<u64>,
     overwritten_bytes: u64,
     /// By index, the overwritten bytes of each unit.
     unit_bytes: HashMap<u64, u64>,
@@ -86,13 +87,13 @@ impl PieceLog {
         variable.pieces.push(LoggedPiece { stream, address, pattern, visible_units });
         variable.comparison_budget += (byte_count / COMPARISON_BYTES).max(2);
         self.due_variables.extend((variable.is_due() && !was_due).then_some(index));
-        self.streams.entry(stream).or_default();
+        self.streams.entry(stream).or_default().piece_bytes = address + byte_count;
         self.piece_count += 1;
         self.new_bytes += byte_count;
     }
 
-    pub(super) fn finish_stream(&mut self, stream: StreamId, table_range: Range<u64>) {
-        self.streams.entry(stream).and_modify(|usage| usage.table_range = Some(table_range));
+    pub(super) fn finish_stream(&mut self, stream: StreamId, length: u64) {
+        self.streams.entry(stream).and_modify(|usage| usage.length = Some(length));
     }
 
     /// Returns the units that no reader needs, each once. Those of a piece table are among them only if all pieces are.
@@ -107,8 +108,10 @@ impl PieceLog {
                 *overwritten_bytes += byte_count;
                 usage.overwritten_bytes += byte_count;
                 units.extend((*overwritten_bytes == unit_bytes).then_some((stream, unit)));
-                if let Some(table) = usage.table_range.take_if(|table| table.start == usage.overwritten_bytes) {
-                    units.extend((table.start / unit_bytes..table.end.div_ceil(unit_bytes)).map(|unit| (stream, unit)));
+                if let Some(length) = usage.length.filter(|_| usage.piece_bytes == usage.overwritten_bytes) {
+                    units.extend(
+                        (usage.piece_bytes / unit_bytes..length.div_ceil(unit_bytes)).map(|unit| (stream, unit)),
+                    );
                     self.streams.remove(&stream);
                 }
             }

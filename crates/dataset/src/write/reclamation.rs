@@ -6,7 +6,7 @@ use epochstore_client::{Object, ReadPosition, Result, Stream};
 use epochstore_protocol::{Threshold, define_threshold};
 
 use super::overwrites::{LOGGED_PIECE_COUNT_MAX, PieceLog};
-use crate::format::{FreedUnits, Manifest, ManifestVariable, StreamEntry};
+use crate::format::{FreedUnits, Manifest, ManifestVariable, PageList, StreamEntry};
 use crate::read::{CheckpointIndex, run_loads};
 
 /// A commit reads the piece tables only if it may free this many bytes per piece, and a quarter of the streams' bytes.
@@ -20,8 +20,10 @@ pub(super) async fn remove_units(object: &Object, freed: &[FreedUnits]) -> Resul
 /// Returns whether a commit should search `streams`. It does only if one process can hold all their pieces.
 pub(super) fn is_search_worthwhile(manifest: &Manifest, streams: &[StreamEntry], piece_count: u64) -> bool {
     let bound_visible_bytes = |variable: &ManifestVariable| {
-        let pages = manifest.directories[variable.directory as usize].pages.iter();
-        let element_count = pages.map(|(hull, _)| hull.get_box().get_element_count()).fold(0, u64::saturating_add);
+        let count_elements =
+            |pages: &PageList| pages.iter().map(|(hull, _)| hull.count_elements()).fold(0, u64::saturating_add);
+        let element_count =
+            manifest.directories[variable.directory as usize].pages.as_ref().map_or(u64::MAX, count_elements);
         variable
             .definition
             .get_byte_count()
@@ -29,7 +31,7 @@ pub(super) fn is_search_worthwhile(manifest: &Manifest, streams: &[StreamEntry],
     };
     let visible_bytes = manifest.variables.iter().map(bound_visible_bytes).fold(0, u64::saturating_add);
     let (mut stored_bytes, mut table_bytes, unit_bytes) = (0u64, 0u64, Stream::UNIT_BYTES.get_value() as u64);
-    for StreamEntry { location, freed_units, .. } in streams.iter().filter(|stream| !stream.is_freed()) {
+    for StreamEntry { location, freed_units, .. } in streams {
         let freed_count: u64 = freed_units.iter().map(|units| units.end.saturating_sub(units.start)).sum();
         stored_bytes = stored_bytes.saturating_add(location.table_offset.saturating_sub(freed_count * unit_bytes));
         table_bytes = table_bytes.saturating_add(location.length.saturating_sub(location.table_offset));
@@ -49,7 +51,6 @@ pub(super) async fn find_overwritten_units(
     streams: &[StreamEntry],
 ) -> Result<Vec<FreedUnits>> {
     let index = CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?;
-    let streams = Vec::from_iter(streams.iter().filter(|stream| !stream.is_freed()));
     let tables = run_loads(streams.iter().map(|stream| index.load_table(stream)).collect()).await?;
     let mut pieces =
         Vec::from_iter(tables.iter().flat_map(|table| table.pieces.iter().map(move |piece| (table, piece))));
@@ -60,7 +61,7 @@ pub(super) async fn find_overwritten_units(
         log.add_piece((&variable.name, &variable.definition), table.id, piece.address, pattern.clone());
     }
     for StreamEntry { location, .. } in streams {
-        log.finish_stream(location.id, location.table_offset..location.length);
+        log.finish_stream(location.id, location.length);
     }
     Ok(log.find_overwritten_units())
 }

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochstore_client::{Object, ReadPosition, Result};
 use epochstore_protocol::{Threshold, define_threshold};
 use futures::future::try_join_all;
@@ -34,9 +35,14 @@ pub(super) fn choose_variables(manifest: &Manifest) -> Vec<u32> {
 }
 
 /// Returns the concatenated elements of the replicated variables, from the streams in the attempt's `object`.
-pub(super) async fn read_variables(object: &Object, manifest: &Arc<Manifest>) -> Result<Vec<u8>> {
-    let checkpoint =
-        StreamedCheckpoint::new(CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?);
+pub(super) async fn read_variables(
+    object: &Object,
+    manifest: &Arc<Manifest>,
+    page_streams: Vec<Bytes>,
+) -> Result<Vec<u8>> {
+    let mut index = CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?;
+    index.directories.set_unstored_pages(page_streams);
+    let checkpoint = StreamedCheckpoint::new(index);
     let reads = manifest.replicated.iter().map(|&variable| read_variable(&checkpoint, variable));
     Ok(try_join_all(Vec::from_iter(reads)).await?.concat())
 }

@@ -7,7 +7,9 @@ use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Strea
 use futures::future::try_join_all;
 use tokio::time::Instant;
 
-use crate::format::{FlushRecord, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState};
+use crate::format::{
+    FlushRecord, INDEX_DKEY_PREFIX, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object,
+};
 use crate::record::{encode_record, put_parts, read_records};
 
 /// The akey of [`WriterState::Accepting`].
@@ -50,7 +52,7 @@ impl StateWriter {
             let (dkey, akey) = build_block_key(stream);
             batch.put_value(object, &dkey, &akey, encode_record(&WriterState::InBlock))?;
         }
-        self.commit_state(batch, stream, &WriterState::Flushed(record)).await
+        self.commit_state(batch, stream, &WriterState::Flushed(record.into())).await
     }
 
     /// Removes the [`WriterState::InBlock`] of `stream`. It passes every fence, since the commit may be waiting for it.
@@ -105,9 +107,8 @@ impl WriterTable {
         Self { dkeys: attempt_object.list_group_dkeys(WRITER_DKEY_PREFIX), object: attempt_object }
     }
 
-    /// Reads the latest states.
-    pub(super) async fn load_states(&self) -> Result<Vec<WriterState>> {
-        let loads = self.dkeys.iter().map(|dkey| self.load_group(dkey, ReadPosition::Latest));
+    pub(super) async fn load_states(&self, position: &ReadPosition) -> Result<Vec<WriterState>> {
+        let loads = self.dkeys.iter().map(|dkey| self.load_group(dkey, position.clone()));
         Ok(try_join_all(Vec::from_iter(loads)).await?.into_iter().flatten().collect())
     }
 
@@ -124,7 +125,9 @@ impl WriterTable {
     /// `is_fenced` by that, because an older one is still open, the removal of its markers refuses further states.
     pub(crate) async fn close(&self, fence: u64, is_fenced: bool) -> Result<Vec<WriterState>> {
         let deadline = Instant::now() + BLOCK_EXIT_TIMEOUT;
-        let closes = self.dkeys.iter().map(|dkey| self.close_group(dkey, fence, is_fenced, deadline));
+        let index_dkeys = open_index_object(self.object.get_container()).list_group_dkeys(INDEX_DKEY_PREFIX);
+        let closes =
+            self.dkeys.iter().zip(&index_dkeys).map(|dkeys| self.close_group(dkeys, fence, is_fenced, deadline));
         Ok(try_join_all(Vec::from_iter(closes)).await?.into_iter().flatten().collect())
     }
 
@@ -141,13 +144,16 @@ impl WriterTable {
 
     async fn close_group(
         &self,
-        dkey: &[u8],
+        (dkey, index_dkey): (&Bytes, &Bytes),
         fence: u64,
         is_fenced: bool,
         deadline: Instant,
     ) -> Result<Vec<WriterState>> {
         let mut batch = self.object.get_container().begin_batch();
         batch.raise_dkey_fence(&self.object, dkey, fence);
+        // The snapshot must not keep the indexes that readers have built for earlier checkpoints.
+        let index_object = open_index_object(self.object.get_container());
+        batch.punch_object_in_group(&index_object, index_dkey);
         if !is_fenced {
             batch.punch_akey(&self.object, dkey, ACCEPTING_AKEY)?;
         }

@@ -1,0 +1,110 @@
+//! Places the pages of directories and of the stream table, in a manifest or in streams.
+
+use bytes::Bytes;
+use epochstore_client::{Result, Stream};
+use epochstore_protocol::{Threshold, define_threshold};
+use futures::future::try_join_all;
+
+use crate::format::{Leaf, Page, PageContents, PageList, StreamEntry, compress_record, decompress_page};
+use crate::geometry::Hull;
+
+/// Upper bound of a page's regions, children or streams.
+pub(super) const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(256, 2..=4);
+/// A manifest holds pages of up to this size itself, so that a small job's reader needs no others.
+const INLINE_BYTES_MAX: Threshold<usize> = define_threshold!(32 << 10, 0..=400);
+/// A manifest lists about this many pages. Larger directories get further levels.
+const LISTED_PAGE_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=16);
+
+/// Deals pages to streams in different groups, so that the readers of a large job spread over the pool.
+pub(super) struct PageStreams {
+    /// The count of the streams that are open at once.
+    stream_count: usize,
+    streams: Vec<Vec<u8>>,
+    page_count: usize,
+    /// Those of the streams that were taken. They precede the open ones.
+    pub(super) lengths: Vec<u64>,
+    inline_bytes: usize,
+}
+
+impl PageStreams {
+    pub(super) fn new(stream_count: usize) -> Self {
+        Self { stream_count, streams: Vec::new(), page_count: 0, lengths: Vec::new(), inline_bytes: 0 }
+    }
+
+    /// Ends the open streams, and returns the index and the bytes of each.
+    pub(super) fn take_streams(&mut self) -> Vec<(u32, Bytes)> {
+        let first_index = self.lengths.len() as u32;
+        self.lengths.extend(self.streams.iter().map(|stream| stream.len() as u64));
+        self.page_count = 0;
+        (first_index..).zip(self.streams.drain(..).map(Bytes::from)).collect()
+    }
+
+    /// Returns [`Manifest::stream_table`](crate::format::Manifest::stream_table).
+    pub(super) fn add_stream_table(&mut self, streams: &[StreamEntry]) -> Result<Vec<(u32, Page)>> {
+        let entry_count = PAGE_ENTRY_COUNT_MAX.get_value();
+        let add_chunk = |(first_index, chunk): (u32, &[_])| {
+            Ok((
+                first_index,
+                self.add_page(&compress_record(&PageContents::Leaf(Leaf::Streams(chunk.to_vec()).into())))?,
+            ))
+        };
+        (0..).step_by(entry_count).zip(streams.chunks(entry_count)).map(add_chunk).collect()
+    }
+
+    /// Adds one of `directory_count` directories, from its compressed `leaves`, and returns its first level.
+    pub(super) fn add_directory(
+        &mut self,
+        mut leaves: Vec<(Hull, Vec<u8>)>,
+        directory_count: usize,
+    ) -> Result<PageList> {
+        let listed_count =
+            LISTED_PAGE_COUNT_MAX.get_value_for(leaves.len() * directory_count).div_ceil(directory_count);
+        loop {
+            let pages = leaves
+                .into_iter()
+                .map(|(hull, bytes)| Ok((hull, self.add_page(&bytes)?)))
+                .collect::<Result<PageList>>()?;
+            if pages.len() <= listed_count {
+                return Ok(pages);
+            }
+            // The leaves come from bisections, so a power of two of them is compact.
+            let child_count =
+                pages.len().div_ceil(listed_count).next_power_of_two().min(PAGE_ENTRY_COUNT_MAX.get_value());
+            let build_parent = |children: &[(Hull, Page)]| {
+                let hull = Hull::enclose_hulls(children.iter().map(|(hull, _)| hull));
+                (hull, compress_record(&PageContents::Children(children.into())))
+            };
+            leaves = pages.chunks(child_count).map(build_parent).collect();
+        }
+    }
+
+    fn add_page(&mut self, bytes: &[u8]) -> Result<Page> {
+        if !INLINE_BYTES_MAX.is_exceeded_by(self.inline_bytes + bytes.len())
+            && let PageContents::Leaf(leaf) = decompress_page(bytes)?
+        {
+            self.inline_bytes += bytes.len();
+            return Ok(Page::Inline(leaf));
+        }
+        let stream_index = self.page_count % self.stream_count;
+        self.page_count += 1;
+        self.streams.resize(self.page_count.min(self.stream_count), Vec::new());
+        let offset = self.streams[stream_index].len() as u64;
+        self.streams[stream_index].extend(bytes);
+        Ok(Page::Stored {
+            stream_index: (self.lengths.len() + stream_index) as u32,
+            offset,
+            length: bytes.len() as u64,
+        })
+    }
+}
+
+pub(super) async fn write_streams(contents: Vec<(Stream, Bytes)>) -> Result<()> {
+    let mut writes = Vec::new();
+    for (stream, bytes) in contents {
+        for (index, unit) in (0..).zip(bytes.chunks(Stream::UNIT_BYTES.get_value())) {
+            let (stream, unit) = (stream.clone(), bytes.slice_ref(unit));
+            writes.push(async move { stream.write_unit(index, vec![unit]).await });
+        }
+    }
+    try_join_all(writes).await.map(drop)
+}
