@@ -249,6 +249,21 @@ def test_cached_pages_are_dropped_by_a_sync_and_expire(first: Path, second: Path
             wait_until(lambda: mapping[:] == b"step 4")
 
 
+def test_pages_of_a_writable_descriptor_are_dropped_by_a_sync_and_expire(first: Path, second: Path) -> None:
+    (first / "file").write_bytes(b"step 1")
+    with (
+        (first / "file").open("r+b") as writer,
+        (second / "file").open("r+b") as reader,
+        mmap.mmap(reader.fileno(), 6, access=mmap.ACCESS_COPY) as mapping,
+    ):
+        assert mapping[:] == b"step 1"
+        os.pwrite(writer.fileno(), b"step 2", 0)
+        os.fsync(reader)
+        assert mapping[:] == b"step 2"
+        os.pwrite(writer.fileno(), b"step 3", 0)
+        wait_until(lambda: mapping[:] == b"step 3")
+
+
 def test_reads_end_at_the_current_end_of_file(first: Path, second: Path) -> None:
     with (first / "file").open("wb", buffering=0) as writer, (second / "file").open("rb", buffering=0) as reader:
         for hole_bytes in (0, 0, 100, 3_000_000, 0):

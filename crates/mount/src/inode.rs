@@ -99,10 +99,21 @@ impl Inode {
         page_cache.announce_size(attributes.size, self.get_writer().filter(|_| self.has_cached_descriptor())).await
     }
 
-    pub(crate) async fn read_bytes(&self, handle: FileHandle, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let descriptor = match self.open_state.lock().descriptors.get_mut(&handle) {
-            Some(descriptor) => Descriptor { read_failure: descriptor.read_failure.take(), ..descriptor.clone() },
-            None => return Err(Errno::EBADF),
+    /// `is_page_read` is true if the kernel is going to cache the bytes. A private mapping and `posix_fadvise` cause such
+    /// reads through any descriptor, which uses the page cache from then on.
+    pub(crate) async fn read_bytes(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        buffer: &mut [u8],
+        is_page_read: bool,
+    ) -> Result<usize> {
+        let descriptor = {
+            let OpenState { descriptors, cached_descriptor_count, .. } = &mut *self.open_state.lock();
+            let descriptor = descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
+            *cached_descriptor_count += usize::from(is_page_read && !descriptor.uses_page_cache);
+            descriptor.uses_page_cache |= is_page_read;
+            Descriptor { read_failure: descriptor.read_failure.take(), ..descriptor.clone() }
         };
         if let Some((time, range, errno)) = descriptor.read_failure
             && time.elapsed() < DELIVERY_TIME
@@ -110,13 +121,13 @@ impl Inode {
         {
             return Err(errno);
         }
-        let result = match self.page_cache.as_ref().filter(|_| descriptor.uses_page_cache) {
+        let result = match self.page_cache.as_ref().filter(|_| is_page_read) {
             Some(page_cache) => page_cache.read_pages(&descriptor.reader, offset, buffer).await,
             None => descriptor.reader.read_at(offset, buffer).await.map_err(report_error),
         };
         if let Err(errno) = result
             && errno != Errno::ESTALE
-            && descriptor.uses_page_cache
+            && is_page_read
             && let Some(descriptor) = self.open_state.lock().descriptors.get_mut(&handle)
         {
             descriptor.read_failure = Some((Instant::now(), offset..offset + buffer.len() as u64, errno));

@@ -329,11 +329,12 @@ impl AsyncFilesystem for Operations {
         offset: u64,
         length: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        lock_owner: Option<LockOwner>,
     ) -> Result<ReadResponse> {
         let (inode, mut buffer) = (self.state.get_inode(number)?, Buffer::allocate(length as usize));
         let target = &mut buffer.as_mut()[..length as usize];
-        let byte_count = run_query(context, inode.read_bytes(handle, offset, target)).await?;
+        // Only a read that bypasses the page cache has a `lock_owner`.
+        let byte_count = run_query(context, inode.read_bytes(handle, offset, target, lock_owner.is_none())).await?;
         Ok(ReadResponse::new(buffer.freeze().slice(..byte_count)))
     }
 
