@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import errno
 import io
@@ -11,13 +12,15 @@ import sys
 import threading
 import time
 import uuid
+import weakref
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from fsspec.spec import AbstractBufferedFile
 
 from epochstore import _native
 from epochstore._arguments import check_integer
-from epochstore.errors import Error, InvalidArgumentError
+from epochstore.errors import Error, InvalidArgumentError, OutcomeUnknownError
 
 if TYPE_CHECKING:
     from epochstore.files import FileSystem
@@ -34,6 +37,7 @@ class File(io.RawIOBase):
     """An open binary file. Writes are queued; `flush` and `close` make them durable, and raise any earlier failure."""
 
     _native_file: _native.File | None = None
+    _write_error: Exception | None = None
 
     def __init__(self, file_system: FileSystem, path: str, mode: str, position: int = 0) -> None:
         access = mode.replace("b", "", 1).replace("+", "", 1)
@@ -47,6 +51,10 @@ class File(io.RawIOBase):
         flags = (self.writable(), access != "r", access == "x", access == "w")
         self._native_file = file_system._get_native().open_file(os.fsencode(path), flags)
         self._position = self.size if access == "a" else position
+        # Unlike `path`, it follows this process's renames.
+        self._current_path = path
+        if self.writable():
+            _writable_files[id(self)] = self
 
     @property
     def size(self) -> int:
@@ -119,6 +127,7 @@ class File(io.RawIOBase):
             self._position += byte_count
             return byte_count
         with self._append_lock, memoryview(data) as view:
+            self._check_write_error()
             if len(self._pending_appends) + view.nbytes > _APPEND_BUFFER_BYTES:
                 self._send_appends()
             if view.nbytes > _APPEND_BUFFER_BYTES:
@@ -143,9 +152,14 @@ class File(io.RawIOBase):
 
     def close(self) -> None:
         try:
-            super().close()
+            with self._record_write_error():
+                super().close()
         finally:
             self._native_file = None
+
+    def __del__(self) -> None:
+        # The inherited finalizer discards a failure. Python prints the exception of this one.
+        self.close()
 
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
         if self.writable():
@@ -168,9 +182,25 @@ class File(io.RawIOBase):
         # This refuses a forked child, which may have inherited the lock in the locked state.
         native = self._get_native()
         with self._append_lock:
+            self._check_write_error()
             if self._pending_appends:
-                data, self._pending_appends = self._pending_appends, bytearray()
-                self._position = native.append(data)
+                with self._record_write_error():
+                    data, self._pending_appends = self._pending_appends, bytearray()
+                    self._position = native.append(data)
+
+    @contextlib.contextmanager
+    def _record_write_error(self) -> Iterator[None]:
+        """Keep the failure of a block that may lose writes which have returned, so that no later call hides it."""
+        try:
+            yield
+        except BaseException as error:
+            interruption = OutcomeUnknownError(f"a write to {self.path!r} was interrupted by {error!r}")
+            self._write_error = error if isinstance(error, Error | OSError) else interruption
+            raise
+
+    def _check_write_error(self) -> None:
+        if self._write_error is not None:
+            raise self._write_error
 
     def _get_native(self) -> _native.File:
         if self._native_file is None:
@@ -178,6 +208,45 @@ class File(io.RawIOBase):
         if self._process_id != os.getpid():
             raise InvalidArgumentError(f"{self.path!r} was opened by process {self._process_id}; open it again")
         return self._native_file
+
+
+_writable_files: weakref.WeakValueDictionary[int, File] = weakref.WeakValueDictionary()
+
+
+def _list_writable_files() -> list[File]:
+    files = [reference() for reference in _writable_files.valuerefs()]
+    return [file for file in files if file is not None and not file.closed]
+
+
+def _flush_unless_removed(file: File) -> None:
+    try:
+        file.flush()
+    except OSError as error:
+        if error.errno != errno.ESTALE:
+            raise
+
+
+@atexit.register
+def _flush_files_at_exit() -> None:
+    """Python does not finalize every object at exit, such as those that a daemon thread references."""
+    with contextlib.ExitStack() as stack:
+        for file in _list_writable_files():
+            stack.callback(_flush_unless_removed, file)
+
+
+def rename_path(file_system: FileSystem, source: str, target: str) -> None:
+    """Rename after this process's writes at or below `source`. Each `fsspec.open` has its own file system object."""
+    prefix = f"{source}/"
+    files = [
+        file
+        for file in _list_writable_files()
+        if f"{file._current_path}/".startswith(prefix) and file.fs == file_system
+    ]
+    for file in files:
+        _flush_unless_removed(file)
+    file_system._get_native().rename_path(os.fsencode(source), os.fsencode(target))
+    for file in files:
+        file._current_path = target + file._current_path.removeprefix(source)
 
 
 class StagedFile(File):
@@ -193,6 +262,7 @@ class StagedFile(File):
 
     def commit(self) -> None:
         self.close()
+        self._check_write_error()
         if "x" in self.mode:
             File(self.fs, self._target_path, "xb").close()
         self.fs.replace(self.path, self._target_path)

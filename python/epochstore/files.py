@@ -25,7 +25,7 @@ from fsspec.utils import tokenize
 
 from epochstore import _native
 from epochstore._file_moves import move_paths, pair_paths
-from epochstore._open_files import CachedFile, CompressedWriter, File, StagedFile
+from epochstore._open_files import CachedFile, CompressedWriter, File, StagedFile, rename_path
 from epochstore._process import Handle
 from epochstore.container import Container
 from epochstore.errors import InvalidArgumentError
@@ -85,13 +85,32 @@ def _parse_path(path: Any, container_name: str | None = None) -> Any:
     return url_path
 
 
-def _expand_path_lists(file_system: AbstractFileSystem, sources: Any, targets: Any, recursive: bool) -> tuple[Any, Any]:
-    """For two lists, add the contents of directories. fsspec would skip those, and the longer list's remainder."""
+def _expand_copies(
+    source_system: AbstractFileSystem,
+    sources: Any,
+    target_system: AbstractFileSystem,
+    targets: Any,
+    recursive: bool,
+    maxdepth: int | None,
+) -> tuple[Any, Any]:
+    """Return lists of all sources and targets for the arguments that fsspec mishandles, and any others unchanged.
+
+    Of two lists, it skips the contents of directories and the longer list's remainder. It also takes an existing name
+    such as `a[1]` for a pattern.
+    """
+    if isinstance(sources, str | os.PathLike) and isinstance(targets, str | os.PathLike):
+        source, target = os.fspath(sources), os.fspath(targets)
+        if not (glob.has_magic(source) and source_system.exists(source)):
+            return sources, targets
+        if not source.endswith("/") and (target.endswith("/") or target_system.isdir(target)):
+            target = posixpath.join(target, posixpath.basename(source))
+        sources, targets = [source], [target_system._strip_protocol(target)]
     if not (isinstance(sources, list) and isinstance(targets, list)):
         return sources, targets
     all_sources, all_targets = [], []
-    for source, target in pair_paths(file_system._strip_protocol, sources, targets):
-        for path in file_system.find(source, withdirs=True) if recursive and file_system.isdir(source) else [source]:
+    for source, target in pair_paths(source_system._strip_protocol, sources, targets):
+        is_expanded = recursive and source_system.isdir(source)
+        for path in source_system.find(source, maxdepth, withdirs=True) if is_expanded else [source]:
             all_sources.append(path)
             all_targets.append(target if path == source else posixpath.join(target, posixpath.relpath(path, source)))
     return all_sources, all_targets
@@ -234,20 +253,48 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def replace(self, source: str, target: str) -> None:
         """Rename a file or a directory atomically, like `os.replace`."""
-        self._get_native().rename_path(self._encode_path(source), self._encode_path(target))
+        rename_path(self, self._strip_protocol(source), self._strip_protocol(target))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         """Move a path, a list or a pattern by atomic renames, which no transaction defers."""
         move_paths(self, path1, path2, recursive, maxdepth)
 
-    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
-        super().copy(*_expand_path_lists(self, path1, path2, recursive), recursive, *arguments, **options)
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        # By default, fsspec's recursive copy succeeds without the sources that are missing.
+        paths = _expand_copies(self, path1, self, path2, recursive, maxdepth)
+        super().copy(*paths, recursive, maxdepth, on_error or "raise", **options)
 
-    def get(self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
-        super().get(*_expand_path_lists(self, rpath, lpath, recursive), recursive, *arguments, **options)
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        paths = _expand_copies(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
+        super().get(*paths, recursive, callback, maxdepth, **options)
 
-    def put(self, lpath: Any, rpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
-        super().put(*_expand_path_lists(LocalFileSystem(), lpath, rpath, recursive), recursive, *arguments, **options)
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        paths = _expand_copies(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
+        super().put(*paths, recursive, callback, maxdepth, **options)
 
     # fsspec's versions of these three check for a file and then truncate, which would erase one created meanwhile.
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:

@@ -8,6 +8,8 @@ import gzip
 import io
 import os
 import pickle
+import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -175,6 +177,84 @@ def test_existing_name_is_not_a_pattern(run: epochstore.Run) -> None:
     assert file_system.cat("a[1]") == b"literal"
     file_system.rm("a[1]", recursive=True)
     assert read_tree(file_system) == {"/a1": b"match"}
+
+
+def test_existing_name_is_copied_literally(run: epochstore.Run, tmp_path: Path) -> None:
+    file_system = FileSystem(run)
+    (tmp_path / "a[1]").write_bytes(b"literal")
+    (tmp_path / "a1").write_bytes(b"match")
+    file_system.put(tmp_path / "a[1]", "d[0]/")
+    file_system.copy("d[0]/a[1]", "b")
+    file_system.copy("d[0]", "parent/", recursive=True)
+    file_system.get("d[0]/a[1]", tmp_path / "local")
+    assert read_tree(file_system) == dict.fromkeys(["/b", "/d[0]/a[1]", "/parent/d[0]/a[1]"], b"literal")
+    assert (tmp_path / "local").read_bytes() == b"literal"
+
+
+def test_recursive_copy_reports_a_missing_source(run: epochstore.Run) -> None:
+    with pytest.raises(FileNotFoundError):
+        FileSystem(run).copy(["missing"], ["copy"], recursive=True)
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_rename_follows_the_writes_of_an_open_file(run: epochstore.Run, mode: str) -> None:
+    file_system = FileSystem(run)
+    with FileSystem(run).open("old/file", mode) as file:
+        file.write(b"a")
+        file_system.mv("old/file", "old/renamed")
+        assert FileSystem(run).cat_file("old/renamed") == b"a"
+        file.write(b"b")
+        file_system.mv("old", "new", recursive=True)
+        assert FileSystem(run).cat_file("new/renamed") == b"ab"
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_lost_write_fails_every_later_call(run: epochstore.Run, mode: str) -> None:
+    file = FileSystem(run).open("file", mode)
+    file.write(b"lost")
+    FileSystem(run).rm("file")
+    for call in (file.flush, file.flush, lambda: file.write(b"later"), file.close):
+        with pytest.raises(OSError, match="has been removed"):
+            call()
+
+
+def test_finalizer_reports_a_lost_write(run: epochstore.Run, monkeypatch: pytest.MonkeyPatch) -> None:
+    messages: list[str] = []
+    monkeypatch.setattr(sys, "unraisablehook", lambda arguments: messages.append(str(arguments.exc_value)))
+    file = FileSystem(run).open("file", "wb")
+    file.write(b"lost")
+    FileSystem(run).rm("file")
+    del file
+    assert any("has been removed" in message for message in messages)
+
+
+UNCLOSED_FILE_SOURCE = """
+import sys, threading, time
+from epochstore.files import FileSystem
+file = FileSystem(sys.argv[1], pool=sys.argv[2]).open("file", "wb")
+file.write(b"data")
+threading.Thread(target=lambda: time.sleep(1000), daemon=True).start()
+"""
+
+
+def test_exit_flushes_open_files(run: epochstore.Run) -> None:
+    subprocess.run([sys.executable, "-c", UNCLOSED_FILE_SOURCE, run.name, run.pool.path], check=True)
+    assert FileSystem(run).cat_file("file") == b"data"
+
+
+def test_transaction_keeps_the_old_file_after_a_failed_close(run: epochstore.Run) -> None:
+    def fail_flush() -> None:
+        raise epochstore.NoSpaceError("the pool is full")
+
+    file_system = FileSystem(run)
+    file_system.pipe_file("file", b"old")
+    with pytest.raises(epochstore.NoSpaceError), file_system.transaction:
+        file = file_system.open("file", "wb")
+        file.flush = fail_flush
+        # The finalizer of a text wrapper also discards this error.
+        with contextlib.suppress(epochstore.NoSpaceError):
+            file.close()
+    assert read_tree(file_system) == {"/file": b"old"}
 
 
 def test_lists_are_copied_whole_or_refused(run: epochstore.Run, tmp_path: Path) -> None:
