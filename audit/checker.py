@@ -10,6 +10,7 @@ from audit.check_availability import Period, check_availability
 from audit.check_checkpoints import check_checkpoints
 from audit.check_files import check_files
 from audit.check_objects import check_objects
+from audit.check_shared_files import check_shared_files
 from audit.checkpoint_model import CheckpointModel
 from audit.history import Call, Violation, select_calls
 
@@ -26,6 +27,7 @@ def find_violations(calls: list[Call], external_outages: Sequence[Period] = ()) 
     return [
         *check_objects(calls),
         *check_files(calls),
+        *check_shared_files(calls),
         *check_checkpoints(model),
         *check_availability(model, outages, pressure_periods, run.arguments["has_own_pool"]),
     ]

@@ -18,6 +18,7 @@ from audit.history import CallLog
 from audit.object_client import read_all_objects, read_hot_windows, run_bulk_client, run_object_client
 from audit.operator_client import run_checkpoint_operator, run_guest, run_object_operator
 from audit.reader_client import read_all_checkpoints, run_analyst
+from audit.shared_file_client import read_all_shared_files, run_shared_file_client
 from audit.workload import GUEST_POOL_FILE_NAME, Client
 
 _ROLES = {
@@ -26,6 +27,7 @@ _ROLES = {
     "rollback_operator": run_object_operator,
     "bulk": run_bulk_client,
     "files": run_file_client,
+    "shared_files": run_shared_file_client,
     "job": run_jobs,
     "operator": run_checkpoint_operator,
     "guest": run_guest,
@@ -34,6 +36,7 @@ _ROLES = {
     "final_objects": read_all_objects,
     "final_rollback_objects": read_all_objects,
     "final_files": read_all_files,
+    "final_shared_files": read_all_shared_files,
     "final_checkpoints": read_all_checkpoints,
 }
 # A probe runs during an outage, which would otherwise have to outlast the default timeout.

@@ -79,12 +79,12 @@ class FaultInjector:
             servers.run_pool_command("reintegrate", servers.get_address(index))
 
     def _inject_client_fault(self, name: str) -> None:
-        role = (
-            "job"
+        roles = (
+            ["job"]
             if name.endswith("job")
-            else self._generator.choice(["objects", "objects", "rollback_objects", "analyst"])
+            else [self._generator.choice(["objects", "objects", "rollback_objects", "analyst"]), "shared_files"]
         )
-        for client in self._clients.list_running(role)[:1]:
+        for client in [client for role in roles for client in self._clients.list_running(role)[:1]]:
             if name.startswith("kill"):
                 self._clients.kill_client(client)
                 continue

@@ -36,6 +36,7 @@ _CLIENT_COUNTS = {
     "guest": 1,
     "bulk": 1,
     "files": 2,
+    "shared_files": 3,
 }
 _FIRST_CHECKPOINT_TIMEOUT_SECONDS = 60.0
 _FAULT_GAP_SECONDS = 1.5
@@ -88,8 +89,8 @@ def record_history(settings: Settings) -> None:
         for name in clients.list_running():
             clients.wait_for_exit(name)
         wait_for_recovery(log, settings.binary, pool_path)
-        for role in ("final_objects", "final_rollback_objects", "final_files", "final_checkpoints"):
-            clients.wait_for_exit(clients.start_client(role))
+        for role in ("objects", "rollback_objects", "files", "shared_files", "checkpoints"):
+            clients.wait_for_exit(clients.start_client(f"final_{role}"))
         verify_filler(own_client, filled_group_count)
 
 

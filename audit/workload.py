@@ -19,6 +19,7 @@ INITIAL_SNAPSHOT = "initial"
 """The empty run, whose retention setting is 1."""
 GUEST_POOL_FILE_NAME = "guest.toml"
 STOP_FILE_NAME = "stop"
+SHARED_FILE_KINDS = tuple(f"{verb}_shared" for verb in ("create", "append", "truncate", "replace", "remove", "read"))
 
 
 @dataclass

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import pickle
 import tempfile
+import zlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -235,6 +236,10 @@ class History:
         result = {} if data is None else {"length": len(data), "runs": encode_runs(0, data)}
         self.add_call("files-7", "read_file", {"path": path}, **result)
 
+    def read_shared_file(self, data: bytes | None) -> None:
+        result = {"errno": "ENOENT"} if data is None else {"length": len(data), "checksum": zlib.crc32(data)}
+        self.add_call("shared_files-8", "read_shared", {"path": "a"}, **result)
+
 
 Scenario = Callable[[History, bool], None]
 SCENARIOS: list[Any] = []
@@ -448,6 +453,45 @@ def lose_rename(history: History, is_altered: bool) -> None:
     for tag in (7, 8):
         history.add_file_call("rename_file", "b", tag, 16, source=f"a-{tag}")
     history.read_file("b", generate_bytes(7 if is_altered else 8, 0, 16))
+
+
+@define_scenario("shared file: no order")
+def overwrite_concurrent_append(history: History, is_altered: bool) -> None:
+    history.add_file_call("create_shared", "a", 0, 0)
+    first, second = (history.add_file_call("append_shared", "a", tag, 16) for tag in (7, 8))
+    first.end_time = second.end_time
+    history.read_shared_file(generate_bytes(8, 0, 16) + generate_bytes(7, 0, 0 if is_altered else 16))
+
+
+@define_scenario("shared file: no order")
+def restore_truncated_bytes(history: History, is_altered: bool) -> None:
+    history.add_file_call("replace_shared", "a", 7, 16)
+    for length in (5, 16):
+        history.add_file_call("truncate_shared", "a", 0, length)
+    history.read_shared_file(generate_bytes(7, 0, 16 if is_altered else 5).ljust(16, b"\0"))
+
+
+@define_scenario("shared file: no order")
+def read_removed_file_as_empty(history: History, is_altered: bool) -> None:
+    history.add_file_call("replace_shared", "a", 7, 16)
+    history.add_file_call("remove_shared", "a", 0, 0)
+    history.read_shared_file(b"" if is_altered else None)
+
+
+@define_scenario("shared file: no order")
+def revert_undecided_append(history: History, is_altered: bool) -> None:
+    history.add_file_call("create_shared", "a", 0, 0)
+    history.add_file_call("append_shared", "a", 7, 16).error = "OutcomeUnknownError"
+    history.add_call("recorder", "outage", {}).start_time = 0
+    for length in (0, 16, 0 if is_altered else 16):
+        history.read_shared_file(generate_bytes(7, 0, length))
+
+
+@define_scenario("shared file: the handle is stale")
+def lose_open_file(history: History, is_altered: bool) -> None:
+    rename = history.add_file_call("replace_shared", "a", 7, 16)
+    open_time = rename.end_time + 0.5 if is_altered else rename.start_time
+    history.add_file_call("append_shared", "a", 8, 16, open_time=open_time).result["errno"] = "ESTALE"
 
 
 @pytest.mark.parametrize(("prefix", "scenario"), SCENARIOS)
