@@ -36,6 +36,8 @@ typedef struct pool_file {
     queue_state queue;
     // Contains the collective writes that any rank may have queued. It is the same on every rank.
     byte_range collective_range;
+    // Contains those of this rank.
+    byte_range rank_range;
     // A lower bound of the size, unless another process has truncated the file.
     _Atomic int64_t known_size;
     // A private duplicate, whose errors are fatal.

@@ -26,19 +26,26 @@ bool has_pool_prefix(const char *name) {
     return name && strncmp(name, POOL_PREFIX, strlen(POOL_PREFIX)) == 0;
 }
 
+size_t get_original_length(const char *name) {
+    size_t length = strlen(name), suffix_length = strlen(NAME_SUFFIX);
+    bool has_suffix = has_pool_prefix(name) && strcmp(name + length - suffix_length, NAME_SUFFIX) == 0;
+    return has_suffix ? length - suffix_length : length;
+}
+
 static int parse_prefixed_name(const char *name, file_location *location) {
     location->kind = LOCATION_PREFIXED;
     const char *container = name + strlen(POOL_PREFIX);
     container += strspn(container, "/");
     size_t length = strcspn(container, "/");
     const char *path = container + length;
-    if (strlen(path) < 2)
+    ptrdiff_t path_length = name + get_original_length(name) - path;
+    if (path_length < 2)
         return report_error(MPI_ERR_BAD_FILE, "file name \"%s\" is not epochstore:CONTAINER/PATH", name);
     if (length >= sizeof location->tree || strlen(path) >= sizeof location->path) {
         return report_error(MPI_ERR_BAD_FILE, "a file name of %zu bytes is too long", strlen(name));
     }
     memcpy(location->tree, container, length);
-    strcpy(location->path, path);
+    memcpy(location->path, path, path_length);
     return MPI_SUCCESS;
 }
 

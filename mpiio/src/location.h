@@ -16,6 +16,12 @@ typedef struct {
 // Returns whether `name` starts with "epochstore:". `name` may be NULL.
 bool has_pool_prefix(const char *name);
 
+// PnetCDF gets a prefixed name with this suffix. This library ignores it, but no POSIX call then finds a regular file.
+#define NAME_SUFFIX "/."
+
+// Returns the length of `name` without NAME_SUFFIX.
+size_t get_original_length(const char *name);
+
 // Sets `location->kind` even after an error, which only a name in the pool can cause.
 int resolve_location(const char *name, file_location *location);
 

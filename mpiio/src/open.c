@@ -76,7 +76,8 @@ static void release_resources(pool_file *file) {
 }
 
 static int open_pool_file(MPI_Comm communicator, open_result *result, MPI_File *handle) {
-    pool_file file = {.access_mode = result->access_mode, .collective_range = EMPTY_RANGE}, *entry = NULL;
+    pool_file file = {.access_mode = result->access_mode}, *entry = NULL;
+    file.collective_range = file.rank_range = EMPTY_RANGE;
     *handle = MPI_FILE_NULL;
     RETURN_IF_ERROR(PMPI_Comm_rank(communicator, &file.rank));
     RETURN_IF_ERROR(PMPI_Comm_size(communicator, &file.rank_count));

@@ -58,6 +58,17 @@ EXPORTED int ncmpi_delete(const char *name, MPI_Info info) {
     return convert_to_status(delete_file(name));
 }
 
+EXPORTED int ncmpi_inq_path(int id, int *length, char *name) {
+    int stored_length;
+    RETURN_IF_ERROR(FIND_NEXT(ncmpi_inq_path)(id, &stored_length, NULL));
+    char stored_name[stored_length + 1];
+    RETURN_IF_ERROR(FIND_NEXT(ncmpi_inq_path)(id, NULL, stored_name));
+    stored_name[get_original_length(stored_name)] = '\0';
+    if (length) *length = strlen(stored_name);
+    if (name) strcpy(name, stored_name);
+    return NC_NOERR;
+}
+
 // Returns whether PNETCDF_HINTS, which overrides the hints of a call, selects another driver than MPI-IO.
 static bool is_driver_overridden(void) {
     char driver[16] = "mpiio";
@@ -94,7 +105,10 @@ static int open_dataset(open_function *function, bool must_be_new, MPI_Comm comm
 
     MPI_Info hints;
     if (info == MPI_INFO_NULL ? PMPI_Info_create(&hints) : PMPI_Info_dup(info, &hints)) return NC_EFILE;
-    int status = PMPI_Info_set(hints, "nc_driver", "mpiio") ? NC_EFILE : function(communicator, name, mode, hints, id);
+    char *path = strcpy(resize_array(NULL, strlen(name) + sizeof NAME_SUFFIX, 1), name);
+    if (has_pool_prefix(name)) strcat(path, NAME_SUFFIX);
+    int status = PMPI_Info_set(hints, "nc_driver", "mpiio") ? NC_EFILE : function(communicator, path, mode, hints, id);
+    free(path);
     PMPI_Info_free(&hints);
     return status;
 }
@@ -109,7 +123,7 @@ EXPORTED int ncmpi_create(MPI_Comm communicator, const char *name, int mode, MPI
         int rank;
         if (PMPI_Comm_rank(communicator, &rank)) return NC_EFILE;
         if (rank == 0 && !must_be_new) clobbered_name = name;
-        // PnetCDF must not delete a local file whose relative path is CONTAINER/PATH.
+        // PnetCDF would try to delete the old file with unlink().
         mode |= NC_NOCLOBBER;
     }
     int status = open_dataset(FIND_NEXT(ncmpi_create), must_be_new, communicator, name, mode, info, id);
@@ -118,7 +132,9 @@ EXPORTED int ncmpi_create(MPI_Comm communicator, const char *name, int mode, MPI
 }
 
 int delete_clobbered_file(const char *name) {
-    if (!clobbered_name || !name || strcmp(name, clobbered_name) != 0) return MPI_SUCCESS;
+    if (!clobbered_name || !name) return MPI_SUCCESS;
+    size_t length = get_original_length(name);
+    if (length != strlen(clobbered_name) || memcmp(name, clobbered_name, length) != 0) return MPI_SUCCESS;
     clobbered_name = NULL;
     int error = delete_file(name);
     return error == MPI_ERR_NO_SUCH_FILE ? MPI_SUCCESS : error;

@@ -101,7 +101,7 @@ static int set_view(pool_file *file, MPI_Offset displacement, MPI_Datatype etype
     int maxima[] = {error, compute_mean_run_length(&view.layout) < SHORT_RUN_BYTES};
     // This also commits queued writes. HDF5 resets the view after a collective write, which orders the ranks in ROMIO.
     PMPI_Allreduce(MPI_IN_PLACE, maxima, 2, MPI_INT, MPI_MAX, file->communicator);
-    file->collective_range = EMPTY_RANGE;
+    file->collective_range = file->rank_range = EMPTY_RANGE;
     error = maxima[0];
     free_view(error ? &view : &file->view);
     if (error) return error;

@@ -15,6 +15,15 @@ static pthread_mutex_t order_mutex = PTHREAD_MUTEX_INITIALIZER;
 #define FOR_EACH_OTHER_HANDLE(other, file) \
     for (pool_file *other = (file)->next_handle; other != (file); other = other->next_handle)
 
+// A forked child cannot commit its parent's writes, and may have inherited `order_mutex` in the locked state.
+static void clear_queued_flag(void) {
+    has_any_queued_writes = false;
+}
+
+__attribute__((constructor)) static void register_fork_handler(void) {
+    pthread_atfork(NULL, NULL, clear_queued_flag);
+}
+
 void track_handle(pool_file *file) {
     pthread_mutex_lock(&order_mutex);
     pool_file *other;
@@ -120,11 +129,49 @@ void commit_queued_writes(void) {
 }
 
 int sync_all_ranks(pool_file *file) {
-    file->collective_range = EMPTY_RANGE;
+    file->collective_range = file->rank_range = EMPTY_RANGE;
     return reduce_error(file->communicator, sync_rank(file));
 }
 
-// Collective writes to disjoint ranges commute, so they stay queued and small ones are still packed.
+static byte_range merge_ranges(byte_range left, byte_range right) {
+    return (byte_range){MIN(left.start, right.start), MAX(left.end, right.end)};
+}
+
+// Describes a collective write of consecutive ranks.
+typedef struct {
+    int64_t error;
+    // These contain the ranks' bytes of this call, and those of this call and the queued ones.
+    byte_range current, accumulated;
+    // Whether each rank's `accumulated` range is below those of all higher ranks.
+    int64_t is_ascending;
+} write_summary;
+
+static void merge_summaries(void *lower_ranks, void *higher_ranks, int *count, MPI_Datatype *type) {
+    (void)type;
+    write_summary *lower = lower_ranks, *higher = higher_ranks;
+    for (int index = 0; index < *count; index++, lower++, higher++) {
+        higher->is_ascending &= lower->is_ascending && lower->accumulated.end <= higher->accumulated.start;
+        higher->error = MAX(lower->error, higher->error);
+        higher->current = merge_ranges(lower->current, higher->current);
+        higher->accumulated = merge_ranges(lower->accumulated, higher->accumulated);
+    }
+}
+
+// The datatype and the operation are freed at once, because MPICH reports those that remain at MPI_Finalize.
+static void reduce_summary(const pool_file *file, write_summary *summary) {
+    MPI_Datatype type;
+    MPI_Op operation;
+    PMPI_Type_contiguous(sizeof *summary / sizeof(int64_t), MPI_INT64_T, &type);
+    PMPI_Type_commit(&type);
+    PMPI_Op_create(merge_summaries, false, &operation);
+    // This library's own PMPI_Allreduce would commit every queue.
+    FIND_NEXT(PMPI_Allreduce)(MPI_IN_PLACE, summary, 1, type, operation, file->communicator);
+    PMPI_Op_free(&operation);
+    PMPI_Type_free(&type);
+}
+
+// Collective writes commute unless two ranks write the same byte, so they stay queued and small ones are still packed.
+// That is certain if the calls advance through the file, or if each rank stays within its own segment.
 int order_collective_write(pool_file *file, byte_range range) {
     int error = commit_other_handles(file);
     pthread_mutex_lock(&order_mutex);
@@ -132,12 +179,14 @@ int order_collective_write(pool_file *file, byte_range range) {
     commit_or_abort(QUEUE_INDEPENDENT);
     pthread_mutex_unlock(&order_mutex);
 
-    int64_t maxima[] = {error, -range.start, range.end};
-    // This library's own PMPI_Allreduce would commit every queue.
-    FIND_NEXT(PMPI_Allreduce)(MPI_IN_PLACE, maxima, 3, MPI_INT64_T, MPI_MAX, file->communicator);
-    RETURN_IF_ERROR(maxima[0]);
-    byte_range current = {-maxima[1], maxima[2]}, *queued = &file->collective_range;
-    if (current.start < queued->end && queued->start < current.end) RETURN_IF_ERROR(sync_all_ranks(file));
-    *queued = (byte_range){MIN(queued->start, current.start), MAX(queued->end, current.end)};
+    write_summary summary = {error, range, merge_ranges(file->rank_range, range), true};
+    reduce_summary(file, &summary);
+    RETURN_IF_ERROR(summary.error);
+    byte_range current = summary.current, queued = file->collective_range;
+    if (!summary.is_ascending && current.start < queued.end && queued.start < current.end) {
+        RETURN_IF_ERROR(sync_all_ranks(file));
+    }
+    file->collective_range = merge_ranges(file->collective_range, current);
+    file->rank_range = merge_ranges(file->rank_range, range);
     return MPI_SUCCESS;
 }

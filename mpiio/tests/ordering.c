@@ -108,6 +108,19 @@ static void test_file_calls(MPI_File file) {
     CHECK_EQUAL(read_value(file, 0), 1);
 }
 
+// Each rank advances through its own segment, and then overwrites the other's.
+static void test_collective_segments(MPI_File file) {
+    enum { SEGMENT_LENGTH = 4 };
+    for (int step = 0; step < 2 * SEGMENT_LENGTH; step++) {
+        int index = (rank * SEGMENT_LENGTH + step) % (2 * SEGMENT_LENGTH);
+        CHECK_OK(MPI_File_write_at_all(file, index * sizeof step, &step, 1, MPI_INT, MPI_STATUS_IGNORE));
+    }
+    CHECK_OK(MPI_File_sync(file));
+    for (int index = 0; index < 2 * SEGMENT_LENGTH; index++) {
+        CHECK_EQUAL(read_value(file, index), SEGMENT_LENGTH + index % SEGMENT_LENGTH);
+    }
+}
+
 static void test_handles_of_one_rank(const char *name) {
     enum { VALUE_COUNT = 12 };
     MPI_File writers[] = {open_file(MPI_COMM_SELF, name, MPI_MODE_RDWR | MPI_MODE_CREATE),
@@ -152,6 +165,7 @@ int main(int argument_count, char **arguments) {
     test_communicators(file);
     test_windows(file);
     test_file_calls(file);
+    test_collective_segments(file);
     CHECK_OK(MPI_File_close(&file));
     if (rank == 0) test_handles_of_one_rank(arguments[1]);
     test_growing_file(arguments[1]);

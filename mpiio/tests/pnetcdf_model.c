@@ -64,9 +64,16 @@ static void write_checkpoint(const char *name, int step, pid_t server_pid) {
 
 static void test_deletion(const char *checkpoint_name) {
     char name[4096];
-    int file;
+    int file, length;
     snprintf(name, sizeof name, "%s.temporary", checkpoint_name);
     CHECK_OK(ncmpi_create(MPI_COMM_SELF, name, NC_NOCLOBBER, MPI_INFO_NULL, &file));
+    CHECK_OK(ncmpi_close(file));
+    CHECK_OK(ncmpi_open(MPI_COMM_SELF, name, NC_WRITE, MPI_INFO_NULL, &file));
+    CHECK_OK(ncmpi_inq_path(file, &length, NULL));
+    CHECK_EQUAL(length, strlen(name));
+    char actual_name[length + 1];
+    CHECK_OK(ncmpi_inq_path(file, NULL, actual_name));
+    CHECK_OK(strcmp(actual_name, name));
     CHECK_OK(ncmpi_close(file));
     CHECK_OK(ncmpi_delete(name, MPI_INFO_NULL));
     CHECK_EQUAL(ncmpi_open(MPI_COMM_SELF, name, NC_NOWRITE, MPI_INFO_NULL, &file), NC_ENOENT);
