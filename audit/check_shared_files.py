@@ -21,7 +21,8 @@ State: TypeAlias = tuple[Contents | None, frozenset[Call]]
 def check_shared_files(calls: list[Call]) -> Iterator[Violation]:
     calls_by_path: dict[str, list[Call]] = defaultdict(list)
     for call in select_calls(calls, *SHARED_FILE_KINDS):
-        if call.is_acknowledged or (call.is_undecided and call.kind != "read_shared"):
+        # An open may fail after it has created the file, so it then counts as undecided.
+        if call.is_acknowledged or call.kind == "create_shared" or (call.is_undecided and call.kind != "read_shared"):
             calls_by_path[call.arguments["path"]].append(call)
     for path_calls in calls_by_path.values():
         removals = [call for call in select_calls(path_calls, "remove_shared", "replace_shared") if not call.result]

@@ -50,7 +50,10 @@ class File(io.RawIOBase):
         self._line_buffer, self._line_buffer_offset, self._line_buffer_deadline = b"", 0, 0.0
         flags = (self.writable(), access != "r", access == "x", access == "w")
         self._native_file = file_system._get_native().open_file(os.fsencode(path), flags)
-        self._position = self.size if access == "a" else position
+        self._position = position
+        if access == "a":
+            with _ignore_removal():
+                self._position = self.size
         # Unlike `path`, it follows this process's renames.
         self._current_path = path
         if self.writable():
@@ -218,9 +221,10 @@ def _list_writable_files() -> list[File]:
     return [file for file in files if file is not None and not file.closed]
 
 
-def _flush_unless_removed(file: File) -> None:
+@contextlib.contextmanager
+def _ignore_removal() -> Iterator[None]:
     try:
-        file.flush()
+        yield
     except OSError as error:
         if error.errno != errno.ESTALE:
             raise
@@ -231,7 +235,7 @@ def _flush_files_at_exit() -> None:
     """Python does not finalize every object at exit, such as those that a daemon thread references."""
     with contextlib.ExitStack() as stack:
         for file in _list_writable_files():
-            stack.callback(_flush_unless_removed, file)
+            stack.callback(_ignore_removal()(file.flush))
 
 
 def rename_path(file_system: FileSystem, source: str, target: str) -> None:
@@ -243,7 +247,8 @@ def rename_path(file_system: FileSystem, source: str, target: str) -> None:
         if f"{file._current_path}/".startswith(prefix) and file.fs == file_system
     ]
     for file in files:
-        _flush_unless_removed(file)
+        with _ignore_removal():
+            file.flush()
     file_system._get_native().rename_path(os.fsencode(source), os.fsencode(target))
     for file in files:
         file._current_path = target + file._current_path.removeprefix(source)
