@@ -264,6 +264,23 @@ def test_pages_of_a_writable_descriptor_are_dropped_by_a_sync_and_expire(first: 
         wait_until(lambda: mapping[:] == b"step 3")
 
 
+def test_sync_updates_the_size_for_sendfile(first: Path, second: Path, tmp_path: Path) -> None:
+    (first / "file").touch()
+    with (second / "file").open("rb") as reader, (tmp_path / "copy").open("wb") as copy:
+        (first / "file").write_bytes(b"data")
+        os.fsync(reader)
+        os.sendfile(copy.fileno(), reader.fileno(), 0, 100)
+    assert (tmp_path / "copy").read_bytes() == b"data"
+
+
+def test_reader_sees_no_zeros_after_a_page_with_one_byte(first: Path, second: Path) -> None:
+    with (first / "file").open("wb", buffering=0) as writer, (second / "file").open("rb", buffering=0) as reader:
+        for size in (1, 11, mmap.PAGESIZE + 1, mmap.PAGESIZE + 11):
+            expected = b"x" * (size - writer.tell())
+            writer.write(expected)
+            assert reader.read(1 << 20) == expected
+
+
 def test_reads_end_at_the_current_end_of_file(first: Path, second: Path) -> None:
     with (first / "file").open("wb", buffering=0) as writer, (second / "file").open("rb", buffering=0) as reader:
         for hole_bytes in (0, 0, 100, 3_000_000, 0):

@@ -387,8 +387,12 @@ impl AsyncFilesystem for Operations {
 
     async fn fsync(&self, context: &RequestContext, number: INodeNo, _: FileHandle, _: bool) -> Result<()> {
         let inode = self.state.get_inode(number)?;
-        let sync = |_| async move {
+        let sync = |state: Arc<MountState>| async move {
             inode.invalidate_caches().await;
+            // `sendfile` and `copy_file_range` end at the kernel's size, without asking for a current one.
+            if inode.has_cached_descriptor() {
+                state.read_attributes(&inode).await?;
+            }
             inode.store_modification_time().await
         };
         self.run_change(context, Repetition::Safe, sync).await

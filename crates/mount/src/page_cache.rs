@@ -7,7 +7,7 @@
 //! 1. A short reply that may have to lower the size is sent only in a period without size events that leave a larger one.
 //! 2. Padded pages are invalidated before the kernel learns a larger size.
 //! 3. The new last page is invalidated before the kernel learns a smaller size, because it would zero that page's tail
-//!    while a process copies it.
+//!    while a process copies it. The page may be read again before that, so it counts as padded from then on.
 //!
 //! `journal/mount.md` has the alternatives.
 
@@ -120,6 +120,17 @@ impl State {
         padding.into_iter().chain(is_page_cut.then(|| size..size + 1)).collect()
     }
 
+    /// Records that the kernel is about to learn `size`, and returns the previous one. The kernel then pads the last page
+    /// without a read if the file shrinks, or if a stored last byte is the first of its page.
+    fn replace_size(&mut self, size: u64) -> u64 {
+        self.record_padding(size);
+        std::mem::replace(&mut self.announced_size, size)
+    }
+
+    fn record_padding(&mut self, start: u64) {
+        self.padding_start = Some(self.padding_start.map_or(start, |previous| previous.min(start)));
+    }
+
     fn record_range(&mut self, range: Range<u64>) {
         match self.cached_ranges[0].last_mut() {
             Some(last) if last.end == range.start => last.end = range.end,
@@ -143,7 +154,7 @@ impl PageCache {
             let mut state = self.state.lock();
             if end < range.end {
                 // The next larger size now waits for this request's pages, so appends cannot starve it.
-                state.padding_start = Some(state.padding_start.map_or(end, |start| start.min(end)));
+                state.record_padding(end);
                 // During a limit, this reply could overtake the one that lowers the size further.
                 if (end < state.size_max && (attempt_index == 0 || !state.try_lower_size(end, arrival_time)))
                     || (end > state.size_max && state.get_event_limit().is_some())
@@ -170,7 +181,7 @@ impl PageCache {
         };
         let event = self.begin_event(compute_size).await;
         self.invalidate_ranges(&event, ranges).await;
-        let previous_size = std::mem::replace(&mut self.state.lock().announced_size, size);
+        let previous_size = self.state.lock().replace_size(size);
         if let Some(reader) = reader.filter(|_| size > previous_size) {
             // After an invalidation the kernel ignores the size in the reply. Storing the last byte raises it.
             let mut last_byte = [0];
@@ -219,7 +230,7 @@ impl PageCache {
         } else {
             self.confirm_truncation();
         }
-        self.state.lock().announced_size = size;
+        self.state.lock().replace_size(size);
         Ok(output)
     }
 
