@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering};
-use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{process, ptr};
 
@@ -29,6 +29,7 @@ struct Registry {
     commits: Mutex<BTreeMap<(JobId, u64), Commit>>,
     on_commit_end: Condvar,
     has_exit_failure: AtomicBool,
+    exit_hook: OnceLock<fn() -> bool>,
 }
 
 struct Commit {
@@ -77,6 +78,12 @@ pub fn report_commits_at_exit() -> bool {
     let has_failure = report_background_commits() > 0;
     get_registry().has_exit_failure.fetch_or(has_failure, Ordering::Relaxed);
     !has_failure
+}
+
+/// Makes an exit with the status 0 call `hook`, and have the status 1 if that returns `false`. A process has one hook,
+/// which is the first that it sets.
+pub fn set_exit_hook(hook: fn() -> bool) {
+    get_registry().exit_hook.get_or_init(|| hook);
 }
 
 impl JobId {
@@ -176,8 +183,8 @@ fn get_registry() -> &'static Registry {
         if let Some(registry) = unsafe { current.as_ref() }.filter(|registry| registry.process_id == process_id) {
             return registry;
         }
-        let (commits, on_commit_end, has_exit_failure) = Default::default();
-        let created = Box::leak(Box::new(Registry { process_id, commits, on_commit_end, has_exit_failure }));
+        let (commits, on_commit_end, has_exit_failure, exit_hook) = Default::default();
+        let created = Box::leak(Box::new(Registry { process_id, commits, on_commit_end, has_exit_failure, exit_hook }));
         if REGISTRY.compare_exchange(current, created, Ordering::AcqRel, Ordering::Acquire) == Ok(ptr::null_mut()) {
             register_exit_handler();
         }
@@ -207,7 +214,8 @@ fn register_exit_handler() {
 extern "C" fn finish_commits_at_exit(status: c_int, _: *mut c_void) {
     wait_for_background_commits(EXIT_TIMEOUT);
     report_commits_at_exit();
-    if status & 0xff == 0 && get_registry().has_exit_failure.load(Ordering::Relaxed) {
+    let Registry { exit_hook, has_exit_failure, .. } = get_registry();
+    if status & 0xff == 0 && (exit_hook.get().is_some_and(|hook| !hook()) || has_exit_failure.load(Ordering::Relaxed)) {
         // SAFETY: glibc supports `exit` in an exit handler, and continues with the remaining handlers. `_exit` would
         // lose the buffers of stdio and of the Fortran runtime.
         unsafe { libc::exit(libc::EXIT_FAILURE) }

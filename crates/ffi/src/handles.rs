@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::c_int;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use epochstore_client::Blocking;
-use epochstore_dataset::{CheckpointReader, CheckpointWriter, Decomposition, Run, VariableReader};
-use epochstore_files::{File, FileSystem};
+use epochstore_dataset::{CheckpointReader, CheckpointWriter, Decomposition, Run, VariableReader, set_exit_hook};
+use epochstore_files::{File, FileError, FileSystem};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arena::CachedList;
@@ -55,9 +56,38 @@ impl Reader {
 }
 
 pub(crate) fn insert_entry(entry: Entry) -> Handle {
+    if let Entry::File(_) = entry {
+        set_exit_hook(sync_files_at_exit);
+    }
     let handle = NEXT_HANDLE.fetch_add(1, Ordering::Relaxed);
     TABLE.write().insert(handle, entry);
     handle
+}
+
+/// Syncs the files that the program has not closed, as `exit` does for stdio. Prints failures, and then returns `false`.
+fn sync_files_at_exit() -> bool {
+    let files = Vec::from_iter(TABLE.read().values().filter_map(|entry| match entry {
+        Entry::File(file) if file.has_unsynced_writes() => Some(file.clone()),
+        _ => None,
+    }));
+    if files.is_empty() {
+        return true;
+    }
+    let sync_files = move || {
+        // The timeouts of all files then run concurrently.
+        files.iter().for_each(|file| file.block_on(file.submit_writes()));
+        let mut is_successful = true;
+        for error in files.iter().filter_map(|file| file.block_on(file.sync_writes()).err()) {
+            if !matches!(error, FileError::Removed(_)) {
+                // Nothing else can report it if standard error is closed.
+                let _ = writeln!(std::io::stderr(), "epochstore: the sync of an open file at exit failed: {error}");
+                is_successful = false;
+            }
+        }
+        is_successful
+    };
+    // The runtime needs thread-local variables, and those of the exiting thread are already destroyed.
+    std::thread::Builder::new().spawn(sync_files).is_ok_and(|thread| thread.join().unwrap_or(false))
 }
 
 pub(crate) fn get_entry(handle: Handle) -> Result<Entry> {

@@ -1,6 +1,8 @@
 // Tests the directories and files of the C interface.
 
 #include <epochstore_files.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "check.h"
 
@@ -44,7 +46,23 @@ static void test_interleaved_writers(epochstore_handle tree) {
     CHECK_OK(epochstore_close(first));
 }
 
+// It forks, so it must precede every other call of the library.
+static void test_exit_without_close(void) {
+    epochstore_handle tree, file;
+    int child_status, is_child = fork() == 0;
+    CHECK(is_child || (wait(&child_status) > 0 && child_status == 0));
+    CHECK_OK(epochstore_open_file_system(NULL, "unclosed_files", NULL, EPOCHSTORE_CREATE, &tree));
+    CHECK_OK(epochstore_open_file(tree, "file", EPOCHSTORE_FILE_WRITE | EPOCHSTORE_FILE_CREATE, 0, &file));
+    if (is_child) exit(epochstore_write_file(file, SPANS({0, 4, 0, 1}), 1, "data"));
+    char actual[4];
+    CHECK_OK(epochstore_read_file(file, SPANS({0, sizeof actual, 0, 1}), 1, actual, NULL));
+    CHECK(memcmp(actual, "data", sizeof actual) == 0);
+    CHECK_OK(epochstore_close(file));
+    CHECK_OK(epochstore_close(tree));
+}
+
 int main(void) {
+    test_exit_without_close();
     epochstore_handle tree, file;
     CHECK_ERROR(epochstore_open_mounted_file_system(NULL, "0/files", &tree), INVALID_ARGUMENT, "does not belong");
     CHECK_OK(epochstore_open_file_system(NULL, "files", NULL, EPOCHSTORE_CREATE, &tree));

@@ -262,11 +262,17 @@ impl File {
     pub async fn write_ranges(&self, ranges: &[Range<u64>], data: &[u8]) -> Result<()> {
         self.check_writable()?;
         self.check_ranges(ranges, data.len())?;
-        if !data.is_empty() {
-            self.queue_writes(ranges, data).await?;
-            self.0.is_modified.store(true, Ordering::SeqCst);
+        if data.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let result = self.queue_writes(ranges, data).await;
+        self.0.is_modified.store(result.is_ok(), Ordering::SeqCst);
+        result
+    }
+
+    /// Returns whether a write has succeeded since the last sync, and no later write has returned its failure.
+    pub fn has_unsynced_writes(&self) -> bool {
+        self.0.is_modified.load(Ordering::SeqCst)
     }
 
     /// Writes `data` at `offset` in one commit, which is durable and visible when this returns. Unlike that of a queued
