@@ -281,6 +281,35 @@ def test_reader_sees_no_zeros_after_a_page_with_one_byte(first: Path, second: Pa
             assert reader.read(1 << 20) == expected
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_size_changes_around_page_boundaries_match_a_model(first: Path, second: Path, seed: int) -> None:
+    generator, expected = random.Random(seed), b""
+    with contextlib.ExitStack() as stack:
+        writers, readers = (
+            [stack.enter_context((directory / "file").open(mode, buffering=0)) for directory in (first, second)]
+            for mode in ("ab", "rb")
+        )
+        for step in range(1, 30):
+            size = generator.choice((1, 2, 32, 33)) * mmap.PAGESIZE + generator.choice((-1, 0, 1, 2, 50))
+            writer, reader = generator.choice(writers), generator.choice(readers)
+            if generator.random() < 0.2:
+                expected = expected.ljust(size, b"\0")[: writer.truncate(size)]
+                for file in readers:
+                    os.fsync(file)
+            else:
+                expected += bytes([step]) * writer.write(bytes([step]) * max(10, size - len(expected)))
+            actual = b""
+            # After a truncation, a read can fail with ESTALE, or end early at the page that does.
+            while len(actual) < len(expected):
+                try:
+                    actual += (data := os.pread(reader.fileno(), 1 << 24, len(actual)))
+                    assert data
+                except OSError as error:
+                    if error.errno != errno.ESTALE:
+                        raise
+            assert actual == expected
+
+
 def test_reads_end_at_the_current_end_of_file(first: Path, second: Path) -> None:
     with (first / "file").open("wb", buffering=0) as writer, (second / "file").open("rb", buffering=0) as reader:
         for hole_bytes in (0, 0, 100, 3_000_000, 0):

@@ -27,6 +27,8 @@ use crate::state::report_error;
 pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The time allowed for a request to arrive, and for the kernel to apply a reply.
 pub(crate) const DELIVERY_TIME: Duration = Duration::from_millis(200);
+/// Upper bound of the suspension of size events for a repeated read, which includes its requests to the pool.
+const REPETITION_TIMEOUT: Duration = Duration::from_millis(1300);
 /// One attempt can have a stale cache, and two more can each lose to one larger size.
 const READ_ATTEMPT_COUNT_MAX: usize = 4;
 const SIZE_EVENT_COUNT_MAX: usize = 64;
@@ -92,7 +94,8 @@ impl State {
             return false;
         }
         self.record_event(end);
-        self.limit_events(end, DELIVERY_TIME);
+        // This also ends the longer limit that awaited this request.
+        self.event_limit = Some((Instant::now() + DELIVERY_TIME, end));
         self.size_max = end;
         true
     }
@@ -151,22 +154,28 @@ impl PageCache {
         for attempt_index in 0..READ_ATTEMPT_COUNT_MAX {
             let byte_count = file.read_at(offset, buffer).await.map_err(report_error)?;
             end = offset + byte_count as u64;
-            let mut state = self.state.lock();
-            if end < range.end {
-                // The next larger size now waits for this request's pages, so appends cannot starve it.
-                state.record_padding(end);
-                // During a limit, this reply could overtake the one that lowers the size further.
-                if (end < state.size_max && (attempt_index == 0 || !state.try_lower_size(end, arrival_time)))
-                    || (end > state.size_max && state.get_event_limit().is_some())
-                {
-                    file.invalidate_cache();
-                    continue;
+            let retry_time = {
+                let mut state = self.state.lock();
+                let (is_short, limit) = (end < range.end, state.get_event_limit());
+                if is_short {
+                    // The next larger size now waits for this request's pages, so appends cannot starve it.
+                    state.record_padding(end);
                 }
-            }
-            state.record_range(range);
-            return Ok(byte_count);
+                if is_short && end < state.size_max && (attempt_index == 0 || !state.try_lower_size(end, arrival_time))
+                {
+                    Instant::now()
+                } else if let Some((end_time, _)) = limit.filter(|_| is_short && end > state.size_max) {
+                    // During a limit, this reply could overtake the one that lowers the size further.
+                    end_time
+                } else {
+                    state.record_range(range);
+                    return Ok(byte_count);
+                }
+            };
+            tokio::time::sleep_until(retry_time.into()).await;
+            file.invalidate_cache();
         }
-        self.state.lock().limit_events(end, 2 * DELIVERY_TIME);
+        self.state.lock().limit_events(end, REPETITION_TIMEOUT);
         sleep(DELIVERY_TIME * 3 / 2).await;
         Err(Errno::ESTALE)
     }
@@ -187,7 +196,9 @@ impl PageCache {
             let mut last_byte = [0];
             if reader.read_at(size - 1, &mut last_byte).await.map_err(report_error)? == 1 {
                 self.notify_kernel(move |notifier, number| drop(notifier.store(number, size - 1, &last_byte))).await;
-                self.state.lock().record_range(size - 1..size);
+                // The kernel would send only one request for this partly filled page, and rule 1 may need two.
+                let range = size - 1..size;
+                self.invalidate_ranges(&event, vec![range]).await;
             }
         }
         Ok(())
