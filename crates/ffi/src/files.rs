@@ -14,7 +14,7 @@ use epochstore_files::{
 use crate::arguments::{
     borrow_output, has_flag, read_optional_text, read_slice, read_text, require_pointer, reset_output, store_export,
 };
-use crate::handles::{Entry, Handle, get_entry, insert_entry, reject_kind};
+use crate::handles::{Entry, Handle, get_entry, insert_entry, list_unsynced_files, reject_kind};
 use crate::run::{EPOCHSTORE_CREATE, connect_pool};
 use crate::status::{
     EPOCHSTORE_ERROR_ALREADY_EXISTS, EPOCHSTORE_ERROR_INVALID_ARGUMENT, EPOCHSTORE_ERROR_NOT_FOUND,
@@ -215,6 +215,7 @@ pub unsafe extern "C" fn epochstore_rename_path(
         let tree = get_file_system(file_system)?;
         // SAFETY: the crate's contract.
         let (source, target) = unsafe { (read_path("source", source)?, read_path("target", target)?) };
+        sync_before_rename(&tree, source)?;
         Ok(tree.block_on(tree.rename_path(source, target))?)
     })
 }
@@ -352,6 +353,22 @@ pub extern "C" fn epochstore_is_same_file(
         *is_same = (get_file(file)?.get_node() == get_file(other_file)?.get_node()).into();
         Ok(())
     })
+}
+
+/// A rename itself commits only the writes of its own file system. Any open file may be below a directory.
+fn sync_before_rename(tree: &Blocking<FileSystem>, source: &[u8]) -> Result<()> {
+    let files = list_unsynced_files();
+    if files.is_empty() {
+        return Ok(());
+    }
+    let node = tree.block_on(tree.resolve_path(source))?;
+    for file in files.iter().filter(|file| node.get_kind() == NodeKind::Directory || file.get_node() == node) {
+        match file.block_on(file.sync_writes()) {
+            Err(FileError::Removed(_)) => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 fn get_file_system(handle: Handle) -> Result<Blocking<FileSystem>> {

@@ -64,12 +64,16 @@ pub(crate) fn insert_entry(entry: Entry) -> Handle {
     handle
 }
 
-/// Syncs the files that the program has not closed, as `exit` does for stdio. Prints failures, and then returns `false`.
-fn sync_files_at_exit() -> bool {
-    let files = Vec::from_iter(TABLE.read().values().filter_map(|entry| match entry {
+pub(crate) fn list_unsynced_files() -> Vec<Blocking<File>> {
+    Vec::from_iter(TABLE.read().values().filter_map(|entry| match entry {
         Entry::File(file) if file.has_unsynced_writes() => Some(file.clone()),
         _ => None,
-    }));
+    }))
+}
+
+/// Syncs the files that the program has not closed, as `exit` does for stdio. Prints failures, and then returns `false`.
+fn sync_files_at_exit() -> bool {
+    let files = list_unsynced_files();
     if files.is_empty() {
         return true;
     }

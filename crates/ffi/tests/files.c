@@ -46,6 +46,19 @@ static void test_interleaved_writers(epochstore_handle tree) {
     CHECK_OK(epochstore_close(first));
 }
 
+static void test_rename_through_other_file_system(epochstore_handle tree) {
+    epochstore_handle other_tree, file;
+    epochstore_path_status status;
+    CHECK_OK(epochstore_open_file_system(NULL, "files", NULL, 0, &other_tree));
+    CHECK_OK(epochstore_open_file(other_tree, "source", EPOCHSTORE_FILE_WRITE | EPOCHSTORE_FILE_CREATE, 0, &file));
+    CHECK_OK(epochstore_write_file(file, SPANS({0, 4, 0, 1}), 1, "data"));
+    CHECK_OK(epochstore_rename_path(tree, "source", "target"));
+    CHECK_OK(epochstore_get_path_status(tree, "target", &status));
+    CHECK(status.size == 4);
+    CHECK_OK(epochstore_close(file));
+    CHECK_OK(epochstore_close(other_tree));
+}
+
 // It forks, so it must precede every other call of the library.
 static void test_exit_without_close(void) {
     epochstore_handle tree, file;
@@ -68,6 +81,7 @@ int main(void) {
     CHECK_OK(epochstore_open_file_system(NULL, "files", NULL, EPOCHSTORE_CREATE, &tree));
     CHECK_OK(epochstore_create_directories(tree, "/run/empty"));
     test_interleaved_writers(tree);
+    test_rename_through_other_file_system(tree);
 
     CHECK_OK(epochstore_rename_path(tree, "run/shared", "run/final"));
     char listing[64] = "";
