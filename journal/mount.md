@@ -45,10 +45,11 @@ that was overtaken by another reply or by an invalidation. The first three optio
 | refuse a short reply within 50 ms after a larger size | Passed once. Then three readers of a file under random truncations and appends got 21,963 zeros. |
 | also hold back larger sizes after such a reply | Zeros in 6 of 6 runs on the truncating mount. A trace showed that the kernel ignores sizes for the whole `setattr` request. |
 | also count that whole request as a size event | No zeros in 11 runs of all four variants, at load averages up to 200. Chosen; see `page_cache.rs`. |
+| also treat every announced size as the start of padding | Added by [the review](file-review.md), which read zeros from a file that only grew. |
 
 The chosen rules assume that a request arrives, and that the kernel applies a reply, within 200 ms. FUSE confirms neither. A
 reader that is descheduled for longer during a truncation, or between the kernel's page lookup and its size check while
-another process learns a larger size, could still get padding. Writable descriptors have no such race. A truncation that races with readers
+another process learns a larger size, could still get padding. Reads through writable descriptors have no such race. A truncation that races with readers
 on its own mount takes about 0.4 s.
 
 Pages expire by range, 0.5 to 1 s after their read. Invalidating whole files would wait for pages that are being read, and a
