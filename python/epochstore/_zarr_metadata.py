@@ -22,6 +22,7 @@ import zarr.api.asynchronous
 from zarr import AsyncArray, AsyncGroup
 from zarr.core.attributes import Attributes
 from zarr.core.buffer import default_buffer_prototype
+from zarr.core.common import ShapeLike, parse_shapelike
 
 from epochstore._zarr_updates import Condition, Method, is_conditional, set_context, wrap_method
 from epochstore.errors import ConditionFailedError
@@ -113,9 +114,29 @@ def _format_key(node: Node, name: str) -> str:
     return (node.store_path / name).path
 
 
-async def _resize_array(original: Method, array: AsyncArray[Any], *arguments: Any, **options: Any) -> None:
+async def _clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...]) -> None:
+    """Reset the elements beyond `shape` in the chunks that remain, because later writes to those chunks keep them."""
+    chunk_shape = array.shards or array.chunks
+    ends = [min(old, -(-new // chunk) * chunk) for old, new, chunk in zip(array.shape, shape, chunk_shape, strict=True)]
+    fill_value = np.zeros((), array.dtype) if array.metadata.fill_value is None else array.metadata.fill_value
+    # Each chunk has its own condition, and may be written once per axis.
+    with set_context(current_update, None):
+        for axis, length in enumerate(shape):
+            if length < ends[axis]:
+                region = tuple(slice(length if index == axis else 0, end) for index, end in enumerate(ends))
+                await array.setitem(region, fill_value)
+
+
+async def _resize_array(
+    original: Method, array: AsyncArray[Any], new_shape: ShapeLike, delete_outside_chunks: bool = True
+) -> None:
+    async def apply_change() -> None:
+        if delete_outside_chunks and array.size:
+            await _clear_truncated_elements(array, parse_shapelike(new_shape))
+        await original(array, new_shape, delete_outside_chunks)
+
     # The caller may have computed the new shape from the handle's, so a stale one would truncate an append.
-    await _update_node(array, lambda: original(array, *arguments, **options), changes_shape=True, checks_shape=True)
+    await _update_node(array, apply_change, changes_shape=True, checks_shape=True)
 
 
 async def _append_values(original: Method, array: AsyncArray[Any], data: Any, axis: int = 0) -> Any:

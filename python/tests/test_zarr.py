@@ -234,3 +234,17 @@ def test_concurrent_creation_keeps_attributes(run: epochstore.Run, zarr_format: 
     with concurrent.futures.ThreadPoolExecutor(8) as threads:
         list(threads.map(set_attribute, range(8)))
     assert sorted(zarr.open_group(ZarrStore(run)).attrs.values()) == [*range(8)]
+
+
+@pytest.mark.parametrize("layout", [{"zarr_format": 2, "fill_value": None}, {}, {"shards": (4, 4)}])
+@pytest.mark.parametrize("dtype", ["i4", str])
+def test_truncated_elements_do_not_return_when_the_array_grows(
+    run: epochstore.Run, layout: dict[str, Any], dtype: Any
+) -> None:
+    array = zarr.create_array(ZarrStore(run), shape=(6, 6), chunks=(2, 2), dtype=dtype, **layout)
+    expected = np.zeros((6, 6), array.dtype)
+    array[:] = np.ones_like(expected)
+    array.resize((3, 3))
+    array[:] = expected[:3, :3] = np.full((3, 3), 2).astype(array.dtype)
+    array.resize((6, 6))
+    assert array[:].tolist() == expected.tolist()
