@@ -17,6 +17,7 @@ use crate::Pool;
 pub struct Container {
     pool: Pool,
     handle: Arc<ContainerHandle>,
+    has_idempotent_writes: bool,
 }
 
 /// What another process needs to use a container through [`Pool::attach_container`]. It contains no secret.
@@ -34,7 +35,7 @@ impl Container {
     pub fn from_record(pool: &Pool, record: &ContainerRecord) -> Self {
         let ContainerRecord { id, ref name, options, .. } = *record;
         let handle = ContainerHandle { pool: pool.get_id(), id, name: name.clone(), options, fence_token: None };
-        Self { pool: pool.clone(), handle: Arc::new(handle) }
+        Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false }
     }
 
     pub(crate) fn from_handle(pool: &Pool, handle: ContainerHandle) -> Result<Self> {
@@ -46,7 +47,7 @@ impl Container {
                 pool.get_id()
             )));
         }
-        Ok(Self { pool: pool.clone(), handle: Arc::new(handle) })
+        Ok(Self { pool: pool.clone(), handle: Arc::new(handle), has_idempotent_writes: false })
     }
 
     /// Returns the pool.
@@ -83,7 +84,13 @@ impl Container {
     /// once the container's write fence is above `token`.
     pub fn with_fence_token(&self, token: u64) -> Self {
         let handle = ContainerHandle { fence_token: Some(token), ..self.export_handle() };
-        Self { pool: self.pool.clone(), handle: Arc::new(handle) }
+        Self { handle: Arc::new(handle), ..self.clone() }
+    }
+
+    /// Permits applying each unconditional write twice before it returns. Such a write survives a suspension of any length
+    /// after a lost reply, where others fail with [`Error::OutcomeUnknown`]. Exported handles do not have this property.
+    pub fn with_idempotent_writes(self) -> Self {
+        Self { has_idempotent_writes: true, ..self }
     }
 
     /// Raises the write fence to at least `token`. No write with a lower fence token commits after this returns.
@@ -116,7 +123,11 @@ impl Container {
     }
 
     fn build_write(&self, operations: Vec<WriteOperation>, redundancy: Redundancy) -> Write {
-        Write { container: self.handle.id, redundancy, fence_token: self.handle.fence_token, operations }
+        let is_condition = |operation: &WriteOperation| {
+            matches!(operation, WriteOperation::Metadata { mutation: Mutation::Require { .. }, .. })
+        };
+        let is_idempotent = self.has_idempotent_writes && !operations.iter().any(is_condition);
+        Write { container: self.handle.id, redundancy, fence_token: self.handle.fence_token, is_idempotent, operations }
     }
 
     /// Returns the operations that apply `mutation` in every group.

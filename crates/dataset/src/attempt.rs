@@ -25,6 +25,8 @@ use epochstore_client::run_settings::{LAST_BEGIN_AKEY, SETTINGS_DKEY};
 
 /// This many of the latest abandoned attempts stay listed.
 const ABANDONED_COUNT_MAX: usize = 64;
+/// How often a beginning chooses its base again when a checkpoint that it needs is deleted in between.
+const BASE_RETRY_COUNT_MAX: usize = 8;
 
 /// What a [`Run`] knows about the attempts that it began.
 #[derive(Default)]
@@ -217,15 +219,34 @@ impl Run {
             |record: &AttemptRecord| record.attempt.serial == serial && record.status != AttemptStatus::Unlisted;
         let Some(AttemptRecord { attempt, status }) = records.into_iter().find(is_selected) else { return Ok(false) };
         let final_status = (status != AttemptStatus::Reclaimed).then_some(AttemptStatus::Unlisted);
-        remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status).await?;
-        // A job that died inside its commit has left this snapshot.
+        // A job that died inside its commit has left this snapshot. It goes first, because it never expires and a repeated
+        // deletion would not find an unlisted attempt.
         self.remove_marker(RunMarker::Candidate, attempt).await?;
+        remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status).await?;
         Ok(true)
     }
 
     /// Chooses the base of an attempt and loads its history. If no other attempt is open, which `is_exclusive` says, it also
     /// restores the incremental arrays.
     async fn inherit_variables(
+        &self,
+        object: &Object,
+        ownership: &mut Ownership,
+        base: CheckpointSelector,
+        is_exclusive: bool,
+    ) -> Result<()> {
+        let mut retry_count = 0;
+        loop {
+            match self.try_inherit_variables(object, ownership, base, is_exclusive).await {
+                Err(Error::EpochReclaimed { .. } | Error::NotFound(_)) if retry_count < BASE_RETRY_COUNT_MAX => {
+                    retry_count += 1
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_inherit_variables(
         &self,
         object: &Object,
         ownership: &mut Ownership,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use epochstore_client::{Epoch, Error, ReadPosition, Result, Snapshot};
+use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::RunMarker;
 use futures::TryFutureExt;
 use tokio::sync::OwnedRwLockReadGuard;
@@ -107,10 +107,15 @@ impl Ownership {
             .map_err(Error::mark_possibly_applied)
     }
 
+    /// Returns the container for the writes of the commit, which pass its own fence and can all be repeated.
+    fn open_commit_container(&self) -> Container {
+        self.run.get_container().with_fence_token(self.attempt.serial + 1).with_idempotent_writes()
+    }
+
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
     async fn record_checkpoint(&self) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
-        let writers = WriterTable::new(open_attempt_object(&container.with_fence_token(serial + 1), self.attempt));
+        let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
         let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
         let stored = Box::pin(self.store_manifest(states)).await?;
@@ -135,7 +140,7 @@ impl Ownership {
     }
 
     async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Arc<Manifest>)> {
-        let container = self.run.get_container().with_fence_token(self.attempt.serial + 1);
+        let container = self.open_commit_container();
         verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
 use crate::format::Manifest;
@@ -215,17 +214,19 @@ pub(crate) async fn discard_arrays(container: &Container, attempt: AttemptId, na
 /// Gives the incremental arrays to an `attempt` with [`IncrementalAccess::AfterCommits`], once no older one is open.
 pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) -> Result<()> {
     let timeout = container.get_pool().get_session().get_options().timeout;
-    let (deadline, mut delay) = (Instant::now() + timeout, POLL_DELAY_MIN);
+    // The sum of the delays excludes any time for which the job is suspended.
+    let (mut wait_duration, mut delay) = (Duration::ZERO, POLL_DELAY_MIN);
     while let Some(older) = load_attempt_records(&open_run_object(container)).await?.into_iter().find(|record| {
         record.attempt < attempt && matches!(record.status, AttemptStatus::Open | AttemptStatus::OpenOverlapping)
     }) {
-        if Instant::now() >= deadline {
+        if wait_duration >= timeout {
             return Err(Error::Unavailable(format!(
                 "an incremental variable of step {} waited for the commit of step {} for timeout={timeout:?}",
                 attempt.step, older.attempt.step
             )));
         }
         tokio::time::sleep(delay).await;
+        wait_duration += delay;
         delay = POLL_DELAY_MAX.min(delay * 2);
     }
     // Keeps a repeated abort or a deletion of an older attempt from discarding this one's arrays.

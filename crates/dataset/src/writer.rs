@@ -94,7 +94,8 @@ impl CheckpointWriter {
         attach_options: Option<AttachOptions>,
         ownership: Option<Ownership>,
     ) -> Self {
-        let object = open_attempt_object(&container.with_fence_token(attempt.serial), attempt);
+        // No reader sees an attempt before its commit, and only a flush orders the puts of different ranks.
+        let object = open_attempt_object(&container.with_fence_token(attempt.serial).with_idempotent_writes(), attempt);
         let output = Output::new(object, attempt.step, attach_options);
         let shared = SharedWriter {
             attempt,

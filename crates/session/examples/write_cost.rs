@@ -112,6 +112,7 @@ async fn run_rank(session: Session, source: Bytes, piece_bytes: usize, pieces: s
                 container: ContainerId(1),
                 redundancy: Redundancy::default(),
                 fence_token: None,
+                is_idempotent: false,
                 operations,
             })
             .await?;

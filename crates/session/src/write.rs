@@ -43,6 +43,9 @@ pub struct Write {
     pub redundancy: Redundancy,
     /// Compared with the container's write fence, if present.
     pub fence_token: Option<u64>,
+    /// Whether the write may be applied twice. It is then repeated if the leader has dropped the result of an attempt that
+    /// got no reply, instead of failing with [`Error::OutcomeUnknown`].
+    pub is_idempotent: bool,
     /// A later operation hides an earlier one. The first one's group coordinates the commit.
     pub operations: Vec<WriteOperation>,
 }
@@ -105,8 +108,8 @@ impl Session {
         if self.shared.maps.get_version() == MapVersion(0) {
             self.refresh_map().await?;
         }
-        let Write { container, redundancy, fence_token, operations } = write;
-        let batch = Batch { container, redundancy, fence_token, writes: vec![operations] };
+        let Write { container, redundancy, fence_token, is_idempotent, operations } = write;
+        let batch = Batch { container, redundancy, fence_token, is_idempotent, writes: vec![operations] };
         match self.measure_packable(&batch).filter(|_| predecessor.is_none()) {
             Some(packable) => self.write_packed(packable, batch).await,
             None => self.commit_batch(&batch, None, predecessor).await,

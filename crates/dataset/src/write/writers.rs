@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Stream};
 use futures::future::try_join_all;
-use tokio::time::Instant;
 
 use crate::format::{
     FlushRecord, INDEX_DKEY_PREFIX, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object,
@@ -17,6 +16,7 @@ const ACCEPTING_AKEY: &[u8] = b"accepting";
 /// How long a commit waits for writers that have flushed to leave their blocks. A barrier at the end of the block releases
 /// them and the committing process at the same time.
 const BLOCK_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_DELAY_MAX: Duration = Duration::from_millis(100);
 
 pub(crate) struct WriterTable {
     object: Object,
@@ -124,10 +124,8 @@ impl WriterTable {
     /// Raises each group's write fence to `fence`, and reads its states, which are then final. Unless the attempt
     /// `is_fenced` by that, because an older one is still open, the removal of its markers refuses further states.
     pub(crate) async fn close(&self, fence: u64, is_fenced: bool) -> Result<Vec<WriterState>> {
-        let deadline = Instant::now() + BLOCK_EXIT_TIMEOUT;
         let index_dkeys = open_index_object(self.object.get_container()).list_group_dkeys(INDEX_DKEY_PREFIX);
-        let closes =
-            self.dkeys.iter().zip(&index_dkeys).map(|dkeys| self.close_group(dkeys, fence, is_fenced, deadline));
+        let closes = self.dkeys.iter().zip(&index_dkeys).map(|dkeys| self.close_group(dkeys, fence, is_fenced));
         Ok(try_join_all(Vec::from_iter(closes)).await?.into_iter().flatten().collect())
     }
 
@@ -147,7 +145,6 @@ impl WriterTable {
         (dkey, index_dkey): (&Bytes, &Bytes),
         fence: u64,
         is_fenced: bool,
-        deadline: Instant,
     ) -> Result<Vec<WriterState>> {
         let mut batch = self.object.get_container().begin_batch();
         batch.raise_dkey_fence(&self.object, dkey, fence);
@@ -162,10 +159,12 @@ impl WriterTable {
             Err(Error::EpochReclaimed { .. }) => self.load_group(dkey, ReadPosition::Latest).await?,
             result => result?,
         };
-        let mut delay = Duration::from_millis(1);
-        while states.contains(&WriterState::InBlock) && Instant::now() < deadline {
-            tokio::time::sleep_until(deadline.min(Instant::now() + delay)).await;
-            delay *= 2;
+        // The sum of the delays excludes failovers, and any time for which the job is suspended.
+        let (mut wait_duration, mut delay) = (Duration::ZERO, Duration::from_millis(1));
+        while states.contains(&WriterState::InBlock) && wait_duration < BLOCK_EXIT_TIMEOUT {
+            tokio::time::sleep(delay).await;
+            wait_duration += delay;
+            delay = POLL_DELAY_MAX.min(delay * 2);
             states = self.load_group(dkey, ReadPosition::Latest).await?;
         }
         Ok(states)

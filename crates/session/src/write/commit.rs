@@ -35,6 +35,7 @@ pub(super) struct Batch {
     pub container: ContainerId,
     pub redundancy: Redundancy,
     pub fence_token: Option<u64>,
+    pub is_idempotent: bool,
     pub writes: Vec<Vec<WriteOperation>>,
 }
 
@@ -56,6 +57,7 @@ pub enum NextStep {
 pub struct AttemptHistory {
     /// The first error that leaves open whether an attempt was applied.
     ambiguous_error: Option<Error>,
+    is_idempotent: bool,
 }
 
 impl AttemptHistory {
@@ -71,6 +73,8 @@ impl AttemptHistory {
                 NextStep::ReplaceIds
             }
             Error::Expired { fence } if generation >= fence => NextStep::ReplaceStripes,
+            // The fence refuses every attempt under the old id, so none can follow the repetition.
+            Error::Expired { .. } if self.is_idempotent => NextStep::ReplaceIds,
             Error::Expired { .. } => self
                 .make_unknown_outcome("the leader no longer keeps results of that age")
                 .map_or(NextStep::ReplaceIds, NextStep::Fail),
@@ -126,7 +130,7 @@ impl Session {
         }
         let mut admission = Admission::Queued(queue_head.filter(|_| !plan.is_inline()));
         let mut retrier = Retrier::new(self, "a commit");
-        let mut history = AttemptHistory::default();
+        let mut history = AttemptHistory { ambiguous_error: None, is_idempotent: batch.is_idempotent };
         let mut ticket = None;
         let mut last_request = None;
         let start_time = shared.watchdog.get_active_time();

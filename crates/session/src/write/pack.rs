@@ -43,6 +43,7 @@ struct PackKey {
     groups: SmallVec<[GroupId; PACK_GROUP_COUNT_MAX]>,
     data_count: u8,
     fence_token: Option<u64>,
+    is_idempotent: bool,
 }
 
 type ResultSender = oneshot::Sender<Result<Epoch>>;
@@ -95,8 +96,8 @@ impl Session {
 
     fn join_pack(&self, totals: ExtentTotals, mut batch: Batch, sender: ResultSender) {
         let ExtentTotals { groups, byte_count, extent_count } = totals;
-        let Batch { container, redundancy, fence_token, .. } = batch;
-        let key = PackKey { container, groups, data_count: redundancy.data_count, fence_token };
+        let Batch { container, redundancy, fence_token, is_idempotent, .. } = batch;
+        let key = PackKey { container, groups, data_count: redundancy.data_count, fence_token, is_idempotent };
         let write = (batch.writes.remove(0), sender);
         let mut packs = self.shared.open_packs.packs.lock();
         if let Some(open) = packs.get(&key)

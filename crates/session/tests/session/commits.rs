@@ -110,3 +110,16 @@ async fn a_commit_without_an_answer_times_out_with_an_unknown_outcome() {
     let result = write_chunk(&session, 0, &make_data(1, 10)).await;
     assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
 }
+
+#[tokio::test]
+async fn expiry_after_a_lost_reply_repeats_an_idempotent_write() {
+    let (pool, data) = (MockPool::start(5), make_data(1, 50_000));
+    let session = pool.connect(SessionOptions::default()).await;
+    let faults = [CommitFault::LoseReply, CommitFault::Before(|state| state.fence = FUTURE_FENCE)];
+    pool.lock_state().commit_faults = faults.into();
+    let mut write = make_write(vec![make_extents(OBJECT, [(0, 0, data.clone())])]);
+    write.is_idempotent = true;
+    let epoch = session.write(write).await.unwrap();
+    assert_eq!(epoch, pool.lock_state().commits[1].0);
+    assert_eq!(pool.read_write(&session, epoch).await, data);
+}

@@ -427,7 +427,13 @@ pub fn make_extents(object: ObjectId, extents: impl IntoIterator<Item = (u64, u3
 }
 
 pub fn make_write(operations: Vec<WriteOperation>) -> Write {
-    Write { container: CONTAINER, redundancy: Redundancy::default(), fence_token: None, operations }
+    Write {
+        container: CONTAINER,
+        redundancy: Redundancy::default(),
+        fence_token: None,
+        is_idempotent: false,
+        operations,
+    }
 }
 
 /// Writes `data` to the start of a chunk of [`OBJECT`].

@@ -133,7 +133,13 @@ impl Items {
         }
         let operations = mutations.into_iter().map(|(group, mutation)| WriteOperation::Metadata { group, mutation });
         let redundancy = self.container.get_options().redundancy;
-        let request = Write { container: CONTAINER, redundancy, fence_token: None, operations: operations.collect() };
+        let request = Write {
+            container: CONTAINER,
+            redundancy,
+            fence_token: None,
+            is_idempotent: false,
+            operations: operations.collect(),
+        };
         self.finish_write(write, self.container.get_pool().get_session().write(request).await)
     }
 

@@ -259,3 +259,20 @@ async fn coverage_is_compared_with_the_latest_checkpoint_that_has_the_variable()
     commit_without_variables(&run, 5).await;
     commit_prefix(6, 2, None).await.unwrap();
 }
+
+#[tokio::test]
+async fn beginning_survives_a_concurrent_deletion_of_its_base() {
+    let cluster = start_cluster(5);
+    let operator = start_job(&cluster).await;
+    for step in (0..20).step_by(2) {
+        commit_element(&start_job(&cluster).await, step, 1, true).await;
+        let (run, checkpoints) = (start_job(&cluster).await, operator.list_checkpoints().await.unwrap());
+        let snapshot = checkpoints.last().unwrap().snapshot.as_ref().unwrap();
+        let delete_base = async {
+            // The base is chosen right after the attempt is listed.
+            while operator.list_checkpoints().await.unwrap().len() == checkpoints.len() {}
+            operator.get_container().delete_snapshot(&snapshot.name).await.unwrap();
+        };
+        futures::join!(run.begin_checkpoint(step + 1, Latest), delete_base).0.unwrap().abort().await.unwrap();
+    }
+}

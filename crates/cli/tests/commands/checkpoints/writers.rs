@@ -44,6 +44,8 @@ async fn commit_waits_for_a_flushed_rank_to_leave_its_block() {
     let fenced = run.get_container().with_fence_token(run.list_checkpoints().await.unwrap()[0].id);
     checkpoint.start_commit().await.unwrap();
     while fenced.open_object(ObjectId(1)).unwrap().put(b"dkey", b"akey", "").await.is_ok() {}
+    // This suspends the whole job, which has one thread, for longer than the commit waits for a block.
+    std::thread::sleep(std::time::Duration::from_secs(6));
     assert_eq!(list_steps(&run).await, [(1, false)]);
     rank.exit_block();
     rank.flush().await.unwrap();
