@@ -187,6 +187,16 @@ impl GroupIndex {
 
 /// Aggregation.
 impl GroupIndex {
+    /// Returns whether retention has yet to examine the versions of a removed pin, or any whose end satisfies `is_due`.
+    pub fn has_pending_expiries(
+        &self,
+        container: ContainerId,
+        retention: &Retention,
+        is_due: impl Fn(Epoch) -> bool,
+    ) -> bool {
+        self.containers.get(&container).is_some_and(|state| state.has_pending_expiries(retention, is_due))
+    }
+
     /// Returns the step to log next, or `None` if `retention` leaves nothing to do. It is cheap. Call it when the
     /// catalog or the members change, and after applying a step, a swap or the outcome of an intent.
     pub fn plan_retention(

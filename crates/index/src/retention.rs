@@ -121,6 +121,12 @@ impl Container {
         }
     }
 
+    pub fn has_pending_expiries(&self, retention: &Retention, is_due: impl Fn(Epoch) -> bool) -> bool {
+        !self.sweeps.is_empty()
+            || (retention.version >= self.retention.version && self.iter_removed_pins(retention).next().is_some())
+            || self.find_expiry_after(&(self.retention.horizon, Subject::Last)).is_some_and(|expiry| is_due(expiry.0))
+    }
+
     pub fn count_entries(&self) -> u64 {
         let tombstone_count = self.punches.len() + self.destroyed_objects.len();
         self.piece_count + self.values.version_count + tombstone_count as u64

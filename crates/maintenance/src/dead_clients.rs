@@ -1,4 +1,5 @@
-//! Deletes the uncommitted fragments of dead clients while another client is refused for lack of space.
+//! While a client is refused for lack of space, deletes the uncommitted fragments of dead clients, and determines whether
+//! that or retention is about to free space, so that the client should wait.
 //!
 //! A killed job leaves all its writes in flight on the holders, and its successor may need exactly that space. From a
 //! refusal on, the holder records which clients still store. A live client that it takes for dead stores its data again.
@@ -8,10 +9,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::CopyId;
+use epochstore_protocol::{CopyId, GroupId, GroupReply, GroupRequest};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
 use crate::sweep::sweep_new_copies;
@@ -19,9 +21,10 @@ use crate::sweep::sweep_new_copies;
 /// A client is taken for dead after this long without a store or a refusal. It exceeds a store's wait for compaction.
 const SILENCE_DURATION_MAX: Duration = Duration::from_millis(2250);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+const LEADER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// An observation ends this long after the last refusal.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(4);
-/// Space counts as being reclaimed for this long after a sweep has last seen a dead client's fragment.
+/// Space counts as being reclaimed for this long after the last evidence of it.
 const RECLAMATION_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -35,7 +38,7 @@ struct Observation {
     /// The last store or refusal of each client that is not taken for dead.
     request_times: BTreeMap<u64, Instant>,
     refusal_time: Instant,
-    abandoned_copy_time: Option<Instant>,
+    reclamation_time: Option<Instant>,
 }
 
 impl ClientActivity {
@@ -49,14 +52,20 @@ impl ClientActivity {
         let (mut observation, now) = (self.observation.lock(), Instant::now());
         let observation = observation.get_or_insert_with(|| {
             self.observation_started.notify_one();
-            Observation { request_times: BTreeMap::new(), refusal_time: now, abandoned_copy_time: None }
+            Observation { request_times: BTreeMap::new(), refusal_time: now, reclamation_time: None }
         });
         observation.refusal_time = now;
         observation.request_times.insert(client, now);
     }
 
+    pub fn record_reclamation(&self) {
+        if let Some(observation) = &mut *self.observation.lock() {
+            observation.reclamation_time = Some(Instant::now());
+        }
+    }
+
     pub fn is_reclaiming_space(&self) -> bool {
-        let time = self.observation.lock().as_ref().and_then(|observation| observation.abandoned_copy_time);
+        let time = self.observation.lock().as_ref().and_then(|observation| observation.reclamation_time);
         time.is_some_and(|time| time.elapsed() < RECLAMATION_DURATION)
     }
 
@@ -73,24 +82,49 @@ impl ClientActivity {
     fn classify_uncommitted_copy(&self, client: u64) -> bool {
         let mut observation = self.observation.lock();
         let observation = observation.as_mut().filter(|observation| !observation.request_times.contains_key(&client));
-        observation.map(|observation| observation.abandoned_copy_time = Some(Instant::now())).is_some()
+        observation.map(|observation| observation.reclamation_time = Some(Instant::now())).is_some()
     }
 }
 
-pub(crate) async fn sweep_dead_clients(context: Arc<Context>) {
-    let activity = &context.client_activity;
+pub(crate) async fn run_observations(context: Arc<Context>) {
     loop {
-        activity.observation_started.notified().await;
-        sleep(SILENCE_DURATION_MAX).await;
-        while activity.expire_entries() {
-            // A write that has expired before dates its stripes ahead, where no fence can pass them yet.
-            let generation = context.session.get_generation();
-            let is_abandoned = |copy: &CopyId| {
-                copy.generation <= generation && activity.classify_uncommitted_copy(copy.fragment.stripe.client)
-            };
-            sweep_new_copies(&context, &is_abandoned).await;
-            sleep(SWEEP_INTERVAL).await;
+        context.client_activity.observation_started.notified().await;
+        tokio::select! {
+            biased;
+            () = sweep_dead_clients(&context) => {}
+            () = poll_leaders(&context) => {}
         }
+    }
+}
+
+/// Asks the groups of which this server is a member whether their retention is behind. It never returns.
+async fn poll_leaders(context: &Context) {
+    let poll_leader = |group| async move {
+        let reply = context.session.call_group(group, GroupRequest::CheckReclamation);
+        if let Ok(Ok(GroupReply::IsReclaiming(true))) = timeout(LEADER_POLL_INTERVAL, reply).await {
+            context.client_activity.record_reclamation();
+        }
+    };
+    loop {
+        let placement = context.session.get_placement();
+        let mut groups = Vec::from_iter((0..placement.get_map().parameters.group_count).map(GroupId));
+        groups.retain(|&group| placement.get_layout(group).members.contains(&context.instance.server));
+        tokio::join!(join_all(groups.into_iter().map(poll_leader)), sleep(LEADER_POLL_INTERVAL));
+    }
+}
+
+/// Returns when the observation has ended.
+async fn sweep_dead_clients(context: &Context) {
+    let activity = &context.client_activity;
+    sleep(SILENCE_DURATION_MAX).await;
+    while activity.expire_entries() {
+        // A write that has expired before dates its stripes ahead, where no fence can pass them yet.
+        let generation = context.session.get_generation();
+        let is_abandoned = |copy: &CopyId| {
+            copy.generation <= generation && activity.classify_uncommitted_copy(copy.fragment.stripe.client)
+        };
+        sweep_new_copies(context, &is_abandoned).await;
+        sleep(SWEEP_INTERVAL).await;
     }
 }
 

@@ -123,7 +123,7 @@ impl Maintenance {
         tokio::spawn(sweep::follow_catalogs(context.clone()));
         tokio::spawn(sweep::run_sweeps(context.clone()));
         tokio::spawn(sweep::sweep_after_refusals(context.clone()));
-        tokio::spawn(dead_clients::sweep_dead_clients(context.clone()));
+        tokio::spawn(dead_clients::run_observations(context.clone()));
         tokio::spawn(replacements::expire_replacements(context.clone()));
         tokio::spawn(pressure::monitor_pressure(context.clone()));
         tokio::spawn(scrub::run_background_scrubs(context.clone()));
@@ -171,7 +171,12 @@ impl Maintenance {
         self.context.client_activity.record_refusal(copy.fragment.stripe.client);
     }
 
-    /// Returns whether the fragments of a dead client are being deleted, so that a refused client should keep waiting.
+    /// Notes that a leader has deleted the fragments of freed stripes.
+    pub fn handle_deleted_copies(&self) {
+        self.context.client_activity.record_reclamation();
+    }
+
+    /// Returns whether fragments are being deleted or are about to be, so that a refused client should keep waiting.
     pub fn is_reclaiming_space(&self) -> bool {
         self.context.client_activity.is_reclaiming_space()
     }

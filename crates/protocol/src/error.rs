@@ -128,7 +128,7 @@ pub enum Error {
     VersionMismatch(String),
 
     // Applications do not see this variant.
-    /// Like [`Error::NoSpace`], from a holder that is about to delete the fragments of a dead client. Retry.
+    /// Like [`Error::NoSpace`], from a holder that is about to delete fragments. Retry.
     #[error("space is being reclaimed: {0}")]
     ReclaimingSpace(String),
 }

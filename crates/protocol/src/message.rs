@@ -45,6 +45,8 @@ pub enum GroupRequest {
     /// Asks the leader to move the expiry fence past a generation as soon as that is a few seconds old, instead of a
     /// whole expiry window. Answered at once by [`GroupReply::Epoch`], with the group's last applied epoch.
     Expire(Generation),
+    /// Answered at once by [`GroupReply::IsReclaiming`].
+    CheckReclamation,
 }
 
 /// The answer to a [`GroupRequest`].
@@ -66,6 +68,8 @@ pub enum GroupReply {
         /// Copies that are unreferenced, but that a commit or relocation can still name.
         undecided: Vec<CopyId>,
     },
+    /// Whether the group has yet to drop the versions of a deleted snapshot, or others whose history window has ended.
+    IsReclaiming(bool),
 }
 
 /// A request to a server. Those with a `map_version` are refused if it is older than the server's.

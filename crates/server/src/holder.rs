@@ -47,6 +47,7 @@ impl DataPlane {
             FragmentRequest::Delete(copies) => {
                 // A target ignores the copies that it does not hold.
                 self.selector.get_targets().iter().for_each(|target| target.delete_copies(scope, &copies));
+                self.maintenance.handle_deleted_copies();
                 responder.send(Ok(Response::Done));
             }
             FragmentRequest::FindMissing(mut fragments) => {

@@ -103,6 +103,7 @@ fn classify_group_request(request: &GroupRequest) -> (&'static str, Right) {
         GroupRequest::GetLastEpoch => ("reading the last epoch", Right::Connect),
         GroupRequest::Close(_) => ("closing an epoch", Right::Connect),
         GroupRequest::FindGarbage { .. } => ("finding garbage", Right::Serve),
+        GroupRequest::CheckReclamation => ("checking for reclaimable space", Right::Serve),
         GroupRequest::Expire(_) => ("advancing the expiry fence", Right::Serve),
     }
 }

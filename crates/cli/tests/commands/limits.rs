@@ -1,6 +1,11 @@
 //! Refusals that protect a pool's memory and redundancy, and what `status` says about them.
 
+use std::time::Duration;
+
 use epochstore_client::{Error, Pool, Selection};
+use epochstore_dataset::{CheckpointSelector, DataType, MemoryLayout, Run, VariableDefinition};
+use epochstore_local_cluster::ClusterOptions;
+use epochstore_protocol::{PoolReply, PoolRequest};
 
 use crate::common::{build_cluster_options, create_cluster, generate_bytes};
 use crate::support::{Shell, start_cluster, wait_until};
@@ -91,4 +96,32 @@ fn three_drained_servers_are_excluded_at_once() {
     shell.get_text("pool exclude 5,6,7");
     assert_eq!(shell.get_status()["servers_excluded"], 3);
     assert!(shell.get_bytes("get storm/data") == data);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_job_waits_for_a_slow_reclamation_of_flushed_data() {
+    // The pool has space for one attempt, but not for two.
+    let options = ClusterOptions { capacity_bytes: Some(64 << 20), ..build_cluster_options(6) };
+    let (cluster, data) = (crate::common::start_cluster(&options), vec![1; 128 << 20]);
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let run_container = pool.create_container("storm", Default::default()).await.unwrap();
+    let flush_as_new_job = async || {
+        let checkpoint = Run::new(run_container.clone()).begin_checkpoint(1, CheckpointSelector::Latest).await?;
+        let length = data.len() as u64;
+        let variable = checkpoint.define_variable("field", VariableDefinition::new(DataType::UInt8, &[length])).await?;
+        variable.put(&Selection::from(0..length).into(), &data, &MemoryLayout::Dense).await?;
+        checkpoint.flush().await.and(Ok(checkpoint))
+    };
+    // An unfinished snapshot stops retention.
+    let (session, token, container) = (pool.get_session(), 1, run_container.get_id());
+    let reply = session.call_pool(PoolRequest::BeginSnapshot { token, container }).await.unwrap();
+    let PoolReply::Horizon(epoch) = reply else { panic!("expected a horizon, got {reply:?}") };
+    let _fenced_attempt = flush_as_new_job().await.unwrap();
+    let finish_snapshot = async {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let request = PoolRequest::RecordSnapshot { token, container, name: "empty".into(), epoch, lifetime: None };
+        let result = session.call_pool(request).await;
+        assert!(matches!(result, Ok(_) | Err(Error::EpochReclaimed { .. })), "{result:?}");
+    };
+    tokio::join!(flush_as_new_job(), finish_snapshot).0.unwrap().commit().await.unwrap();
 }

@@ -3,8 +3,11 @@
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use epochstore_protocol::{CopyId, Error, FragmentId, FragmentRequest, StripeLocation, StripeScope, StripeShape};
+use epochstore_protocol::{
+    CopyId, Error, FragmentId, FragmentRequest, Request, StripeLocation, StripeScope, StripeShape,
+};
 use epochstore_stripe::encode_stripe;
+use epochstore_transport::Connector;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::harness::{TestPool, list_files};
@@ -41,6 +44,27 @@ async fn a_read_decodes_around_corruption_and_triggers_its_repair() {
     test.verify_contents().await;
     test.wait_for_status(|status| status.corrupt_fragment_count == 1).await;
     test.settle_and_audit().await;
+}
+
+#[tokio::test]
+async fn a_fragment_that_is_freed_during_its_check_does_not_count_as_corrupt() {
+    let (test, scope, stripe) = start_with_wide_stripe().await;
+    let (session, placement) = (test.pool.get_session(), test.pool.get_session().get_placement());
+    let leader = placement.get_layout(scope.group).get_leader().unwrap();
+    // The last servers are not voters of the pool service.
+    let holders = (0..).zip(stripe.holders.iter().copied()).filter(|&(_, holder)| holder != leader);
+    let (index, holder) = holders.max_by_key(|&(_, holder)| holder).unwrap();
+    // The fetch then finds no intact copy, even if it precedes the holder's deletion.
+    corrupt_fragment(&test, scope, &stripe, index).await;
+    test.cluster.pause_server(holder.0 as usize).unwrap();
+    let connector = Connector::new(session.get_credential().clone());
+    let report = Request::ReportBadFragment { scope, fragment: FragmentId { stripe: stripe.id, index } };
+    connector.send_notification(&placement.get_map().get_server(leader).unwrap().address, &report);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    test.pool.delete_container("storm").await.unwrap();
+    test.cluster.resume_server(holder.0 as usize).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(test.wait_for_status(|status| status.stored_bytes == 0).await.corrupt_fragment_count, 0);
 }
 
 #[tokio::test]

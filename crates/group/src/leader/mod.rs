@@ -173,6 +173,10 @@ impl Leader {
             GroupRequest::FindGarbage { container, holder, copies } => {
                 self.handle_find_garbage(token, container, holder.server, copies, context)
             }
+            GroupRequest::CheckReclamation => {
+                context.send_reply(token, Ok(GroupReply::IsReclaiming(self.is_reclaiming(context))));
+                Ok(())
+            }
             GroupRequest::Expire(generation) => {
                 self.expire_early(generation, context);
                 context.send_reply(token, Ok(GroupReply::Epoch(self.replica.state.last_epoch)));

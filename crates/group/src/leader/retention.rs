@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochstore_protocol::{ContainerId, ContainerRecord, PARITY_FRAGMENT_COUNT};
+use epochstore_protocol::{ContainerId, ContainerRecord, Epoch, PARITY_FRAGMENT_COUNT};
 
 use super::{Leader, Waiter};
 use crate::context::Context;
@@ -20,6 +20,8 @@ const HORIZON_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const HORIZON_INTERVAL_PER_SERVER: Duration = Duration::from_millis(10);
 /// Without pressure, a host asks at most this many times per history window.
 const HORIZON_REQUEST_COUNT_PER_WINDOW: u32 = 8;
+/// A version counts as being reclaimed only this long after its window, so that continual overwrites do not delay `NoSpace`.
+const RECLAMATION_LAG_MIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct RetentionSchedule {
@@ -92,6 +94,18 @@ impl Leader {
         }
         containers.retain(|container| self.advance_retention(*container, context));
         self.retention.activate_containers(containers);
+    }
+
+    /// Answers `GroupRequest::CheckReclamation`.
+    pub(super) fn is_reclaiming(&self, context: &Context) -> bool {
+        let mut records = self.retention.active_containers.iter().filter_map(|id| context.catalog.containers.get(id));
+        records.any(|record| {
+            let is_urgent = context.shortage.overrides_history_window(record.options);
+            let window = if is_urgent { Duration::ZERO } else { record.options.history_window };
+            let due_time = context.now.unix.saturating_sub(window).saturating_sub(RECLAMATION_LAG_MIN);
+            let is_due = |epoch: Epoch| epoch.to_unix_time() <= due_time;
+            self.replica.state.index.has_pending_expiries(record.id, &record.retention, is_due)
+        })
     }
 
     /// Returns whether `container` stays active.

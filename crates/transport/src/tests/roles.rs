@@ -76,6 +76,7 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, Request::GetStatus),
         (Administrator, Request::Scrub),
         (Administrator, Request::Sweep),
+        (Server, group(GroupRequest::CheckReclamation)),
         (Server, group(GroupRequest::Expire(epochstore_protocol::Generation(1)))),
         (Server, create_fragment_request(FragmentRequest::Store(rebuilt_copy))),
         (Server, create_fragment_request(FragmentRequest::Delete(vec![]))),
