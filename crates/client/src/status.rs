@@ -188,6 +188,9 @@ impl Pool {
             tolerate_failure(self.list_containers())
         );
         let reports: Vec<_> = reports.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+        // The server that sent the map may not have received a change that has already been acknowledged.
+        let placement =
+            session.wait_for_map(reports.iter().map(|report| report.map_version).fold(map.version, Ord::max)).await?;
         Ok(aggregate_status(&placement, &reports, service?, &records?.unwrap_or_default()))
     }
 

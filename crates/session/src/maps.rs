@@ -142,6 +142,15 @@ impl Session {
         Ok(self.get_placement())
     }
 
+    /// Returns a placement of at least `version`, which a server has reported.
+    pub async fn wait_for_map(&self, version: MapVersion) -> Result<Arc<Placement>> {
+        if self.shared.maps.get_version() >= version {
+            return Ok(self.get_placement());
+        }
+        self.request_map(version);
+        self.refresh_map().await
+    }
+
     /// Fetches the map from the seeds. Only a seed that answers, but has no map yet, is worth waiting for.
     pub(crate) async fn fetch_first_map(&self) -> Result<()> {
         let maps = &self.shared.maps;
