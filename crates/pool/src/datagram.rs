@@ -1,7 +1,7 @@
 //! Authenticated UDP messages between control threads. They never queue behind bulk data.
 //!
-//! Every datagram carries its sender's versions, leader hint and time floor, so the probes repair whatever the
-//! announcements miss.
+//! Every datagram carries its sender's versions, leader hint, time floor and delay samples, so the probes repair
+//! whatever the announcements miss.
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ClockReading, Result, ServerInstance, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold, encode,
+    ClockReading, Result, ServerId, Threshold, WIRE_FORMAT_VERSION, decode, define_threshold, encode,
 };
 use epochstore_transport::resolve_address;
 use futures::FutureExt;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::detector;
+use crate::detector::{self, DelaySamples, Report};
 use crate::node::Node;
 use crate::view::{LeaderHint, Update, Versions};
 
@@ -35,6 +35,7 @@ pub(crate) struct Datagram {
     versions: Versions,
     leader: Option<LeaderHint>,
     time_floor: Duration,
+    delay_samples: DelaySamples,
     body: Body,
 }
 
@@ -48,8 +49,10 @@ pub(crate) enum Body {
     Relay { nonce: u64, target: String },
     /// The sender has a new map, catalog or leader.
     Announcement(Update),
-    /// Tells a voter that the leader appears to have failed.
-    Suspicion(ServerInstance),
+    /// Tells the leader that a server appears to have failed, or a voter that the leader does.
+    Report(Report),
+    /// The sender runs, but one of its probes was not answered.
+    Heartbeat(ServerId),
     /// Asks for a `ClockReply`.
     ClockRequest { nonce: u64 },
     /// Answers a `ClockRequest`.
@@ -121,6 +124,7 @@ fn seal_body(node: &Node, body: Body) -> Vec<u8> {
         versions: node.view.get_versions(),
         leader: node.view.get_leader(),
         time_floor: node.timekeeper.clock.get_floor(),
+        delay_samples: node.detector.delays.list_samples(Instant::now()),
         body,
     };
     let mut bytes = encode(&datagram);
@@ -182,7 +186,8 @@ pub(crate) async fn receive_datagrams(node: Arc<Node>, socket: tokio::net::UdpSo
 }
 
 fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
-    let Datagram { sender, versions, leader, time_floor, body, .. } = datagram;
+    let Datagram { sender, versions, leader, time_floor, delay_samples, body, .. } = datagram;
+    node.detector.delays.merge_samples(Instant::now(), delay_samples);
     node.timekeeper.raise_floor(time_floor);
     if let Some(leader) = leader {
         node.view.offer_leader(leader);
@@ -200,7 +205,8 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         }
         Body::Relay { nonce, target } => send_datagram(node, &target, Body::Ping { nonce, origin: Some(source) }),
         Body::Announcement(update) => node.view.offer_update(update, &sender),
-        Body::Suspicion(suspect) => detector::start_investigation(node, suspect),
+        Body::Report(report) => detector::receive_report(node, report),
+        Body::Heartbeat(server) => detector::receive_heartbeat(node, server),
         Body::ClockRequest { nonce } => {
             let reading = node.timekeeper.clock.update_clock(|clock, now| clock.get_reading(now));
             node.socket.send_bytes(&seal_body(node, Body::ClockReply { nonce, reading }), source);

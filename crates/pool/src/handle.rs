@@ -132,14 +132,14 @@ impl PoolNode {
         &self.node.timekeeper.clock
     }
 
-    /// Records the load of this server's data plane, which bounds how far failure detection slows down.
+    /// Records the load of this server's data plane, by which its clients slow their polls down.
     pub fn set_load_factor(&self, load_factor: LoadFactor) {
-        self.node.detector.congestion.record_load(tokio::time::Instant::now(), load_factor);
+        *self.node.detector.load_factor.lock() = load_factor;
     }
 
-    /// Returns the recent peak of [`Self::set_load_factor`].
+    /// Returns the last value of [`Self::set_load_factor`].
     pub fn get_load_factor(&self) -> LoadFactor {
-        self.node.detector.congestion.get_load_factor()
+        *self.node.detector.load_factor.lock()
     }
 
     /// Makes the pool time of all servers continue from at least `time`.

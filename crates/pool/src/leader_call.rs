@@ -39,14 +39,11 @@ pub(crate) async fn call_leader<T: DeserializeOwned>(node: &Arc<Node>, request: 
                 sleep(backoff.take_delay(draw_random_id().unwrap_or_default())).await;
                 None
             };
-            let leader_change = node.view.wait_for_state(|state| {
-                state.leader.as_ref().is_some_and(|current| current.leadership != leader.leadership).then_some(())
-            });
             tokio::select! {
                 result = attempt => if let Some(result) = result {
                     return result;
                 },
-                () = leader_change => {}
+                () = node.view.wait_for_leader_change(&leader) => {}
             }
         }
     };

@@ -11,7 +11,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Caller;
-use crate::detector::Finding;
 use crate::leader::HorizonLimits;
 use crate::raft::{LogId, RecoveryPlan, VoterId, VoterRequest};
 use crate::relay::MergeableRequest;
@@ -53,8 +52,6 @@ pub(crate) enum LeaderRequest {
     AdvanceHorizons(HorizonLimits),
     /// Answered by `Option<ServerInstance>`: `None` if `previous` is not the map's incarnation.
     Register(Registration),
-    /// Reports what the probes of `reporter` found. Answered by `()`.
-    Report { reporter: ServerInstance, suspect: ServerInstance, finding: Finding },
     /// Asks to return a live instance that is `Down`. Answered by `()`, whether or not it is granted.
     Readmit(ServerInstance),
     /// Answered by whether the id is in the Raft membership.

@@ -184,6 +184,12 @@ impl View {
         (entry.incarnation == instance.incarnation && entry.is_reachable()).then(|| entry.address.clone())
     }
 
+    /// Returns once another leadership than that of `known` is announced.
+    pub async fn wait_for_leader_change(&self, known: &LeaderHint) {
+        let is_changed = |leader: &LeaderHint| leader.leadership != known.leadership;
+        self.wait_for_state(|state| state.leader.as_ref().is_some_and(is_changed).then_some(())).await;
+    }
+
     pub fn watch_state(&self) -> watch::Receiver<ViewState> {
         self.state.subscribe()
     }

@@ -184,3 +184,27 @@ async fn one_end_of_a_single_broken_link_is_excluded() {
     let ends = &list_non_voters(&pool).await[..2];
     network.check_partition("one link", ends, || network.drop_packets(&ends[..1], &ends[1..])).await;
 }
+
+#[tokio::test]
+#[ignore = "needs network namespaces and nftables"]
+async fn servers_that_lose_30_percent_of_their_packets_are_not_marked_down() {
+    let Some(network) = Network::start() else { return };
+    let pool = Pool::connect(network.get_pool_path()).await.unwrap();
+    let mut recording = start_recording(&network.get_pool_path(), 2).await;
+    for host in [choose_victim(&pool, Victim::ServiceLeader).await, choose_victim(&pool, Victim::NonVoter).await] {
+        // Each packet is dropped by its receiver, because the kernel tells a sender of a local drop.
+        let rules =
+            ["saddr", "daddr"].map(|field| format!("ip {field} {} numgen random mod 10 < 3 drop;", get_address(host)));
+        let chain = format!("chain input {{ type filter hook input priority 0; {} }}", rules.join(" "));
+        (0..=CLIENT_HOST)
+            .for_each(|receiver| network.run_on_host(receiver, &format!("nft table ip loss {{ {chain}; }}")));
+    }
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    network.heal_partitions();
+    recording.wait_for_progress().await.unwrap();
+    verify_final_state(&network.get_pool_path(), recording.finish().await.unwrap()).await;
+    for host in 0..SERVER_COUNT {
+        let log = std::fs::read_to_string(network.directory.path().join(format!("log-{host}"))).unwrap();
+        assert_eq!(log.lines().find(|line| line.contains("marking a server down")), None);
+    }
+}

@@ -5,17 +5,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Leader;
 use crate::detector::{
-    Finding, confirm_silence, examine_link, examine_server, is_reachable_through, is_serving_requests,
+    Finding, Report, confirm_failure, examine_link, is_answering_pings, is_reachable_through, is_serving_requests,
 };
-use crate::node::Node;
+use crate::node::{LEADER_TIMEOUT, Node, run_with_timeout};
 use crate::{MembershipChange, PoolState};
 
-/// How long the leader's own pings must stay unanswered. The reporter has already waited much longer.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A report that has waited for longer is no evidence, and for this long after a refutation its repetitions are ignored.
+const REPORT_LIFETIME: Duration = Duration::from_millis(700);
+/// Upper bound of the concurrent confirmations of each finding. Further reports are dropped, and come again.
+const CONFIRMATION_COUNT_MAX: usize = 16;
 /// How long a report of a broken link is remembered.
 const LINK_LIFETIME: Duration = Duration::from_secs(15);
 /// One end of a single broken link is excluded if the link is reported again after this long.
@@ -52,7 +54,10 @@ pub(super) struct SuspectTable {
 impl SuspectTable {
     fn begin_confirmation(&mut self, suspect: ServerInstance, finding: Finding) -> Option<Arc<()>> {
         self.confirmations.retain(|_, task| task.strong_count() > 0);
-        let guard = (!self.confirmations.contains_key(&(suspect, finding))).then(Arc::<()>::default)?;
+        let running_count = self.confirmations.keys().filter(|(_, kind)| *kind == finding).count();
+        let is_admitted =
+            running_count < CONFIRMATION_COUNT_MAX && !self.confirmations.contains_key(&(suspect, finding));
+        let guard = is_admitted.then(Arc::<()>::default)?;
         self.confirmations.insert((suspect, finding), Arc::downgrade(&guard));
         Some(guard)
     }
@@ -111,50 +116,53 @@ impl SuspectTable {
 }
 
 impl Leader {
-    pub(super) async fn handle_report(
-        &self,
-        node: &Arc<Node>,
-        reporter: ServerInstance,
-        suspect: ServerInstance,
-        finding: Finding,
-    ) -> Result<()> {
-        // Also keeps a deposed leader, which may be the isolated one, from leaving exclusions in its log.
-        self.confirm_leadership().await?;
-        let Some(address) = node.view.get_reachable_address(suspect) else { return Ok(()) };
-        let Some(reporter_address) = node.view.get_reachable_address(reporter) else { return Ok(()) };
-        if !self.is_exclusion_allowed() {
-            return Ok(());
+    /// Confirms `report` in the background, and marks the failed server `Down`.
+    pub(crate) fn handle_report(self: Arc<Self>, node: &Arc<Node>, report: Report) {
+        let Report { reporter, suspect, finding, .. } = report;
+        if [reporter, suspect].iter().any(|&instance| node.view.get_reachable_address(instance).is_none()) {
+            return;
         }
-        let record_link = || self.suspects.lock().record_broken_link(Instant::now(), reporter, suspect);
-        let Some(_confirmation) = self.suspects.lock().begin_confirmation(suspect, finding) else { return Ok(()) };
-        let failed = match finding {
-            Finding::Crashed | Finding::Silent => {
-                let finding = examine_server(node, &address, CONFIRMATION_TIMEOUT, &[]).await;
-                let suspect_count = self.suspects.lock().confirmations.len();
-                match finding {
-                    Some(Finding::Silent) => confirm_silence(node, &address, suspect_count).await.then_some(suspect),
-                    finding => finding.map(|_| suspect),
-                }
+        let Some(confirmation) = self.suspects.lock().begin_confirmation(suspect, finding) else { return };
+        let node = node.clone();
+        tokio::spawn(async move {
+            let _confirmation = confirmation;
+            let failed = self.find_failed_server(&node, report).await;
+            let Some(failed) = failed.filter(|&failed| node.view.get_reachable_address(failed).is_some()) else {
+                return sleep(REPORT_LIFETIME).await;
+            };
+            tracing::warn!(server = %failed.server, reporter = %reporter.server, ?finding, "marking a server down");
+            self.suspects.lock().record_exclusion(Instant::now(), failed);
+            if let Err(error) = self.change_membership(MembershipChange::MarkDown(failed)).await {
+                tracing::warn!(server = %failed.server, %error, "cannot mark a server down");
             }
-            // The reporter's test was on a new connection, so one more success elsewhere means a broken link.
-            Finding::NotServing if self.is_serving(node, &address).await => record_link(),
-            Finding::Unreachable => match record_link() {
-                None => examine_link(node, [&reporter_address, &address]).await.map(|index| [reporter, suspect][index]),
-                end => end,
-            },
-            Finding::NotServing | Finding::DiskHung => Some(suspect),
-        };
-        let Some(failed) = failed.filter(|&failed| node.view.get_reachable_address(failed).is_some()) else {
-            return Ok(());
-        };
-        tracing::warn!(server = %failed.server, reporter = %reporter.server, ?finding, "marking a server down");
-        self.suspects.lock().record_exclusion(Instant::now(), failed);
-        self.change_membership(MembershipChange::MarkDown(failed)).await
+        });
     }
 
-    /// The test is cut short so that it ends within the request's timeout.
-    async fn is_serving(&self, node: &Node, address: &str) -> bool {
-        tokio::time::timeout(crate::node::LEADER_TIMEOUT * 3 / 4, is_serving_requests(node, address)).await == Ok(true)
+    /// Returns the server that this leader's own tests find at fault, if any.
+    async fn find_failed_server(&self, node: &Arc<Node>, report: Report) -> Option<ServerInstance> {
+        let (Report { reporter, suspect, finding, .. }, arrival_time) = (report, Instant::now());
+        // Also keeps a deposed leader, which may be the isolated one, from leaving exclusions in its log.
+        run_with_timeout(LEADER_TIMEOUT, self.confirm_leadership()).await.ok()?;
+        let address = node.view.get_reachable_address(suspect)?;
+        let reporter_address = node.view.get_reachable_address(reporter)?;
+        if !self.is_exclusion_allowed() {
+            return None;
+        }
+        let record_link = || self.suspects.lock().record_broken_link(Instant::now(), reporter, suspect);
+        match finding {
+            Finding::Crashed | Finding::Silent => {
+                let silence =
+                    if arrival_time.elapsed() < REPORT_LIFETIME { report.get_silence() } else { Duration::ZERO };
+                confirm_failure(node, suspect.server, &address, silence).await.then_some(suspect)
+            }
+            // The reporter's test was on new connections, so a success elsewhere means a broken link.
+            Finding::NotServing if is_serving_requests(node, &address).await => record_link(),
+            Finding::Unreachable => {
+                let weaker_index = examine_link(node, [&reporter_address, &address]).await?;
+                record_link().or(Some([reporter, suspect][weaker_index]))
+            }
+            Finding::NotServing | Finding::DiskHung => Some(suspect),
+        }
     }
 
     fn is_exclusion_allowed(&self) -> bool {
@@ -177,8 +185,7 @@ impl Leader {
                 return Ok(());
             }
         }
-        let is_alive = examine_server(node, &entry.address, CONFIRMATION_TIMEOUT, &[]).await.is_none();
-        if !is_alive || !self.is_serving(node, &entry.address).await {
+        if !is_answering_pings(node, &entry.address).await || !is_serving_requests(node, &entry.address).await {
             return Ok(());
         }
         tracing::info!(server = %instance.server, "readmitting a server");
@@ -207,6 +214,17 @@ mod tests {
             table.record_exclusion(now, isolated);
             assert_eq!(table.get_witnesses(now + READMISSION_DELAY_MIN, isolated), Some(vec![first, second]));
         }
+    }
+
+    #[test]
+    fn confirmations_are_bounded_for_each_finding() {
+        let mut table = SuspectTable::default();
+        let suspects = (0..100).map(|index| make_instance(index / 2));
+        let guards = Vec::from_iter(suspects.filter_map(|suspect| table.begin_confirmation(suspect, Finding::Silent)));
+        assert_eq!(guards.len(), CONFIRMATION_COUNT_MAX);
+        assert!(table.begin_confirmation(make_instance(0), Finding::Crashed).is_some());
+        drop(guards);
+        assert!(table.begin_confirmation(make_instance(0), Finding::Silent).is_some());
     }
 
     #[test]

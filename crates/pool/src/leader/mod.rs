@@ -110,9 +110,6 @@ impl Leader {
             LeaderRequest::Synchronize => encode_reply(&self.read_latest_map().await.map(drop)?),
             LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
             LeaderRequest::Register(registration) => encode_reply(&self.register_server(registration).await?),
-            LeaderRequest::Report { reporter, suspect, finding } => {
-                encode_reply(&self.handle_report(node, reporter, suspect, finding).await?)
-            }
             LeaderRequest::Readmit(instance) => encode_reply(&self.readmit_server(node, instance).await?),
             LeaderRequest::IsMember(id) => {
                 self.confirm_leadership().await?;

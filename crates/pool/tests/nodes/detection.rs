@@ -85,3 +85,21 @@ async fn automatic_exclusion_pauses_when_too_many_servers_fail() {
     sleep(Duration::from_secs(2)).await;
     assert_eq!(count_down(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_servers_that_fall_silent_together_get_a_longer_timeout() {
+    let cluster = Cluster::start(12).await;
+    let (voters, version) = (cluster.list_voters().await, cluster.get_latest_map().version);
+    let victims = Vec::from_iter((0..12).filter(|index| !voters.contains(index)).take(3));
+    let set_paused = |is_paused| {
+        victims.iter().for_each(|&victim| cluster.get_faults(victim).is_paused.store(is_paused, Ordering::Relaxed));
+    };
+    set_paused(true);
+    sleep(Duration::from_millis(1500)).await;
+    set_paused(false);
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(cluster.get_latest_map().version, version);
+    set_paused(true);
+    let is_down = |&victim: &usize| cluster.get_latest_map().servers[victim].state == ServerState::Down;
+    wait_until("three servers are down", || victims.iter().all(is_down)).await;
+}
