@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Epoch, Error, FragmentRequest, GroupId, GroupRequest, MapVersion, Request, Response,
-    Result, Role,
+    Catalog, Claims, CredentialId, Epoch, Error, FragmentRequest, GroupRequest, Request, Response, Result, Role,
+    StripeScope,
 };
 use epochstore_transport::{Credential, PayloadQueue, Responder, Service, UnreadPayload};
 use tokio::sync::{SetOnce, watch};
@@ -72,16 +72,9 @@ impl ServerService {
     }
 
     fn record_request(&self, claims: &Claims, request: &Request, payload_bytes: usize, responder: &mut Responder) {
-        self.request_count.fetch_add(1, Ordering::Relaxed);
         if claims.role != Role::Server {
             self.recorder.observe_request(request, payload_bytes, responder);
         }
-    }
-
-    async fn admit_request(&self, map_version: MapVersion, group: GroupId) -> Result<&DataPlane> {
-        let plane = self.get_data_plane()?;
-        plane.view.admit_request(map_version, group).await?;
-        Ok(plane)
     }
 }
 
@@ -93,6 +86,19 @@ fn respond_later(responder: Responder, work: impl Future<Output = Result<Respons
 impl Service for ServerService {
     const RESERVES_PAYLOADS: bool = true;
 
+    /// A fragment that was admitted is stored even if the map changes before it arrives. The commit checks its receipt
+    /// against the group's members (P4).
+    async fn admit_request(&self, request: &Request) -> Result<()> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        match *request {
+            Request::Fragment { map_version, scope: StripeScope { group, .. }, .. }
+            | Request::Group { map_version, group, .. } => {
+                self.get_data_plane()?.view.admit_request(map_version, group).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn handle_request(&self, claims: &Claims, mut request: Request, payload: &[u8], mut responder: Responder) {
         self.record_request(claims, &request, payload.len(), &mut responder);
         if matches!(request, Request::Pool(_) | Request::PoolPeer(_)) {
@@ -103,13 +109,11 @@ impl Service for ServerService {
             commit.id.client = self.credential.derive_client_id(commit.container, commit.id.client);
         }
         match request {
-            Request::Fragment { map_version, scope, request } => {
-                match self.admit_request(map_version, scope.group).await {
-                    Ok(plane) => plane.handle_fragment_request(claims.role, scope, request, payload, responder).await,
-                    Err(error) => responder.send(Err(error)),
-                }
-            }
-            Request::Group { map_version, group, request } => match self.admit_request(map_version, group).await {
+            Request::Fragment { scope, request, .. } => match self.get_data_plane() {
+                Ok(plane) => plane.handle_fragment_request(claims.role, scope, request, payload, responder).await,
+                Err(error) => responder.send(Err(error)),
+            },
+            Request::Group { group, request, .. } => match self.get_data_plane() {
                 Ok(plane) => plane.hosts.get_driver(group).submit(Input::Request { group, request, responder }),
                 Err(error) => responder.send(Err(error)),
             },
@@ -166,11 +170,11 @@ impl Service for ServerService {
         mut responder: Responder,
     ) {
         self.record_request(claims, &request, payload.get_length(), &mut responder);
-        let Request::Fragment { map_version, scope, request: FragmentRequest::Store(copy) } = request else {
+        let Request::Fragment { scope, request: FragmentRequest::Store(copy), .. } = request else {
             unreachable!("only a store has a payload queue");
         };
         let is_client = claims.role != Role::Server;
-        match self.admit_request(map_version, scope.group).await {
+        match self.get_data_plane() {
             Ok(plane) => plane.store_fragment(is_client, scope, copy, FragmentBytes::Unread(payload), responder).await,
             Err(error) => responder.send(Err(error)),
         }

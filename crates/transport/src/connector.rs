@@ -3,6 +3,7 @@
 //! Queueing a request never waits. Each connection dials, authenticates, sends and receives in its own task, so a host
 //! that never answers delays only the requests that are addressed to it.
 
+mod requests;
 mod simulated;
 
 use std::convert::Infallible;
@@ -13,7 +14,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, MESSAGE_BYTES_MAX, Request, Response, Result, decode};
+use epochstore_protocol::{
+    Error, FragmentRequest, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request, Response, Result, decode,
+};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpStream;
@@ -21,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
+use self::requests::{OutstandingRequests, ReplySender};
 use self::simulated::SIMULATED_NETWORK;
 pub use self::simulated::{SimulatedConnection, SimulatedNetwork, set_simulated_network};
 use crate::buffer_pool::BufferPool;
@@ -28,10 +32,11 @@ use crate::credential::Credential;
 use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
+use crate::link::UNSCHEDULED_BYTES_MAX;
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
 use crate::resolver::{refresh_address, resolve_address};
-use crate::socket::{configure_stream, convert_io_error};
+use crate::socket::{acknowledge_received_bytes, configure_stream, convert_io_error};
 
 /// A new attempt notices the end of a partition sooner than the kernel's exponential backoff does.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -80,20 +85,10 @@ struct Connection {
 }
 
 struct RequestTable {
-    /// A request that is cancelled after it was sent stays here until its reply, so it still counts as silence.
-    outstanding: HashMap<u64, oneshot::Sender<Result<Reply>>>,
-    /// The ids in `outstanding` of the requests that have a payload.
-    payload_ids: HashSet<u64>,
+    outstanding: OutstandingRequests,
     /// The later of the last received byte and the time at which `outstanding` became non-empty.
     silence_start_time: Instant,
     failure: Option<Failure>,
-}
-
-impl RequestTable {
-    fn remove_request(&mut self, request_id: u64) -> Option<oneshot::Sender<Result<Reply>>> {
-        self.payload_ids.remove(&request_id);
-        self.outstanding.remove(&request_id)
-    }
 }
 
 /// Why a connection ended.
@@ -123,7 +118,8 @@ impl Connector {
         }))
     }
 
-    /// Queues a request at once, from any thread. Requests without a payload overtake queued ones with a payload.
+    /// Queues a request at once, from any thread. A payload leaves when the server grants it, unless it is small or
+    /// within a standing window. Requests without a payload overtake those with one.
     ///
     /// The future has no timeout, and dropping it cancels a request that is still queued. A connection failure gives
     /// `Error::Disconnected`. A refused handshake gives `Error::PermissionDenied`, unless another server has accepted
@@ -133,11 +129,13 @@ impl Connector {
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
         let connection = self.get_or_open_connection(address);
         let has_payload = !payload.is_empty();
-        match EncodedFrame::new(FrameKind::Request, request_id, request, payload) {
-            Ok(frame) => connection.queue_request(frame, sender),
-            Err(error) => drop(sender.send(Err(error))),
-        }
-        ReplyFuture { receiver, request_id, connection, has_payload, is_complete: false, _connector: self.clone() }
+        connection.queue_request(request_id, request, payload, sender);
+        let is_fetch = matches!(
+            request,
+            Request::Fragment { request: FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_), .. }
+        );
+        let _connector = self.clone();
+        ReplyFuture { receiver, request_id, connection, has_payload, is_fetch, is_complete: false, _connector }
     }
 
     /// Queues a request that gets no reply. Notifications arrive in order, but are lost if the queue is full or the
@@ -167,16 +165,16 @@ impl Connector {
     pub fn get_silence(&self, address: &str) -> Option<Duration> {
         let connections = self.0.connections.read();
         let requests = connections.get(address)?.requests.lock();
-        (!requests.outstanding.is_empty()).then(|| requests.silence_start_time.elapsed())
+        (requests.outstanding.count_requests() > 0).then(|| requests.silence_start_time.elapsed())
     }
 
-    /// Returns whether a request to `address` that has a payload is unanswered.
+    /// Returns whether a payload that was sent to `address` is unanswered.
     pub fn has_outstanding_payload(&self, address: &str) -> bool {
         self.0
             .connections
             .read()
             .get(address)
-            .is_some_and(|connection| !connection.requests.lock().payload_ids.is_empty())
+            .is_some_and(|connection| connection.requests.lock().outstanding.has_sent_payload())
     }
 
     /// Returns whether, since the last call, a server has reported that a request waits in a queue that advances.
@@ -220,8 +218,7 @@ impl Drop for ConnectionTable {
 impl Connection {
     fn new(address: &str) -> Self {
         let requests = RequestTable {
-            outstanding: HashMap::default(),
-            payload_ids: HashSet::default(),
+            outstanding: OutstandingRequests::default(),
             silence_start_time: Instant::now(),
             failure: None,
         };
@@ -234,23 +231,53 @@ impl Connection {
         }
     }
 
-    fn queue_request(&self, frame: EncodedFrame, sender: oneshot::Sender<Result<Reply>>) {
+    fn queue_request(&self, request_id: u64, request: &Request, mut payload: Payload, sender: ReplySender) {
+        let payload_bytes = payload.iter().map(Bytes::len).sum();
+        // The simulator's connections carry whole requests. Concurrent callers may together exceed the standing window.
+        let is_announced = (1..=PAYLOAD_BYTES_MAX).contains(&payload_bytes)
+            && SIMULATED_NETWORK.get().is_none()
+            && self.requests.lock().outstanding.is_grant_needed(payload_bytes);
+        let frame = if is_announced {
+            EncodedFrame::new(FrameKind::Announcement, request_id, &(payload_bytes, request), Payload::new())
+        } else {
+            EncodedFrame::new(FrameKind::Request, request_id, request, std::mem::take(&mut payload))
+        };
         let mut requests = self.requests.lock();
-        if let Some(failure) = &requests.failure {
-            return drop(sender.send(Err(self.create_error(failure, false))));
+        let frame = match self.check_capacity(&requests).and(frame) {
+            Ok(frame) => frame,
+            Err(error) => return drop(sender.send(Err(error))),
+        };
+        if requests.outstanding.count_requests() == 0 {
+            requests.silence_start_time = Instant::now();
         }
-        match requests.outstanding.len() {
-            0 => requests.silence_start_time = Instant::now(),
-            OUTSTANDING_REQUEST_COUNT_MAX.. => {
-                let reason = format!("{OUTSTANDING_REQUEST_COUNT_MAX} requests to {} are outstanding", self.address);
-                return drop(sender.send(Err(Error::Unavailable(reason))));
-            }
-            _ => {}
+        if is_announced {
+            requests.outstanding.add_announcement(request_id, sender, payload);
+        } else {
+            requests.outstanding.add_request(request_id, sender, payload_bytes);
         }
-        requests.outstanding.insert(frame.request_id, sender);
-        requests.payload_ids.extend((!frame.payload.is_empty()).then_some(frame.request_id));
         drop(requests);
         self.outbox.push_frame(frame, ());
+    }
+
+    fn check_capacity(&self, requests: &RequestTable) -> Result<()> {
+        if let Some(failure) = &requests.failure {
+            return Err(self.create_error(failure, false));
+        }
+        if requests.outstanding.count_requests() >= OUTSTANDING_REQUEST_COUNT_MAX {
+            let reason = format!("{OUTSTANDING_REQUEST_COUNT_MAX} requests to {} are outstanding", self.address);
+            return Err(Error::Unavailable(reason));
+        }
+        Ok(())
+    }
+
+    fn handle_grant(&self, request_id: u64, standing_window_bytes: usize) -> Result<()> {
+        // The lock is held until the frame is queued, so that a cancellation finds the payload in one of the two.
+        let mut requests = self.requests.lock();
+        requests.outstanding.set_standing_window(standing_window_bytes);
+        if let Some(payload) = requests.outstanding.take_announced_payload(request_id) {
+            self.outbox.push_frame(EncodedFrame::new(FrameKind::Payload, request_id, &(), payload)?, ());
+        }
+        Ok(())
     }
 
     fn close_locally(&self) {
@@ -264,14 +291,11 @@ impl Connection {
             return;
         }
         let unsent_ids: HashSet<u64> = self.outbox.close_queue().into_iter().collect();
-        requests.payload_ids.clear();
-        let mut outstanding = Vec::from_iter(std::mem::take(&mut requests.outstanding));
+        let outstanding = std::mem::take(&mut requests.outstanding);
         requests.failure = Some(failure.clone());
         drop(requests);
         self.closed.notify_one();
-        // The oldest request is retried first, and a simulated run does not depend on the hasher.
-        outstanding.sort_unstable_by_key(|(request_id, _)| *request_id);
-        for (request_id, sender) in outstanding {
+        for (request_id, sender) in outstanding.into_senders() {
             // The receiver is gone if the request was cancelled.
             let _ = sender.send(Err(self.create_error(&failure, !unsent_ids.contains(&request_id))));
         }
@@ -322,8 +346,8 @@ impl ConnectionTask {
         let (outbox, stream) = (&self.connection.outbox, write_half.as_ref());
         tokio::select! {
             biased;
-            Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.pool, None)) => Err(error),
-            result = outbox.send_frames(stream, || async { stream.writable().await.map_err(convert_io_error) }) => result,
+            Err(error) = self.receive_replies(FrameReader::new(read_half, &self.dialer.pool, None), stream) => Err(error),
+            result = outbox.send_frames(stream, |_| (), || async { stream.writable().await.map_err(convert_io_error) }) => result,
         }
     }
 
@@ -349,11 +373,18 @@ impl ConnectionTask {
         Ok(stream)
     }
 
-    async fn receive_replies(&self, mut reader: FrameReader<'_>) -> Result<Infallible> {
+    async fn receive_replies(&self, mut reader: FrameReader<'_>, stream: &TcpStream) -> Result<Infallible> {
+        let mut unacknowledged_bytes = 0;
         loop {
             self.connection.requests.lock().silence_start_time = Instant::now();
             while let Some(frame) = reader.take_frame()? {
+                unacknowledged_bytes += frame.payload_bytes;
                 self.complete_request(frame)?;
+            }
+            // The server counts a paced reply against its link until it is acknowledged.
+            if unacknowledged_bytes >= UNSCHEDULED_BYTES_MAX {
+                unacknowledged_bytes = 0;
+                acknowledge_received_bytes(stream);
             }
             reader.receive_bytes().await?;
         }
@@ -366,10 +397,11 @@ impl ConnectionTask {
                 self.dialer.is_progress_reported.store(true, Ordering::Relaxed);
                 return Ok(());
             }
+            FrameKind::Grant => return self.connection.handle_grant(frame.request_id, decode(frame.message)?),
             FrameKind::Refusal => return Err(decode(frame.message)?),
             kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),
         };
-        let sender = self.connection.requests.lock().remove_request(frame.request_id);
+        let sender = self.connection.requests.lock().outstanding.remove_request(frame.request_id);
         let sender =
             sender.ok_or_else(|| Error::Malformed(format!("reply to unknown request {}", frame.request_id)))?;
         if !sender.is_closed() {
@@ -395,6 +427,7 @@ pub struct ReplyFuture {
     request_id: u64,
     connection: Arc<Connection>,
     has_payload: bool,
+    is_fetch: bool,
     is_complete: bool,
     /// Keeps the connection open.
     _connector: Connector,
@@ -415,10 +448,18 @@ impl Drop for ReplyFuture {
         if self.is_complete {
             return;
         }
-        if self.connection.outbox.cancel_frame(self.request_id) {
-            self.connection.requests.lock().remove_request(self.request_id);
+        let (outbox, request_id) = (&self.connection.outbox, self.request_id);
+        let mut requests = self.connection.requests.lock();
+        let is_server_waiting = match outbox.cancel_frame(request_id) {
+            Some(FrameKind::Payload) => true,
+            Some(_) => return drop(requests.outstanding.remove_request(request_id)),
+            None => self.is_fetch || requests.outstanding.take_announced_payload(request_id).is_some(),
+        };
+        if is_server_waiting {
+            let frame = EncodedFrame::new(FrameKind::Cancellation, request_id, &(), Payload::new());
+            outbox.push_frame(frame.expect("an empty frame is within the limits"), ());
         } else if self.has_payload {
-            self.connection.outbox.release_batch();
+            outbox.release_batch();
         }
     }
 }

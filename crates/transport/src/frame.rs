@@ -16,6 +16,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub type Payload = SmallVec<[Bytes; 4]>;
 
 pub(crate) const HEADER_BYTES: usize = size_of::<WireHeader>();
+/// Upper bound of the unanswered announcements of one connection.
+pub(crate) const ANNOUNCEMENT_COUNT_MAX: usize = 1024;
 const MAGIC: [u8; 4] = *b"EPST";
 /// Holds the header and message of a fragment request or reply without reallocation.
 const INITIAL_HEAD_BYTES: usize = 96;
@@ -55,8 +57,16 @@ pub(crate) enum FrameKind {
     Notification = 4,
     /// A `Result<Response>`.
     Reply = 5,
-    /// No message. The server is not reading the connection's next request yet, but the queue in front of it advances.
+    /// No message. A payload of the connection waits in a queue that advances.
     Progress = 6,
+    /// The length of a payload and its `Request`. It is answered by a `Grant`, or by a `Reply` with an error.
+    Announcement = 7,
+    /// Asks for an announced payload. The message is the sender's standing window in bytes.
+    Grant = 8,
+    /// No message, but a granted payload. It is answered like a `Request`.
+    Payload = 9,
+    /// No message. The client will not send an announced payload, or no longer needs a reply's. It still gets a `Reply`.
+    Cancellation = 10,
 }
 
 /// A verified header.
@@ -91,6 +101,10 @@ impl Header {
             FrameKind::Notification,
             FrameKind::Reply,
             FrameKind::Progress,
+            FrameKind::Announcement,
+            FrameKind::Grant,
+            FrameKind::Payload,
+            FrameKind::Cancellation,
         ];
         let kind = kinds.into_iter().find(|&kind| wire.kind == kind as u16);
         let kind = kind.ok_or_else(|| Error::Malformed(format!("unknown frame kind {}", wire.kind)))?;
@@ -110,7 +124,7 @@ impl Header {
         if compute_crc32c(message) != self.message_checksum {
             return Err(Error::Malformed(format!("checksum mismatch in a message of {} bytes", message.len())));
         }
-        Ok(Frame { kind: self.kind, request_id: self.request_id, message, payload })
+        Ok(Frame { kind: self.kind, request_id: self.request_id, message, payload, payload_bytes: self.payload_bytes })
     }
 }
 
@@ -130,11 +144,14 @@ pub(crate) struct Frame<'a> {
     pub(crate) kind: FrameKind,
     pub(crate) request_id: u64,
     pub(crate) message: &'a [u8],
+    /// Shorter than `payload_bytes` if the rest is still in the kernel.
     pub(crate) payload: &'a [u8],
+    pub(crate) payload_bytes: usize,
 }
 
 /// A frame to send.
 pub(crate) struct EncodedFrame {
+    pub(crate) kind: FrameKind,
     pub(crate) request_id: u64,
     /// The header and the message.
     pub(crate) head: Vec<u8>,
@@ -162,7 +179,7 @@ impl EncodedFrame {
         };
         header.header_checksum = header.compute_checksum().into();
         header_bytes.copy_from_slice(header.as_bytes());
-        Ok(Self { request_id, frame_bytes: head.len() + payload_bytes, head, payload })
+        Ok(Self { kind, request_id, frame_bytes: head.len() + payload_bytes, head, payload })
     }
 
     pub(crate) fn iter_parts(&self) -> impl Iterator<Item = &[u8]> {

@@ -15,6 +15,7 @@ mod credential;
 mod descriptors;
 mod frame;
 mod handshake;
+mod link;
 mod outbox;
 mod payload_queue;
 mod pool_file;
@@ -32,6 +33,7 @@ pub use connector::{Connector, Reply, ReplyFuture, SimulatedConnection, Simulate
 pub use credential::Credential;
 pub use descriptors::raise_open_file_limit;
 pub use frame::Payload;
+pub use link::{Link, LinkCounters, LinkSchedule, TransferId};
 pub use payload_queue::PayloadQueue;
 pub use pool_file::{PoolFile, write_private_file};
 pub use resolver::{refresh_address, resolve_address};

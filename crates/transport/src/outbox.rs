@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use epochstore_protocol::{Result, Threshold, define_threshold};
@@ -15,7 +16,7 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
 
-use crate::frame::EncodedFrame;
+use crate::frame::{EncodedFrame, FrameKind};
 use crate::socket::convert_io_error;
 
 /// A batch ends with the frame that reaches this size. Nothing can overtake a frame that is in a batch.
@@ -32,6 +33,7 @@ type Entry<T> = (EncodedFrame, T);
 pub(crate) struct Outbox<T> {
     state: Mutex<OutboxState<T>>,
     release_request: Notify,
+    sent_bytes: AtomicU64,
 }
 
 struct OutboxState<T> {
@@ -57,7 +59,7 @@ impl<T> Outbox<T> {
             drain_waiters: Vec::new(),
             is_closed: false,
         };
-        Self { state: Mutex::new(state), release_request: Notify::new() }
+        Self { state: Mutex::new(state), release_request: Notify::new(), sent_bytes: AtomicU64::new(0) }
     }
 
     /// Queues `frame`, or discards it if the outbox is closed.
@@ -100,8 +102,13 @@ impl<T> Outbox<T> {
         self.state.lock().control_bytes
     }
 
-    /// Removes a frame unless sending it has begun, and returns whether it did.
-    pub(crate) fn cancel_frame(&self, request_id: u64) -> bool {
+    /// Returns how many bytes the kernel has accepted.
+    pub(crate) fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Removes a frame unless sending it has begun, and returns its kind.
+    pub(crate) fn cancel_frame(&self, request_id: u64) -> Option<FrameKind> {
         let state = &mut *self.state.lock();
         // Timeouts cancel the oldest requests, so the search is usually short.
         let remove = |queue: &mut VecDeque<Entry<T>>| {
@@ -109,9 +116,9 @@ impl<T> Outbox<T> {
         };
         if let Some((frame, _)) = remove(&mut state.control) {
             state.control_bytes -= frame.frame_bytes;
-            return true;
+            return Some(frame.kind);
         }
-        remove(&mut state.bulk).is_some()
+        remove(&mut state.bulk).map(|(frame, _)| frame.kind)
     }
 
     /// Makes the task drop the payloads of its current batch without waiting for the peer. It copies the unsent bytes,
@@ -130,24 +137,31 @@ impl<T> Outbox<T> {
     }
 
     /// Sends frames until the outbox is closed or an error occurs. When the socket is full, it awaits
-    /// `wait_until_writable()`.
-    pub(crate) async fn send_frames<F>(&self, stream: &TcpStream, wait_until_writable: impl Fn() -> F) -> Result<()>
+    /// `wait_until_writable()`. `record_batch` sees the frames in the order of sending.
+    pub(crate) async fn send_frames<F>(
+        &self,
+        stream: &TcpStream,
+        record_batch: impl Fn(&[Entry<T>]),
+        wait_until_writable: impl Fn() -> F,
+    ) -> Result<()>
     where
         F: Future<Output = Result<()>>,
     {
         while let Some(batch) = poll_fn(|context| self.poll_batch(context)).await {
+            record_batch(&batch);
             let mut slices = Vec::with_capacity(batch.iter().map(|(frame, _)| 1 + frame.payload.len()).sum());
             slices.extend(batch.iter().flat_map(|(frame, _)| frame.iter_parts()).map(IoSlice::new));
             let mut unsent = &mut slices[..];
             tokio::select! {
                 biased;
-                result = send_all_slices(stream, &mut unsent, &wait_until_writable) => result?,
+                result = send_all_slices(stream, &self.sent_bytes, &mut unsent, &wait_until_writable) => result?,
                 () = self.release_request.notified() => {}
             }
             if !unsent.is_empty() {
                 let copy = unsent.iter().map(|slice| &**slice).collect::<Vec<_>>().concat();
                 drop(batch);
-                send_all_slices(stream, &mut &mut [IoSlice::new(&copy)][..], &wait_until_writable).await?;
+                send_all_slices(stream, &self.sent_bytes, &mut &mut [IoSlice::new(&copy)][..], &wait_until_writable)
+                    .await?;
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -192,12 +206,16 @@ impl<T> Outbox<T> {
 /// Advances `unsent` until it is empty. If the future is dropped, `unsent` holds exactly the remaining bytes.
 async fn send_all_slices<F: Future<Output = Result<()>>>(
     stream: &TcpStream,
+    sent_bytes: &AtomicU64,
     unsent: &mut &mut [IoSlice<'_>],
     wait_until_writable: impl Fn() -> F,
 ) -> Result<()> {
     while !unsent.is_empty() {
         match send_slices(stream, &unsent[..SLICE_COUNT_MAX.limit_size(unsent.len())]) {
-            Ok(byte_count) => IoSlice::advance_slices(unsent, byte_count),
+            Ok(byte_count) => {
+                sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+                IoSlice::advance_slices(unsent, byte_count);
+            }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => wait_until_writable().await?,
             Err(error) => return Err(convert_io_error(error)),
         }

@@ -87,10 +87,18 @@ impl<'a> FrameReader<'a> {
         header.parse_body(&received[HEADER_BYTES..header.get_frame_bytes()]).map(Some)
     }
 
-    /// Returns the unverified message of the next frame, if that has a bulk payload which is still in the kernel.
-    pub(crate) fn peek_bulk_message(&self) -> Option<&[u8]> {
-        let header = self.header.filter(|header| is_bulk(header) && self.end - self.start <= SMALL_BUFFER_BYTES)?;
-        self.buffer[self.start..self.end].get(HEADER_BYTES..HEADER_BYTES + header.message_bytes)
+    /// Returns whether the next frame's message has been received, and it has a bulk payload which is still in the kernel.
+    pub(crate) fn has_bulk_frame(&self) -> bool {
+        let received_bytes = self.end - self.start;
+        self.header.is_some_and(|header| {
+            is_bulk(&header) && (HEADER_BYTES + header.message_bytes..=SMALL_BUFFER_BYTES).contains(&received_bytes)
+        })
+    }
+
+    /// Returns the frame of [`Self::has_bulk_frame`], with only the start of its payload.
+    pub(crate) fn peek_bulk_frame(&self) -> Result<Frame<'_>> {
+        let header = self.header.expect("a bulk frame has a header");
+        header.parse_body(&self.buffer[self.start + HEADER_BYTES..self.end])
     }
 
     /// Returns the buffer, and waits until the kernel has the rest of the current frame or can take no more of it.
@@ -101,17 +109,14 @@ impl<'a> FrameReader<'a> {
         wait_for_received_bytes(self.stream.as_ref(), missing_bytes).await.map_err(convert_io_error)
     }
 
-    /// Returns the frame of [`Self::peek_bulk_message`], if the kernel has all of it. The frame's own payload is empty.
-    pub(crate) fn take_unread_frame(&mut self) -> Result<Option<(Frame<'_>, UnreadPayload<'_>)>> {
+    /// Returns the payload of the frame of [`Self::has_bulk_frame`], if the kernel has all of it.
+    pub(crate) fn take_unread_payload(&mut self) -> Option<UnreadPayload<'_>> {
         let (stream, received) = (self.stream.as_ref(), &self.buffer[self.start..self.end]);
         let arrived_bytes = received.len() + count_received_bytes(stream) as usize;
-        let Some(header) = self.header.take_if(|header| header.get_frame_bytes() <= arrived_bytes) else {
-            return Ok(None);
-        };
+        let header = self.header.take_if(|header| header.get_frame_bytes() <= arrived_bytes)?;
         (self.start, self.small_frame_bytes) = (self.end, 0);
         self.unyielded_bytes += header.payload_bytes;
-        let frame = header.parse_body(&received[HEADER_BYTES..])?;
-        Ok(Some((Frame { payload: &[], ..frame }, UnreadPayload::new(stream, frame.payload, header.payload_bytes))))
+        Some(UnreadPayload::new(stream, &received[HEADER_BYTES + header.message_bytes..], header.payload_bytes))
     }
 
     /// Receives more bytes. Call it after [`FrameReader::take_frame`] has returned `None`.
@@ -204,10 +209,7 @@ impl<'a> FrameReader<'a> {
                     // Readers that kept one permit while they waited for another could deadlock.
                     self.release_buffer().await;
                     // The caller has waited for a bulk payload already, and the kernel cannot hold a huge message.
-                    if self.end <= SMALL_BUFFER_BYTES
-                        && frame_bytes <= PAYLOAD_BYTES_MAX
-                        && self.peek_bulk_message().is_none()
-                    {
+                    if self.end <= SMALL_BUFFER_BYTES && frame_bytes <= PAYLOAD_BYTES_MAX && !self.has_bulk_frame() {
                         self.wait_for_frame().await?;
                     }
                     (frame_bytes, Some(budget.acquire_permit(frame_bytes).await))

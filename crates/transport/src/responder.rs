@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_protocol::{Claims, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
+use serde::Serialize;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 
 use crate::authorization::authorize_response;
 use crate::budget::Budget;
 use crate::frame::{EncodedFrame, FrameKind, Payload};
+use crate::link::{Link, TransferId, UNSCHEDULED_BYTES_MAX, Waiter};
 use crate::outbox::Outbox;
 
 /// A connection reads no further request while its unanswered requests and unsent replies are charged this much.
@@ -27,6 +29,8 @@ const REQUEST_CHARGE_BYTES_MIN: usize = 1 << 10;
 pub(crate) struct ReplyChannel {
     pub(crate) claims: Claims,
     pub(crate) outbox: Outbox<Option<Charge>>,
+    pub(crate) link: Arc<Link>,
+    flow_id: u64,
     charged_bytes: AtomicUsize,
     window_opened: Notify,
     reply_budget: Arc<Budget>,
@@ -42,11 +46,15 @@ pub(crate) struct Charge {
     channel: Arc<ReplyChannel>,
     bytes: usize,
     permit: Option<OwnedSemaphorePermit>,
+    /// Whether the reply is a transfer in the schedule of the link.
+    pub(crate) is_paced: bool,
 }
 
 impl ReplyChannel {
-    pub(crate) fn new(claims: Claims, reply_budget: Arc<Budget>) -> Arc<Self> {
+    pub(crate) fn new(claims: Claims, reply_budget: Arc<Budget>, link: Arc<Link>, link_weight: u64) -> Arc<Self> {
         Arc::new(Self {
+            flow_id: link.add_flow(link_weight),
+            link,
             claims,
             outbox: Outbox::new(),
             charged_bytes: AtomicUsize::new(0),
@@ -56,6 +64,27 @@ impl ReplyChannel {
             reservation_queue: Mutex::new(()),
             reservation_released: Notify::new(),
         })
+    }
+
+    pub(crate) fn get_transfer_id(&self, request_id: u64) -> TransferId {
+        TransferId { flow_id: self.flow_id, request_id }
+    }
+
+    /// Discards the connection's transfers, which reference this channel.
+    pub(crate) fn leave_link(&self) {
+        self.link.remove_flow(self.flow_id);
+    }
+
+    /// Queues a small frame that belongs to no responder.
+    pub(crate) fn send_control_frame(self: &Arc<Self>, kind: FrameKind, request_id: u64, message: &impl Serialize) {
+        let frame = EncodedFrame::new(kind, request_id, message, Payload::new());
+        self.outbox.push_frame(frame.expect("a frame without data is within the limits"), Some(Charge::new(self)));
+    }
+
+    pub(crate) fn report_progress(self: &Arc<Self>) {
+        if self.outbox.get_control_bytes() == 0 {
+            self.send_control_frame(FrameKind::Progress, 0, &());
+        }
     }
 
     pub(crate) fn get_charged_bytes(&self) -> usize {
@@ -88,6 +117,12 @@ impl ReplyChannel {
 }
 
 impl Charge {
+    fn new(channel: &Arc<ReplyChannel>) -> Self {
+        let mut charge = Self { channel: channel.clone(), bytes: 0, permit: None, is_paced: false };
+        charge.raise_to(REQUEST_CHARGE_BYTES_MIN);
+        charge
+    }
+
     fn attach_permit(&mut self, permit: OwnedSemaphorePermit) {
         self.channel.reserved_bytes.fetch_add(permit.num_permits(), Ordering::AcqRel);
         self.raise_to(REQUEST_CHARGE_BYTES_MIN + permit.num_permits());
@@ -130,15 +165,14 @@ pub struct Responder {
     deferral: Option<OwnedSemaphorePermit>,
     /// The administrator credential that derived the sender's, and whose revocation also ends that.
     pub issuer: Option<CredentialId>,
-    arrival_time: Instant,
+    pub(crate) arrival_time: Instant,
     /// Learns of the reply.
     pub observer: Option<Arc<dyn ReplyObserver>>,
 }
 
 impl Responder {
     pub(crate) fn new(channel: &Arc<ReplyChannel>, request_id: u64, deferral: Option<OwnedSemaphorePermit>) -> Self {
-        let mut charge = Charge { channel: channel.clone(), bytes: 0, permit: None };
-        charge.raise_to(REQUEST_CHARGE_BYTES_MIN);
+        let charge = Charge::new(channel);
         Self { request_id, charge: Some(charge), deferral, issuer: None, arrival_time: Instant::now(), observer: None }
     }
 
@@ -196,7 +230,21 @@ impl Responder {
         let frame = frame.or_else(|_| encode(&Err(Error::ResultTooLarge), Payload::new()));
         let frame = frame.expect("a reply without data is within the frame limits");
         charge.raise_to(frame.frame_bytes);
-        channel.outbox.push_frame(frame, Some(charge));
+        // The charges include the reply's own and one for each unanswered request.
+        if frame.payload.is_empty() || channel.get_charged_bytes() <= UNSCHEDULED_BYTES_MAX {
+            return channel.outbox.push_frame(frame, Some(charge));
+        }
+        charge.is_paced = true;
+        let (id, byte_count) = (channel.get_transfer_id(self.request_id), frame.frame_bytes);
+        let waiter = Waiter { channel: channel.clone(), reply: Some(Box::new((frame, charge))) };
+        let result =
+            channel.link.egress.update_schedule(|schedule, now| schedule.add_transfer(now, id, byte_count, 0, waiter));
+        if let Err(Waiter { reply: Some(reply), .. }) = result {
+            // The connection has ended, or the peer has used the request id twice.
+            let (frame, mut charge) = *reply;
+            charge.is_paced = false;
+            channel.outbox.push_frame(frame, Some(charge));
+        }
     }
 }
 

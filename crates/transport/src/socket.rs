@@ -19,6 +19,16 @@ const INITIAL_RECEIVE_BYTES: usize = 512 << 10;
 /// Keepalive probes free the connections of hosts that lost power.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// Bounds of TCP's retransmission timeout, instead of 200 ms and 120 s. The minimum exceeds a delayed acknowledgment. The
+/// maximum keeps a connection from sleeping long after a partition has healed.
+const RETRANSMISSION_TIMEOUT_MIN: Duration = Duration::from_millis(50);
+const RETRANSMISSION_TIMEOUT_MAX: Duration = Duration::from_secs(1);
+/// Options of Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// Offsets in `struct tcp_info`. The `libc` crate's definition lacks the second.
+const TOTAL_RETRANS_OFFSET: usize = 100;
+const RCV_OOOPACK_OFFSET: usize = 224;
 /// All ranks of a job connect at the same instant. The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 
@@ -29,9 +39,6 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         set_options(SockRef::from(&socket))?;
-        // A low watermark enlarges the receive buffer for good. Unlike `SO_RCVBUF`, it leaves its autotuning on.
-        set_receive_low_watermark(&socket, INITIAL_RECEIVE_BYTES)?;
-        set_receive_low_watermark(&socket, 1)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
@@ -45,14 +52,33 @@ pub fn configure_stream(stream: &TcpStream) -> Result<()> {
 
 fn set_options(socket: SockRef<'_>) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
+    // A low watermark enlarges the receive buffer for good. Unlike `SO_RCVBUF`, it leaves its autotuning on.
+    set_receive_low_watermark(&*socket, INITIAL_RECEIVE_BYTES)?;
+    set_receive_low_watermark(&*socket, 1)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
-    // These options only improve latency and cleanup, and some sandboxed kernels lack them.
-    for result in [socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX), socket.set_tcp_keepalive(&keepalive)] {
+    // These options only improve latency and cleanup, and old or sandboxed kernels lack them.
+    for result in [
+        socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX),
+        socket.set_tcp_keepalive(&keepalive),
+        replace_bbr(&socket),
+        set_option(&*socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, RETRANSMISSION_TIMEOUT_MIN.as_micros() as _),
+        set_option(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, RETRANSMISSION_TIMEOUT_MAX.as_millis() as _),
+    ] {
         if let Err(error) = result {
             tracing::debug!(%error, "cannot set a TCP option");
         }
     }
     Ok(())
+}
+
+/// After a burst of losses, BBR can mistake a connection that pauses between grants for one behind a policer, and then holds
+/// it to under 1 Mbit/s for many seconds. Any other default is the administrator's choice for this network.
+fn replace_bbr(socket: &SockRef<'_>) -> io::Result<()> {
+    if !socket.tcp_congestion()?.starts_with(b"bbr") {
+        return Ok(());
+    }
+    // Only Reno is always allowed without privileges.
+    socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))
 }
 
 /// Waits until the kernel holds `byte_count` received bytes, can buffer no more, or has seen the end of the stream.
@@ -75,11 +101,54 @@ pub(crate) fn count_received_bytes(stream: &TcpStream) -> u64 {
     rustix::io::ioctl_fionread(stream).unwrap_or(0)
 }
 
+/// Returns how many bytes that the kernel has accepted are unsent or unacknowledged, or zero if it does not tell.
+pub(crate) fn count_unacknowledged_bytes(stream: &TcpStream) -> u64 {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the descriptor is open while `stream` is borrowed, and this request writes one `c_int`.
+    unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    byte_count.max(0) as u64
+}
+
+pub(crate) fn count_retransmissions(stream: &TcpStream) -> u32 {
+    read_tcp_counter(stream, TOTAL_RETRANS_OFFSET)
+}
+
+/// Returns how many packets have arrived before an earlier one.
+pub(crate) fn count_reordered_packets(stream: &TcpStream) -> u32 {
+    read_tcp_counter(stream, RCV_OOOPACK_OFFSET)
+}
+
+/// Returns zero if the kernel lacks the counter.
+fn read_tcp_counter(stream: &TcpStream, offset: usize) -> u32 {
+    let mut fields = [0u32; 64];
+    let mut length = size_of_val(&fields) as libc::socklen_t;
+    // SAFETY: the descriptor is open while `stream` is borrowed, and the kernel writes at most `length` bytes.
+    unsafe {
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            fields.as_mut_ptr().cast(),
+            &raw mut length,
+        )
+    };
+    fields[offset / size_of::<u32>()]
+}
+
+/// Sends the acknowledgment that the kernel may be delaying.
+pub(crate) fn acknowledge_received_bytes(stream: &TcpStream) {
+    // After a failure, the kernel sends it at most 40 ms later.
+    let _ = set_option(stream, libc::IPPROTO_TCP, libc::TCP_QUICKACK, 1);
+}
+
 fn set_receive_low_watermark(stream: &impl AsRawFd, byte_count: usize) -> io::Result<()> {
-    let value = libc::c_int::try_from(byte_count).unwrap_or(libc::c_int::MAX);
+    set_option(stream, libc::SOL_SOCKET, libc::SO_RCVLOWAT, byte_count.try_into().unwrap_or(libc::c_int::MAX))
+}
+
+fn set_option(stream: &impl AsRawFd, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is open while `stream` is borrowed, and `pointer` refers to `length` readable bytes.
-    match unsafe { libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, length) } {
+    match unsafe { libc::setsockopt(stream.as_raw_fd(), level, name, pointer, length) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }

@@ -2,6 +2,7 @@
 
 mod authentication;
 mod connections;
+mod grants;
 mod parsing;
 mod payload_queues;
 mod roles;
@@ -32,6 +33,7 @@ const SCOPE: StripeScope = StripeScope { container: CONTAINER, group: GroupId(0)
 #[derive(Default)]
 struct TestService {
     advertised_address: std::sync::OnceLock<String>,
+    link: std::sync::OnceLock<Arc<crate::Link>>,
     requests: Mutex<Vec<Request>>,
     responders: Mutex<Vec<Responder>>,
     revoked_credentials: Mutex<BTreeSet<CredentialId>>,
@@ -54,6 +56,17 @@ impl Service for TestService {
             Request::Scrub if !payload.is_empty() => self.responders.lock().push(responder),
             _ => responder.send_payload(Response::Done, Bytes::copy_from_slice(payload)),
         }
+    }
+
+    async fn admit_request(&self, request: &Request) -> Result<()> {
+        match request {
+            Request::Fragment { map_version: MapVersion(0), .. } => Err(Error::StaleMap { current: MapVersion(1) }),
+            _ => Ok(()),
+        }
+    }
+
+    fn attach_link(&self, link: Arc<crate::Link>) {
+        assert!(self.link.set(link).is_ok());
     }
 
     fn get_advertised_address(&self) -> Option<&str> {

@@ -1,0 +1,92 @@
+//! The unanswered requests of one client connection, and which of their payloads need a grant.
+
+use epochstore_protocol::Result;
+use foldhash::HashMap;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::Reply;
+use crate::frame::{ANNOUNCEMENT_COUNT_MAX, Payload};
+use crate::link::{STANDING_WINDOW_LIFETIME, UNSCHEDULED_BYTES_MAX};
+
+pub(super) type ReplySender = oneshot::Sender<Result<Reply>>;
+
+#[derive(Default)]
+pub(super) struct OutstandingRequests {
+    /// A request that is cancelled after it was sent stays here until its reply, so it still counts as silence.
+    requests: HashMap<u64, (ReplySender, PayloadState)>,
+    /// The payloads that wait for their grant.
+    announced_payloads: HashMap<u64, Payload>,
+    announcement_count: usize,
+    unscheduled_bytes: usize,
+    /// The bytes and the expiry from the last grant.
+    standing_window: Option<(usize, Instant)>,
+}
+
+enum PayloadState {
+    /// This many bytes, possibly none, were sent with the request.
+    Unscheduled(usize),
+    Announced,
+}
+
+impl OutstandingRequests {
+    pub fn count_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// Returns whether a payload has been queued for the socket, and is unanswered.
+    pub fn has_sent_payload(&self) -> bool {
+        self.unscheduled_bytes > 0 || self.announcement_count > self.announced_payloads.len()
+    }
+
+    pub fn is_grant_needed(&self, payload_bytes: usize) -> bool {
+        // Only tiny payloads can reach the bound of the count, because a session bounds its bytes.
+        if payload_bytes == 0 || self.announcement_count >= ANNOUNCEMENT_COUNT_MAX {
+            return false;
+        }
+        let window = self.standing_window.filter(|(_, expiry)| *expiry > Instant::now());
+        self.unscheduled_bytes + payload_bytes
+            > window.map_or(0, |(byte_count, _)| byte_count).max(UNSCHEDULED_BYTES_MAX)
+    }
+
+    pub fn add_request(&mut self, request_id: u64, sender: ReplySender, payload_bytes: usize) {
+        self.unscheduled_bytes += payload_bytes;
+        self.requests.insert(request_id, (sender, PayloadState::Unscheduled(payload_bytes)));
+    }
+
+    pub fn add_announcement(&mut self, request_id: u64, sender: ReplySender, payload: Payload) {
+        self.announcement_count += 1;
+        self.announced_payloads.insert(request_id, payload);
+        self.requests.insert(request_id, (sender, PayloadState::Announced));
+    }
+
+    pub fn set_standing_window(&mut self, byte_count: usize) {
+        self.standing_window = Some((byte_count, Instant::now() + STANDING_WINDOW_LIFETIME));
+    }
+
+    /// Returns `None` if the payload has been granted or cancelled already.
+    pub fn take_announced_payload(&mut self, request_id: u64) -> Option<Payload> {
+        self.announced_payloads.remove(&request_id)
+    }
+
+    pub fn remove_request(&mut self, request_id: u64) -> Option<ReplySender> {
+        let (sender, state) = self.requests.remove(&request_id)?;
+        match state {
+            PayloadState::Unscheduled(byte_count) => self.unscheduled_bytes -= byte_count,
+            PayloadState::Announced => {
+                self.announcement_count -= 1;
+                self.announced_payloads.remove(&request_id);
+            }
+        }
+        Some(sender)
+    }
+
+    /// Returns the requests in ascending order, so that the oldest is retried first and a simulated run does not depend
+    /// on the hasher.
+    pub fn into_senders(self) -> Vec<(u64, ReplySender)> {
+        let mut senders =
+            Vec::from_iter(self.requests.into_iter().map(|(request_id, (sender, _))| (request_id, sender)));
+        senders.sort_unstable_by_key(|(request_id, _)| *request_id);
+        senders
+    }
+}

@@ -1,0 +1,129 @@
+//! Schedules the payloads on a server's link, so that the network's queues stay short whatever the count of peers.
+//!
+//! A sender announces a payload and sends it on a grant. A reply with a payload waits in the same way, until the peers
+//! have acknowledged enough earlier ones. All other frames leave at once, and find the queues short.
+//! `journal/receiver-grants.md` has the design and its measurements.
+
+mod schedule;
+#[cfg(test)]
+mod simulation;
+mod window;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+pub use self::schedule::{LinkCounters, LinkSchedule, STANDING_WINDOW_LIFETIME, TransferId};
+use crate::frame::{EncodedFrame, FrameKind};
+use crate::responder::{Charge, ReplyChannel};
+
+/// A connection needs no grant while it has at most this much payload outstanding, in either direction.
+pub(crate) const UNSCHEDULED_BYTES_MAX: usize = 12 << 10;
+/// How often a connection that waits in an advancing queue says so. Well below a client's timeout.
+pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Both directions of a server's link.
+#[derive(Default)]
+pub struct Link {
+    pub(crate) ingress: Direction,
+    pub(crate) egress: Direction,
+    next_flow_id: AtomicU64,
+}
+
+pub(crate) struct Direction {
+    schedule: Mutex<LinkSchedule<Waiter>>,
+    start_time: Instant,
+    backlog_started: Notify,
+}
+
+/// An announced payload, or a `reply` to send.
+pub(crate) struct Waiter {
+    pub(crate) channel: Arc<ReplyChannel>,
+    pub(crate) reply: Option<Box<(EncodedFrame, Charge)>>,
+}
+
+impl Link {
+    pub(crate) fn add_flow(&self, weight: u64) -> u64 {
+        let flow_id = self.next_flow_id.fetch_add(1, Ordering::Relaxed);
+        for direction in [&self.ingress, &self.egress] {
+            direction.schedule.lock().add_flow(flow_id, weight);
+        }
+        flow_id
+    }
+
+    pub(crate) fn remove_flow(&self, flow_id: u64) {
+        for direction in [&self.ingress, &self.egress] {
+            direction.update_schedule(|schedule, _| schedule.remove_flow(flow_id));
+        }
+    }
+
+    /// Returns the totals of received payloads.
+    pub fn get_ingress_counters(&self) -> LinkCounters {
+        self.ingress.schedule.lock().get_counters()
+    }
+
+    /// Returns the totals of sent replies.
+    pub fn get_egress_counters(&self) -> LinkCounters {
+        self.egress.schedule.lock().get_counters()
+    }
+}
+
+impl Default for Direction {
+    fn default() -> Self {
+        Self { schedule: Mutex::default(), start_time: Instant::now(), backlog_started: Notify::new() }
+    }
+}
+
+impl Direction {
+    /// Calls `update` with the schedule and the time, then starts the transfers that may.
+    pub(crate) fn update_schedule<T>(&self, update: impl FnOnce(&mut LinkSchedule<Waiter>, Duration) -> T) -> T {
+        let mut schedule = self.schedule.lock();
+        let (now, had_backlog) = (self.start_time.elapsed(), schedule.has_waiting_transfers());
+        let output = update(&mut schedule, now);
+        let grants = SmallVec::<[_; 4]>::from_iter(std::iter::from_fn(|| schedule.poll_grant(now)));
+        let (standing_bytes, has_backlog) = (schedule.get_standing_window_bytes(), schedule.has_waiting_transfers());
+        drop(schedule);
+        if has_backlog && !had_backlog {
+            self.backlog_started.notify_one();
+        }
+        for (id, Waiter { channel, reply }) in grants {
+            match reply.map(|reply| *reply) {
+                Some((frame, charge)) => channel.outbox.push_frame(frame, Some(charge)),
+                None => channel.send_control_frame(FrameKind::Grant, id.request_id, &standing_bytes),
+            }
+        }
+        output
+    }
+
+    /// Expires grants and reports progress for as long as it is polled. It runs no timer while no transfer waits.
+    pub(crate) async fn run_timers(&self) -> Infallible {
+        loop {
+            self.backlog_started.notified().await;
+            let mut report_time = Instant::now() + PROGRESS_INTERVAL;
+            loop {
+                sleep(EXPIRY_INTERVAL).await;
+                self.update_schedule(|schedule, now| schedule.expire_grants(now));
+                if !self.schedule.lock().has_waiting_transfers() {
+                    break;
+                }
+                if Instant::now() >= report_time {
+                    report_time = Instant::now() + PROGRESS_INTERVAL;
+                    self.report_progress();
+                }
+            }
+        }
+    }
+
+    fn report_progress(&self) {
+        let get_channel = |waiter: &Waiter| waiter.channel.clone();
+        let channels = Vec::from_iter(self.schedule.lock().list_advancing_items().into_iter().map(get_channel));
+        channels.iter().for_each(|channel| channel.report_progress());
+    }
+}

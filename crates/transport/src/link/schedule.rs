@@ -1,0 +1,329 @@
+//! Decides which transfers may use one direction of a server's link. No I/O.
+//!
+//! A *flow* is a connection, and a *transfer* is one of its payloads. Flows share the link by self-clocked fair queueing,
+//! so a small transfer overtakes large ones. A grant reserves nothing: without progress it becomes *late* and stops
+//! counting against the window, and its flow gets no further grant until it ends. A paused peer so delays nobody for
+//! longer than one timeout (I1).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::window::Window;
+
+/// For how long a sender may use the standing window in a grant, and so the period over which senders are counted.
+pub const STANDING_WINDOW_LIFETIME: Duration = Duration::from_secs(2);
+/// A destination gets no grant while it has not handled this much, or a window if that is more.
+const UNHANDLED_BYTES_MIN: usize = 2 << 20;
+/// After this long without a grant the window starts over, because the next peers may be prompter.
+const WINDOW_LIFETIME: Duration = Duration::from_secs(5);
+
+/// Names a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TransferId {
+    /// See [`LinkSchedule::add_flow`].
+    pub flow_id: u64,
+    /// Unique among the flow's transfers.
+    pub request_id: u64,
+}
+
+/// Totals of one direction of a link. They omit payloads that needed no grant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkCounters {
+    /// The bytes of the transfers that have crossed the link.
+    pub delivered_bytes: u64,
+    /// The count of those transfers.
+    pub delivered_count: u64,
+    /// How many of them lost a packet.
+    pub loss_count: u64,
+    /// The count of grants that timed out.
+    pub late_count: u64,
+    /// The time for which a transfer was waiting for the link, and not for its destination.
+    pub backlog_duration: Duration,
+    /// The bytes that wait for a grant now.
+    pub waiting_bytes: u64,
+    /// The bytes that may be in flight now.
+    pub window_bytes: u64,
+}
+
+/// The transfers of one direction. A waiting one has an item of type `T`, which its grant returns.
+pub struct LinkSchedule<T> {
+    window: Window,
+    flows: BTreeMap<u64, Flow>,
+    transfers: BTreeMap<TransferId, Transfer<T>>,
+    destinations: BTreeMap<usize, Destination>,
+    /// The granted transfers that are not late.
+    in_flight: BTreeSet<TransferId>,
+    in_flight_bytes: usize,
+    /// The highest finish tag that was granted.
+    virtual_time: u64,
+    last_grant_time: Duration,
+    last_progress_time: Duration,
+    backlog_start_time: Option<Duration>,
+    senders: SenderCounts,
+    counters: LinkCounters,
+}
+
+struct Flow {
+    weight: u64,
+    last_tag: u64,
+    late_count: usize,
+    /// The last period in which the flow was counted as a sender.
+    counted_period: Option<u64>,
+}
+
+struct Transfer<T> {
+    byte_count: usize,
+    destination_id: usize,
+    state: State<T>,
+}
+
+enum State<T> {
+    Waiting { tag: u64, item: T },
+    Granted { grant_time: Duration, progress_time: Option<Duration> },
+    Delivered,
+}
+
+#[derive(Default)]
+struct Destination {
+    /// The waiting transfers of flows without a late one, by finish tag.
+    queue: BTreeSet<(u64, TransferId)>,
+    unhandled_bytes: usize,
+    has_advanced: bool,
+}
+
+#[derive(Default)]
+struct SenderCounts {
+    period: u64,
+    current: usize,
+    previous: usize,
+}
+
+impl<T> Default for LinkSchedule<T> {
+    fn default() -> Self {
+        Self {
+            window: Window::default(),
+            flows: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            destinations: BTreeMap::new(),
+            in_flight: BTreeSet::new(),
+            in_flight_bytes: 0,
+            virtual_time: 0,
+            last_grant_time: Duration::ZERO,
+            last_progress_time: Duration::ZERO,
+            backlog_start_time: None,
+            senders: SenderCounts::default(),
+            counters: LinkCounters::default(),
+        }
+    }
+}
+
+/// Call [`Self::poll_grant`] after each change. Unknown transfers are ignored.
+impl<T> LinkSchedule<T> {
+    /// Adds a flow with a new id. Its share of the link is proportional to the positive `weight`.
+    pub fn add_flow(&mut self, flow_id: u64, weight: u64) {
+        self.flows.insert(flow_id, Flow { weight, last_tag: 0, late_count: 0, counted_period: None });
+    }
+
+    /// Removes a flow with all its transfers.
+    pub fn remove_flow(&mut self, flow_id: u64) {
+        for id in Vec::from_iter(self.transfers.range(get_id_range(flow_id)).map(|(id, _)| *id)) {
+            self.remove_transfer(id);
+        }
+        self.flows.remove(&flow_id);
+    }
+
+    /// Queues a transfer to a destination, such as a disk. Returns `item` if the flow is unknown or `id` is in use.
+    pub fn add_transfer(
+        &mut self,
+        now: Duration,
+        id: TransferId,
+        byte_count: usize,
+        destination_id: usize,
+        item: T,
+    ) -> Result<(), T> {
+        let flow = self.flows.get_mut(&id.flow_id).filter(|_| !self.transfers.contains_key(&id));
+        let Some(flow) = flow else { return Err(item) };
+        if self.transfers.is_empty() && now > self.last_grant_time + WINDOW_LIFETIME {
+            self.window = Window::default();
+        }
+        self.senders.record_sender(now, flow);
+        let tag = flow.last_tag.max(self.virtual_time) + (byte_count as u64).div_ceil(flow.weight);
+        flow.last_tag = tag;
+        let destination = self.destinations.entry(destination_id).or_default();
+        destination.queue.extend((flow.late_count == 0).then_some((tag, id)));
+        self.transfers.insert(id, Transfer { byte_count, destination_id, state: State::Waiting { tag, item } });
+        self.counters.waiting_bytes += byte_count as u64;
+        Ok(())
+    }
+
+    /// Returns the next transfer that may start.
+    pub fn poll_grant(&mut self, now: Duration) -> Option<(TransferId, T)> {
+        if let Some(start_time) = self.backlog_start_time.take() {
+            self.counters.backlog_duration += now.saturating_sub(start_time);
+        }
+        let window_bytes = self.window.get_window_bytes();
+        let is_eligible = |destination: &&mut Destination| {
+            !destination.queue.is_empty() && destination.unhandled_bytes < window_bytes.max(UNHANDLED_BYTES_MIN)
+        };
+        let destinations = self.destinations.values_mut().filter(is_eligible);
+        let destination = destinations.min_by_key(|destination| destination.queue.first().copied())?;
+        if self.in_flight_bytes >= window_bytes {
+            self.window.record_limit();
+            self.backlog_start_time = Some(now);
+            return None;
+        }
+        let (tag, id) = destination.queue.pop_first()?;
+        let transfer = self.transfers.get_mut(&id).expect("a queued transfer exists");
+        let granted = State::Granted { grant_time: now, progress_time: None };
+        let State::Waiting { item, .. } = std::mem::replace(&mut transfer.state, granted) else {
+            unreachable!("only waiting transfers are queued");
+        };
+        self.counters.waiting_bytes -= transfer.byte_count as u64;
+        self.in_flight_bytes += transfer.byte_count;
+        self.in_flight.insert(id);
+        (self.virtual_time, self.last_grant_time) = (self.virtual_time.max(tag), now);
+        Some((id, item))
+    }
+
+    /// Records that more bytes of a granted transfer have crossed the link.
+    pub fn record_progress(&mut self, now: Duration, id: TransferId) {
+        if let Some(Transfer { byte_count, state: State::Granted { grant_time, progress_time }, .. }) =
+            self.transfers.get_mut(&id)
+        {
+            self.last_progress_time = now;
+            if progress_time.replace(now).is_none() {
+                self.window.record_start(*byte_count, now.saturating_sub(*grant_time));
+            }
+        }
+    }
+
+    /// Records that all bytes have crossed the link. They count against their destination until the transfer is removed.
+    pub fn record_delivery(&mut self, now: Duration, id: TransferId, has_loss: bool) {
+        self.record_progress(now, id);
+        let Some(transfer @ Transfer { state: State::Granted { .. }, .. }) = self.transfers.get_mut(&id) else {
+            return;
+        };
+        transfer.state = State::Delivered;
+        let byte_count = transfer.byte_count;
+        self.destinations.entry(transfer.destination_id).or_default().unhandled_bytes += byte_count;
+        self.release_grant(id, byte_count);
+        self.counters.delivered_bytes += byte_count as u64;
+        self.counters.delivered_count += 1;
+        if has_loss {
+            self.counters.loss_count += 1;
+            self.window.record_loss();
+        }
+    }
+
+    /// Ends a transfer in any state. Returns its item if it was still waiting.
+    pub fn remove_transfer(&mut self, id: TransferId) -> Option<T> {
+        let Transfer { byte_count, destination_id, state } = self.transfers.remove(&id)?;
+        let destination = self.destinations.entry(destination_id).or_default();
+        match state {
+            State::Waiting { tag, item } => {
+                destination.queue.remove(&(tag, id));
+                self.counters.waiting_bytes -= byte_count as u64;
+                return Some(item);
+            }
+            State::Granted { .. } => self.release_grant(id, byte_count),
+            State::Delivered => {
+                destination.unhandled_bytes -= byte_count;
+                destination.has_advanced = true;
+            }
+        }
+        None
+    }
+
+    /// Like [`Self::remove_transfer`], but leaves a transfer that has been granted.
+    pub fn remove_waiting_transfer(&mut self, id: TransferId) -> Option<T> {
+        matches!(self.transfers.get(&id)?.state, State::Waiting { .. }).then(|| self.remove_transfer(id))?
+    }
+
+    /// Makes the grants late that have had no progress for their timeout. Call it every few milliseconds while
+    /// [`Self::has_waiting_transfers`].
+    pub fn expire_grants(&mut self, now: Duration) {
+        let timeout = self.window.get_grant_timeout();
+        for id in self.in_flight.clone() {
+            let Transfer { byte_count, state: State::Granted { grant_time, progress_time }, .. } = self.transfers[&id]
+            else {
+                unreachable!("only granted transfers are in flight");
+            };
+            if now < progress_time.unwrap_or(grant_time) + timeout {
+                continue;
+            }
+            if self.last_progress_time <= grant_time {
+                self.window.record_idle_grant(byte_count);
+            }
+            self.release_grant(id, byte_count);
+            self.counters.late_count += 1;
+            self.change_late_count(id.flow_id, 1);
+        }
+    }
+
+    /// Returns whether any transfer waits for a grant.
+    pub fn has_waiting_transfers(&self) -> bool {
+        self.counters.waiting_bytes > 0
+    }
+
+    /// Returns one item of each flow that waits for a destination which has handled a transfer since the last call.
+    pub fn list_advancing_items(&mut self) -> Vec<&T> {
+        let mut items = BTreeMap::new();
+        for destination in self.destinations.values_mut() {
+            let has_advanced = std::mem::take(&mut destination.has_advanced);
+            for (_, id) in destination.queue.iter().filter(|_| has_advanced) {
+                if let State::Waiting { item, .. } = &self.transfers[id].state {
+                    items.insert(id.flow_id, item);
+                }
+            }
+        }
+        items.into_values().collect()
+    }
+
+    /// Returns how many bytes each recent sender may have unanswered without a grant.
+    pub fn get_standing_window_bytes(&self) -> usize {
+        self.window.get_window_bytes() / self.senders.current.max(self.senders.previous).max(1)
+    }
+
+    /// Returns the totals up to the last [`Self::poll_grant`].
+    pub fn get_counters(&self) -> LinkCounters {
+        LinkCounters { window_bytes: self.window.get_window_bytes() as u64, ..self.counters }
+    }
+
+    fn release_grant(&mut self, id: TransferId, byte_count: usize) {
+        if self.in_flight.remove(&id) {
+            self.in_flight_bytes -= byte_count;
+        } else {
+            self.change_late_count(id.flow_id, -1);
+        }
+    }
+
+    /// A flow's waiting transfers leave their queues with its first late grant, and return after its last.
+    fn change_late_count(&mut self, flow_id: u64, change: isize) {
+        let flow = self.flows.get_mut(&flow_id).expect("a flow outlives its transfers");
+        let was_late = flow.late_count > 0;
+        flow.late_count = flow.late_count.checked_add_signed(change).expect("only a late grant lowers the count");
+        if was_late == (flow.late_count > 0) {
+            return;
+        }
+        for (&id, transfer) in self.transfers.range(get_id_range(flow_id)) {
+            let State::Waiting { tag, .. } = transfer.state else { continue };
+            let queue = &mut self.destinations.entry(transfer.destination_id).or_default().queue;
+            let has_changed = if was_late { queue.insert((tag, id)) } else { queue.remove(&(tag, id)) };
+            assert!(has_changed, "{id:?} must be queued exactly while its flow has no late grant");
+        }
+    }
+}
+
+fn get_id_range(flow_id: u64) -> std::ops::RangeInclusive<TransferId> {
+    TransferId { flow_id, request_id: 0 }..=TransferId { flow_id, request_id: u64::MAX }
+}
+
+impl SenderCounts {
+    fn record_sender(&mut self, now: Duration, flow: &mut Flow) {
+        let period = now.as_secs() / STANDING_WINDOW_LIFETIME.as_secs();
+        if period != self.period {
+            *self = Self { period, current: 0, previous: if period == self.period + 1 { self.current } else { 0 } };
+        }
+        self.current += usize::from(flow.counted_period.replace(period) != Some(period));
+    }
+}

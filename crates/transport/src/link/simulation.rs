@@ -1,0 +1,119 @@
+//! The schedule on a seeded model of a link with a limited rate, whose senders are slow, lose packets or pause.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::{LinkSchedule, TransferId};
+
+const FRAGMENT_BYTES: usize = 256 << 10;
+const STEP: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Copy, Debug)]
+struct Model {
+    bytes_per_second: f64,
+    round_trip: Duration,
+    sender_delay_max: Duration,
+    /// The probability that a payload starts only after a retransmission timeout.
+    loss_probability: f64,
+    /// These senders are the first in the queue, and never answer a grant.
+    paused_count: u64,
+}
+
+const BASE: Model = Model {
+    bytes_per_second: 25e6,
+    round_trip: STEP,
+    sender_delay_max: Duration::ZERO,
+    loss_probability: 0.0,
+    paused_count: 0,
+};
+
+/// Returns the share of the link's rate that 1,400 senders reach, and the longest queue in bytes.
+fn run_model(model: Model, seed: u64) -> (f64, usize) {
+    const SENDER_COUNT: u64 = 1400;
+    const FRAGMENT_COUNT: u64 = 3;
+    let (mut schedule, mut random) = (LinkSchedule::default(), StdRng::seed_from_u64(seed));
+    for flow_id in 0..model.paused_count + SENDER_COUNT {
+        schedule.add_flow(flow_id, 1);
+        for request_id in 0..FRAGMENT_COUNT {
+            schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id }, FRAGMENT_BYTES, 0, ()).unwrap();
+        }
+    }
+    let (mut departures, mut queue) = (Vec::new(), VecDeque::new());
+    let (mut now, mut queue_bytes_max, mut paused_grant_count) = (Duration::ZERO, 0, 0);
+    while schedule.get_counters().delivered_count < SENDER_COUNT * FRAGMENT_COUNT {
+        now += STEP;
+        if now.as_micros().is_multiple_of(10_000) {
+            schedule.expire_grants(now);
+        }
+        while let Some((id, ())) = schedule.poll_grant(now) {
+            let has_loss = random.random_bool(model.loss_probability);
+            let delay = model.sender_delay_max.mul_f64(random.random()) + Duration::from_millis(200) * has_loss.into();
+            paused_grant_count += u64::from(id.flow_id < model.paused_count);
+            departures.extend((id.flow_id >= model.paused_count).then_some((
+                now + model.round_trip + delay,
+                id,
+                has_loss,
+            )));
+        }
+        let departed = departures.extract_if(.., |(time, ..)| *time <= now);
+        queue.extend(departed.map(|(_, id, has_loss)| (id, has_loss, FRAGMENT_BYTES)));
+        queue_bytes_max = queue_bytes_max.max(queue.len() * FRAGMENT_BYTES);
+        let mut step_bytes = (model.bytes_per_second * STEP.as_secs_f64()) as usize;
+        while step_bytes > 0
+            && let Some((id, has_loss, remaining_bytes)) = queue.front_mut()
+        {
+            let byte_count = step_bytes.min(*remaining_bytes);
+            (step_bytes, *remaining_bytes) = (step_bytes - byte_count, *remaining_bytes - byte_count);
+            schedule.record_progress(now, *id);
+            if *remaining_bytes == 0 {
+                schedule.record_delivery(now, *id, *has_loss);
+                schedule.remove_transfer(*id);
+                queue.pop_front();
+            }
+        }
+    }
+    assert_eq!(paused_grant_count, model.paused_count, "a paused sender gets one grant");
+    (schedule.get_counters().delivered_bytes as f64 / now.as_secs_f64() / model.bytes_per_second, queue_bytes_max)
+}
+
+#[test]
+fn the_link_stays_busy_and_its_queue_short() {
+    for (model, share_min, queue_bytes_limit) in [
+        (BASE, 0.99, 1 << 20),
+        (Model { bytes_per_second: 125e6, ..BASE }, 0.99, 3 << 19),
+        (Model { bytes_per_second: 1e9, round_trip: Duration::from_millis(3), ..BASE }, 0.95, 16 << 20),
+        (Model { round_trip: Duration::from_millis(80), ..BASE }, 0.5, 2 << 20),
+        (Model { sender_delay_max: Duration::from_millis(30), ..BASE }, 0.8, 2 << 20),
+        (Model { loss_probability: 0.05, ..BASE }, 0.9, 2 << 20),
+        (Model { paused_count: 128, ..BASE }, 0.95, 2 << 20),
+    ] {
+        let (share, queue_bytes) = run_model(model, 1);
+        assert!(
+            share >= share_min && queue_bytes <= queue_bytes_limit,
+            "{model:?}: share={share} queue_bytes={queue_bytes}"
+        );
+    }
+}
+
+#[test]
+fn a_small_transfer_overtakes_large_ones_and_a_full_destination_delays_no_other() {
+    let mut schedule = LinkSchedule::default();
+    let sizes = [(FRAGMENT_BYTES, 0); 100].into_iter().chain([(2 * FRAGMENT_BYTES, 1), (1000, 0)]);
+    for (flow_id, (byte_count, destination_id)) in (0..).zip(sizes) {
+        schedule.add_flow(flow_id, 1);
+        schedule
+            .add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 0 }, byte_count, destination_id, ())
+            .unwrap();
+    }
+    let flow_ids = Vec::from_iter(std::iter::from_fn(|| {
+        let (id, ()) = schedule.poll_grant(Duration::ZERO)?;
+        schedule.record_delivery(Duration::ZERO, id, false);
+        Some(id.flow_id)
+    }));
+    assert_eq!(flow_ids, [101, 0, 1, 2, 3, 4, 5, 6, 7, 100]);
+    (0..102).for_each(|flow_id| schedule.remove_flow(flow_id));
+    assert!(!schedule.has_waiting_transfers());
+}

@@ -1,0 +1,134 @@
+//! Tells the link's schedule when the peer's kernel has acknowledged a connection's paced replies.
+//!
+//! That needs no message, and does not depend on when the peer's process runs. The kernel has no event for it, so a timer
+//! polls the socket, but only of the few connections that have a grant.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::ops::Range;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use epochstore_protocol::Result;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::budget::Budget;
+use crate::frame::EncodedFrame;
+use crate::responder::{Charge, ReplyChannel};
+use crate::socket::{count_retransmissions, count_unacknowledged_bytes};
+
+/// The socket is polled after a quarter of the time for which it has not advanced, within these bounds.
+const POLL_INTERVAL_MIN: Duration = Duration::from_micros(500);
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(100);
+const STALL_DURATION_MIN: Duration = Duration::from_millis(20);
+
+pub(super) struct Deliveries<'a> {
+    channel: &'a ReplyChannel,
+    stream: &'a TcpStream,
+    state: Mutex<DeliveryState>,
+}
+
+/// Offsets count the connection's bytes since its handshake.
+struct DeliveryState {
+    /// The request id and the offsets of each unacknowledged paced reply, in ascending order.
+    replies: VecDeque<(u64, Range<u64>)>,
+    batch_end_offset: u64,
+    sent_offset: u64,
+    acknowledged_offset: u64,
+    progress_time: Instant,
+    retransmission_count: u32,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl<'a> Deliveries<'a> {
+    pub fn new(channel: &'a ReplyChannel, stream: &'a TcpStream) -> Self {
+        let state = DeliveryState {
+            replies: VecDeque::new(),
+            batch_end_offset: 0,
+            sent_offset: 0,
+            acknowledged_offset: 0,
+            progress_time: Instant::now(),
+            retransmission_count: 0,
+            timer: None,
+        };
+        Self { channel, stream, state: Mutex::new(state) }
+    }
+
+    /// Takes note of the frames that are sent next.
+    pub fn record_batch(&self, batch: &[(EncodedFrame, Option<Charge>)]) {
+        let state = &mut *self.state.lock();
+        for (frame, charge) in batch {
+            let offsets = state.batch_end_offset..state.batch_end_offset + frame.frame_bytes as u64;
+            state.batch_end_offset = offsets.end;
+            if charge.as_ref().is_some_and(|charge| charge.is_paced) {
+                state.replies.push_back((frame.request_id, offsets));
+            }
+        }
+    }
+
+    /// Returns whether a paced reply is unacknowledged.
+    pub fn is_waiting(&self) -> bool {
+        !self.state.lock().replies.is_empty()
+    }
+
+    /// Must be polled after the future that sends the frames, in the same task. A peer that stops reading keeps its
+    /// further replies waiting in the schedule, so this fails if `reply_budget` needs their memory.
+    pub async fn watch_socket(&self, reply_budget: &Budget) -> Result<Infallible> {
+        loop {
+            self.wait_for_stall_state(true).await?;
+            reply_budget.wait_for_peer(|| self.channel.get_charged_bytes(), self.wait_for_stall_state(false)).await?;
+        }
+    }
+
+    async fn wait_for_stall_state(&self, expected: bool) -> Result<()> {
+        poll_fn(|context| {
+            let state = &mut *self.state.lock();
+            self.poll_socket(state, context);
+            let is_stalled = !state.replies.is_empty() && state.progress_time.elapsed() >= STALL_DURATION_MIN;
+            if is_stalled == expected { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    fn poll_socket(&self, state: &mut DeliveryState, context: &mut Context<'_>) {
+        while !state.replies.is_empty() {
+            let sent_offset = self.channel.outbox.get_sent_bytes();
+            if std::mem::replace(&mut state.sent_offset, sent_offset) != sent_offset {
+                state.progress_time = Instant::now();
+            } else if state.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_pending()) {
+                return;
+            }
+            self.report_acknowledgments(state);
+            let interval = (state.progress_time.elapsed() / 4).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX);
+            state.timer = (!state.replies.is_empty()).then(|| Box::pin(sleep(interval)));
+        }
+    }
+
+    fn report_acknowledgments(&self, state: &mut DeliveryState) {
+        let offset = state.sent_offset.saturating_sub(count_unacknowledged_bytes(self.stream));
+        if std::mem::replace(&mut state.acknowledged_offset, offset) == offset {
+            return;
+        }
+        state.progress_time = Instant::now();
+        let delivered_count = state.replies.partition_point(|(_, offsets)| offsets.end <= offset);
+        let mut has_loss = false;
+        if delivered_count > 0 {
+            let retransmission_count = count_retransmissions(self.stream);
+            has_loss = std::mem::replace(&mut state.retransmission_count, retransmission_count) != retransmission_count;
+        }
+        self.channel.link.egress.update_schedule(|schedule, now| {
+            for (request_id, _) in state.replies.drain(..delivered_count) {
+                let id = self.channel.get_transfer_id(request_id);
+                schedule.record_delivery(now, id, has_loss);
+                schedule.remove_transfer(id);
+            }
+            if let Some((request_id, _)) = state.replies.front().filter(|(_, offsets)| offsets.start < offset) {
+                schedule.record_progress(now, self.channel.get_transfer_id(*request_id));
+            }
+        });
+    }
+}

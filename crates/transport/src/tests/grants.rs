@@ -1,0 +1,104 @@
+//! Announced payloads and paced replies.
+
+use futures::future::try_join_all;
+use tokio::io::AsyncWriteExt;
+
+use super::*;
+use crate::link::UNSCHEDULED_BYTES_MAX;
+
+static PAYLOAD: [u8; 256 << 10] = [3; _];
+
+fn encode_announcement(payload_bytes: usize) -> Vec<u8> {
+    encode_frame(FrameKind::Announcement, &(payload_bytes, create_store()), &[])
+}
+
+async fn open_granted_stream(server: &TestServer) -> TcpStream {
+    let mut stream = server.open_authenticated_stream().await;
+    stream.write_all(&encode_announcement(PAYLOAD.len())).await.unwrap();
+    read_message::<usize>(&mut stream, FrameKind::Grant).await;
+    stream
+}
+
+#[tokio::test]
+async fn only_large_payloads_are_scheduled() {
+    let server = TestServer::start_new_pool();
+    let connector = Connector::new(server.derive_administrator());
+    for (payload_bytes, expected_count) in [(UNSCHEDULED_BYTES_MAX / 2, 0), (UNSCHEDULED_BYTES_MAX + 1, 1)] {
+        let payload = &PAYLOAD[..payload_bytes];
+        assert!(server.send_request(&connector, &create_store(), payload).await.unwrap().payload == payload);
+        let link = server.service.link.get().unwrap();
+        assert_eq!(link.get_ingress_counters().delivered_count, expected_count);
+        wait_until(|| link.get_egress_counters().delivered_count == expected_count).await;
+    }
+}
+
+#[tokio::test]
+async fn a_refused_announcement_gets_no_grant() {
+    let server = TestServer::start_new_pool();
+    let connector = Connector::new(server.derive_administrator());
+    let Request::Fragment { scope, request, .. } = create_store() else { unreachable!() };
+    let request = Request::Fragment { map_version: MapVersion(0), scope, request };
+    let reply = server.send_request(&connector, &request, &PAYLOAD).await;
+    assert!(matches!(reply, Err(Error::StaleMap { .. })), "{reply:?}");
+    assert_eq!(server.service.link.get().unwrap().get_ingress_counters().delivered_bytes, 0);
+}
+
+#[tokio::test]
+async fn senders_that_pause_inside_granted_payloads_block_nobody_and_can_resume() {
+    let server = TestServer::start_new_pool();
+    let frame = encode_frame(FrameKind::Payload, &(), &PAYLOAD);
+    let mut paused = Vec::new();
+    for (prefix, suffix) in (0..128).map(|index| frame.split_at(index * 2000)) {
+        let mut stream = open_granted_stream(&server).await;
+        limit_time(stream.write_all(prefix)).await.unwrap();
+        paused.push((stream, suffix));
+    }
+    server.assert_serving().await;
+    for (mut stream, suffix) in paused {
+        limit_time(stream.write_all(suffix)).await.unwrap();
+        assert_eq!(read_message::<Result<Response>>(&mut stream, FrameKind::Reply).await, Ok(Response::Done));
+    }
+}
+
+#[tokio::test]
+async fn requests_can_be_cancelled_at_any_stage() {
+    let server = TestServer::start_new_pool();
+    let connector = Connector::new(server.derive_administrator());
+    let buffer: Arc<[u8]> = PAYLOAD.into();
+    let send_request = |index: usize| match index % 3 {
+        0 => connector.send_request(&server.address, &create_fetch(PAYLOAD.len() as u32), Payload::new()),
+        _ => connector.send_request(
+            &server.address,
+            &create_store(),
+            [Bytes::from_owner(buffer.clone())].into_iter().collect(),
+        ),
+    };
+    for _ in 0..10 {
+        let mut replies = Vec::from_iter((0..40).map(send_request));
+        limit_time(replies.remove(1)).await.unwrap();
+        let kept = Vec::from_iter(replies.into_iter().step_by(2));
+        assert!(limit_time(try_join_all(kept)).await.unwrap().iter().all(|reply| reply.payload.len() == PAYLOAD.len()));
+    }
+    wait_until(|| connector.get_silence(&server.address).is_none() && Arc::strong_count(&buffer) == 1).await;
+    let link = server.service.link.get().unwrap();
+    assert_eq!(link.get_ingress_counters().waiting_bytes + link.get_egress_counters().waiting_bytes, 0);
+}
+
+#[tokio::test]
+async fn a_payload_must_match_one_valid_announcement() {
+    let server = TestServer::start_new_pool();
+    let payload = encode_frame(FrameKind::Payload, &(), b"data");
+    for (frames, expected) in
+        [(payload.clone(), "did not announce"), (encode_announcement(usize::MAX), "exceeds a limit")]
+    {
+        let mut stream = server.open_authenticated_stream().await;
+        stream.write_all(&frames).await.unwrap();
+        assert_contains(read_message::<Error>(&mut stream, FrameKind::Refusal).await, expected);
+    }
+    for (frames, expected) in [(payload, "did not announce"), (encode_announcement(4), "announced twice")] {
+        let mut stream = open_granted_stream(&server).await;
+        stream.write_all(&frames).await.unwrap();
+        assert_contains(read_message::<Error>(&mut stream, FrameKind::Refusal).await, expected);
+    }
+    server.assert_serving().await;
+}
