@@ -66,3 +66,17 @@ An interrupted change is not cancelled, since its commit may have been sent. The
 ## Locks
 
 The kernel's own locks would let data sieving on two hosts corrupt a file without an error, so `--local-locks` is off by default.
+
+## Reads by 256 ranks
+
+IOR with 4 GiB on 18 servers, alternating, at load averages of 100 to 245. The guess was that 256 readers exhaust the
+read-ahead budget. The runs do not confirm it, so the budget stays at 256 MiB.
+
+| GiB/s | 256 MiB | 1 GiB |
+|---|---|---|
+| a file per rank | 0.49, 1.15, 1.25 | 1.48, 1.18, 1.08 |
+| one file, one run | 0.73 | 0.93 |
+
+With one file, the slowest `open` lasts almost the whole phase, 4.2 to 4.7 s. Each open drops the file's pages, waits for
+those being read, and discards every descriptor's read-ahead. One run without that discarding reached 1.28 GiB/s, but an
+open could then get old bytes. Keeping both when the file's data is unchanged is untried; it needs the epoch of the last write.
