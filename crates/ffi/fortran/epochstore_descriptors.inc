@@ -7,7 +7,7 @@ module epochstore_descriptors
   use, intrinsic :: iso_c_binding
   implicit none
   private
-  public :: descriptor_t, needs_packing, pack_array, unpack_array
+  public :: descriptor_t, has_assumed_size, needs_packing, pack_array, unpack_array
 
   type, bind(c) :: dimension_t
     integer(c_ptrdiff_t) :: lower_bound, extent, stride_bytes
@@ -24,7 +24,24 @@ module epochstore_descriptors
     type(dimension_t) :: dimensions(15)
   end type
 
+  ! What gfortran passes to a procedure that is not bind(c).
+  type, bind(c) :: gfortran_descriptor_t
+    type(c_ptr) :: address
+    integer(c_size_t) :: offset, element_bytes
+    integer(c_int) :: version
+    integer(c_int8_t) :: rank, type_code
+    integer(c_int16_t) :: attribute
+    ! A dimension is its stride, its lower bound and its upper bound.
+    integer(c_ptrdiff_t) :: span, dimensions(3, 15)
+  end type
+
   abstract interface
+    subroutine query_bound(values, bound)
+      import
+      type(*), intent(in) :: values(..)
+      integer(c_ptrdiff_t), intent(out) :: bound
+    end subroutine
+
     subroutine describe_array(values, descriptor) bind(c)
       import
       type(*), intent(in), target :: values(..)
@@ -33,6 +50,31 @@ module epochstore_descriptors
   end interface
 
 contains
+
+  ! gfortran gives an empty temporary the bounds 0:-1, and then takes it for an array of assumed size.
+  logical function has_assumed_size(values)
+    type(*), intent(in) :: values(..)
+    integer(c_ptrdiff_t) :: extents(0:rank(values))
+    extents = [0_c_ptrdiff_t, shape(values, c_ptrdiff_t)]
+    has_assumed_size = extents(rank(values)) == -1
+#ifdef __GFORTRAN__
+    if (has_assumed_size) then
+      block
+        procedure(query_bound), pointer :: query
+        integer(c_ptrdiff_t) :: lower_bound
+        call c_f_procpointer(c_funloc(get_last_lower_bound), query)
+        call query(values, lower_bound)
+        has_assumed_size = lower_bound /= 0
+      end block
+    end if
+#endif
+  end function
+
+  subroutine get_last_lower_bound(descriptor, bound) bind(c, name='epochstore_fortran_get_last_lower_bound')
+    type(gfortran_descriptor_t), intent(in) :: descriptor
+    integer(c_ptrdiff_t), intent(out) :: bound
+    bound = descriptor%dimensions(2, descriptor%rank)
+  end subroutine
 
   ! Whether `values` is non-contiguous, and the compiler cannot be trusted to pack it.
   logical function needs_packing(values)

@@ -99,7 +99,13 @@
     type(request_t), intent(inout) :: request
     ELEMENT, intent(in), target :: values(..)
     PACKED_ELEMENT, allocatable, target :: packed(:)
-    if (needs_packing(values)) then
+    PACKED_ELEMENT :: empty(0)
+    if (request%element_count == 0) then
+      if (.not. has_assumed_size(values)) then
+        call write_elements(request, empty)
+        return
+      end if
+    else if (needs_packing(values)) then
       allocate (packed(request%element_count))
       call pack_array(values, c_loc(packed))
       call write_elements(request, packed)
@@ -123,7 +129,13 @@
     type(request_t), intent(inout) :: request
     ELEMENT, intent(inout), target :: values(..)
     PACKED_ELEMENT, allocatable, target :: packed(:)
-    if (needs_packing(values)) then
+    PACKED_ELEMENT :: empty(0)
+    if (request%element_count == 0) then
+      if (.not. has_assumed_size(values)) then
+        call read_elements(request, empty)
+        return
+      end if
+    else if (needs_packing(values)) then
       allocate (packed(request%element_count))
       call pack_array(values, c_loc(packed))
       call read_elements(request, packed)

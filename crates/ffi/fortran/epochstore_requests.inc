@@ -114,11 +114,12 @@ contains
     type(c_ptr) :: stored_starts
     stored_starts = store_columns('starts', starts, 1)
     if (request%code /= EPOCHSTORE_OK) return
-    request%extents = extents_t(size(starts, 1, c_int), size(starts, 2, c_size_t), stored_starts, c_null_ptr)
+    request%extents = extents_t(size(starts, 1, c_int), max(size(starts, 2, c_size_t), 0_c_size_t), stored_starts, &
+                                c_null_ptr)
     if (.not. present(counts)) return
     request%extents%counts = store_columns('counts', counts, 0)
     if (request%code /= EPOCHSTORE_OK) return
-    if (any(shape(counts, c_size_t) /= shape(starts, c_size_t))) &
+    if (any(max(shape(counts, c_size_t), 0_c_size_t) /= max(shape(starts, c_size_t), 0_c_size_t))) &
         request%code = reject_argument('starts and counts have different shapes')
 
   contains

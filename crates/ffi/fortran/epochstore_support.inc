@@ -5,6 +5,7 @@
 module epochstore_support
   use, intrinsic :: iso_fortran_env, only: error_unit
   use epochstore_bindings
+  use epochstore_descriptors, only: has_assumed_size
   use epochstore_indexes
   implicit none
 
@@ -116,6 +117,8 @@ contains
     allocate (indexes(size(values, kind=c_size_t)), source=0_c_int64_t)
     if (rank(values) /= expected_rank) then
       code = reject_argument(label // ' must have rank ' // format_integer(expected_rank))
+    else if (has_assumed_size(values)) then
+      code = reject_argument(label // ' has an assumed size')
     else if (size(indexes, kind=c_size_t) > 0) then
       if (.not. copy_indexes(values, indexes)) code = reject_argument(label // ' must have 32-bit or 64-bit integers')
     end if

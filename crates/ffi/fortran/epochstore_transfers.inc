@@ -119,7 +119,7 @@
     character(*), intent(in), optional :: variable
     integer(epochstore_handle), intent(in), optional :: decomposition
     type(request_t), pointer :: request
-    request => create_request(kind, checkpoint, name, shape(values, c_int64_t), &
+    request => create_request(kind, checkpoint, name, max(shape(values, c_int64_t), 0_c_int64_t), &
                               SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition)
     if (request%code == EPOCHSTORE_OK) call write_any_rank(request, values)
     call finish_request(request, status)
@@ -137,7 +137,7 @@
     integer(epochstore_handle), intent(in), optional :: decomposition
     type(c_ptr), intent(in), optional :: caller_address
     type(request_t), pointer :: request
-    request => create_request(kind, checkpoint, name, shape(values, c_int64_t), &
+    request => create_request(kind, checkpoint, name, max(shape(values, c_int64_t), 0_c_int64_t), &
                               SELECTION_ARGUMENTS, variable=variable, decomposition=decomposition, &
                               caller_address=caller_address)
     if (request%code == EPOCHSTORE_OK) call read_any_rank(request, values)

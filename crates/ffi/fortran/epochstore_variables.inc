@@ -86,6 +86,9 @@ contains
     allocate (packed(max(size(names), 0)))
     allocate (addresses(size(packed)))
     addresses(:) = c_null_ptr
+    if (.not. has_assumed_size(names)) then
+      if (rank(names) == 1 .and. size(packed) == 0) return
+    end if
     select rank (names)
     rank (1)
       if (.not. needs_packing(names)) packed(:) = names

@@ -128,6 +128,7 @@ program layouts
   call test_pointer_arguments(number_pointer, real_pointer, text_pointer, view)
   call test_unaligned_strides()
   call test_array_results()
+  call test_empty_arrays(0, reals)
   call test_higher_ranks()
   call test_large_zero_copy_puts()
 
@@ -279,6 +280,23 @@ contains
     PUT_NUMBERS(integers, EPOCHSTORE_INT32)
     call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, integers, fill_value=0)
     call check_integers(__LINE__)
+  end subroutine
+
+  ! A rank without cells passes empty temporaries, which gfortran describes almost like an assumed size.
+  subroutine test_empty_arrays(cell_count, assumed_size)
+    integer, intent(in) :: cell_count
+    real, intent(in) :: assumed_size(*)
+    integer :: status
+    PUT_NUMBERS(real(NUMBERS), EPOCHSTORE_FLOAT32)
+    call epochstore_put(writer, 'put', cells(:cell_count)%salinity)
+    call epochstore_put(writer, 'put', 2 * reals(:cell_count))
+    call epochstore_put(writer, 'put', reals(3:cell_count))
+    call epochstore_put_extents(writer, 'put', pack(reals, .false.), POINTS(:, :cell_count) + 1, POINTS(:, :cell_count))
+    call epochstore_define_variables(writer, TEXTS(:cell_count) // '_old', EPOCHSTORE_INT32)
+    call epochstore_put(writer, 'put', assumed_size, status=status)
+    if (status /= EPOCHSTORE_ERROR_INVALID_ARGUMENT) error stop 'an array of assumed size was accepted'
+    call check_reals(__LINE__)
+    call epochstore_get(reader, 'put', cells(:cell_count)%salinity)
   end subroutine
 
   subroutine test_higher_ranks()
