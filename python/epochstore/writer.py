@@ -68,7 +68,8 @@ class CheckpointInfo(NamedTuple):
 class PendingCommit:
     """A commit that runs in the background. The interpreter's exit waits for it.
 
-    A failure that `wait` has not raised is raised by the run's next checkpoint call, or else printed at exit.
+    A failure that `wait` has not raised is raised by the run's next checkpoint call, or else printed at exit, where
+    the status 0 becomes 1.
     """
 
     def __init__(self, writer: _native.Writer) -> None:

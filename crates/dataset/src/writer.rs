@@ -242,7 +242,8 @@ impl CheckpointWriter {
     }
 
     /// Starts [`Self::commit`] in the background. Call that later for the result. The next attempt may begin at once.
-    /// A failure that no caller has received is returned by the next call on the [`Run`](crate::Run), or printed at exit.
+    /// A failure that no caller has received is returned by the next call on the [`Run`](crate::Run), or printed at exit,
+    /// where the status 0 becomes 1.
     pub async fn start_commit(&self) -> Result<()> {
         self.spawn_commit().await.map(drop)
     }

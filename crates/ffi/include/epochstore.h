@@ -288,7 +288,7 @@ int epochstore_commit(epochstore_handle checkpoint);
 
 // Starts epochstore_commit() in the background. Call that or epochstore_close() later for the result. The next
 // checkpoint may begin meanwhile, and a normal exit waits for the commit. A failure that neither call has returned is
-// returned by the next call on the run, or else printed on stderr at exit.
+// returned by the next call on the run, or else printed on stderr at exit, where the status 0 becomes 1.
 int epochstore_start_commit(epochstore_handle checkpoint);
 
 // Ends an attempt that this process began. It stays listed as incomplete, and its data is reclaimed. It does nothing

@@ -150,7 +150,7 @@ pub extern "C" fn epochstore_commit(checkpoint: Handle) -> c_int {
 
 /// Starts epochstore_commit() in the background. Call that or epochstore_close() later for the result. The next
 /// checkpoint may begin meanwhile, and a normal exit waits for the commit. A failure that neither call has returned is
-/// returned by the next call on the run, or else printed on stderr at exit.
+/// returned by the next call on the run, or else printed on stderr at exit, where the status 0 becomes 1.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_start_commit(checkpoint: Handle) -> c_int {
     run_call(|| {

@@ -211,16 +211,18 @@ async fn load_checkpoint(checkpoint: &CheckpointReader) -> Result<OmittedRecord>
 async fn load_record(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
     let (object, dkey) = (open_run_object(&checkpoint.container), checkpoint.attempt.format_values_dkey());
     let keys = [OMITTED_AKEY, LEGACY_OMITTED_AKEY].map(|akey| (dkey.as_bytes(), akey));
-    let mut record = OmittedRecord::default();
     match &object.get_many(&keys, &checkpoint.get_position()).await?.value[..] {
-        [Some(stored), _] => record = decompress_record(&stored.value)?,
-        [_, Some(legacy)] => {
-            for (array_name, source) in decode_record::<BTreeMap<String, AttemptId>>(&legacy.value)? {
-                let name = array_name.strip_prefix(INCREMENTAL_PREFIX).unwrap_or(&array_name);
-                record.history.add_variable(name.into(), source, true);
-            }
-        }
-        _ => {}
+        [Some(stored), _] => decompress_record(&stored.value),
+        [_, Some(legacy)] => decode_legacy_record(&legacy.value),
+        _ => Ok(OmittedRecord::default()),
+    }
+}
+
+fn decode_legacy_record(bytes: &[u8]) -> Result<OmittedRecord> {
+    let mut record = OmittedRecord::default();
+    for (array_name, source) in decode_record::<BTreeMap<String, AttemptId>>(bytes)? {
+        let name = array_name.strip_prefix(INCREMENTAL_PREFIX).unwrap_or(&array_name);
+        record.history.add_variable(name.into(), source, true);
     }
     Ok(record)
 }
@@ -228,6 +230,16 @@ async fn load_record(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn record_of_disk_format_3_has_existing_and_deleted_sources() {
+        let stored = b"\x01\x02\x0dincremental/a\x07\x02\x0dincremental/b\x00\x04";
+        let (mut history, source) = (decode_legacy_record(stored).unwrap().history, AttemptId { serial: 7, step: 1 });
+        let snapshot = Snapshot { name: String::new(), epoch: epochstore_client::Epoch(8), expiry_time: None };
+        history.mark_deleted_arrays(&[(source, snapshot)].into());
+        assert_eq!(history.list_arrays(), [("incremental/a".into(), source)].into());
+        assert_eq!(history.describe_loss("b").unwrap(), "step 2, from which it would continue, has been deleted");
+    }
 
     #[test]
     fn only_the_oldest_variables_that_are_not_incremental_are_removed() {
