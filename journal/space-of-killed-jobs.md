@@ -16,5 +16,4 @@ A holder that has found such fragments answers `ReclaimingSpace`, which the clie
 causes no error. Without refusals, a store costs one more lock and no table entry. A restart that needs the space is delayed by the
 observation of 2.25 s. Seven jobs, killed 40 to 300 ms into their puts, were each followed by a job that committed.
 
-**Left open.** The wait does not cover committed data that aggregation has yet to drop. That has the 5 s of ordinary retries,
-which start again with each stored fragment of the stripe.
+A [review](checkpoint-review.md) extended the wait to committed data that aggregation has yet to drop.
