@@ -1,11 +1,13 @@
 //! A static bounding volume hierarchy, which finds the boxes that overlap a query in logarithmic time.
 
-use epochstore_protocol::{Threshold, define_threshold};
+use epochstore_protocol::{Threshold, define_threshold, mix_bits};
 use smallvec::SmallVec;
 
 use super::Hyperslab;
 
 const LEAF_BOX_COUNT_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
+/// A bisection chooses its dimension from about this many boxes.
+const SAMPLE_BOX_COUNT: usize = 64;
 
 /// The first index and the end in one dimension. A box has one for each.
 pub(crate) type Interval = (u64, u64);
@@ -46,29 +48,38 @@ impl BoxArray {
         self.intervals.extend_from_slice(intervals);
     }
 
+    #[inline]
     pub(crate) fn get_box(&self, index: usize) -> &[Interval] {
         &self.intervals[index * self.dimension_count..][..self.dimension_count]
     }
 
-    /// Returns the bounds of the boxes with `indexes`, and reorders those so that each half is compact.
-    pub(crate) fn bisect_boxes(&self, indexes: &mut [u32]) -> Intervals {
+    /// Returns the bounds of the boxes with `indexes`.
+    pub(crate) fn enclose_boxes(&self, indexes: impl Iterator<Item = u32>) -> Intervals {
         let mut bounds = Intervals::from_elem((u64::MAX, 0), self.dimension_count);
-        let mut length_sums = SmallVec::<[f64; 4]>::from_elem(0.0, self.dimension_count);
-        for &index in &*indexes {
-            for ((bound, sum), &(start, end)) in
-                bounds.iter_mut().zip(&mut length_sums).zip(self.get_box(index as usize))
-            {
+        for index in indexes {
+            for (bound, &(start, end)) in bounds.iter_mut().zip(self.get_box(index as usize)) {
                 *bound = (bound.0.min(start), bound.1.max(end));
-                *sum += (end - start) as f64;
             }
         }
-        // The best dimension has the highest ratio of the bounds' length to that of a box.
-        let get_ratio = |dimension: usize| (bounds[dimension].1 - bounds[dimension].0) as f64 / length_sums[dimension];
-        if let Some(dimension) = (0..bounds.len()).max_by(|&left, &right| get_ratio(left).total_cmp(&get_ratio(right)))
-        {
-            indexes.select_nth_unstable_by_key(indexes.len() / 2, |&index| self.get_box(index as usize)[dimension].0);
-        }
         bounds
+    }
+
+    /// Reorders `indexes`, which is not empty, so that the boxes of each half are compact.
+    pub(crate) fn bisect_boxes(&self, indexes: &mut [u32]) {
+        // A regular sample could have the period of a process grid.
+        let chunks = (0..).zip(indexes.chunks(indexes.len().div_ceil(SAMPLE_BOX_COUNT)));
+        let sample = Vec::from_iter(chunks.map(|(seed, chunk)| chunk[mix_bits(seed) as usize % chunk.len()]));
+        let bounds = self.enclose_boxes(sample.iter().copied());
+        // The best dimension has the highest ratio of the bounds' length to that of a box.
+        let ratios = bounds.iter().enumerate().map(|(dimension, &bound)| {
+            let get_length = |(start, end): Interval| (end - start) as f64;
+            let length_sum: f64 = sample.iter().map(|&index| get_length(self.get_box(index as usize)[dimension])).sum();
+            (dimension, get_length(bound) / length_sum)
+        });
+        let Some((dimension, _)) = ratios.max_by(|left, right| left.1.total_cmp(&right.1)) else { return };
+        let mut keys = Vec::from_iter(indexes.iter().map(|&index| (self.get_box(index as usize)[dimension].0, index)));
+        keys.select_nth_unstable_by_key(indexes.len() / 2, |&(start, _)| start);
+        indexes.iter_mut().zip(keys).for_each(|(index, key)| *index = key.1);
     }
 }
 
@@ -86,7 +97,10 @@ impl BoxTree {
         let mut level = vec![&mut order[..]];
         // The first node of a level is its smallest, so none is empty.
         while LEAF_BOX_COUNT_MAX.is_exceeded_by(level[0].len()) {
-            level.iter_mut().for_each(|indexes| nodes.add_box(&boxes.bisect_boxes(indexes)));
+            for indexes in &mut level {
+                nodes.add_box(&boxes.enclose_boxes(indexes.iter().copied()));
+                boxes.bisect_boxes(indexes);
+            }
             level =
                 level.into_iter().flat_map(|indexes| <[_; 2]>::from(indexes.split_at_mut(indexes.len() / 2))).collect();
         }

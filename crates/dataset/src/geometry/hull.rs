@@ -5,7 +5,7 @@ use num_integer::gcd;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::box_tree::{Interval, Intervals};
+use super::box_tree::{BoxArray, Interval, Intervals};
 use super::{Hyperslab, Pattern};
 
 /// A bounding box that also records a period in each dimension, so that it tells interleaved writers apart.
@@ -50,21 +50,9 @@ impl Hull {
     }
 
     /// Returns the hull of at least one valid hull.
-    pub(crate) fn enclose_hulls<'a>(hulls: impl Iterator<Item = &'a Self>) -> Self {
-        let boxes = Vec::from_iter(hulls.map(Self::list_intervals));
-        Self::enclose_boxes(boxes.iter().map(|intervals| &intervals[..]), boxes[0].len())
-    }
-
-    /// Returns the bounding box of at least one box.
-    pub(crate) fn enclose_boxes<'a>(boxes: impl Iterator<Item = &'a [Interval]>, dimension_count: usize) -> Self {
-        let mut bounds = Intervals::from_elem((u64::MAX, 0), dimension_count);
-        for intervals in boxes {
-            bounds
-                .iter_mut()
-                .zip(intervals)
-                .for_each(|(bound, &(start, end))| *bound = (bound.0.min(start), bound.1.max(end)));
-        }
-        Self::from_intervals(&bounds)
+    pub(crate) fn enclose_hulls<'a>(hulls: impl ExactSizeIterator<Item = &'a Self>) -> Self {
+        let indexes = 0..hulls.len() as u32;
+        Self::from_intervals(&BoxArray::from_iter(hulls.map(Self::list_intervals)).enclose_boxes(indexes))
     }
 
     pub(crate) fn from_intervals(intervals: &[Interval]) -> Self {

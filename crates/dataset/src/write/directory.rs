@@ -92,9 +92,9 @@ pub(super) fn build_directory(
             stack.extend(<[_; 2]>::from(indexes.split_at_mut(indexes.len() / 2)));
             continue;
         }
+        let hull = Hull::from_intervals(&boxes.enclose_boxes(indexes.iter().copied()));
         let (indexes, mut regions) = (indexes.iter().map(|&index| index as usize), Vec::new());
         indexes.clone().for_each(|index| regions.extend_from_slice(&list.bytes[offsets[index]..offsets[index + 1]]));
-        let hull = Hull::enclose_boxes(indexes.clone().map(|index| boxes.get_box(index)), shape.len());
         let leaf = Leaf::Regions { streams: indexes.map(|index| streams[index]).collect(), regions: regions.into() };
         leaves.push((hull, compress_record(&PageContents::Leaf(leaf.into()))));
     }
