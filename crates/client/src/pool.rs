@@ -1,5 +1,6 @@
 //! The connection to a pool, and its containers.
 
+use std::any::Any;
 use std::fmt;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
@@ -43,6 +44,7 @@ pub(crate) struct SharedPool {
     pub(crate) stream_bytes: AtomicU64,
     container_lookups: Coalescer<ContainerKey, Arc<ContainerRecord>>,
     gather_budget: Semaphore,
+    extensions: parking_lot::Mutex<Vec<Arc<dyn Any + Send + Sync>>>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -76,6 +78,7 @@ impl Pool {
             stream_bytes: AtomicU64::new(0),
             container_lookups: Coalescer::default(),
             gather_budget: Semaphore::new(GATHER_BYTES_MAX as usize),
+            extensions: Default::default(),
         };
         Self { shared: Arc::new(shared) }
     }
@@ -93,6 +96,17 @@ impl Pool {
     /// Returns the underlying session, for tools that need the pool map or raw requests.
     pub fn get_session(&self) -> &Session {
         &self.shared.session
+    }
+
+    /// Returns the connection's only `T`, in which a higher layer keeps what its handles share.
+    #[doc(hidden)]
+    pub fn get_extension<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
+        let mut extensions = self.shared.extensions.lock();
+        extensions.iter().find_map(|extension| extension.clone().downcast().ok()).unwrap_or_else(|| {
+            let extension = Arc::<T>::default();
+            extensions.push(extension.clone());
+            extension
+        })
     }
 
     /// Creates a container. Fails with [`Error::AlreadyExists`] if the name is taken.

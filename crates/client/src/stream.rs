@@ -22,6 +22,7 @@ use smallvec::SmallVec;
 use tokio::sync::OnceCell;
 
 use crate::support::reject_reply;
+use crate::values::QUERY_KEY_COUNT_MAX;
 use crate::view::{View, retry_read};
 use crate::{Container, Object, Pool, ReadPosition};
 
@@ -35,6 +36,12 @@ const CYCLE_GROUP_COUNT: u64 = 7;
 const CYCLE_BATCH_COUNT: Threshold<u64> = define_threshold!(10 * CYCLE_GROUP_COUNT, 1..=3);
 /// A short unit has fewer fragments rather than smaller ones than this, because each costs a message and a connection.
 const FRAGMENT_BYTES_MIN: Threshold<usize> = define_threshold!(16 << 10, 50..=500);
+/// A read that would look up more batches than this looks up only the units that it needs, with one query per group.
+const BATCH_LOOKUP_COUNT_MAX: Threshold<usize> = define_threshold!(64, 0..=2);
+/// A stream remembers this many units of such lookups, or all of the last one.
+const SINGLE_UNIT_COUNT_MAX: usize = 8;
+/// The memory of a unit's location in a stripe of 16+2.
+const UNIT_LOCATION_BYTES: usize = 256;
 const UNIT_DKEY_PREFIX: &[u8] = b"u";
 
 /// Names a stream inside an object, and places its units.
@@ -60,15 +67,20 @@ pub struct StreamReader {
     length: u64,
     position: ReadPosition,
     removed_units: Vec<Range<u64>>,
-    batches: Mutex<HashMap<u64, CachedBatch>>,
+    locations: Mutex<UnitLocations>,
 }
 
-type CachedBatch = Arc<OnceCell<Arc<[Unit]>>>;
+#[derive(Default)]
+struct UnitLocations {
+    batches: HashMap<u64, Arc<OnceCell<Vec<Arc<Unit>>>>>,
+    /// The results of [`StreamReader::look_up_ranges`], each with its index. The latest is last.
+    single_units: Vec<(u64, Arc<Unit>)>,
+}
 
 #[derive(Debug, PartialEq)]
 enum Unit {
     Inline(Bytes),
-    Striped(Vec<(StripeLocation, Span)>),
+    Striped(SmallVec<[(StripeLocation, Span); 1]>),
     Removed,
 }
 
@@ -159,7 +171,7 @@ impl Stream {
 
     /// Returns a reader of the stream's `length` bytes.
     pub fn open_reader(self, length: u64, position: ReadPosition) -> StreamReader {
-        StreamReader { stream: self, length, position, removed_units: Vec::new(), batches: Mutex::default() }
+        StreamReader { stream: self, length, position, removed_units: Vec::new(), locations: Mutex::default() }
     }
 
     fn locate_batch(&self, batch: u64) -> GroupId {
@@ -190,6 +202,37 @@ impl StreamReader {
     /// Lets the units in the ascending ranges `removed_units` read as zeros. Any other missing unit is an error.
     pub fn with_removed_units(self, removed_units: Vec<Range<u64>>) -> Self {
         Self { removed_units, ..self }
+    }
+
+    /// Returns the memory that the cached locations of a typical read need.
+    pub fn estimate_heap_bytes(&self) -> usize {
+        let unit_count = self.length.div_ceil(Stream::UNIT_BYTES.get_value() as u64);
+        unit_count.min(BATCH_UNIT_COUNT.get_value()) as usize * UNIT_LOCATION_BYTES
+    }
+
+    /// Prepares reads of many streams of one object and position, so that they need no lookup each. A range is a
+    /// start and a length. A missing unit fails only the read that needs it.
+    pub async fn look_up_ranges(ranges: Vec<(&Self, u64, u64)>) -> Result<()> {
+        let (unit_bytes, batch_unit_count) = (Stream::UNIT_BYTES.get_value() as u64, BATCH_UNIT_COUNT.get_value());
+        let mut units = Vec::new();
+        for (reader, start, length) in ranges {
+            let indexes = start / unit_bytes..start.saturating_add(length).min(reader.length).div_ceil(unit_bytes);
+            // A read may need little of a long range, and otherwise fills whole batches.
+            if length <= batch_unit_count * unit_bytes {
+                let locations = reader.locations.lock();
+                let missing = indexes.filter(|&index| locations.find_unit(index).is_none());
+                units
+                    .extend(missing.map(|index| (reader.stream.locate_batch(index / batch_unit_count), reader, index)));
+            }
+        }
+        units.sort_unstable_by_key(|&(group, reader, index)| (group, reader.stream.id, index));
+        units.dedup_by_key(|&mut (_, reader, index)| (reader.stream.id, index));
+        let get_batch = |(_, reader, index): &(_, &Self, u64)| (reader.stream.id, index / batch_unit_count);
+        let batch_count = units.chunk_by(|left, right| get_batch(left) == get_batch(right)).count();
+        if BATCH_LOOKUP_COUNT_MAX.is_exceeded_by(batch_count) {
+            Box::pin(Self::look_up_single_units(&units)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the bytes from `start` to the end.
@@ -223,42 +266,73 @@ impl StreamReader {
     async fn gather_unit(&self, index: u64, spans: Vec<StridedSpan>) -> Result<Vec<Bytes>> {
         let (container, batch) = (self.stream.object.get_container(), index / BATCH_UNIT_COUNT.get_value());
         let (group, unit_index) = (self.stream.locate_batch(batch), (index % BATCH_UNIT_COUNT.get_value()) as usize);
-        let mut view = View::open(container, &self.position, Default::default()).await?;
-        let cell = self.batches.lock().entry(batch).or_default().clone();
-        let mut units = cell.get_or_try_init(|| self.look_up_batch(&mut view, batch)).await?.clone();
+        // Thousands of these futures exist at once, so their rare steps are boxed.
+        let mut view = Box::pin(View::open(container, &self.position, Default::default())).await?;
+        let cached = self.locations.lock().find_unit(index).cloned();
+        let mut unit = match cached {
+            Some(unit) => unit,
+            None => {
+                let cell = self.locations.lock().batches.entry(batch).or_default().clone();
+                Box::pin(cell.get_or_try_init(|| self.look_up_batch(&mut view, batch))).await?[unit_index].clone()
+            }
+        };
         loop {
-            match units[unit_index].gather_spans(container, group, &spans).await {
+            match unit.gather_spans(container, group, &spans).await {
                 // Rebuild or aggregation may have moved the unit since the lookup.
                 Err(error @ Error::DataUnreadable(_)) => {
-                    let old_units = std::mem::replace(&mut units, self.look_up_batch(&mut view, batch).await?);
-                    self.batches.lock().insert(batch, Arc::new(units.clone().into()));
-                    view.wait_to_fetch_again(units[unit_index] != old_units[unit_index], error).await?;
+                    let units = Box::pin(self.look_up_batch(&mut view, batch)).await?;
+                    let old_unit = std::mem::replace(&mut unit, units[unit_index].clone());
+                    self.locations.lock().batches.insert(batch, Arc::new(units.into()));
+                    view.wait_to_fetch_again(unit != old_unit, error).await?;
                 }
                 result => return result,
             }
         }
     }
 
-    async fn look_up_batch(&self, view: &mut View<'_>, batch: u64) -> Result<Arc<[Unit]>> {
+    /// `units` are sorted, and not empty.
+    async fn look_up_single_units(units: &[(GroupId, &Self, u64)]) -> Result<()> {
+        let groups = units.chunk_by(|left, right| left.0 == right.0);
+        let chunks = Vec::from_iter(groups.flat_map(|units| units.chunks(QUERY_KEY_COUNT_MAX.get_value())));
+        let Self { stream, position, .. } = units[0].1;
+        let key_lists = Vec::from_iter(chunks.iter().map(|chunk| {
+            let dkey = stream.find_dkey(UNIT_DKEY_PREFIX, chunk[0].0);
+            Vec::from_iter(chunk.iter().map(|&(_, reader, index)| reader.stream.build_key(dkey.clone(), index)))
+        }));
+        let queries = Vec::from_iter(
+            chunks.iter().zip(&key_lists).map(|(chunk, keys)| (chunk[0].0, Query::Values(keys.clone()))),
+        );
+        let mut view = View::open(stream.object.get_container(), position, Default::default()).await?;
+        let results = retry_read!(view, view.run_splittable_queries(queries.clone()).await)?.value;
+        for ((chunk, keys), result) in chunks.into_iter().zip(key_lists).zip(results) {
+            // The reads look up their own batches if a result was too large.
+            let Some(result) = result else { continue };
+            let (values, stripes) = unpack_values(result, keys.len())?;
+            let mut values = keys.iter().zip(values);
+            for stream_units in chunk.chunk_by(|left, right| left.1.stream.id == right.1.stream.id) {
+                let reader = stream_units[0].1;
+                let located = &mut reader.locations.lock().single_units;
+                let kept_count = SINGLE_UNIT_COUNT_MAX.saturating_sub(stream_units.len());
+                located.drain(..located.len().saturating_sub(kept_count));
+                for (&(.., index), (key, value)) in stream_units.iter().zip(&mut values) {
+                    located.extend(reader.verify_unit(index, key, value, &stripes).map(|unit| (index, unit)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn look_up_batch(&self, view: &mut View<'_>, batch: u64) -> Result<Vec<Arc<Unit>>> {
         let (group, unit_bytes) = (self.stream.locate_batch(batch), Stream::UNIT_BYTES.get_value() as u64);
         let unit_count = BATCH_UNIT_COUNT.get_value();
         let indexes = batch * unit_count..((batch + 1) * unit_count).min(self.length.div_ceil(unit_bytes));
         let dkey = self.stream.find_dkey(UNIT_DKEY_PREFIX, group);
         let keys = Vec::from_iter(indexes.clone().map(|index| self.stream.build_key(dkey.clone(), index)));
         let mut results = retry_read!(view, view.run_queries(vec![(group, Query::Values(keys.clone()))]).await)?.value;
-        let (values, stripes) = match results.pop() {
-            Some(QueryResult::Values { values, stripes }) if values.len() == keys.len() => (values, stripes),
-            other => return Err(reject_reply(other)),
-        };
+        let (values, stripes) = unpack_values(results.pop().expect("each query has a result"), keys.len())?;
         let convert_value = |((index, key), value): ((u64, ValueKey), Option<VersionedValue>)| {
-            let removed = self.removed_units.get(self.removed_units.partition_point(|units| units.end <= index));
-            if removed.is_some_and(|units| units.contains(&index)) {
-                return Ok(Unit::Removed);
-            }
-            let length = unit_bytes.min(self.length - index * unit_bytes);
-            let unit = value.and_then(|stored| Unit::verify(&key, length, stored, &stripes));
-            let (name, epoch) = (self.stream.id.name, view.get_epoch());
-            unit.ok_or_else(|| {
+            self.verify_unit(index, &key, value, &stripes).ok_or_else(|| {
+                let (name, length, epoch) = (self.stream.id.name, self.get_unit_length(index), view.get_epoch());
                 Error::Corrupt(format!(
                     "stream {name:016x} has no intact unit {index} of {length} bytes at epoch {epoch}"
                 ))
@@ -267,16 +341,57 @@ impl StreamReader {
         indexes.zip(keys).zip(values).map(convert_value).collect()
     }
 
+    fn verify_unit(
+        &self,
+        index: u64,
+        key: &ValueKey,
+        value: Option<VersionedValue>,
+        stripes: &[StripeLocation],
+    ) -> Option<Arc<Unit>> {
+        let removed = self.removed_units.get(self.removed_units.partition_point(|units| units.end <= index));
+        if removed.is_some_and(|units| units.contains(&index)) {
+            return Some(Arc::new(Unit::Removed));
+        }
+        Unit::verify(key, self.get_unit_length(index), value?, stripes).map(Arc::new)
+    }
+
+    fn get_unit_length(&self, index: u64) -> u64 {
+        let unit_bytes = Stream::UNIT_BYTES.get_value() as u64;
+        unit_bytes.min(self.length - index * unit_bytes)
+    }
+
     fn reject_range(&self, start: u64, length: u64) -> Error {
         let (name, stream_bytes) = (self.stream.id.name, self.length);
         Error::Malformed(format!("start={start} length={length} is outside stream {name:016x} of {stream_bytes} bytes"))
     }
 }
 
+/// Returns the values of `key_count` keys, and their stripes in ascending order.
+fn unpack_values(result: QueryResult, key_count: usize) -> Result<(Vec<Option<VersionedValue>>, Vec<StripeLocation>)> {
+    match result {
+        QueryResult::Values { values, mut stripes } if values.len() == key_count => {
+            stripes.sort_unstable_by_key(|location| location.id);
+            Ok((values, stripes))
+        }
+        other => Err(reject_reply(other)),
+    }
+}
+
+impl UnitLocations {
+    /// A batch takes precedence, because the lookup after a failed read replaces only that.
+    fn find_unit(&self, index: u64) -> Option<&Arc<Unit>> {
+        let unit_count = BATCH_UNIT_COUNT.get_value();
+        match self.batches.get(&(index / unit_count)).and_then(|cell| cell.get()) {
+            Some(units) => units.get((index % unit_count) as usize),
+            None => self.single_units.iter().find(|(other, _)| *other == index).map(|(_, unit)| unit),
+        }
+    }
+}
+
 impl Unit {
-    /// Returns `None` unless `stored` is a value of `length` bytes that was written under `key`.
+    /// Returns `None` unless `stored` is a value of `length` bytes that was written under `key`. `stripes` ascend.
     fn verify(key: &ValueKey, length: u64, stored: VersionedValue, stripes: &[StripeLocation]) -> Option<Self> {
-        let find_stripe = |id| stripes.iter().find(|location| location.id == id).cloned();
+        let find_stripe = |id| Some(stripes[stripes.binary_search_by_key(&id, |location| location.id).ok()?].clone());
         let (stored_bytes, unit) = match stored.value.data {
             ValueData::Inline(bytes) => (bytes.len() as u64, Self::Inline(bytes)),
             ValueData::Striped(slices) => {

@@ -15,7 +15,7 @@ use crate::view::View;
 use crate::{Container, Versioned};
 
 /// Upper bound of the keys in one query, which keeps the request and its inline results within a message.
-const QUERY_KEY_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 1..=4);
+pub(crate) const QUERY_KEY_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 1..=4);
 
 pub(crate) fn validate_key(key: &[u8]) -> Result<()> {
     if key.len() <= KEY_BYTES_MAX {

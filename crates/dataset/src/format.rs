@@ -7,6 +7,7 @@
 mod directory;
 mod legacy;
 mod summary;
+mod table;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,8 +20,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub(crate) use self::directory::*;
+pub(crate) use self::legacy::convert_legacy_table;
 pub(crate) use self::summary::*;
-use crate::geometry::Pattern;
+pub(crate) use self::table::*;
 use crate::names::AttemptId;
 use crate::{Attribute, VariableDefinition};
 
@@ -54,24 +56,6 @@ impl Schema {
     }
 }
 
-/// The pieces of a stream.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct PieceTable {
-    pub(crate) patterns: Vec<Pattern>,
-    /// They follow each other from the start of the stream.
-    pub(crate) pieces: Vec<Piece>,
-    /// Each ticket with the count of pieces that existed before it was drawn. A piece has the first one that counts it.
-    pub(crate) tickets: Vec<(u32, Ticket)>,
-}
-
-/// The elements of one put, or of one of its boxes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    /// The index in the stream's schema.
-    pub(crate) variable: u32,
-    pub(crate) pattern: u32,
-}
-
 /// Where a stream and its piece table are.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StreamLocation {
@@ -80,6 +64,9 @@ pub(crate) struct StreamLocation {
     pub(crate) length: u64,
     /// The ticket of the pieces that the table has none for. It is drawn while the table is being written.
     pub(crate) last_ticket: Ticket,
+    /// Streams of one schema and one digest have pieces at the same addresses, whose patterns differ only by one
+    /// translation per variable. `None` for a table of layout version 1.
+    pub(crate) layout_digest: Option<ShortDigest>,
 }
 
 /// What the pool knows about a stream. [`Self::Open`], [`Self::Failed`] and [`Self::InBlock`] make the commit fail.
@@ -220,8 +207,8 @@ pub(crate) fn get_index_akey(object: &Object) -> [u8; 8] {
     (object.get_id().0 as u64).to_be_bytes()
 }
 
-pub(crate) fn compute_digest(stored_schema: &[u8]) -> [u8; 32] {
-    Sha256::digest(stored_schema).into()
+pub(crate) fn compute_digest(bytes: &[u8]) -> [u8; 32] {
+    Sha256::digest(bytes).into()
 }
 
 pub(crate) fn compress_record(record: &impl Serialize) -> Vec<u8> {
@@ -239,10 +226,6 @@ pub(crate) fn decompress_manifest(bytes: &[u8]) -> Result<Manifest> {
 
 pub(crate) fn decompress_page(bytes: &[u8]) -> Result<PageContents> {
     decompress_any_version::<_, legacy::PageEntries>(bytes)
-}
-
-pub(crate) fn decompress_table(bytes: &[u8]) -> Result<PieceTable> {
-    decompress_any_version::<_, legacy::PieceTable>(bytes)
 }
 
 fn decompress_any_version<T: DeserializeOwned, Legacy: DeserializeOwned + Into<T>>(bytes: &[u8]) -> Result<T> {

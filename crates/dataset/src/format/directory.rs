@@ -7,7 +7,7 @@ use bytes::Bytes;
 use epochstore_client::Stream;
 use serde::{Deserialize, Serialize};
 
-use super::{Region, StreamLocation};
+use super::{Region, ShortDigest, StreamLocation};
 use crate::geometry::{Fingerprint, Hull};
 
 /// The regions of all streams, for the variables that were decomposed in the same way.
@@ -109,6 +109,11 @@ impl PageContents {
 }
 
 impl StreamEntry {
+    /// See [`StreamLocation::layout_digest`].
+    pub(crate) fn get_layout(&self) -> (Option<ShortDigest>, u32) {
+        (self.location.layout_digest, self.schema)
+    }
+
     /// Returns whether the last unit was freed, and so every piece is overwritten.
     pub(crate) fn is_freed(&self) -> bool {
         let table_unit = self.location.table_offset / Stream::UNIT_BYTES.get_value() as u64;

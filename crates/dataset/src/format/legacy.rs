@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use epochstore_client::{Error, Result, StreamId};
 use epochstore_protocol::Ticket;
 use serde::Deserialize;
 
-use super::{Leaf, ManifestVariable, PageContents, Piece, Region, StreamEntry, StreamLocation, Tiling};
-use crate::geometry::{Hull, Pattern};
+use super::{Leaf, ManifestVariable, PageContents, Piece, StreamEntry, Tiling, decompress_record, get_stored_item};
+use crate::VariableDefinition;
+use crate::geometry::{Fingerprint, Hull, Pattern};
 
 pub(super) const LAYOUT_VERSION: u8 = 1;
 
@@ -38,25 +40,44 @@ enum Page {
 #[derive(Deserialize)]
 pub(super) struct PageEntries(Vec<(StreamLocation, u32, u32, Region)>);
 
+/// The id, the table's offset, the length and the last ticket.
+type StreamLocation = (StreamId, u64, u64, Ticket);
+/// The hull, the fingerprint, the element count, and whether it is a box.
+type Region = (Hull, Fingerprint, u64, bool);
+
 #[derive(Deserialize)]
-pub(super) struct PieceTable {
+struct PieceTable {
     patterns: Vec<Pattern>,
     /// Each with the index of its region.
     pieces: Vec<(Piece, u32)>,
     tickets: Vec<(u32, Ticket)>,
 }
 
-impl From<PieceTable> for super::PieceTable {
-    fn from(PieceTable { patterns, pieces, tickets }: PieceTable) -> Self {
-        Self { patterns, pieces: pieces.into_iter().map(|(piece, _)| piece).collect(), tickets }
+/// Returns a stored table in the current form. `definitions` are those of its schema.
+pub(crate) fn convert_legacy_table(bytes: &[u8], definitions: &[&VariableDefinition]) -> Result<Box<[u8]>> {
+    let PieceTable { patterns, pieces, tickets } = decompress_record(bytes)?;
+    let (pieces, mut address) = (Vec::from_iter(pieces.into_iter().map(|(piece, _)| piece)), 0u64);
+    for piece in &pieces {
+        let definition = get_stored_item(definitions, piece.variable, "variable")?;
+        let pattern = get_stored_item(&patterns, piece.pattern, "pattern")?;
+        let byte_count = pattern.get_element_count().saturating_mul(definition.get_element_bytes() as u64);
+        address = address.saturating_add(byte_count);
+        if !pattern.is_valid(&definition.shape) || address > isize::MAX as u64 {
+            return Err(Error::Malformed(format!("{piece:?} of a piece table is outside its variable or its stream")));
+        }
     }
+    Ok(super::PieceTable { patterns, pieces, tickets }.encode(definitions).0.into())
 }
 
 impl From<PageEntries> for Arc<Leaf> {
     fn from(entries: PageEntries) -> Self {
-        let convert_entry = |(location, schema, _, region)| super::DirectoryEntry {
-            stream: StreamEntry { location, schema, freed_units: Vec::new() },
-            region,
+        let convert_entry = |((id, table_offset, length, last_ticket), schema, _, region): (_, _, _, Region)| {
+            let location = super::StreamLocation { id, table_offset, length, last_ticket, layout_digest: None };
+            let (hull, fingerprint, element_count, is_box) = region;
+            super::DirectoryEntry {
+                stream: StreamEntry { location, schema, freed_units: Vec::new() },
+                region: super::Region { hull, fingerprint, element_count, is_box, samples: Default::default() },
+            }
         };
         Arc::new(Leaf::Entries(entries.0.into_iter().map(convert_entry).collect()))
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Tiling, get_stored_item};
 use crate::Hyperslab;
-use crate::geometry::{Fingerprint, Hull, Intervals};
+use crate::geometry::{ElementSamples, Fingerprint, Hull, Intervals};
 
 /// In [`Summary::assignment`], a variable without pieces.
 pub(crate) const NO_FOOTPRINT: u32 = 0;
@@ -59,6 +59,8 @@ pub(crate) struct Region {
     pub(crate) element_count: u64,
     /// Whether the patterns tile the hull's box.
     pub(crate) is_box: bool,
+    /// Empty unless the patterns are lists of runs.
+    pub(crate) samples: ElementSamples,
 }
 
 /// A [`Region`], without what follows from a box.
@@ -163,6 +165,6 @@ impl StoredRegion {
         }
         let hull = Some(Hull::from_intervals(&self.list_intervals())).filter(is_match)?;
         let ElementSum { fingerprint, element_count } = self.sum_elements();
-        Some(Region { hull, fingerprint, element_count, is_box: true })
+        Some(Region { hull, fingerprint, element_count, is_box: true, samples: ElementSamples::default() })
     }
 }

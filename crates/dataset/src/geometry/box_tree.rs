@@ -116,13 +116,8 @@ impl BoxTree {
         self.iter_matching(|bounds| do_intervals_overlap(bounds, query))
     }
 
-    /// Iterates over the indexes of the boxes that overlap any box of `other`.
-    pub(crate) fn iter_overlapping_tree(&self, other: &Self) -> impl Iterator<Item = usize> {
-        self.iter_matching(|bounds| other.iter_overlapping(bounds).next().is_some())
-    }
-
-    /// `is_match` must also accept every box that contains an accepted one.
-    fn iter_matching(&self, is_match: impl Fn(&[Interval]) -> bool) -> impl Iterator<Item = usize> {
+    /// Iterates over the indexes of the accepted boxes. `is_match` must also accept every box that contains such a one.
+    pub(crate) fn iter_matching(&self, is_match: impl Fn(&[Interval]) -> bool) -> impl Iterator<Item = usize> {
         let mut stack = SmallVec::<[(usize, &[u32]); 16]>::from_elem((0, &self.order), 1);
         let mut leaf = [].iter();
         std::iter::from_fn(move || {

@@ -8,9 +8,9 @@ use epochstore_protocol::{Threshold, define_threshold};
 use parking_lot::Mutex;
 
 use super::memory::copy_elements;
-use super::pattern::{compute_flat_index, count_elements};
+use super::pattern::{compute_flat_index, count_elements, split_flat_index};
 use super::runs::{ElementRun, RunList, SortedRuns};
-use super::{BoxTree, Fingerprint, Hull, Hyperslab, Pattern, Strides, convert_scalar_selection};
+use super::{BoxTree, Fingerprint, Hull, Hyperslab, Intervals, Pattern, Strides, convert_scalar_selection};
 
 /// Boxes with fewer elements than this on average become one list of runs.
 const BOX_ELEMENT_COUNT_MIN: Threshold<u64> = define_threshold!(512, 2..=8);
@@ -148,6 +148,16 @@ impl Decomposition {
             Target::Slab(slab) => is_selected(index) && hull.may_intersect(slab),
             Target::Runs(_) => is_selected(index),
         })
+    }
+
+    /// Returns whether the element at `flat_index` is in the list of runs, or within the bounds of a hyperslab.
+    pub(crate) fn may_select(&self, flat_index: u64) -> bool {
+        if let [Target::Runs(runs)] = self.get_targets() {
+            return runs.list.has_element(flat_index);
+        }
+        let index = split_flat_index(flat_index, self.get_shape());
+        let bounds = Intervals::from_iter(index.into_iter().map(|index| (index, index.saturating_add(1))));
+        self.get_tree().iter_overlapping(&bounds).next().is_some()
     }
 
     /// Checks that a buffer of `buffer_bytes` has exactly these elements of the variable `name`.

@@ -45,7 +45,7 @@ impl Hyperslab {
     }
 
     /// Returns whether this lies within `shape`. An empty hyperslab may start anywhere.
-    pub(super) fn is_inside(&self, shape: &[u64]) -> bool {
+    pub(crate) fn is_inside(&self, shape: &[u64]) -> bool {
         let is_dimension_valid = |dimension: usize| {
             let distance = u128::from(self.count[dimension] - 1) * u128::from(self.step[dimension]);
             self.step[dimension] > 0 && distance + u128::from(self.start[dimension]) < u128::from(shape[dimension])

@@ -15,6 +15,7 @@ mod hyperslab;
 mod memory;
 mod pattern;
 mod runs;
+mod samples;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -32,5 +33,6 @@ pub(crate) use hyperslab::{
 pub use memory::MemoryLayout;
 pub(crate) use memory::{ByteCursor, Strides};
 pub(crate) use pattern::{Pattern, coalesce_boxes};
+pub(crate) use samples::ElementSamples;
 pub(crate) use transfer::{Transfer, plan_transfers};
 pub(crate) use union::{Union, is_covered, measure_union};

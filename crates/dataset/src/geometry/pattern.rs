@@ -96,7 +96,7 @@ impl Pattern {
     }
 
     /// Returns the smallest box that contains the elements.
-    pub(super) fn compute_bounds(&self, shape: &[u64]) -> Selection {
+    pub(crate) fn compute_bounds(&self, shape: &[u64]) -> Selection {
         let (low, high) = match self {
             Self::Slab(slab) => return slab.get_box(),
             Self::Runs(list) => list.get_corners(shape),

@@ -125,6 +125,13 @@ impl RunList {
         run.start + (position - run.position) + repetition * self.period
     }
 
+    pub(super) fn has_element(&self, flat_index: u64) -> bool {
+        let repetition = (flat_index.saturating_sub(self.runs[0].start) / self.period).min(self.repeat_count - 1);
+        let flat_index = flat_index - repetition * self.period;
+        let earlier = &self.runs[..self.runs.partition_point(|run| run.start <= flat_index)];
+        earlier.last().is_some_and(|run| flat_index < run.get_end())
+    }
+
     pub(super) fn iter_runs(&self) -> impl Iterator<Item = ElementRun> {
         self.iter_repetitions(0..u64::MAX).flat_map(SortedRuns::iter_runs)
     }

@@ -179,6 +179,14 @@ impl Transfer {
         self.delivered_count
     }
 
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        let run_count = match &self.kind {
+            TransferKind::Slab { .. } => 0,
+            TransferKind::Runs { fetched, copies } => fetched.len() + copies.len(),
+        };
+        size_of::<Self>() + run_count * size_of::<ElementRun>()
+    }
+
     /// Appends the ascending spans to fetch from a piece that starts at `address`.
     pub(crate) fn append_spans(&self, address: u64, spans: &mut Vec<StridedSpan>) {
         let element_bytes = self.element_bytes;

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::cache::{LoadCache, run_loads};
+use super::cache::{CacheScope, LoadCache, run_loads};
 use crate::Hyperslab;
 use crate::format::{
     DeferredIndex, Directory, DirectoryEntry, INDEX_DKEY_PREFIX, Leaf, Manifest, ManifestStream, Page, PageContents,
@@ -28,6 +28,7 @@ pub(crate) struct DirectoryReader {
     pub(crate) position: ReadPosition,
     pub(crate) manifest: Arc<Manifest>,
     pages: PageReader,
+    scope: Arc<CacheScope>,
     deferred: OnceCell<Option<(DeferredIndex, PageReader)>>,
     /// Whether a page of the deferred index has been found missing.
     is_deferred_lost: AtomicBool,
@@ -47,10 +48,24 @@ struct PageReader {
 
 impl DirectoryReader {
     /// The directory of each variable of `manifest` must exist.
-    pub(super) fn new(object: Object, position: ReadPosition, manifest: Arc<Manifest>) -> Self {
+    pub(super) fn new(
+        object: Object,
+        position: ReadPosition,
+        manifest: Arc<Manifest>,
+        scope: &Arc<CacheScope>,
+    ) -> Self {
         let first_name = ManifestStream::get_first_name(&object);
-        let pages = PageReader::new(object.clone(), position.clone(), first_name, manifest.page_stream_lengths.clone());
-        Self { object, position, manifest, pages, deferred: OnceCell::new(), is_deferred_lost: false.into() }
+        let pages =
+            PageReader::new(object.clone(), position.clone(), first_name, manifest.page_stream_lengths.clone(), scope);
+        Self {
+            object,
+            position,
+            manifest,
+            pages,
+            scope: scope.clone(),
+            deferred: OnceCell::new(),
+            is_deferred_lost: false.into(),
+        }
     }
 
     /// Lets a commit read its variables before it has stored the `page_streams`.
@@ -89,7 +104,13 @@ impl DirectoryReader {
         };
         let Some(leaves) = leaves else {
             let hull = Hull::from_intervals(&Hyperslab::select_all(shape).list_intervals());
-            let region = Region { hull, fingerprint: Fingerprint::default(), element_count: 0, is_box: false };
+            let region = Region {
+                hull,
+                fingerprint: Fingerprint::default(),
+                element_count: 0,
+                is_box: false,
+                samples: Default::default(),
+            };
             let streams = self.list_streams().await?.into_iter();
             return Ok(streams.map(|stream| DirectoryEntry { stream, region: region.clone() }).collect());
         };
@@ -155,7 +176,7 @@ impl DirectoryReader {
             let stored = object.get(&dkey, &get_index_akey(&self.object), &ReadPosition::Latest).await.ok()?.value?;
             let mut index = decompress_record::<DeferredIndex>(&stored.value).ok()?;
             let lengths = std::mem::take(&mut index.page_stream_lengths);
-            let pages = PageReader::new(object, ReadPosition::Latest, index.first_name, lengths);
+            let pages = PageReader::new(object, ReadPosition::Latest, index.first_name, lengths, &self.scope);
             Some((index, pages))
         };
         self.deferred
@@ -176,8 +197,14 @@ fn get_streams(contents: &PageContents) -> Result<&[StreamEntry]> {
 }
 
 impl PageReader {
-    fn new(object: Object, position: ReadPosition, first_name: u64, stream_lengths: Vec<u64>) -> Self {
-        let (unstored, readers, cache) = Default::default();
+    fn new(
+        object: Object,
+        position: ReadPosition,
+        first_name: u64,
+        stream_lengths: Vec<u64>,
+        scope: &Arc<CacheScope>,
+    ) -> Self {
+        let ((unstored, readers), cache) = (Default::default(), LoadCache::new(scope));
         Self { object, position, first_name, stream_lengths, unstored, readers, cache }
     }
 
@@ -206,7 +233,7 @@ impl PageReader {
             Page::Inline(ref leaf) => return Ok(PageContents::Leaf(leaf.clone())),
             Page::Stored { stream_index, offset, length } => (stream_index, offset, length),
         };
-        let load = async {
+        let load = || async {
             let contents = match self.unstored.get(stream_index as usize) {
                 Some(bytes) => decompress_page(&bytes[offset as usize..][..length as usize])?,
                 None => decompress_page(&Box::pin(self.open_reader(stream_index)?.read_range(offset, length)).await?)?,

@@ -2,9 +2,11 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `index` | the manifest, and the piece tables that have been loaded |
+//! | `index` | the manifest, and the caches of one checkpoint |
 //! | `directory` | the streams that may have some elements |
 //! | `cache` | loads metadata once, within a bound |
+//! | `table` | the pieces that a stream has of one variable |
+//! | `sources` | the streams that a get reads, and which of their tables it needs |
 //! | `plan` | the transfers of one variable for one decomposition |
 //! | `fetch` | reads the bytes of transfers from their streams, and delivers them |
 //! | `ahead` | predicts the next gets, and starts their fetches |
@@ -19,6 +21,8 @@ mod fetch;
 mod index;
 mod plan;
 mod queue;
+mod sources;
+mod table;
 
 pub(crate) use ahead::StreamedCheckpoint;
 pub(crate) use array::ArrayReader;
@@ -28,3 +32,4 @@ pub(crate) use fetch::Destination;
 pub(crate) use index::CheckpointIndex;
 pub(crate) use queue::GetQueue;
 pub use queue::PendingGet;
+pub(crate) use table::PieceOrder;

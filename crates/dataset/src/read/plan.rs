@@ -3,39 +3,44 @@
 //! Targets, directory entries and pieces are joined through [`BoxTree`]s, so the time follows the pairs that overlap.
 //! Those can still be far more than the boxes, so a plan has a bounded count of steps and a [`PlanCursor`] for the others.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use epochstore_client::{Error, Result};
+use epochstore_client::{Error, Result, StreamReader};
 use epochstore_protocol::{Threshold, define_threshold};
 use foldhash::{HashMap, HashSet};
-use parking_lot::Mutex;
 
-use super::cache::run_loads;
-use super::index::{CheckpointIndex, LoadedPiece, LoadedTable};
+use super::cache::{CacheScope, LoadCache, run_indexed_loads};
+use super::index::CheckpointIndex;
+use super::sources::Source;
+use super::table::{LoadedPiece, LoadedTable, PieceElements, TableCache};
 use crate::Decomposition;
-use crate::format::Tiling;
-use crate::geometry::{Target, Transfer, plan_transfers};
+use crate::format::{StoredList, Tiling};
+use crate::geometry::{Pattern, Target, Transfer, plan_transfers};
 
-/// A plan ends with the piece that reaches this many steps. It also bounds the transfers that a planner caches.
+/// A plan ends with the piece that reaches this many steps.
 const STEP_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 16, 1..=16);
 
-/// Plans the gets of one decomposition.
+/// Plans the gets of one decomposition. It keeps its results in the checkpoint's [`PlanCache`].
 pub(super) struct Planner {
-    index: Arc<CheckpointIndex>,
+    pub(super) id: u64,
+    pub(super) index: Arc<CheckpointIndex>,
     pub(super) decomposition: Decomposition,
-    /// By directory, the streams that may have elements of a target.
-    tables: Mutex<HashMap<u32, Tables>>,
-    transfers: Mutex<TransferCache>,
+    plan_count: AtomicU64,
+    /// What a table would record for the only target, a list of runs.
+    target_list: OnceLock<PieceElements>,
 }
 
-type Tables = Arc<[Arc<LoadedTable>]>;
-
-#[derive(Default)]
-struct TransferCache {
-    /// By stream name, pattern and element size.
-    transfers: HashMap<(u64, u32, u64), Arc<[TargetTransfer]>>,
-    transfer_count: usize,
+pub(super) struct PlanCache {
+    planner_count: AtomicU64,
+    /// By planner and directory.
+    pub(super) sources: LoadCache<(u64, u32), Arc<[Source]>>,
+    /// By planner, pattern and element size.
+    transfers: LoadCache<(u64, PieceElements, u64), Transfers>,
 }
+
+/// Those from one piece to all targets.
+type Transfers = Arc<[TargetTransfer]>;
 
 struct TargetTransfer {
     target: usize,
@@ -64,42 +69,35 @@ pub(super) struct ReadPlan {
 
 pub(super) struct PlanCursor {
     variable: u32,
-    tables: Tables,
-    /// The unplanned pieces from the earliest to the latest, each with its index in `tables`.
-    pieces: std::vec::IntoIter<(usize, LoadedPiece)>,
+    /// The unplanned pieces from the earliest to the latest. A list of runs has been replaced by its transfers.
+    pieces: std::vec::IntoIter<(LoadedPiece, Option<Transfers>)>,
     delivered_count: u64,
+}
+
+impl PlanCache {
+    pub(super) fn new(scope: &Arc<CacheScope>) -> Self {
+        Self { planner_count: 0.into(), sources: LoadCache::new(scope), transfers: LoadCache::new(scope) }
+    }
 }
 
 impl Planner {
     pub(super) fn new(index: Arc<CheckpointIndex>, decomposition: Decomposition) -> Self {
-        Self { index, decomposition, tables: Mutex::default(), transfers: Mutex::default() }
+        let id = index.plans.planner_count.fetch_add(1, Ordering::Relaxed);
+        Self { id, index, decomposition, plan_count: 0.into(), target_list: OnceLock::new() }
     }
 
     pub(super) async fn plan_read(&self, variable: u32) -> Result<ReadPlan> {
-        let (tables, mut pieces) = (self.find_tables(variable).await?, Vec::new());
-        for (table_index, table) in tables.iter().enumerate() {
-            let overlapping = table.find_overlapping_pieces(variable, &self.decomposition);
-            pieces.extend(overlapping.into_iter().map(|piece| (table_index, piece)));
-        }
-        pieces.sort_unstable_by_key(|(table_index, piece)| piece.get_order(&tables[*table_index]));
-        let get_pattern =
-            |(table_index, piece): &(usize, LoadedPiece)| &tables[*table_index].patterns[piece.pattern as usize];
-        if pieces.len() > 1 {
-            // Of the pieces with one pattern, only the latest is visible.
-            #[expect(clippy::mutable_key_type, reason = "the hash and the equality ignore the cached bounds")]
-            let mut patterns = HashSet::default();
-            pieces.reverse();
-            pieces.retain(|piece| patterns.insert(get_pattern(piece)));
-            pieces.reverse();
-            // The bounds of scattered lists all overlap, but a disjoint piece with the target's list is its only source.
-            if let [target @ Target::Runs(_)] = self.decomposition.get_targets()
-                && self.index.get_tiling(variable) == Tiling::Disjoint
-                && let Some(&equal) = patterns.get(&target.get_pattern())
-            {
-                pieces.retain(|piece| std::ptr::eq(get_pattern(piece), equal));
-            }
-        }
-        self.continue_plan(PlanCursor { variable, tables, pieces: pieces.into_iter(), delivered_count: 0 })
+        self.plan_count.fetch_add(1, Ordering::Relaxed);
+        let pieces = match self.index.find_replica(variable) {
+            Some(piece) => vec![(piece.clone(), None)],
+            None => self.list_visible_pieces(&self.index.tables, &self.find_sources(variable).await?, variable).await?,
+        };
+        let element_bytes = self.get_element_bytes(variable);
+        let ranges = pieces
+            .iter()
+            .map(|(piece, _)| (&piece.table.reader, piece.address, piece.get_element_count() * element_bytes));
+        StreamReader::look_up_ranges(ranges.collect()).await?;
+        self.continue_plan(PlanCursor { variable, pieces: pieces.into_iter(), delivered_count: 0 })
     }
 
     /// Returns the next steps of a plan. Only the first plan's `needs_fill` has a meaning.
@@ -107,14 +105,14 @@ impl Planner {
         let stored = self.index.get_variable(cursor.variable);
         let (mut steps, mut first_visible) = (Vec::new(), HashMap::default());
         while !STEP_COUNT_MAX.is_reached_by(steps.len())
-            && let Some((table_index, piece)) = cursor.pieces.next()
+            && let Some((piece, transfers)) = cursor.pieces.next()
         {
-            let table = &cursor.tables[table_index];
-            let transfers = self.list_transfers(table, piece.pattern, stored.definition.get_element_bytes() as u64);
+            let transfers = transfers.unwrap_or_else(|| self.list_slab_transfers(&piece, cursor.variable));
+            let LoadedPiece { table, address, .. } = piece;
             for &TargetTransfer { target, ref transfer, is_covering } in &*transfers {
                 first_visible.extend(is_covering.then_some((target, steps.len())));
                 cursor.delivered_count += transfer.get_delivered_count();
-                steps.push(Step { target, table: table.clone(), address: piece.address, transfer: transfer.clone() });
+                steps.push(Step { target, table: table.clone(), address, transfer: transfer.clone() });
             }
         }
         // A piece that has the whole target hides all earlier ones.
@@ -133,41 +131,98 @@ impl Planner {
         Ok(ReadPlan { steps, needs_fill, remainder: (!is_last).then_some(cursor) })
     }
 
-    async fn find_tables(&self, variable: u32) -> Result<Tables> {
-        if let Some(table) = self.index.find_replica(variable) {
-            return Ok([table.clone()].into());
-        }
-        let (directory, decomposition) =
-            (self.index.directories.resolve_directory(variable).await, &self.decomposition);
-        if let Some(tables) = self.tables.lock().get(&directory) {
-            return Ok(tables.clone());
-        }
-        let mut entries =
-            self.index.directories.find_entries(variable, |hull| decomposition.has_target_in(hull, |_| true)).await?;
-        // In a tiling, the regions with exactly a target's elements are the only ones that have any. So a restart on
-        // the same irregular decomposition reads one stream, although all hulls overlap.
-        if self.index.get_tiling(variable).is_exact() && entries.len() > 1 {
-            let stored = HashSet::from_iter(entries.iter().map(|entry| entry.region.fingerprint));
-            let fingerprints = decomposition.list_fingerprints();
-            let selected = HashSet::from_iter(fingerprints);
-            entries.retain(|entry| {
-                selected.contains(&entry.region.fingerprint)
-                    || decomposition.has_target_in(&entry.region.hull, |target| !stored.contains(&fingerprints[target]))
-            });
-        }
-        let mut streams = HashSet::default();
-        entries.retain(|entry| streams.insert(entry.stream.location.id));
-        let tables = run_loads(entries.iter().map(|entry| self.index.load_table(&entry.stream)).collect()).await?;
-        Ok(self.tables.lock().entry(directory).or_insert(tables.into()).clone())
+    pub(super) fn is_reused(&self) -> bool {
+        self.plan_count.load(Ordering::Relaxed) > 1
     }
 
-    /// Returns the transfers from a piece of `pattern_index` to all targets.
-    fn list_transfers(&self, table: &LoadedTable, pattern_index: u32, element_bytes: u64) -> Arc<[TargetTransfer]> {
-        let key = (table.id.name, pattern_index, element_bytes);
-        if let Some(transfers) = self.transfers.lock().transfers.get(&key) {
-            return transfers.clone();
+    /// Returns how many selected elements the distinct patterns of `sources` have in total.
+    pub(super) async fn count_elements(&self, tables: &TableCache, sources: &[Source], variable: u32) -> Result<u64> {
+        let count_piece_elements = |(piece, transfers): (LoadedPiece, Option<Transfers>)| {
+            let transfers = transfers.unwrap_or_else(|| self.list_slab_transfers(&piece, variable));
+            transfers.iter().map(|planned| planned.transfer.get_delivered_count()).sum::<u64>()
+        };
+        Ok(self.list_visible_pieces(tables, sources, variable).await?.into_iter().map(count_piece_elements).sum())
+    }
+
+    /// Returns [`PlanCursor::pieces`].
+    async fn list_visible_pieces(
+        &self,
+        tables: &TableCache,
+        sources: &[Source],
+        variable: u32,
+    ) -> Result<Vec<(LoadedPiece, Option<Transfers>)>> {
+        let mut pieces = self.find_pieces(tables, sources, variable).await?;
+        pieces.sort_unstable_by_key(LoadedPiece::get_order);
+        // The bounds of scattered lists all overlap, but a disjoint piece with the target's list is its only source.
+        if self.index.get_tiling(variable) == Tiling::Disjoint
+            && let Some(index) = pieces.iter().rposition(|piece| self.has_target_list(piece))
+        {
+            pieces = vec![pieces.swap_remove(index)];
         }
-        let (pattern, shape) = (&table.patterns[pattern_index as usize], self.decomposition.get_shape());
+        if pieces.len() > 1 {
+            // Of the pieces with one pattern, only the latest is visible.
+            let mut patterns = HashSet::default();
+            let mut is_latest = Vec::from_iter(pieces.iter().rev().map(|piece| patterns.insert(&piece.elements)));
+            pieces.retain(|_| is_latest.pop() == Some(true));
+        }
+        let is_list = |piece: &LoadedPiece| matches!(piece.elements, PieceElements::List(_));
+        let lists = Vec::from_iter(pieces.iter().filter(|piece| is_list(piece)));
+        let loads = run_indexed_loads(lists.len(), |index| self.load_list_transfers(tables, lists[index], variable));
+        let mut list_transfers = loads.await?.into_iter();
+        let add_transfers = |piece: LoadedPiece| {
+            let transfers = if is_list(&piece) { list_transfers.next() } else { None };
+            transfers.as_ref().is_none_or(|transfers| !transfers.is_empty()).then_some((piece, transfers))
+        };
+        Ok(pieces.into_iter().filter_map(add_transfers).collect())
+    }
+
+    fn has_target_list(&self, piece: &LoadedPiece) -> bool {
+        let [target @ Target::Runs(_)] = self.decomposition.get_targets() else { return false };
+        let pattern = target.get_pattern();
+        let describe_target = || PieceElements::List(StoredList::from_pattern(&pattern).into());
+        piece.get_element_count() == pattern.get_element_count()
+            && piece.elements == *self.target_list.get_or_init(describe_target)
+    }
+
+    async fn load_list_transfers(&self, tables: &TableCache, piece: &LoadedPiece, variable: u32) -> Result<Transfers> {
+        let key = (self.id, piece.elements.clone(), self.get_element_bytes(variable));
+        if let Some(transfers) = self.index.plans.transfers.get(&key) {
+            return Ok(transfers);
+        }
+        let pattern = if self.has_target_list(piece) {
+            self.decomposition.get_targets()[0].get_pattern()
+        } else {
+            Box::pin(tables.load_pattern(piece, variable)).await?
+        };
+        let transfers = self.compute_transfers(&pattern, key.2);
+        self.cache_transfers(key, &transfers);
+        Ok(transfers)
+    }
+
+    fn list_slab_transfers(&self, piece: &LoadedPiece, variable: u32) -> Transfers {
+        let PieceElements::Slab(slab) = &piece.elements else { unreachable!("a list has its transfers already") };
+        let key = (self.id, piece.elements.clone(), self.get_element_bytes(variable));
+        self.index.plans.transfers.get(&key).unwrap_or_else(|| {
+            let transfers = self.compute_transfers(&Pattern::Slab(slab.clone()), key.2);
+            // A prepared list usually serves many variables, but an analyst's hyperslab only one.
+            if self.is_reused() || !matches!(self.decomposition.get_targets(), [Target::Slab(_)]) {
+                self.cache_transfers(key, &transfers);
+            }
+            transfers
+        })
+    }
+
+    fn cache_transfers(&self, key: (u64, PieceElements, u64), transfers: &Transfers) {
+        let transfer_bytes: usize = transfers.iter().map(|planned| planned.transfer.get_memory_bytes()).sum();
+        self.index.plans.transfers.insert(key, transfers.clone(), size_of_val(&**transfers) + transfer_bytes);
+    }
+
+    fn get_element_bytes(&self, variable: u32) -> u64 {
+        self.index.get_variable(variable).definition.get_element_bytes() as u64
+    }
+
+    fn compute_transfers(&self, pattern: &Pattern, element_bytes: u64) -> Transfers {
+        let shape = self.decomposition.get_shape();
         let mut transfers = Vec::new();
         for target_index in self.decomposition.get_tree().iter_overlapping(&pattern.list_intervals(shape)) {
             let target = &self.decomposition.get_targets()[target_index];
@@ -180,11 +235,6 @@ impl Planner {
                 is_covering: std::mem::take(&mut is_covering),
             }));
         }
-        let (transfers, mut cache) = (Arc::<[_]>::from(transfers), self.transfers.lock());
-        if cache.transfer_count < STEP_COUNT_MAX.get_value() {
-            cache.transfer_count += transfers.len().max(1);
-            cache.transfers.insert(key, transfers.clone());
-        }
-        transfers
+        transfers.into()
     }
 }

@@ -236,24 +236,32 @@ impl Output {
     async fn finish_stream(&self, OpenStream { mut units, table, tickets, .. }: OpenStream) -> Result<()> {
         self.queue.check_failure()?;
         let schema = compress_record(table.get_schema());
-        let (table, StreamSummary { summary, footprints, spill, spilled_bytes }) =
-            table.finish(tickets.finish(), units.get_length());
+        let (tickets, piece_count) = (tickets.finish(), table.get_piece_count() as u32);
+        let last_ticket = tickets.last().copied();
+        let ((table, layout_digest), StreamSummary { summary, footprints, spill, spilled_bytes }) =
+            table.finish(tickets, units.get_length());
         units.append_copy(&spilled_bytes).await?;
         let table_offset = units.get_length();
-        units.append_copy(&compress_record(&table)).await?;
+        units.append_copy(&table).await?;
         units.queue_unit().await?;
         self.pieces.lock().finish_stream(units.stream.get_id(), units.get_length());
         self.free_overwritten_units(1)?;
-        let last_ticket = match table.tickets.last() {
-            Some(&(piece_count, ticket)) if piece_count as usize == table.pieces.len() => ticket,
+        let last_ticket = match last_ticket {
+            Some((ticketed_count, ticket)) if ticketed_count == piece_count => ticket,
             _ => self.object.get_container().get_pool().draw_ticket().await?,
         };
         let record = FlushRecord {
-            stream: StreamLocation { id: units.stream.get_id(), table_offset, length: units.get_length(), last_ticket },
+            stream: StreamLocation {
+                id: units.stream.get_id(),
+                table_offset,
+                length: units.get_length(),
+                last_ticket,
+                layout_digest: Some(layout_digest),
+            },
             schema_digest: compute_digest(&schema),
             is_from_owner: self.is_owner,
             counts_writer: !self.is_counted.swap(true, Ordering::SeqCst),
-            piece_count: table.pieces.len() as u32,
+            piece_count,
             summary,
             footprints,
             spill,

@@ -7,7 +7,8 @@ use epochstore_protocol::{Threshold, define_threshold};
 
 use super::overwrites::{LOGGED_PIECE_COUNT_MAX, PieceLog};
 use crate::format::{FreedUnits, Manifest, ManifestVariable, PageList, StreamEntry};
-use crate::read::{CheckpointIndex, run_loads};
+use crate::geometry::Pattern;
+use crate::read::{CheckpointIndex, PieceOrder, run_loads};
 
 /// A commit reads the piece tables only if it may free this many bytes per piece, and a quarter of the streams' bytes.
 const EXCESS_BYTES_PER_PIECE_MIN: Threshold<u64> = define_threshold!(4096, 1..=8);
@@ -51,17 +52,25 @@ pub(super) async fn find_overwritten_units(
     streams: &[StreamEntry],
 ) -> Result<Vec<FreedUnits>> {
     let index = CheckpointIndex::new(object.clone(), ReadPosition::Latest, manifest.clone())?;
-    let tables = run_loads(streams.iter().map(|stream| index.load_table(stream)).collect()).await?;
-    let mut pieces =
-        Vec::from_iter(tables.iter().flat_map(|table| table.pieces.iter().map(move |piece| (table, piece))));
-    pieces.sort_unstable_by_key(|(table, piece)| piece.get_order(table));
+    let mut pieces = run_loads(streams.iter().map(|stream| load_pieces(&index, stream)).collect()).await?.concat();
+    pieces.sort_unstable_by_key(|(order, ..)| *order);
     let mut log = PieceLog::default();
-    for (table, piece) in pieces {
-        let (variable, pattern) = (index.get_variable(piece.variable), &table.patterns[piece.pattern as usize]);
-        log.add_piece((&variable.name, &variable.definition), table.id, piece.address, pattern.clone());
+    for ((_, stream, address), variable, pattern) in pieces {
+        let variable = index.get_variable(variable);
+        log.add_piece((&variable.name, &variable.definition), stream, address, pattern);
     }
     for StreamEntry { location, .. } in streams {
         log.finish_stream(location.id, location.length);
     }
     Ok(log.find_overwritten_units())
+}
+
+/// Returns the order, the variable and the pattern of each piece of `stream`.
+async fn load_pieces(index: &CheckpointIndex, stream: &StreamEntry) -> Result<Vec<(PieceOrder, u32, Pattern)>> {
+    let mut pieces = Vec::new();
+    for &variable in &index.manifest.schemas[stream.schema as usize] {
+        let loaded = Box::pin(index.tables.load_patterns(stream, variable)).await?;
+        pieces.extend(loaded.into_iter().map(|(order, pattern)| (order, variable, pattern)));
+    }
+    Ok(pieces)
 }

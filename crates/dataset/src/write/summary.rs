@@ -10,7 +10,7 @@ use crate::format::{
     ElementSum, FIRST_FOOTPRINT, NO_FOOTPRINT, Region, SPILLED_FOOTPRINT, Schema, Spill, StoredRegion, Summary,
     compress_record,
 };
-use crate::geometry::{Fingerprint, Hull, Pattern, coalesce_boxes};
+use crate::geometry::{ElementSamples, Fingerprint, Hull, Pattern, coalesce_boxes};
 
 /// A footprint has a region for each coalesced pattern, unless that exceeds both the minimum count and one per this many bytes.
 const REGION_BYTES_MIN: Threshold<u64> = define_threshold!(32 << 10, 16..=512);
@@ -21,6 +21,10 @@ const REGION_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=4);
 const RECORD_FOOTPRINT_BYTES_MAX: Threshold<usize> = define_threshold!(1280, 0..=60);
 const RECORD_ASSIGNMENT_BYTES_MAX: Threshold<usize> = define_threshold!(512, 10..=24);
 const RECORD_TICKET_RUN_COUNT_MAX: Threshold<usize> = define_threshold!(64, 0..=2);
+/// A reader that needs a fraction f of a scattered region selects none of its samples with probability (1 - f)^64.
+const REGION_SAMPLE_COUNT_MAX: usize = 64;
+/// Samples do not enlarge a stream's footprints beyond this, so that they defer no directory of 40,000 streams.
+const SAMPLED_FOOTPRINT_BYTES_MAX: usize = 700;
 
 type Hasher = foldhash::fast::RandomState;
 
@@ -106,10 +110,13 @@ impl<'a> Summarizer<'a> {
         let region_bytes_min = REGION_BYTES_MIN.get_value_for(stream_bytes);
         let region_count_max = REGION_COUNT_MAX.get_value_for((stream_bytes / region_bytes_min) as usize);
         let region_bytes = region_bytes_min.max(stream_bytes / region_count_max as u64);
-        let mut footprints = IndexMap::default();
-        for ((shape, pattern_set), (byte_count, members)) in pattern_sets {
+        let mut region_lists = Vec::from_iter(pattern_sets.iter().map(|((shape, pattern_set), (byte_count, _))| {
             let patterns = pattern_set.iter().map(|&pattern| patterns[pattern as usize].clone()).collect();
-            let regions = list_regions(patterns, shape, (byte_count / region_bytes) as usize);
+            list_regions(patterns, shape, (byte_count / region_bytes) as usize)
+        }));
+        limit_samples(&mut region_lists);
+        let mut footprints = IndexMap::default();
+        for (regions, (_, members)) in region_lists.into_iter().zip(pattern_sets.into_values()) {
             let sum = regions.iter().fold(ElementSum::default(), |sum, region| sum + region.sum_elements());
             let entry = footprints.entry(StoredRegion::encode_all(&regions));
             let index = entry.index();
@@ -226,6 +233,22 @@ fn list_regions(patterns: Vec<Pattern>, shape: &[u64], region_count: usize) -> V
     split_patterns(region_count.max(region_count_min))
 }
 
+/// Removes samples until the regions fit in [`SAMPLED_FOOTPRINT_BYTES_MAX`], or have none.
+fn limit_samples(region_lists: &mut [Vec<StoredRegion>]) {
+    let mut byte_count: usize = region_lists.iter().map(|regions| StoredRegion::encode_all(regions).len()).sum();
+    for _ in 0..=REGION_SAMPLE_COUNT_MAX.ilog2() {
+        for region in region_lists.iter_mut().flatten().rev() {
+            if let StoredRegion::Other(Region { samples, .. }) = region
+                && byte_count > SAMPLED_FOOTPRINT_BYTES_MAX
+            {
+                byte_count -= samples.get_byte_count();
+                samples.remove_half();
+                byte_count += samples.get_byte_count();
+            }
+        }
+    }
+}
+
 fn build_region(patterns: &[Pattern], shape: &[u64]) -> StoredRegion {
     match patterns {
         [Pattern::Slab(slab)] if slab.is_dense() => {
@@ -236,6 +259,7 @@ fn build_region(patterns: &[Pattern], shape: &[u64]) -> StoredRegion {
             fingerprint: patterns.iter().map(|pattern| Fingerprint::compute(pattern, shape)).sum(),
             element_count: patterns.iter().map(Pattern::get_element_count).sum(),
             is_box: false,
+            samples: ElementSamples::from_patterns(patterns, REGION_SAMPLE_COUNT_MAX),
         }),
     }
 }

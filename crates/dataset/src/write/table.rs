@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use indexmap::{IndexMap, IndexSet};
 
 use super::summary::{StreamSummary, summarize_stream};
-use crate::format::{Piece, PieceTable, Schema};
+use crate::format::{Piece, PieceTable, Schema, ShortDigest};
 use crate::geometry::Pattern;
 use crate::{Attribute, Hyperslab, VariableDefinition};
 
@@ -59,11 +59,16 @@ impl TableBuilder {
         self.pieces.push(Piece { variable, pattern });
     }
 
-    /// The pieces have `byte_count` bytes.
-    pub(super) fn finish(self, tickets: Vec<(u32, Ticket)>, byte_count: u64) -> (PieceTable, StreamSummary) {
+    /// Returns the result of [`PieceTable::encode`], and the summary. The pieces have `byte_count` bytes.
+    pub(super) fn finish(
+        self,
+        tickets: Vec<(u32, Ticket)>,
+        byte_count: u64,
+    ) -> ((Vec<u8>, ShortDigest), StreamSummary) {
         let table = PieceTable { patterns: self.patterns.into_values().collect(), pieces: self.pieces, tickets };
         let pieces = table.pieces.iter().map(|piece| (piece.variable, piece.pattern));
         let summary = summarize_stream(&self.schema, &table.patterns, pieces, &table.tickets, byte_count);
-        (table, summary)
+        let definitions = Vec::from_iter(self.schema.variables.iter().map(|(_, definition)| &**definition));
+        (table.encode(&definitions), summary)
     }
 }
