@@ -45,9 +45,10 @@ impl Grouping {
             Vec::from_iter(manifest.variables.iter().map(|variable| shapes.insert_full(&variable.definition.shape).0));
         let (mut id_count, mut profiles, mut schema_profiles) =
             (shapes.len(), Vec::new(), vec![Vec::new(); manifest.schemas.len()]);
+        let mut new_ids = HashMap::default();
         for ((schema, assignment), streams) in members {
             let variables = get_stored_item(&manifest.schemas, schema, "schema")?;
-            let (assignment, mut new_ids) = (decompress_record::<Vec<u32>>(assignment)?, HashMap::default());
+            let assignment = decompress_record::<Vec<u32>>(assignment)?;
             if assignment.len() != variables.len() {
                 return Err(Error::Malformed(format!(
                     "a summary has {} variables, but its schema has {}",
@@ -60,6 +61,7 @@ impl Grouping {
                 *id = *new_ids.entry((*id, footprint)).or_insert(next_id);
             }
             id_count += new_ids.len();
+            new_ids.clear();
             schema_profiles[schema as usize].push(profiles.len());
             profiles.push(Profile { schema, assignment, streams });
         }

@@ -26,6 +26,8 @@ use crate::record::{encode_record, open_run_object, read_parts};
 
 /// A manifest has one copy per this many streams, since about as many ranks will read it at once.
 const STREAMS_PER_COPY: Threshold<usize> = define_threshold!(32, 1..=4);
+/// Beyond this many copies, each further one needs 32 times as many streams, because every copy lengthens the commit.
+const PROPORTIONAL_COPY_COUNT_MAX: usize = 64;
 const CONCURRENT_SCHEMA_COUNT: usize = 256;
 
 /// A manifest that is not stored yet.
@@ -96,8 +98,9 @@ pub(crate) async fn merge_records(object: &Object, flushed: &FlushedStreams) -> 
     let (definitions, attributes) = merge_schemas(schemas.into_values())?;
     let (definitions, stream_count) = (Arc::new(definitions), streams.len());
     let map = object.get_container().get_pool().get_session().get_placement().get_map().clone();
+    let copy_count = stream_count / STREAMS_PER_COPY.get_value_for(stream_count / 2);
     let copy_count =
-        (stream_count / STREAMS_PER_COPY.get_value_for(stream_count / 2)).clamp(1, map.parameters.group_count.into());
+        copy_count.min(PROPORTIONAL_COPY_COUNT_MAX + copy_count / 32).clamp(1, map.parameters.group_count.into());
 
     let mut freed = FreedUnits::merge_ranges(flushed.freed.clone());
     let mut may_search = true;

@@ -12,6 +12,8 @@ use crate::geometry::Hull;
 pub(super) const PAGE_ENTRY_COUNT_MAX: Threshold<usize> = define_threshold!(256, 2..=4);
 /// A manifest holds pages of up to this size itself, so that a small job's reader needs no others.
 const INLINE_BYTES_MAX: Threshold<usize> = define_threshold!(32 << 10, 0..=400);
+/// With more streams than this, too few of the readers would use the inline pages, so there are none.
+const INLINE_STREAM_COUNT_MAX: usize = 1024;
 /// A manifest lists about this many pages. Larger directories get further levels.
 const LISTED_PAGE_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=16);
 
@@ -42,6 +44,9 @@ impl PageStreams {
     /// Returns [`Manifest::stream_table`](crate::format::Manifest::stream_table).
     pub(super) fn add_stream_table(&mut self, streams: &[StreamEntry]) -> Result<Vec<(u32, Page)>> {
         let entry_count = PAGE_ENTRY_COUNT_MAX.get_value();
+        if streams.len() > INLINE_STREAM_COUNT_MAX {
+            self.inline_bytes = INLINE_BYTES_MAX.get_value();
+        }
         let add_chunk = |(first_index, chunk): (u32, &[_])| {
             Ok((
                 first_index,

@@ -1,7 +1,7 @@
 //! The summaries of all streams of an attempt, and the directories that are built from them.
 //!
 //! A commit builds directories within a fixed budget, cheapest first. The others are deferred, and only their sums are
-//! computed, usually from one fingerprint per stream. So no part of a commit grows with ranks times variables.
+//! computed, from one fingerprint per stream. Only if that shows a gap or an overlap are each variable's sums read.
 
 use std::ops::Range;
 use std::sync::Arc;
