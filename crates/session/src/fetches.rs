@@ -1,8 +1,8 @@
 //! The outstanding fetches of one stripe read.
 //!
 //! A healthy read needs every reply, so it waits for one fetch at a time, in the order of sending. It is then woken
-//! about three times for 16 replies, and a watchdog tick visits one fetch. Once the read decodes around a holder, any
-//! reply may complete it, and it waits for all.
+//! about three times for 16 replies, and a watchdog tick visits one fetch. Once the read takes long or decodes around a
+//! holder, it waits for all.
 
 use std::collections::VecDeque;
 use std::future::ready;
@@ -69,18 +69,19 @@ impl<'a, P: HolderRequest> Fetches<'a, P> {
         self.pending.push_back((plan, reply));
     }
 
-    /// From now on, takes the replies in any order.
-    pub fn await_all_replies(&mut self) {
-        self.awaited_count = usize::MAX;
+    /// From now on, takes the replies in any order. Returns whether that is a change.
+    pub fn await_all_replies(&mut self) -> bool {
+        std::mem::replace(&mut self.awaited_count, usize::MAX) != usize::MAX
     }
 
-    pub fn iter_pending_indexes(&self) -> impl Iterator<Item = u8> {
-        self.pending.iter().map(|(plan, _)| plan.get_fragment_index())
+    /// Returns a bit for each fragment index with a pending fetch.
+    pub fn get_pending_indexes(&self) -> u32 {
+        self.pending.iter().fold(0, |mask, (plan, _)| mask | 1 << plan.get_fragment_index())
     }
 
-    pub fn iter_awaited_holders(&self) -> impl Iterator<Item = ServerId> {
-        let awaited = self.pending.iter().take(self.awaited_count);
-        awaited.map(|(plan, _)| self.location.holders[usize::from(plan.get_fragment_index())])
+    /// Holders drop the unsent replies of the selected fetches.
+    pub fn cancel_fetches(&mut self, is_selected: impl Fn(&P) -> bool) {
+        self.pending.retain(|(plan, _)| !is_selected(plan));
     }
 
     /// Removes and returns the next awaited fetch that has ended.

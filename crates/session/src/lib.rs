@@ -10,7 +10,8 @@
 //! | `call`, `retry` | single requests, and when to repeat them |
 //! | `budget` | first-in, first-out admission of stripes within the memory bounds |
 //! | `write` | stripes, packing and exactly-once commits |
-//! | `read` | verified, degraded and hedged stripe reads |
+//! | `read`, `gather` | verified reads of whole blocks and of selected bytes |
+//! | `hedge` | which holders a read decodes around |
 
 mod budget;
 mod call;
@@ -18,6 +19,7 @@ mod clock;
 mod connections;
 mod fetches;
 mod gather;
+mod hedge;
 mod ids;
 #[cfg(feature = "fault-injection")]
 mod injection;

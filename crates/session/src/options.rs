@@ -36,7 +36,7 @@ pub struct SessionOptions {
     /// Whether a write of up to 8 KiB of extents to one group is sent inside its commit, which saves a round trip and a
     /// disk flush. See `journal/inline-writes.md`.
     pub is_inlining_enabled: bool,
-    /// A read decodes around a holder that has been silent for this long, and for much longer than recent reads took.
+    /// A read decodes around a holder that takes this long, and much longer than other holders, within 5% of the bytes.
     /// `None` disables hedging. See `journal/hedged-reads.md`.
     pub hedge_delay: Option<Duration>,
 }

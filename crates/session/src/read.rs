@@ -1,52 +1,14 @@
-//! Verified stripe reads, which decode around holders that are down, silent or wrong.
-
-use std::future::poll_fn;
-use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+//! Verified stripe reads, which decode around holders that are down, slow, late or wrong.
 
 use bytes::Bytes;
-use epochstore_protocol::{
-    Error, FragmentId, PARITY_FRAGMENT_COUNT, Result, ServerEntry, Span, StripeLocation, StripeScope,
-};
+use epochstore_protocol::{Error, FragmentId, Result, Span, StripeLocation, StripeScope};
 use epochstore_stripe::{BLOCK_BYTES, FetchPlan, StripeReader};
-use tokio::time::{Instant, sleep};
 
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::describe_server;
 use crate::fetches::Fetches;
-
-/// A holder is hedged only if it has been silent for this many times the duration of recent reads.
-const HEDGE_LATENCY_FACTOR: u32 = 4;
-/// Stands in for the duration of recent reads until one has completed.
-const INITIAL_READ_LATENCY: Duration = Duration::from_millis(50);
-
-/// A moving average of the duration of stripe reads that needed no decoding. It rises when the pool is saturated.
-#[derive(Default)]
-pub(crate) struct ReadLatency {
-    /// Zero until the first sample.
-    microseconds: AtomicU64,
-}
-
-impl ReadLatency {
-    fn get_average(&self) -> Duration {
-        match self.microseconds.load(Ordering::Relaxed) {
-            0 => INITIAL_READ_LATENCY,
-            microseconds => Duration::from_micros(microseconds),
-        }
-    }
-
-    /// Concurrent calls may lose a sample, which an average tolerates.
-    pub fn record_sample(&self, latency: Duration) {
-        let sample = latency.as_micros() as u64 + 1;
-        let average = match self.microseconds.load(Ordering::Relaxed) {
-            0 => sample,
-            average => (average * 7 + sample).div_ceil(8),
-        };
-        self.microseconds.store(average, Ordering::Relaxed);
-    }
-}
+use crate::hedge::{HolderMonitor, ReadCost, can_decode_without, find_down_indexes, iter_indexes};
 
 impl Session {
     /// Returns the verified bytes of each payload range, in pieces.
@@ -77,6 +39,8 @@ pub(crate) struct StripeRead<'a> {
     pub location: &'a StripeLocation,
     /// The fragment indexes that were fetched without success.
     failures: Vec<(u8, Error)>,
+    /// A bit for each fragment that an earlier pass has hedged.
+    pub late_indexes: u32,
 }
 
 impl<'a> StripeRead<'a> {
@@ -84,7 +48,7 @@ impl<'a> StripeRead<'a> {
         if location.holders.len() != location.shape.get_width() {
             return Err(Error::Malformed(format!("the holders of {location:?} do not match its shape")));
         }
-        Ok(Self { session, scope, location, failures: Vec::new() })
+        Ok(Self { session, scope, location, failures: Vec::new(), late_indexes: 0 })
     }
 
     /// Does not ask the holders that have failed already. The caller keeps the watchdog ticking.
@@ -92,13 +56,13 @@ impl<'a> StripeRead<'a> {
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
         // In a saturated network, connects to healthy holders time out.
         for _ in 1..self.session.shared.maps.get_load_factor() {
-            let is_recoverable = self.iter_down_indexes().count() <= PARITY_FRAGMENT_COUNT;
+            let is_recoverable = can_decode_without(find_down_indexes(self.session, self.location));
             if !matches!(result, Err(Error::DataUnreadable(_))) || !is_recoverable || !self.forget_disconnections() {
                 break;
             }
             result = Box::pin(self.run_pass(ranges, DownHolders::Skip)).await;
         }
-        if matches!(result, Err(Error::DataUnreadable(_))) && self.iter_down_indexes().next().is_some() {
+        if matches!(result, Err(Error::DataUnreadable(_))) && find_down_indexes(self.session, self.location) != 0 {
             result = self.run_pass(ranges, DownHolders::Try).await;
         }
         result.map_err(|error| self.add_failures(error))
@@ -115,24 +79,22 @@ impl<'a> StripeRead<'a> {
         let (session, scope, location) = (self.session, self.scope, self.location);
         let shared = &*session.shared;
         let queue_head = QueueHead::wait_in_queue(session, &shared.budgets.read_queue).await;
-        let map_version = shared.maps.get_version();
-        let mut reader = self.create_reader(ranges, down_holders)?;
-        let mut slow_indexes = 0;
-        if !shared.watchdog.get_lagging_servers().is_empty() {
-            self.hedge_silent_holders(&mut reader, &mut slow_indexes);
-        }
+        let mut reader = StripeReader::new(location.id, location.shape, ranges)?;
+        let (required_bytes, data_count) = (reader.count_required_bytes(), u32::from(location.shape.data_count));
+        // A read waits for the decode budget only once, so its permit must cover any later failure too.
+        let decode_bytes = required_bytes.saturating_mul(data_count).min(location.shape.payload_bytes);
+        let hedge_bytes = decode_bytes.saturating_sub(required_bytes) + decode_bytes / data_count;
+        let cost = ReadCost { required_bytes, hedge_bytes, delay_factor: 1 };
+        let mut monitor = HolderMonitor::new(session, location, cost, self.late_indexes);
+        self.mark_bypassed_holders(&mut reader, &monitor, down_holders);
         if let Some(result) = reader.poll_result() {
             return result;
         }
         let plans: Vec<FetchPlan> = std::iter::from_fn(|| reader.poll_fetch()).collect();
         let fetch_bytes: u32 = plans.iter().flat_map(|plan| &plan.ranges).map(|range| range.length).sum();
-        let required_bytes = reader.count_required_bytes();
         let _fetch_permit =
             queue_head.acquire_bytes(&shared.budgets.fetch, required_bytes.max(BLOCK_BYTES as u32)).await?;
         drop(queue_head);
-        // A read waits for the decode budget only once, so its permit must cover any later failure too.
-        let decode_bytes =
-            required_bytes.saturating_mul(location.shape.data_count.into()).min(location.shape.payload_bytes);
         let mut decode_permit = None;
         if fetch_bytes > required_bytes {
             let added_bytes = decode_bytes.max(fetch_bytes) - required_bytes;
@@ -140,44 +102,24 @@ impl<'a> StripeRead<'a> {
         }
 
         let mut fetches = Fetches::start(session, scope, location, plans);
-        let mut event = pin!(shared.events.notified());
-        let start_time = Instant::now();
-        let hedge_delay = shared.options.hedge_delay;
-        let mut hedge_timer = pin!(sleep(hedge_delay.unwrap_or_default()));
+        monitor.record_start();
         loop {
-            if slow_indexes != 0 || self.has_failures() || down_holders == DownHolders::Try {
+            if self.has_failures() {
                 fetches.await_all_replies();
             }
-            tokio::select! {
-                biased;
-                (plan, reply) = poll_fn(|context| fetches.poll_reply(context)) => {
-                    if let Err(error) = reply.and_then(|reply| reader.handle_fetch(&plan, reply.payload)) {
-                        reader.mark_unavailable(plan.index);
-                        self.record_failure(plan.index, error)?;
-                    }
-                }
-                () = &mut event => {
-                    event.set(shared.events.notified());
-                    fetches.check_timeouts();
-                }
-                () = &mut hedge_timer, if hedge_delay.is_some() => {
-                    let (threshold, placement) = (self.compute_hedge_threshold(), session.get_placement());
-                    if fetches.iter_awaited_holders().any(|holder| session.get_silence(&placement, holder) >= threshold) {
-                        self.hedge_silent_holders(&mut reader, &mut slow_indexes);
-                    }
-                    hedge_timer.set(sleep(threshold / 4));
-                }
+            if let Some((plan, reply)) = monitor.wait_for_reply(&mut fetches).await
+                && let Err(error) = reply.and_then(|reply| reader.handle_fetch(&plan, reply.payload))
+            {
+                reader.mark_unavailable(plan.index);
+                self.record_failure(plan.index, error)?;
             }
             if let Some(result) = reader.poll_result() {
-                if decode_permit.is_none() {
-                    shared.read_latency.record_sample(start_time.elapsed());
-                }
-                return result;
+                return result.inspect(|_| monitor.record_completion(fetches.get_pending_indexes()));
             }
-            // A holder may have been marked down since the pass began.
-            if down_holders == DownHolders::Skip && shared.maps.get_version() > map_version {
-                self.iter_down_indexes().for_each(|index| reader.mark_unavailable(index));
-                fetches.await_all_replies();
+            let down_indexes = monitor.down_indexes;
+            let new_indexes = monitor.update_bypasses(fetches.get_pending_indexes(), self.get_failed_indexes());
+            if new_indexes != 0 || monitor.down_indexes != down_indexes {
+                self.mark_bypassed_holders(&mut reader, &monitor, down_holders);
                 if let Some(result) = reader.poll_result() {
                     return result;
                 }
@@ -191,47 +133,24 @@ impl<'a> StripeRead<'a> {
         }
     }
 
-    fn create_reader(&self, ranges: &[Span], down_holders: DownHolders) -> Result<StripeReader> {
-        let mut reader = StripeReader::new(self.location.id, self.location.shape, ranges)?;
-        for (index, _) in &self.failures {
-            reader.mark_unavailable(*index);
-        }
-        for index in self.iter_down_indexes() {
-            match down_holders {
-                DownHolders::Skip => reader.mark_unavailable(index),
-                DownHolders::Try => reader.mark_slow(index),
+    fn mark_bypassed_holders(&self, reader: &mut StripeReader, monitor: &HolderMonitor<'_>, down_holders: DownHolders) {
+        for index in iter_indexes(monitor.slow_indexes) {
+            if !reader.is_required(index) {
+                // This only makes it the last choice as a source.
+                reader.mark_slow(index);
             }
         }
-        Ok(reader)
+        let skipped_indexes = if down_holders == DownHolders::Skip { monitor.down_indexes } else { 0 };
+        iter_indexes(self.get_failed_indexes() | skipped_indexes).for_each(|index| reader.mark_unavailable(index));
+        iter_indexes(monitor.bypassed_indexes).for_each(|index| reader.mark_slow(index));
     }
 
-    /// Returns for how long a holder must have been silent to be hedged.
-    pub fn compute_hedge_threshold(&self) -> Duration {
-        let shared = &*self.session.shared;
-        let hedge_delay = shared.options.hedge_delay.unwrap_or(Duration::MAX);
-        hedge_delay.max(shared.read_latency.get_average() * HEDGE_LATENCY_FACTOR)
-    }
-
-    /// Decodes around the holders that have been silent for too long. `slow_indexes` has a bit for each fragment that is
-    /// hedged already.
-    fn hedge_silent_holders(&self, reader: &mut StripeReader, slow_indexes: &mut u32) {
-        let new_indexes = self.find_silent_indexes(self.compute_hedge_threshold()) & !*slow_indexes;
-        *slow_indexes |= new_indexes;
-        let indexes = 0..self.location.holders.len() as u8;
-        indexes.filter(|index| new_indexes & 1 << index != 0).for_each(|index| reader.mark_slow(index));
-    }
-
-    /// Returns a bit for each fragment to hedge, because its holder has been silent for `threshold`.
-    pub fn find_silent_indexes(&self, threshold: Duration) -> u32 {
-        let placement = self.session.get_placement();
-        let silences = self.location.holders.iter().map(|&holder| self.session.get_silence(&placement, holder));
-        let silent_indexes = silences.rev().fold(0, |mask: u32, silence| mask << 1 | u32::from(silence >= threshold));
-        // More silent holders than parities cannot be decoded around, and indicate saturation.
-        if silent_indexes.count_ones() as usize <= PARITY_FRAGMENT_COUNT { silent_indexes } else { 0 }
-    }
-
-    pub fn has_failures(&self) -> bool {
+    fn has_failures(&self) -> bool {
         !self.failures.is_empty()
+    }
+
+    pub fn get_failed_indexes(&self) -> u32 {
+        self.failures.iter().fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
     /// Fails if no other holder can do better.
@@ -257,11 +176,5 @@ impl<'a> StripeRead<'a> {
             message += &format!("; {holder}: {error}");
         }
         Error::DataUnreadable(message)
-    }
-
-    pub fn iter_down_indexes(&self) -> impl Iterator<Item = u8> {
-        let placement = self.session.get_placement();
-        let is_reachable = move |holder| placement.get_map().get_server(holder).is_some_and(ServerEntry::is_reachable);
-        (0..).zip(&self.location.holders).filter(move |(_, holder)| !is_reachable(**holder)).map(|(index, _)| index)
     }
 }

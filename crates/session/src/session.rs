@@ -14,9 +14,9 @@ use crate::SessionOptions;
 use crate::budget::Budgets;
 use crate::clock::ServerClock;
 use crate::connections::DataConnections;
+use crate::hedge::HedgeHistory;
 use crate::ids::IdAllocator;
 use crate::maps::MapCache;
-use crate::read::ReadLatency;
 use crate::report::ReportLimits;
 use crate::watchdog::Watchdog;
 use crate::write::OpenPacks;
@@ -43,7 +43,7 @@ pub(crate) struct Shared {
     pub ids: IdAllocator,
     pub budgets: Budgets,
     pub open_packs: OpenPacks,
-    pub read_latency: ReadLatency,
+    pub hedge_history: HedgeHistory,
 }
 
 impl Session {
@@ -101,7 +101,7 @@ impl Session {
             ids: IdAllocator::new(),
             budgets: Budgets::new(&options),
             open_packs: OpenPacks::default(),
-            read_latency: ReadLatency::default(),
+            hedge_history: HedgeHistory::default(),
             options,
             credential,
         };

@@ -4,7 +4,7 @@
 
 use std::sync::OnceLock;
 
-use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, PARITY_FRAGMENT_COUNT};
+use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, PARITY_FRAGMENT_COUNT, StripeId};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 
 /// Overwrites `p` and `q` with the parities of two or more blocks of their length.
@@ -22,6 +22,12 @@ pub(crate) fn multiply_block(block: &[u8], factor: u8, output: &mut [u8]) {
         Matrix::from_bytes(2, 1, vec![1, factor]).and_then(rusty_erasure::coder).expect("a 1+1 code has any factor")
     });
     coder.encode(&[block], &mut [output]).expect("the blocks have equal lengths");
+}
+
+/// Returns the index of the parity that is unused when one fragment is decoded. It varies between stripes, which spreads the
+/// load, but not between the readers of a stripe, who so share one device read.
+pub(crate) fn choose_spare_parity(stripe: StripeId, data_count: usize) -> usize {
+    data_count + (stripe.client ^ u64::from(stripe.sequence)).count_ones() as usize % PARITY_FRAGMENT_COUNT
 }
 
 /// Returns `data_count` fragment indexes with factors, whose products add up to the fragment `target`. `avoided_indexes`

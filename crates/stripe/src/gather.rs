@@ -8,8 +8,9 @@
 //! reply = (stored checksums, [remainder CRC:u32, unless all bytes are selected], selected bytes) for each touched block
 //! ```
 //!
-//! A lost block is the XOR of the same block of other fragments, each multiplied by a factor. Holders multiply before they
-//! select, so the XOR of their replies is the reply of the lost holder. `journal/trimmed-reads.md` has the measurements.
+//! `journal/trimmed-reads.md` has the measurements.
+
+mod decoding;
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -20,10 +21,10 @@ use epochstore_protocol::{
     Error, FragmentId, GatherRequest, Result, Span, StridedSpan, StripeId, StripeShape, Threshold, clip_spans,
     compute_crc32c, count_span_bytes, define_threshold, validate_spans,
 };
-use smallvec::SmallVec;
 
-use crate::coding::{compute_decoding_factors, multiply_block};
-use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, create_corrupt_error, iter_blocks};
+pub use self::decoding::GatherDecoding;
+use crate::coding::multiply_block;
+use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Checksum, Geometry, create_corrupt_error, iter_blocks};
 
 /// These bound the size of a request, and the holder's work for it.
 const SPAN_COUNT_MAX: Threshold<usize> = define_threshold!(8 << 10, 1..=3);
@@ -126,8 +127,8 @@ pub struct FragmentGather {
     /// The selected offsets in the fragment.
     spans: Vec<StridedSpan>,
     blocks: BlockMask,
-    /// Whether holders select the bytes. Otherwise they send whole blocks.
-    is_trimmed: bool,
+    /// The touched blocks, if holders send them whole instead of selecting the bytes.
+    block_spans: Option<Vec<StridedSpan>>,
 }
 
 impl FragmentGather {
@@ -144,11 +145,10 @@ impl FragmentGather {
                 continue;
             }
             let blocks = find_touched_blocks(&spans);
-            let trimmed_cost_bytes =
-                count_span_bytes(&spans) + count_runs(&spans) * RUN_COST_BYTES + spans.len() as u64 * SPAN_COST_BYTES;
             let is_trimmed =
-                trimmed_cost_bytes < count_body_bytes(geometry, blocks) / 8 * 7 && is_within_limits(&spans);
-            gathers.push(Self { fragment: FragmentId { stripe, index }, geometry, spans, blocks, is_trimmed });
+                compute_cost_bytes(&spans) < count_body_bytes(geometry, blocks) / 8 * 7 && is_within_limits(&spans);
+            let block_spans = (!is_trimmed).then(|| list_block_spans(geometry, blocks));
+            gathers.push(Self { fragment: FragmentId { stripe, index }, geometry, spans, blocks, block_spans });
         }
         Ok(gathers)
     }
@@ -165,76 +165,57 @@ impl FragmentGather {
 
     /// Returns the size of one reply, without its checksums.
     pub fn count_reply_bytes(&self) -> u64 {
-        if self.is_trimmed { count_span_bytes(&self.spans) } else { self.count_block_bytes() }
+        count_span_bytes(self.get_sent_spans())
     }
 
-    /// Returns the requests whose replies give the result: one to this fragment's holder, or one to each source for decoding
-    /// if `avoided_indexes` has this fragment's bit. At most two bits may be set then.
-    pub fn list_requests(&self, avoided_indexes: u32) -> Vec<GatherRequest> {
-        let (shape, mut spans) = (self.geometry.shape, Vec::new());
-        if self.is_trimmed {
-            spans.clone_from(&self.spans);
-        } else {
-            for block in iter_blocks(self.blocks) {
-                let length = self.geometry.get_body_bytes(block) as u64;
-                StridedSpan::new_contiguous((block * BLOCK_BYTES) as u64, length).append_to(&mut spans);
-            }
-        }
-        let consumed_bytes = count_span_bytes(&self.spans) as u32;
-        if avoided_indexes & 1 << self.fragment.index == 0 {
-            return vec![GatherRequest { fragment: self.fragment, shape, spans, factor: 1, consumed_bytes }];
-        }
-        let sources = compute_decoding_factors(self.geometry.data_count, avoided_indexes, self.fragment.index.into());
-        // The last sources are parities, and each stands in for one lost fragment.
-        let lost_ordinal = (avoided_indexes & ((1 << self.fragment.index) - 1)).count_ones() as usize;
-        let (parity_index, _) = sources[sources.len() - 1 - lost_ordinal];
-        let create_request = |(index, factor)| {
-            let consumed_bytes = if index == parity_index { consumed_bytes } else { 0 };
-            let fragment = FragmentId { index, ..self.fragment };
-            GatherRequest { fragment, shape, spans: spans.clone(), factor, consumed_bytes }
-        };
-        sources.into_iter().map(create_request).collect()
+    fn get_sent_spans(&self) -> &[StridedSpan] {
+        self.block_spans.as_ref().unwrap_or(&self.spans)
     }
 
-    /// Adds the reply of fragment `index` to `received`. After the last reply, returns the selected bytes in parts.
-    pub fn handle_reply(&self, received: &mut GatherReplies, index: u8, reply: Bytes) -> Option<Result<Vec<Bytes>>> {
-        received.count += 1;
-        if index == self.fragment.index || usize::from(index) >= self.geometry.data_count {
-            received.replies.push((index, reply));
-        } else if let Some((_, sum)) = &mut received.data_sum {
-            add_bytes(sum, &reply);
-        } else {
-            received.data_sum = Some((index, reply.to_vec()));
-        }
-        if index != self.fragment.index && received.count < self.geometry.data_count {
-            return None;
-        }
-        let GatherReplies { mut replies, data_sum, .. } = std::mem::take(received);
-        replies.extend(data_sum.map(|(index, sum)| (index, sum.into())));
-        Some(self.verify_replies(&mut replies))
+    /// Returns the request to this fragment's holder.
+    pub fn create_request(&self) -> GatherRequest {
+        let (spans, consumed_bytes) = (self.get_sent_spans().to_vec(), count_span_bytes(&self.spans) as u32);
+        GatherRequest { fragment: self.fragment, shape: self.geometry.shape, spans, factor: 1, consumed_bytes }
     }
 
-    fn verify_replies(&self, replies: &mut [(u8, Bytes)]) -> Result<Vec<Bytes>> {
+    /// Returns the sent bytes of each touched block, given the reply to [`Self::create_request`].
+    pub fn verify_reply(&self, mut reply: Bytes) -> Result<Vec<Bytes>> {
         let mut parts = Vec::with_capacity(self.blocks.count_ones() as usize);
         for block in iter_blocks(self.blocks) {
-            let (spans, body_bytes) = (clip_to_block(&self.spans, block), self.geometry.get_body_bytes(block));
-            let sent_bytes = if self.is_trimmed { count_span_bytes(&spans) as usize } else { body_bytes };
-            let BlockReply { checksum, remainder_crc, bytes } = self.take_block(replies, sent_bytes, body_bytes)?;
-            let body_crc = if sent_bytes == body_bytes {
+            let (spans, body_bytes) =
+                (clip_to_block(self.get_sent_spans(), block), self.geometry.get_body_bytes(block));
+            let BlockReply { checksum, remainder_crc, bytes } =
+                self.take_block(self.fragment.index, &mut reply, block, count_span_bytes(&spans))?;
+            let body_crc = if bytes.len() == body_bytes {
                 compute_crc32c(&bytes)
             } else {
                 compute_padded_crc(&bytes, &spans, body_bytes) ^ remainder_crc
             };
-            let position = (self.fragment.index.into(), block);
-            if self.geometry.compute_checksum(self.fragment.stripe, position, body_crc, &[]) != checksum.to_le_bytes() {
-                return Err(create_corrupt_error(self.fragment, format_args!("checksum mismatch in block {block}")));
-            }
-            parts.push(if self.is_trimmed { bytes } else { select_spans(&bytes, &spans) });
+            self.verify_checksum(block, body_crc, checksum)?;
+            parts.push(bytes);
         }
-        match replies.iter().find(|(_, reply)| !reply.is_empty()) {
-            Some((_, rest)) => Err(create_corrupt_error(self.fragment, format_args!("{} surplus bytes", rest.len()))),
-            None => Ok(parts),
+        self.verify_reply_end(&reply)?;
+        Ok(parts)
+    }
+
+    fn verify_checksum(&self, block: usize, body_crc: u32, expected: Option<Checksum>) -> Result<()> {
+        let position = (self.fragment.index.into(), block);
+        if Some(self.geometry.compute_checksum(self.fragment.stripe, position, body_crc, &[])) != expected {
+            return Err(create_corrupt_error(self.fragment, format_args!("checksum mismatch in block {block}")));
         }
+        Ok(())
+    }
+
+    fn verify_reply_end(&self, rest: &[u8]) -> Result<()> {
+        if !rest.is_empty() {
+            return Err(create_corrupt_error(self.fragment, format_args!("{} surplus bytes", rest.len())));
+        }
+        Ok(())
+    }
+
+    /// Returns the selected bytes in parts, given the verified or decoded bytes of each touched block.
+    pub fn select_from_reply(&self, sent_blocks: Vec<Bytes>) -> Vec<Bytes> {
+        if self.block_spans.is_some() { self.select_from_blocks(&mut sent_blocks.into_iter()) } else { sent_blocks }
     }
 
     /// Iterates over the payload ranges of the touched blocks, for a [`StripeReader`](crate::StripeReader).
@@ -252,57 +233,35 @@ impl FragmentGather {
         iter_blocks(self.blocks).zip(blocks).map(select).collect()
     }
 
-    /// Removes the next block from each reply, and returns their XOR with the writer's checksum.
-    fn take_block(&self, replies: &mut [(u8, Bytes)], sent_bytes: usize, body_bytes: usize) -> Result<BlockReply> {
-        let (mut checksum, mut remainder_crc, mut terms) = (0, 0, SmallVec::<[Bytes; 1]>::new());
-        for (index, reply) in replies {
-            let checksum_bytes = self.geometry.get_prefix_bytes(usize::from(*index));
-            let header_bytes = checksum_bytes + if sent_bytes < body_bytes { CHECKSUM_BYTES } else { 0 };
-            if reply.len() < header_bytes + sent_bytes {
-                return Err(create_corrupt_error(
-                    self.fragment,
-                    format_args!("the reply of fragment {index} is short"),
-                ));
-            }
-            let (header, _) = reply[..header_bytes].as_chunks::<CHECKSUM_BYTES>();
-            if *index == self.fragment.index {
-                checksum = u32::from_le_bytes(header[0]);
-            } else if usize::from(*index) >= self.geometry.data_count {
-                checksum = u32::from_le_bytes(header[1 + usize::from(self.fragment.index)]);
-            }
-            remainder_crc ^= header.get(checksum_bytes / CHECKSUM_BYTES).map_or(0, |crc| u32::from_le_bytes(*crc));
-            bytes::Buf::advance(reply, header_bytes);
-            terms.push(reply.split_to(sent_bytes));
+    /// Removes `block`, with `sent_bytes` selected bytes, from the start of the `reply` of fragment `index`.
+    fn take_block(&self, index: u8, reply: &mut Bytes, block: usize, sent_bytes: u64) -> Result<BlockReply> {
+        let (checksum_bytes, sent_bytes) = (self.geometry.get_prefix_bytes(index.into()), sent_bytes as usize);
+        let has_remainder = sent_bytes < self.geometry.get_body_bytes(block);
+        let header_bytes = checksum_bytes + if has_remainder { CHECKSUM_BYTES } else { 0 };
+        if reply.len() < header_bytes + sent_bytes {
+            return Err(create_corrupt_error(self.fragment, format_args!("the reply of fragment {index} is short")));
         }
-        let mut bytes = terms.pop().expect("a gather has at least one request");
-        if !terms.is_empty() {
-            let mut sum = bytes.to_vec();
-            terms.iter().for_each(|term| add_bytes(&mut sum, term));
-            bytes = sum.into();
-        }
-        Ok(BlockReply { checksum, remainder_crc, bytes })
+        let (header, _) = reply[..header_bytes].as_chunks::<CHECKSUM_BYTES>();
+        let checksum = if usize::from(index) >= self.geometry.data_count {
+            Some(header[1 + usize::from(self.fragment.index)])
+        } else {
+            (index == self.fragment.index).then_some(header[0])
+        };
+        let remainder_crc = header.get(checksum_bytes / CHECKSUM_BYTES).map_or(0, |crc| u32::from_le_bytes(*crc));
+        bytes::Buf::advance(reply, header_bytes);
+        Ok(BlockReply { checksum, remainder_crc, bytes: reply.split_to(sent_bytes) })
     }
 }
 
-/// The replies to the requests of one [`FragmentGather`].
-#[derive(Default)]
-pub struct GatherReplies {
-    count: usize,
-    /// The fragment's own reply or those of the parities, with their fragment indexes.
-    replies: SmallVec<[(u8, Bytes); 1]>,
-    /// One index of another data fragment, and the XOR of the replies of all, which takes a fraction of their memory.
-    data_sum: Option<(u8, Vec<u8>)>,
-}
-
 struct BlockReply {
-    checksum: u32,
+    /// The writer's checksum of the gathered block, which its own fragment and the parities have.
+    checksum: Option<Checksum>,
     remainder_crc: u32,
     bytes: Bytes,
 }
 
-/// Adds in GF(256). If the lengths differ, verification rejects a wrong sum.
-fn add_bytes(sum: &mut [u8], term: &[u8]) {
-    sum.iter_mut().zip(term).for_each(|(sum, byte)| *sum ^= byte);
+fn compute_cost_bytes(spans: &[StridedSpan]) -> u64 {
+    count_span_bytes(spans) + count_runs(spans) * RUN_COST_BYTES + spans.len() as u64 * SPAN_COST_BYTES
 }
 
 fn is_within_limits(spans: &[StridedSpan]) -> bool {
@@ -315,6 +274,15 @@ fn count_runs(spans: &[StridedSpan]) -> u64 {
 
 fn count_body_bytes(geometry: Geometry, blocks: BlockMask) -> u64 {
     iter_blocks(blocks).map(|block| geometry.get_body_bytes(block) as u64).sum()
+}
+
+fn list_block_spans(geometry: Geometry, blocks: BlockMask) -> Vec<StridedSpan> {
+    let mut spans = Vec::new();
+    for block in iter_blocks(blocks) {
+        let length = geometry.get_body_bytes(block) as u64;
+        StridedSpan::new_contiguous((block * BLOCK_BYTES) as u64, length).append_to(&mut spans);
+    }
+    spans
 }
 
 /// Returns the blocks that have a byte of valid `spans` of a fragment.
@@ -358,7 +326,11 @@ fn select_spans(block: &Bytes, spans: &[StridedSpan]) -> Bytes {
     if let [span @ StridedSpan { count: 1, .. }] = spans {
         return block.slice(span.start as usize..span.get_end() as usize);
     }
-    let (block, mut selected) = (&block[..], vec![0; count_span_bytes(spans) as usize]);
+    copy_spans(block, spans)
+}
+
+fn copy_spans(block: &[u8], spans: &[StridedSpan]) -> Bytes {
+    let mut selected = vec![0; count_span_bytes(spans) as usize];
     visit_runs(spans, |offset, position, length| {
         selected[position..position + length].copy_from_slice(&block[offset..offset + length]);
     });

@@ -16,7 +16,7 @@ use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, FRAGMENT_BYTES_MAX, StripeSha
 pub use crate::buffer::{Buffer, release_buffers};
 pub use crate::encode::{EncodedFragment, encode_stripe};
 pub use crate::format::{BLOCK_BYTES, compute_verified_crc, get_stored_bytes, verify_fragment};
-pub use crate::gather::{FragmentGather, GatherReplies, HolderGather};
+pub use crate::gather::{FragmentGather, GatherDecoding, HolderGather};
 pub use crate::reader::{FetchPlan, StripeReader, decode_payload, rebuild_fragments};
 
 /// Returns the widest shape whose fragments have at least `fragment_bytes_min` bytes.

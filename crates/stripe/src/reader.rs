@@ -11,7 +11,7 @@ use epochstore_protocol::{Error, FragmentId, MEMBER_COUNT_MAX, Result, Span, Str
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
-use crate::coding::Decoder;
+use crate::coding::{Decoder, choose_spare_parity};
 use crate::encode::{EncodedFragment, encode_stripe};
 use crate::format::{BLOCK_BYTES, BlockMask, CHECKSUM_BYTES, Geometry, create_corrupt_error, iter_blocks};
 
@@ -99,6 +99,11 @@ impl StripeReader {
         self.fragments.iter().enumerate().map(count_bytes).sum::<usize>() as u32
     }
 
+    /// Returns whether fragment `index` has bytes of the result.
+    pub fn is_required(&self, index: u8) -> bool {
+        self.fragments.get(usize::from(index)).is_some_and(|fragment| fragment.required != 0)
+    }
+
     /// Stops asking for fragment `index`, and decodes what it has not delivered.
     pub fn mark_unavailable(&mut self, index: u8) {
         self.degrade_fragment(usize::from(index), Health::Unavailable);
@@ -181,10 +186,13 @@ impl StripeReader {
     fn degrade_fragment(&mut self, index: usize, health: Health) {
         let Some(fragment) = self.fragments.get_mut(index) else { return };
         fragment.health = fragment.health.max(health);
+        let spare_index = choose_spare_parity(self.id, self.geometry.data_count);
         for block in iter_blocks(self.get_bypassed_blocks(Health::Slow)) {
-            let mut sources: SmallVec<[_; MEMBER_COUNT_MAX]> = self.fragments.iter_mut().collect();
-            sources.sort_by_key(|source| (!source.has_block(block), source.health, source.planned & 1 << block == 0));
-            sources.into_iter().take(self.geometry.data_count).for_each(|source| source.planned |= 1 << block);
+            let mut sources: SmallVec<[_; MEMBER_COUNT_MAX]> = self.fragments.iter_mut().enumerate().collect();
+            sources.sort_by_key(|(index, source)| {
+                (!source.has_block(block), source.health, source.planned & 1 << block == 0, *index == spare_index)
+            });
+            sources.into_iter().take(self.geometry.data_count).for_each(|(_, source)| source.planned |= 1 << block);
         }
     }
 

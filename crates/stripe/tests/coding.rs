@@ -6,7 +6,7 @@ use epochstore_protocol::{
     Error, FragmentId, GatherRequest, Generation, Result, Span, StridedSpan, StripeId, StripeShape, compute_crc32c,
 };
 use epochstore_stripe::{
-    BLOCK_BYTES, FetchPlan, FragmentGather, HolderGather, StripeReader, choose_shape, encode_stripe,
+    BLOCK_BYTES, FetchPlan, FragmentGather, GatherDecoding, HolderGather, StripeReader, choose_shape, encode_stripe,
     get_payload_bytes_max, get_stored_bytes, rebuild_fragments, verify_fragment,
 };
 use rand::rngs::SmallRng;
@@ -83,17 +83,26 @@ impl Stripe {
         avoided_indexes: u32,
         mut alter_reply: impl FnMut(&mut Bytes),
     ) -> Result<Vec<u8>> {
-        let mut parts = Vec::new();
-        for gather in FragmentGather::split_spans(ID, self.shape, spans)? {
-            let requests = gather.list_requests(avoided_indexes).into_iter().rev();
-            let mut replies = Vec::from_iter(requests.map(|request| self.answer_gather(request)));
-            alter_reply(&mut replies[0].1);
-            let mut received = Default::default();
-            let result =
-                replies.into_iter().find_map(|(index, reply)| gather.handle_reply(&mut received, index, reply));
-            parts.extend(result.unwrap()?);
+        let gathers = FragmentGather::split_spans(ID, self.shape, spans)?;
+        let find_gather = |index| gathers.iter().find(|gather| gather.get_index() == index);
+        let (lost, available): (Vec<_>, Vec<_>) =
+            gathers.iter().partition(|gather| avoided_indexes & 1 << gather.get_index() != 0);
+        let mut results = std::collections::BTreeMap::new();
+        for gather in available {
+            let (index, mut reply) = self.answer_gather(gather.create_request());
+            alter_reply(&mut reply);
+            results.insert(index, gather.verify_reply(reply)?);
         }
-        Ok(parts.concat())
+        for gather in lost {
+            let (mut decoding, requests) = GatherDecoding::plan_requests(gather, avoided_indexes, find_gather);
+            let mut replies = Vec::from_iter(requests.into_iter().rev().map(|request| self.answer_gather(request)));
+            alter_reply(&mut replies[0].1);
+            replies.into_iter().for_each(|(index, reply)| decoding.add_reply(index, reply));
+            let result = decoding.decode_blocks(gather, |index| (find_gather(index).unwrap(), &results[&index][..]))?;
+            results.insert(gather.get_index(), result);
+        }
+        let parts = gathers.iter().zip(results.into_values()).flat_map(|(gather, sent)| gather.select_from_reply(sent));
+        Ok(Vec::from_iter(parts).concat())
     }
 
     /// Returns random spans, and the bytes that they select.

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, FragmentId, GroupId, Redundancy, Result, ServerId, Span, StridedSpan, StripeLocation, StripeScope,
+    Error, FragmentId, GroupId, Redundancy, Result, ServerId, ServerState, Span, StridedSpan, StripeLocation,
+    StripeScope,
 };
 use epochstore_session::{Session, SessionOptions};
 
@@ -10,6 +11,8 @@ use crate::mock_pool::*;
 
 const SCOPE: StripeScope = StripeScope { container: CONTAINER, group: GroupId(2) };
 const PAYLOAD_BYTES: u32 = 1 << 20;
+/// What `verify_gather` selects of each fragment.
+const PART_BYTES: usize = PAYLOAD_BYTES as usize / 64;
 
 struct StoredStripe {
     pool: MockPool,
@@ -164,14 +167,60 @@ async fn three_lost_fragments_give_an_error_that_names_their_servers() {
 #[tokio::test]
 async fn a_gather_transfers_only_its_runs_also_with_two_holders_down() {
     let stripe = StoredStripe::store(SessionOptions { hedge_delay: None, ..Default::default() }).await;
-    // Each lost fragment takes 16 replies instead of one.
-    for (down_index, reply_count) in [(None, 16), (Some(3), 31), (Some(9), 46)] {
+    // Every fragment has the same runs, so each lost one needs only parities: one, or both if two are lost.
+    for (down_index, reply_count) in [(None, 16), (Some(3), 16), (Some(9), 18)] {
         if let Some(index) = down_index {
             stripe.pool.lock_state().mark_down(stripe.location.holders[index]);
             stripe.session.refresh_map().await.unwrap();
         }
         let (gathered_bytes, fetch_count) = stripe.verify_gather().await.unwrap();
-        assert_eq!((gathered_bytes / (PAYLOAD_BYTES as usize / 64), fetch_count), (reply_count, 0));
+        assert_eq!((gathered_bytes / PART_BYTES, fetch_count), (reply_count, 0));
+    }
+}
+
+#[tokio::test]
+async fn waiting_reads_decode_around_a_holder_that_becomes_slow_or_down() {
+    for state in [ServerState::Slow, ServerState::Down] {
+        let options = SessionOptions { hedge_delay: None, timeout: std::time::Duration::MAX, ..Default::default() };
+        let stripe = StoredStripe::store(options).await;
+        let holder = stripe.location.holders[7];
+        stripe.pool.pause_server(holder);
+        let change_state = async {
+            stripe.pool.wait_until(|state| state.fetch_count >= 15 && state.gathered_bytes >= 15 * PART_BYTES).await;
+            stripe.pool.lock_state().change_server(holder, |entry| entry.state = state);
+            stripe.session.refresh_map().await
+        };
+        let ((gathered_bytes, earlier_fetch_count), ..) =
+            tokio::try_join!(stripe.verify_gather(), stripe.verify_range(0, PAYLOAD_BYTES), change_state).unwrap();
+        let fetch_count = earlier_fetch_count + stripe.pool.lock_state().fetch_count;
+        assert_eq!((gathered_bytes / PART_BYTES, fetch_count), (16, 16), "{state:?}");
+        stripe.verify_range(PAYLOAD_BYTES / 16 * 7, 10).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn slow_holders_are_read_if_too_few_others_remain() {
+    let mut stripe = StoredStripe::store(SessionOptions::default()).await;
+    let holders = stripe.location.holders.clone();
+    for index in [1, 2, 16] {
+        stripe.pool.lock_state().change_server(holders[index], |entry| entry.state = ServerState::Slow);
+    }
+    stripe.session.refresh_map().await.unwrap();
+    for index in [0, 9] {
+        stripe.pool.kill_server(holders[index]).await;
+        stripe.verify_gather().await.unwrap();
+        stripe.verify_range(0, PAYLOAD_BYTES).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_gather_hedges_a_holder_and_then_a_source_without_reading_whole_blocks() {
+    for parity_index in [16, 17] {
+        let stripe =
+            StoredStripe::store(SessionOptions { timeout: std::time::Duration::MAX, ..Default::default() }).await;
+        stripe.pool.pause_server(stripe.location.holders[4]);
+        stripe.pool.pause_server(stripe.location.holders[parity_index]);
+        assert_eq!(stripe.verify_gather().await.unwrap().1, 0);
     }
 }
 

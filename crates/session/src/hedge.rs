@@ -1,0 +1,294 @@
+//! Decides which holders a stripe read *bypasses*, by decoding their bytes from other fragments.
+//!
+//! | holder | is bypassed | within the budget |
+//! |---|---|---|
+//! | *down* in the map | at once | no |
+//! | *slow*, in the map or by a recent hedge | once the others have replied, so it delivers what it can | no |
+//! | *late*: it takes several times as long as the others | then, which is a *hedge* | yes |
+//!
+//! `journal/hedged-reads.md` has the measurements.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::time::Duration;
+
+use epochstore_protocol::{MapVersion, PARITY_FRAGMENT_COUNT, Result, ServerEntry, ServerId, StripeLocation};
+use epochstore_transport::Reply;
+use parking_lot::Mutex;
+use tokio::sync::futures::Notified;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::Session;
+use crate::fetches::{Fetches, HolderRequest};
+
+/// A holder is late after this many times the latency of other holders.
+const LATE_LATENCY_FACTOR: u32 = 3;
+/// Stands in for the latency of recent reads until one has completed.
+const INITIAL_LATENCY: Duration = Duration::from_millis(50);
+/// Hedges may add one byte per this many bytes read, and exceed that by one hedge.
+const BUDGET_DIVISOR: i64 = 20;
+const BUDGET_BYTES_MAX: i64 = 16 << 20;
+/// A hedge that is this many times as fast as its late holder shows that the pool is not overloaded. Its bytes return to
+/// the budget, and the session treats the holder as slow for [`SLOW_DURATION`], or for as long as it stays silent.
+const SLOW_LATENCY_FACTOR: u32 = 8;
+const SLOW_DURATION: Duration = Duration::from_secs(3);
+/// A busy holder reports progress sooner, so a hedge after this much silence needs no budget.
+const UNRESPONSIVE_SILENCE: Duration = Duration::from_secs(3);
+/// The least interval of a read's checks for slow and late holders.
+const CHECK_INTERVAL_MIN: Duration = Duration::from_millis(15);
+
+/// What the reads of a session share.
+#[derive(Default)]
+pub(crate) struct HedgeHistory(Mutex<History>);
+
+#[derive(Default)]
+struct History {
+    /// Follows a rise of the holders' latency at once, and a fall gradually.
+    latency: Option<Duration>,
+    budget_bytes: i64,
+    /// The holders that a hedge has shown to be slow, and when.
+    slow_holders: Vec<(ServerId, Instant)>,
+}
+
+impl History {
+    fn record_latency(&mut self, sample: Duration) {
+        self.latency = Some(self.latency.map_or(sample, |latency| sample.max((latency * 7 + sample) / 8)));
+    }
+
+    fn add_budget(&mut self, byte_count: i64) {
+        self.budget_bytes = (self.budget_bytes + byte_count).clamp(-BUDGET_BYTES_MAX, BUDGET_BYTES_MAX);
+    }
+}
+
+/// The sizes of a read.
+pub(crate) struct ReadCost {
+    /// The bytes that it fetches if it decodes nothing.
+    pub required_bytes: u32,
+    /// An estimate of the bytes that a hedge adds.
+    pub hedge_bytes: u32,
+    /// Multiplies `hedge_delay` while too few holders have replied to tell how long its requests take.
+    pub delay_factor: u32,
+}
+
+/// Watches the holders of one read. Each mask has a bit per fragment index.
+pub(crate) struct HolderMonitor<'a> {
+    session: &'a Session,
+    location: &'a StripeLocation,
+    cost: ReadCost,
+    map_version: MapVersion,
+    pub down_indexes: u32,
+    pub slow_indexes: u32,
+    /// Their replies are still accepted.
+    pub late_indexes: u32,
+    /// The down, failed and late holders, and the slow ones that are no longer waited for.
+    pub bypassed_indexes: u32,
+    start_time: Instant,
+    /// The requests since the start or the last bypass.
+    round: Round,
+    charged_bytes: i64,
+    is_check_due: bool,
+    event: Pin<Box<Notified<'a>>>,
+    check_timer: Pin<Box<Sleep>>,
+}
+
+struct Round {
+    start_time: Instant,
+    reply_count: usize,
+    last_latency: Duration,
+    /// The latency of the last reply but one, which a single outlier does not raise, or that of the only reply.
+    typical_latency: Option<Duration>,
+}
+
+impl Round {
+    fn new(start_time: Instant) -> Self {
+        Self { start_time, reply_count: 0, last_latency: Duration::ZERO, typical_latency: None }
+    }
+
+    fn record_reply(&mut self) {
+        let latency = self.start_time.elapsed();
+        self.typical_latency = Some(if self.reply_count == 0 { latency } else { self.last_latency });
+        (self.last_latency, self.reply_count) = (latency, self.reply_count + 1);
+    }
+}
+
+impl<'a> HolderMonitor<'a> {
+    /// `late_indexes` are those of an earlier pass of the same read.
+    pub fn new(session: &'a Session, location: &'a StripeLocation, cost: ReadCost, late_indexes: u32) -> Self {
+        let start_time = Instant::now();
+        let mut monitor = Self {
+            session,
+            location,
+            cost,
+            map_version: MapVersion(0),
+            down_indexes: 0,
+            slow_indexes: 0,
+            late_indexes,
+            bypassed_indexes: late_indexes,
+            start_time,
+            round: Round::new(start_time),
+            charged_bytes: 0,
+            is_check_due: false,
+            event: Box::pin(session.shared.events.notified()),
+            check_timer: Box::pin(sleep(CHECK_INTERVAL_MIN)),
+        };
+        monitor.classify_holders();
+        if monitor.slow_indexes != 0 {
+            // They have not delivered the session's earlier requests yet.
+            monitor.try_bypass(monitor.slow_indexes & monitor.find_silent_indexes(CHECK_INTERVAL_MIN));
+        }
+        monitor
+    }
+
+    /// Excludes the time for which the read has waited for memory.
+    pub fn record_start(&mut self) {
+        self.start_time = Instant::now();
+        self.round = Round::new(self.start_time);
+        self.check_timer.set(sleep(CHECK_INTERVAL_MIN));
+    }
+
+    /// Returns the next reply, or `None` if the time or the map may have changed what to bypass.
+    pub async fn wait_for_reply<P: HolderRequest>(
+        &mut self,
+        fetches: &mut Fetches<'_, P>,
+    ) -> Option<(P, Result<Reply>)> {
+        if self.bypassed_indexes | self.slow_indexes != 0 {
+            fetches.await_all_replies();
+        }
+        loop {
+            tokio::select! {
+                biased;
+                reply = poll_fn(|context| fetches.poll_reply(context)) => {
+                    self.round.record_reply();
+                    return Some(reply);
+                }
+                () = &mut self.event => {
+                    self.event.set(self.session.shared.events.notified());
+                    fetches.check_timeouts();
+                    return None;
+                }
+                () = &mut self.check_timer => {}
+            }
+            // The replies that wait behind a late one are taken before the check.
+            if !fetches.await_all_replies() {
+                self.is_check_due = true;
+                return None;
+            }
+        }
+    }
+
+    /// Updates the masks, and returns the newly bypassed indexes. Call it after each [`Self::wait_for_reply`].
+    pub fn update_bypasses(&mut self, pending_indexes: u32, failed_indexes: u32) -> u32 {
+        let (old_indexes, is_check_due) = (self.bypassed_indexes, std::mem::take(&mut self.is_check_due));
+        self.bypassed_indexes |= failed_indexes;
+        if is_check_due || self.session.shared.maps.get_version() > self.map_version {
+            self.classify_holders();
+        }
+        let awaited_indexes = pending_indexes & !self.bypassed_indexes;
+        if awaited_indexes & !self.slow_indexes == 0 && (is_check_due || self.round.reply_count > 0) {
+            self.try_bypass(awaited_indexes);
+        }
+        if is_check_due {
+            let interval = self.hedge_late_holders(pending_indexes & !self.bypassed_indexes);
+            self.check_timer.set(sleep(interval.max(CHECK_INTERVAL_MIN)));
+        }
+        if pending_indexes & self.bypassed_indexes & !old_indexes != 0 {
+            let round = std::mem::replace(&mut self.round, Round::new(Instant::now()));
+            if round.reply_count > 0 {
+                self.session.shared.hedge_history.0.lock().record_latency(round.last_latency);
+            }
+        }
+        self.bypassed_indexes & !old_indexes
+    }
+
+    /// Records the outcome of a successful read. The holders of `pending_indexes` have not replied.
+    pub fn record_completion(&self, pending_indexes: u32) {
+        let history = &mut *self.session.shared.hedge_history.0.lock();
+        self.round.typical_latency.into_iter().for_each(|latency| history.record_latency(latency));
+        history.add_budget(i64::from(self.cost.required_bytes) / BUDGET_DIVISOR);
+        let overtaken_indexes = self.late_indexes & pending_indexes;
+        if overtaken_indexes != 0 && self.round.last_latency * SLOW_LATENCY_FACTOR <= self.start_time.elapsed() {
+            history.add_budget(self.charged_bytes);
+            for holder in iter_indexes(overtaken_indexes).map(|index| self.location.holders[usize::from(index)]) {
+                history.slow_holders.retain(|(other, _)| *other != holder);
+                history.slow_holders.push((holder, Instant::now()));
+            }
+        }
+    }
+
+    /// Returns the bypassed indexes, and as many slow ones as decoding can do without.
+    pub fn choose_avoided_indexes(&self) -> u32 {
+        let add_index =
+            |mask: u32, index: u8| if can_decode_without(mask | 1 << index) { mask | 1 << index } else { mask };
+        iter_indexes(self.slow_indexes).fold(self.bypassed_indexes, add_index)
+    }
+
+    fn classify_holders(&mut self) {
+        let (session, placement) = (self.session, self.session.get_placement());
+        let (map, mut history) = (placement.get_map(), session.shared.hedge_history.0.lock());
+        history.slow_holders.retain(|(holder, time)| {
+            let age = time.elapsed();
+            age < SLOW_DURATION || age < session.get_silence(&placement, *holder)
+        });
+        let is_slow = |holder| map.is_slow(holder) || history.slow_holders.iter().any(|(slow, _)| *slow == holder);
+        (self.map_version, self.slow_indexes) = (map.version, select_indexes(self.location, is_slow));
+        self.down_indexes |= find_down_indexes(session, self.location);
+        self.bypassed_indexes |= self.down_indexes;
+    }
+
+    fn try_bypass(&mut self, indexes: u32) {
+        if can_decode_without(self.bypassed_indexes | indexes) {
+            self.bypassed_indexes |= indexes;
+        }
+    }
+
+    /// Returns the time until the next check.
+    fn hedge_late_holders(&mut self, awaited_indexes: u32) -> Duration {
+        let shared = &*self.session.shared;
+        let wait_duration = self.round.start_time.elapsed();
+        let Some(hedge_delay) = shared.options.hedge_delay else { return wait_duration };
+        let latency = shared.hedge_history.0.lock().latency.unwrap_or(INITIAL_LATENCY).max(self.round.last_latency);
+        let delay_factor = if self.round.reply_count > PARITY_FRAGMENT_COUNT { 1 } else { self.cost.delay_factor };
+        let threshold = hedge_delay.saturating_mul(delay_factor.max(1)).max(latency * LATE_LATENCY_FACTOR);
+        if wait_duration < threshold {
+            return (threshold - wait_duration).min(wait_duration * 2);
+        }
+        // More silent holders than parities indicate overload.
+        let is_overloaded = || !can_decode_without(self.find_silent_indexes(threshold / 2) & !self.bypassed_indexes);
+        if awaited_indexes == 0 || !can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded() {
+            return wait_duration / 4;
+        }
+        let is_unresponsive = awaited_indexes & !self.find_silent_indexes(UNRESPONSIVE_SILENCE) == 0;
+        let mut history = shared.hedge_history.0.lock();
+        // A read's first hedge would be wasted if it had to wait for a late source.
+        if history.budget_bytes < 0 && !is_unresponsive && self.late_indexes == 0 {
+            return wait_duration / 4;
+        }
+        history.add_budget(-i64::from(self.cost.hedge_bytes));
+        self.charged_bytes += i64::from(self.cost.hedge_bytes);
+        self.late_indexes |= awaited_indexes;
+        self.bypassed_indexes |= awaited_indexes;
+        Duration::ZERO
+    }
+
+    fn find_silent_indexes(&self, silence_min: Duration) -> u32 {
+        let placement = self.session.get_placement();
+        select_indexes(self.location, |holder| self.session.get_silence(&placement, holder) >= silence_min)
+    }
+}
+
+pub(crate) fn find_down_indexes(session: &Session, location: &StripeLocation) -> u32 {
+    let placement = session.get_placement();
+    select_indexes(location, |holder| !placement.get_map().get_server(holder).is_some_and(ServerEntry::is_reachable))
+}
+
+pub(crate) fn can_decode_without(indexes: u32) -> bool {
+    indexes.count_ones() as usize <= PARITY_FRAGMENT_COUNT
+}
+
+pub(crate) fn iter_indexes(mask: u32) -> impl Iterator<Item = u8> {
+    (0..(u32::BITS - mask.leading_zeros()) as u8).filter(move |index| mask & 1 << index != 0)
+}
+
+fn select_indexes(location: &StripeLocation, is_selected: impl Fn(ServerId) -> bool) -> u32 {
+    location.holders.iter().rev().fold(0, |mask, &holder| mask << 1 | u32::from(is_selected(holder)))
+}
