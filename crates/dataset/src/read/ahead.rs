@@ -1,61 +1,69 @@
 //! Reads ahead for programs that make one blocking get after another.
 //!
-//! A rank that has read the same elements of two variables will read them of the next ones of that shape, and those
-//! bytes are adjacent in their writers' streams. A checkpoint never changes, so nothing that was read ahead can be stale.
+//! `prediction` proposes the gets, and they are planned and fetched like any other. Consecutive ones are adjacent in their
+//! writers' streams, and share requests. A checkpoint never changes, so nothing that was read ahead can be stale.
+
+mod prediction;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use epochstore_client::{Error, Result};
 use epochstore_protocol::{Threshold, define_threshold};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use self::prediction::{GetId, Predictor, TrackKey, VariableTable};
 use super::fetch::{BATCH_BYTES_MAX, Destination, StepData, fetch_steps, spawn_task};
 use super::index::CheckpointIndex;
 use super::plan::{Planner, ReadPlan};
 use crate::Decomposition;
+use crate::geometry::Target;
 
-/// A track's window starts at this size, and grows by this factor with each get that it has served.
-const FIRST_WINDOW_BYTES: Threshold<u64> = define_threshold!(512 << 10, 0..=30_000);
-const WINDOW_GROWTH: u64 = 32;
-/// Each get counts as at least this much, since it may cost a device read.
-const GET_BYTES_MIN: u64 = 16 << 10;
-const TRACK_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
+/// Upper bound of the decompositions whose plans are kept for later gets.
+const PLANNER_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
+/// The track of a list of boxes counts as those of this many hyperslabs.
+const LIST_TRACK_WEIGHT: usize = 32;
 
 /// A checkpoint whose variables are stored in streams.
 pub(crate) struct StreamedCheckpoint {
     pub(crate) index: Arc<CheckpointIndex>,
     /// Upper bound of the bytes that have been read ahead.
     pub(super) ahead_bytes_max: u64,
-    /// The most recently used is first.
-    tracks: Mutex<VecDeque<Track>>,
+    /// Created by the first blocking get.
+    window: Mutex<Option<Window>>,
 }
 
-/// The gets of one decomposition.
-struct Track {
-    planner: Arc<Planner>,
-    /// The variables that have been read, or are being read ahead.
-    visited: HashSet<u32>,
-    last_variable: u32,
-    window_bytes: u64,
-    pending: HashMap<u32, PendingRead>,
-    pending_bytes: u64,
+struct Window {
+    predictor: Predictor<DecompositionKey>,
+    planners: PlannerCache,
+    reads: HashMap<GetId, PendingRead>,
 }
 
 struct PendingRead {
     result: oneshot::Receiver<Result<(ReadPlan, Vec<StepData>)>>,
-    /// Cancels the fetch once none of its variables is expected.
+    /// Cancels the fetch once none of its gets is in the window.
     _task: Arc<RemoteHandle<()>>,
 }
+
+/// The most recently used planner is first.
+#[derive(Default)]
+pub(super) struct PlannerCache(VecDeque<Arc<Planner>>);
+
+/// Compares decompositions with [`Decomposition::is_same`].
+#[derive(Clone)]
+struct DecompositionKey(Decomposition);
 
 impl StreamedCheckpoint {
     pub(crate) fn new(index: CheckpointIndex) -> Self {
         let ahead_bytes_max =
             index.object.get_container().get_pool().get_session().get_options().get_buffer_bytes as u64;
-        Self { index: Arc::new(index), ahead_bytes_max, tracks: Mutex::default() }
+        Self { index: Arc::new(index), ahead_bytes_max, window: Mutex::default() }
     }
 
     /// Reads the non-empty `decomposition` of `variable`.
@@ -75,141 +83,107 @@ impl StreamedCheckpoint {
                     return Ok(());
                 }
                 Ok(Err(error @ Error::Unavailable(_))) if !has_ended => return Err(error),
-                // The failure may be over, or may concern another variable of the batch.
+                // The failure may be over, or may concern another get of the batch.
                 _ => {}
             }
         }
         destination.run_plan(&planner, planner.plan_read(variable).await?, 2 * self.ahead_bytes_max).await
     }
 
-    /// Updates the track of `decomposition`, and starts the reads that it now predicts.
+    /// Takes the get from the window, and starts the reads that are now predicted.
     fn record_get(&self, variable: u32, decomposition: &Decomposition) -> (Arc<Planner>, Option<PendingRead>) {
-        let mut tracks = self.tracks.lock();
-        let position = tracks.iter().position(|track| track.planner.decomposition.is_same(decomposition));
-        let mut track = position.and_then(|position| tracks.remove(position)).unwrap_or_else(|| Track {
-            planner: Arc::new(Planner::new(self.index.clone(), decomposition.clone())),
-            visited: HashSet::from_iter([variable]),
-            last_variable: variable,
-            window_bytes: 0,
-            pending: HashMap::default(),
-            pending_bytes: 0,
-        });
-        let (pending, get_bytes) = (track.pending.remove(&variable), self.count_bytes(&track, variable));
-        let is_descending = variable < track.last_variable;
-        if pending.is_some() {
-            track.pending_bytes -= get_bytes;
-            track.window_bytes = self.ahead_bytes_max.min(track.window_bytes * WINDOW_GROWTH);
-        } else if !track.visited.contains(&variable) {
-            // A get in any other order restarts with a window that only small variables fit in.
-            let is_next = self.iter_candidates(&track, is_descending).next() == Some(variable);
-            let window_bytes = if is_next { get_bytes.saturating_mul(2) } else { 0 };
-            track.window_bytes = FIRST_WINDOW_BYTES.get_value_for(window_bytes).max(window_bytes);
-            track.visited.insert(variable);
-            let is_full = tracks.iter().map(|other| other.pending_bytes).sum::<u64>() > self.ahead_bytes_max / 2;
-            if let Some(oldest) = tracks.iter_mut().rfind(|other| is_full && other.pending_bytes > 0) {
-                oldest.discard_pending();
+        let mut window = self.window.lock();
+        let Window { predictor, planners, reads } = window.get_or_insert_with(|| self.create_window());
+        let prediction = predictor.record_get(variable, &DecompositionKey(decomposition.clone()));
+        let pending = reads.remove(&prediction.current);
+        prediction.evicted.iter().for_each(|id| drop(reads.remove(id)));
+        let (mut batch, mut batch_bytes, mut started) = (Vec::new(), 0, prediction.started.into_iter());
+        while let Some((id, key, byte_count)) = started.next() {
+            batch.push((id, planners.find_planner(&self.index, &key.0)));
+            batch_bytes += byte_count;
+            if BATCH_BYTES_MAX.is_reached_by(batch_bytes) || started.len() == 0 {
+                reads.extend(start_batch(std::mem::take(&mut batch), self.ahead_bytes_max));
+                batch_bytes = 0;
             }
         }
-        track.last_variable = variable;
-
-        if track.window_bytes > 0 && track.pending_bytes <= track.window_bytes / 2 {
-            let active = tracks.iter().filter(|other| other.pending_bytes > 0);
-            let (other_bytes, track_count) =
-                active.fold((0, 1), |(sum, count), other| (sum + other.pending_bytes, count + 1));
-            let limit =
-                track.window_bytes.min(self.ahead_bytes_max / track_count).min(self.ahead_bytes_max - other_bytes);
-            if track.pending_bytes <= limit / 2 {
-                self.start_reads(&mut track, limit, is_descending);
-            }
-        }
-        let planner = track.planner.clone();
-        let kept_count = TRACK_COUNT_MAX.limit_size(tracks.len() + 1) - 1;
-        tracks.truncate(kept_count);
-        tracks.push_front(track);
-        (planner, pending)
+        (planners.find_planner(&self.index, decomposition), pending)
     }
 
-    /// Iterates over the variables that `track` may read next.
-    fn iter_candidates(&self, track: &Track, is_descending: bool) -> impl Iterator<Item = u32> {
-        let (last, variable_count) = (track.last_variable, self.index.manifest.variables.len() as u32);
-        let (lower, higher) = if is_descending { (0..last, 0..0) } else { (0..0, last + 1..variable_count) };
-        lower.rev().chain(higher).filter(|variable| {
-            let definition = &self.index.get_variable(*variable).definition;
-            !track.visited.contains(variable)
-                && !definition.is_incremental
-                && definition.shape == track.planner.decomposition.get_shape()
-        })
-    }
-
-    fn count_bytes(&self, track: &Track, variable: u32) -> u64 {
-        let element_bytes = self.index.get_variable(variable).definition.get_element_bytes() as u64;
-        GET_BYTES_MIN.max(track.planner.decomposition.get_element_count().saturating_mul(element_bytes))
-    }
-
-    fn start_reads(&self, track: &mut Track, limit: u64, is_descending: bool) {
-        let (mut batches, mut byte_count, mut is_exhausted) = (Vec::<Vec<u32>>::new(), 0u64, true);
-        for variable in self.iter_candidates(track, is_descending) {
-            let get_bytes = self.count_bytes(track, variable);
-            if get_bytes > limit - track.pending_bytes - byte_count {
-                is_exhausted = false;
-                break;
-            }
-            let batch_index = (byte_count / BATCH_BYTES_MAX.get_value()) as usize;
-            batches.resize(batch_index + 1, Vec::new());
-            batches[batch_index].push(variable);
-            byte_count += get_bytes;
-        }
-        track.pending_bytes += byte_count;
-        if is_exhausted {
-            // Spares each later get the search for candidates.
-            track.window_bytes = 0;
-        }
-        for variables in batches.into_iter().filter(|variables| !variables.is_empty()) {
-            let (senders, receivers): (Vec<_>, Vec<_>) = variables.iter().map(|_| oneshot::channel()).unzip();
-            let (planner, fetched_variables) = (track.planner.clone(), variables.clone());
-            let limit_bytes = self.ahead_bytes_max;
-            let task = Arc::new(spawn_task(async move {
-                match fetch_variables(&planner, &fetched_variables, limit_bytes).await {
-                    Ok(results) => {
-                        senders.into_iter().zip(results).for_each(|(sender, result)| drop(sender.send(Ok(result))))
-                    }
-                    Err(error) => senders.into_iter().for_each(|sender| drop(sender.send(Err(error.clone())))),
-                }
+    fn create_window(&self) -> Window {
+        let definitions = self.index.manifest.variables.iter().map(|variable| &variable.definition);
+        // Incremental variables are read from their arrays, so no track enters their classes.
+        let table =
+            VariableTable::new(definitions.map(|definition| {
+                ((&definition.shape, definition.is_incremental), definition.get_element_bytes() as u64)
             }));
-            track.visited.extend(&variables);
-            let reads = receivers.into_iter().map(|result| PendingRead { result, _task: task.clone() });
-            track.pending.extend(variables.into_iter().zip(reads));
+        let (planners, reads) = Default::default();
+        Window { predictor: Predictor::new(table, self.ahead_bytes_max), planners, reads }
+    }
+}
+
+impl PlannerCache {
+    pub(super) fn find_planner(&mut self, index: &Arc<CheckpointIndex>, decomposition: &Decomposition) -> Arc<Planner> {
+        let position = self.0.iter().position(|planner| planner.decomposition.is_same(decomposition));
+        let planner = position.and_then(|position| self.0.remove(position));
+        self.0.truncate(PLANNER_COUNT_MAX.get_value_for(self.0.len() + 1) - 1);
+        self.0.push_front(planner.unwrap_or_else(|| Arc::new(Planner::new(index.clone(), decomposition.clone()))));
+        self.0[0].clone()
+    }
+}
+
+impl PartialEq for DecompositionKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.is_same(&other.0)
+    }
+}
+
+impl Eq for DecompositionKey {}
+
+impl Hash for DecompositionKey {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        match self.0.get_targets() {
+            [Target::Slab(slab)] => (slab, self.0.get_shape()).hash(hasher),
+            targets => targets.as_ptr().hash(hasher),
         }
     }
 }
 
-impl Track {
-    fn discard_pending(&mut self) {
-        for (variable, _) in self.pending.drain() {
-            self.visited.remove(&variable);
-        }
-        (self.window_bytes, self.pending_bytes) = (0, 0);
+impl TrackKey for DecompositionKey {
+    fn get_element_count(&self) -> u64 {
+        self.0.get_element_count()
+    }
+
+    fn get_weight(&self) -> usize {
+        if matches!(self.0.get_targets(), [Target::Slab(_)]) { 1 } else { LIST_TRACK_WEIGHT }
     }
 }
 
-async fn fetch_variables(
-    planner: &Planner,
-    variables: &[u32],
-    limit_bytes: u64,
-) -> Result<Vec<(ReadPlan, Vec<StepData>)>> {
-    let mut plans = Vec::new();
-    for &variable in variables {
-        let plan = planner.plan_read(variable).await?;
-        if plan.remainder.is_some() {
+/// Fetches `gets` in one task.
+fn start_batch(gets: Vec<(GetId, Arc<Planner>)>, limit_bytes: u64) -> impl Iterator<Item = (GetId, PendingRead)> {
+    let (senders, receivers): (Vec<_>, Vec<_>) = gets.iter().map(|_| oneshot::channel()).unzip();
+    let ids = Vec::from_iter(gets.iter().map(|(id, _)| *id));
+    let task = Arc::new(spawn_task(async move {
+        match fetch_gets(&gets, limit_bytes).await {
+            Ok(results) => senders.into_iter().zip(results).for_each(|(sender, result)| drop(sender.send(Ok(result)))),
+            Err(error) => senders.into_iter().for_each(|sender| drop(sender.send(Err(error.clone())))),
+        }
+    }));
+    ids.into_iter().zip(receivers.into_iter().map(move |result| PendingRead { result, _task: task.clone() }))
+}
+
+/// Returns the results of a prefix of `gets`. The others then run by themselves.
+async fn fetch_gets(gets: &[(GetId, Arc<Planner>)], limit_bytes: u64) -> Result<Vec<(ReadPlan, Vec<StepData>)>> {
+    let (mut plans, mut fetched_bytes) = (Vec::new(), 0);
+    for ((variable, _), planner) in gets {
+        let plan = planner.plan_read(*variable).await?;
+        // Overlapping or scattered pieces can make a fetch far larger than its gets.
+        fetched_bytes += plan.steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum::<u64>();
+        if plan.remainder.is_some() || fetched_bytes > limit_bytes {
             break;
         }
         plans.push(plan);
     }
     let steps = Vec::from_iter(plans.iter().flat_map(|plan| &plan.steps));
-    // Overlapping or scattered pieces can make a fetch far larger than its gets, which then run by themselves.
-    if steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum::<u64>() > limit_bytes {
-        return Ok(Vec::new());
-    }
     let mut data = fetch_steps(&steps).await?.into_iter();
     let take_data = |plan: ReadPlan| {
         let data = data.by_ref().take(plan.steps.len()).collect();

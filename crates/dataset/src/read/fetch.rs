@@ -15,6 +15,8 @@ use crate::geometry::{ByteCursor, Strides};
 /// Steps are fetched in batches of up to this size.
 pub(super) const BATCH_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
 pub(super) const BATCH_STEP_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=4);
+/// Each stream in flight has requests and futures of its own, which take more memory than a small piece.
+const BATCH_STREAM_COUNT_MAX: Threshold<usize> = define_threshold!(128, 1..=2);
 
 /// The fetched bytes of one step.
 pub(super) type StepData = SmallVec<[Bytes; 2]>;
@@ -55,11 +57,14 @@ impl Destination<'_> {
     async fn run_steps(&mut self, steps: Vec<Step>, limit_bytes: u64) -> Result<()> {
         let mut steps = steps.into_iter().peekable();
         let batches = std::iter::from_fn(move || {
-            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            let (mut batch, mut byte_count, mut stream_count) = (Vec::<Step>::new(), 0, 0);
             while let Some(step) = steps.next_if(|_| {
-                !BATCH_BYTES_MAX.is_reached_by(byte_count) && !BATCH_STEP_COUNT_MAX.is_reached_by(batch.len())
+                !BATCH_BYTES_MAX.is_reached_by(byte_count)
+                    && !BATCH_STEP_COUNT_MAX.is_reached_by(batch.len())
+                    && !BATCH_STREAM_COUNT_MAX.is_reached_by(stream_count)
             }) {
                 byte_count += step.transfer.get_fetched_bytes();
+                stream_count += usize::from(batch.last().is_none_or(|last| last.table.id != step.table.id));
                 batch.push(step);
             }
             (!batch.is_empty()).then(|| spawn_task(fetch_batch(batch)))

@@ -8,20 +8,17 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use epochstore_client::{Error, Result};
-use epochstore_protocol::{Threshold, define_threshold};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use super::Destination;
+use super::ahead::PlannerCache;
 use super::fetch::{BATCH_BYTES_MAX, BATCH_STEP_COUNT_MAX, StepData, fetch_batch, spawn_task};
-use super::plan::{Planner, Step};
-use super::{Destination, StreamedCheckpoint};
+use super::plan::Step;
+use crate::VariableReader;
 use crate::variable_reader::{PreparedGet, Storage};
-use crate::{Decomposition, VariableReader};
-
-/// Upper bound of the decompositions whose plans are kept for later gets.
-const PLANNER_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 
 /// The unfinished non-blocking gets of one open checkpoint.
 #[derive(Default)]
@@ -129,8 +126,7 @@ type FetchedBatch = RemoteHandle<Result<(Vec<Step>, Vec<StepData>)>>;
 
 #[derive(Default)]
 struct Worker {
-    /// The most recently used is first.
-    planners: VecDeque<Planner>,
+    planners: PlannerCache,
     /// The planned gets, each with the count of its undelivered steps. Those are in `batches`, then in `unfetched`.
     planned: VecDeque<(QueuedGet, usize)>,
     batches: VecDeque<(FetchedBatch, u64)>,
@@ -183,22 +179,13 @@ impl Worker {
         let Storage::Streams(checkpoint, variable) = &get.variable.storage else {
             return get.variable.run_get(&get.request, get.output.get_bytes()).await.map(|()| Vec::new());
         };
-        let planner = self.find_planner(checkpoint, &get.request.decomposition);
+        let planner = self.planners.find_planner(&checkpoint.index, &get.request.decomposition);
         let (plan, limit_bytes) = (planner.plan_read(*variable).await?, checkpoint.ahead_bytes_max);
         if plan.remainder.is_some() {
-            return get.get_destination().run_plan(planner, plan, limit_bytes).await.map(|()| Vec::new());
+            return get.get_destination().run_plan(&planner, plan, limit_bytes).await.map(|()| Vec::new());
         }
         get.get_destination().fill_if_needed(&plan);
         Ok(plan.steps)
-    }
-
-    fn find_planner(&mut self, checkpoint: &StreamedCheckpoint, decomposition: &Decomposition) -> &Planner {
-        let position = self.planners.iter().position(|planner| planner.decomposition.is_same(decomposition));
-        let planner = position.and_then(|position| self.planners.remove(position));
-        self.planners.truncate(PLANNER_COUNT_MAX.get_value_for(self.planners.len() + 1) - 1);
-        self.planners
-            .push_front(planner.unwrap_or_else(|| Planner::new(checkpoint.index.clone(), decomposition.clone())));
-        &self.planners[0]
     }
 
     /// Delivers the oldest undelivered steps, and finishes the leading gets that have none left.
