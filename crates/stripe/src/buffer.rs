@@ -21,18 +21,34 @@ const CLASSES_PER_DOUBLING: usize = 4;
 /// Buffers from this size on are mapped, so that freeing one returns it to the kernel whatever the host's allocator does.
 const MAPPED_BYTES_MIN: Threshold<usize> = define_threshold!(256 << 10, 8192..=16_384);
 
+const PAGE_BYTES: usize = 4 << 10;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// The pages that a new buffer asks the kernel for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageSize {
+    /// Transparent huge pages, where they fit.
+    Huge,
+    /// Base pages.
+    Small,
+}
+
 enum Memory {
     Heap(Vec<u8>),
     Mapped(MmapMut),
 }
 
 impl Memory {
-    fn allocate(length: usize) -> Self {
+    fn allocate(length: usize, page_size: PageSize) -> Self {
         let mapping = MAPPED_BYTES_MIN.is_reached_by(length).then(|| MmapMut::map_anon(length).ok()).flatten();
-        let Some(mapping) = mapping else { return Self::Heap(vec![0; length]) };
-        // Huge pages, or else one call for all pages, cost far less than a fault per page. A refusal only costs speed.
-        let _ = mapping.advise(Advice::HugePage);
-        let _ = mapping.advise(Advice::PopulateWrite);
+        let Some(mut mapping) = mapping else { return Self::Heap(vec![0; length]) };
+        if length >= HUGE_PAGE_BYTES {
+            // A refusal only costs speed.
+            let _ = mapping.advise(if page_size == PageSize::Huge { Advice::HugePage } else { Advice::NoHugePage });
+        }
+        // A fault locks only its own mapping. `MADV_POPULATE_WRITE` would lock the address space, and so stop every thread
+        // that allocates, such as the one that sends the previous buffer.
+        mapping.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
         Self::Mapped(mapping)
     }
 }
@@ -97,18 +113,29 @@ pub fn release_buffers() {
     drop(pool);
 }
 
+/// Returns the length of the pooled buffers that serve `length`, unless it is too small for the pool.
+fn find_size_class(length: usize) -> Option<usize> {
+    (length >= POOLED_BYTES_MIN).then(|| length.next_multiple_of((1 << length.ilog2()) / CLASSES_PER_DOUBLING))
+}
+
 /// A buffer with arbitrary initial contents. The caller overwrites every byte that it publishes.
 pub struct Buffer(Memory);
 
 impl Buffer {
     /// Returns a buffer of at least `length` bytes.
     pub fn allocate(length: usize) -> Self {
-        if length < POOLED_BYTES_MIN {
-            return Self(Memory::allocate(length));
-        }
-        let length = length.next_multiple_of((1 << length.ilog2()) / CLASSES_PER_DOUBLING);
-        let reused = POOL.try_lock().and_then(|mut pool| pool.take_buffer(length));
-        Self(reused.unwrap_or_else(|| Memory::allocate(length)))
+        Self::try_reuse(length).unwrap_or_else(|| Self::allocate_new(length, PageSize::Huge))
+    }
+
+    /// Like [`Self::allocate`], if the pool has such a buffer.
+    pub fn try_reuse(length: usize) -> Option<Self> {
+        let length = find_size_class(length)?;
+        POOL.try_lock()?.take_buffer(length).map(Self)
+    }
+
+    /// Like [`Self::allocate`], with memory that is not from the pool.
+    pub fn allocate_new(length: usize, page_size: PageSize) -> Self {
+        Self(Memory::allocate(find_size_class(length).unwrap_or(length), page_size))
     }
 
     /// Returns the buffer as `Bytes`. It goes back to the pool when the last slice is dropped.
