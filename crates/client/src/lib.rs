@@ -40,6 +40,7 @@ mod support;
 mod values;
 mod view;
 mod wait;
+mod write_buffer;
 
 pub use array::{
     Array, ArrayDefinition, ArrayHandle, Coordinates, DEFAULT_CHUNK_BYTES, OwnedArray, ReadSummary, Segment, Selection,
@@ -63,3 +64,4 @@ pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary};
 pub use stream::{STREAM_UNIT_BYTES, Stream, StreamId, StreamReader};
 pub use support::RetryTimer;
 pub use view::{ReadPosition, Versioned};
+pub use write_buffer::{DataTracker, FailureGuard, Reservation, WriteBudget, WriteBuffer, WriteRegion};

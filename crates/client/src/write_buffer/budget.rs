@@ -1,0 +1,121 @@
+//! The memory of queued writes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochstore_stripe::Buffer;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
+
+use super::first_touch::{PageCosts, WaitAccount};
+
+/// Upper bound of the deferred copies that exist at once. They are made just before they are sent, so this needs to cover
+/// only the time to their commit.
+const DEFERRED_BYTES_MAX: usize = 44 << 20;
+/// A smaller buffer has no huge page, and its first touch is too short to wait for another buffer instead.
+const BLOCK_BYTES_MIN: usize = 2 << 20;
+
+/// Bounds the copies of application data, and provides their buffers.
+pub struct WriteBudget {
+    bytes_max: usize,
+    copies: Arc<Semaphore>,
+    /// Separate from `copies`, all of which may be held by writes that wait for this.
+    deferred_copies: Arc<Semaphore>,
+    on_release: Notify,
+    wait_account: Mutex<WaitAccount>,
+    page_costs: PageCosts,
+}
+
+/// A share of a [`WriteBudget`]. Drop it after the buffer that it stands for.
+pub struct Reservation {
+    budget: Arc<WriteBudget>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl WriteBudget {
+    /// Creates a budget of `bytes_max`.
+    pub fn new(bytes_max: usize) -> Arc<Self> {
+        let bytes_max = bytes_max.min(Semaphore::MAX_PERMITS);
+        Arc::new(Self {
+            bytes_max,
+            copies: Arc::new(Semaphore::new(bytes_max)),
+            deferred_copies: Arc::new(Semaphore::new(bytes_max.min(DEFERRED_BYTES_MAX))),
+            on_release: Notify::new(),
+            wait_account: Mutex::default(),
+            page_costs: PageCosts::default(),
+        })
+    }
+
+    /// Returns the capacity.
+    pub fn get_bytes_max(&self) -> usize {
+        self.bytes_max
+    }
+
+    /// Waits until a call may copy `byte_count` bytes. More than the capacity takes all of it.
+    pub async fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> Reservation {
+        self.acquire_permits(&self.copies, byte_count).await
+    }
+
+    /// Like [`Self::reserve_bytes`], for a task that copies borrowed memory. It must then wait only for servers.
+    pub async fn reserve_deferred_bytes(self: &Arc<Self>, byte_count: usize) -> Reservation {
+        self.acquire_permits(&self.deferred_copies, byte_count.min(DEFERRED_BYTES_MAX)).await
+    }
+
+    /// Returns a buffer of at least `length` bytes. It is that of a sent write, if one ends sooner than the kernel would
+    /// provide new pages.
+    pub async fn allocate_buffer(&self, length: usize) -> Buffer {
+        if length < BLOCK_BYTES_MIN {
+            return Buffer::allocate(length);
+        }
+        if let Some(buffer) = Buffer::try_reuse(length) {
+            return buffer;
+        }
+        let wait_limit = self.wait_account.lock().get_wait_limit();
+        if let Some(wait_limit) = wait_limit
+            && let Some(buffer) = self.wait_for_buffer(length, wait_limit).await
+        {
+            return buffer;
+        }
+        let start_time = Instant::now();
+        let buffer = self.page_costs.allocate_buffer(length);
+        self.wait_account.lock().record_allocation(start_time.elapsed());
+        buffer
+    }
+
+    /// Returns `byte_count` bytes that `fill` has written.
+    pub async fn create_copy(&self, byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Bytes {
+        let mut buffer = self.allocate_buffer(byte_count).await;
+        fill(&mut buffer.as_mut()[..byte_count]);
+        buffer.freeze().slice(..byte_count)
+    }
+
+    async fn acquire_permits(self: &Arc<Self>, semaphore: &Arc<Semaphore>, byte_count: usize) -> Reservation {
+        let permit_count = u32::try_from(byte_count.min(self.bytes_max)).unwrap_or(u32::MAX);
+        let permit = semaphore.clone().acquire_many_owned(permit_count).await.expect("the budget is never closed");
+        Reservation { budget: self.clone(), _permit: permit }
+    }
+
+    async fn wait_for_buffer(&self, length: usize, wait_limit: Duration) -> Option<Buffer> {
+        let start_time = Instant::now();
+        let reuse = async {
+            loop {
+                let release = self.on_release.notified();
+                match Buffer::try_reuse(length) {
+                    Some(buffer) => return buffer,
+                    None => release.await,
+                }
+            }
+        };
+        let buffer = timeout(wait_limit, reuse).await.ok();
+        self.wait_account.lock().record_wait(start_time.elapsed(), buffer.is_some());
+        buffer
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.on_release.notify_waiters();
+    }
+}
