@@ -52,8 +52,8 @@ impl VariableWriter {
         self.put_hyperslab(hyperslab, (buffer, None), layout).await
     }
 
-    /// Like [`Self::put`], but without the copy if the elements are contiguous in `buffer`, which is released by the time
-    /// the next flush returns.
+    /// Like [`Self::put`], but `buffer` is read only when its elements are sent, in any layout. It is released by the
+    /// time the next flush returns.
     pub async fn put_zero_copy(&self, hyperslab: &Hyperslab, buffer: Bytes, layout: &MemoryLayout) -> Result<()> {
         self.put_hyperslab(hyperslab, (&buffer, Some(&buffer)), layout).await
     }
@@ -158,7 +158,7 @@ impl VariableWriter {
                 let shared = shared.slice(range);
                 writer.queue_boxes(vec![hyperslab.get_bounds()], (&shared, Some(&shared))).await
             }
-            None => writer.queue_elements(hyperslab, data.0, strides).await,
+            None => writer.queue_elements(hyperslab, data, strides).await,
         }
     }
 

@@ -7,7 +7,7 @@ use epochstore_client::{Coordinates, Error, Result, Selection};
 use epochstore_protocol::{Threshold, define_threshold};
 use parking_lot::Mutex;
 
-use super::memory::copy_elements;
+use super::memory::copy_run;
 use super::pattern::{compute_flat_index, count_elements, split_flat_index};
 use super::runs::{ElementRun, RunList, SortedRuns};
 use super::{BoxTree, Fingerprint, Hull, Hyperslab, Intervals, Pattern, Strides, convert_scalar_selection};
@@ -17,6 +17,8 @@ const BOX_ELEMENT_COUNT_MIN: Threshold<u64> = define_threshold!(512, 2..=8);
 /// Upper bounds of the lists that a [`DecompositionCache`] recognizes, and of their total length in coordinates.
 const CACHED_LIST_COUNT_MAX: Threshold<usize> = define_threshold!(32, 1..=3);
 const CACHED_COORDINATE_COUNT_MAX: Threshold<usize> = define_threshold!(8 << 20, 0..=64);
+/// A gather that starts inside a list of runs searches this many of them.
+const SEGMENT_RUN_COUNT: Threshold<usize> = define_threshold!(1024, 1..=8);
 
 /// Boxes of a variable. Their buffer is the concatenation of their row-major elements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,10 +73,10 @@ struct Prepared {
 }
 
 /// A non-empty part of a put or a get.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Target {
     Slab(Hyperslab),
-    Runs(ScatteredRuns),
+    Runs(Arc<ScatteredRuns>),
 }
 
 #[derive(Debug)]
@@ -86,6 +88,8 @@ pub(crate) struct ScatteredRuns {
     pub(super) list: Arc<RunList>,
     /// See [`SortedRuns`].
     overlap_length: u64,
+    /// The count of the stored elements before each segment of [`SEGMENT_RUN_COUNT`] stored runs.
+    segment_starts: OnceLock<Vec<u64>>,
 }
 
 impl Decomposition {
@@ -95,7 +99,7 @@ impl Decomposition {
         let is_scattered =
             boxes.box_count > 1 && !BOX_ELEMENT_COUNT_MIN.is_reached_by(element_count / boxes.box_count as u64);
         let targets = if is_scattered && element_count > 0 && !shape.is_empty() && count_elements(shape).is_some() {
-            vec![Target::Runs(ScatteredRuns::new(boxes.list_runs(shape), shape))]
+            vec![Target::Runs(Arc::new(ScatteredRuns::new(boxes.list_runs(shape), shape)))]
         } else {
             let convert_box = |(start, count)| Target::Slab(Selection::new(start, count).into());
             boxes.iter_selected(shape.len()).map(convert_box).collect()
@@ -276,6 +280,14 @@ impl Target {
         }
     }
 
+    /// Fills `output` with the bytes from `start` on of the stored piece, whose elements have the layout `strides` in `buffer`.
+    pub(crate) fn gather_range(&self, strides: &Strides, buffer: &[u8], start: usize, output: &mut [u8]) {
+        match self {
+            Self::Slab(slab) => strides.gather_range(&slab.count, buffer, start, output),
+            Self::Runs(runs) => runs.gather_range(buffer, strides.get_element_bytes(), start, output),
+        }
+    }
+
     /// Returns the distinct elements.
     pub(crate) fn get_pattern(&self) -> Pattern {
         match self {
@@ -292,21 +304,48 @@ impl ScatteredRuns {
         let visible = has_overlap.then(|| resolve_overlaps(&runs));
         let list = RunList::from_ranges(visible.as_ref().unwrap_or(&runs).iter().map(|run| run.start..run.get_end()));
         let overlap_length = runs.iter().filter(|_| has_overlap).map(|run| run.length).max().unwrap_or(0);
-        Self { runs, visible, list: Arc::new(list.factor_repetitions(shape)), overlap_length }
+        Self {
+            runs,
+            visible,
+            list: Arc::new(list.factor_repetitions(shape)),
+            overlap_length,
+            segment_starts: OnceLock::new(),
+        }
     }
 
     pub(super) fn get_runs(&self) -> SortedRuns<'_> {
         SortedRuns::new(&self.runs, self.overlap_length)
     }
 
-    /// Stores the elements of `buffer` in `output`, in the order of the pattern.
-    pub(crate) fn gather(&self, buffer: &[u8], element_bytes: usize, output: &mut [u8]) {
-        let mut end = 0;
-        let copies = self.visible.as_ref().unwrap_or(&self.runs).iter().map(|run| {
-            end += run.length;
-            ElementRun { start: run.position, position: end - run.length, length: run.length }
+    /// Fills `output` with the bytes from `start` on of the elements of `buffer`, in the order of the pattern.
+    pub(super) fn gather_range(&self, buffer: &[u8], element_bytes: usize, start: usize, mut output: &mut [u8]) {
+        let (runs, run_start) = self.skip_segments((start / element_bytes) as u64);
+        let mut skipped_bytes = start - run_start as usize * element_bytes;
+        for run in runs {
+            let input = &buffer[run.position as usize * element_bytes..][..run.length as usize * element_bytes];
+            let Some(input) = input.get(skipped_bytes..) else {
+                skipped_bytes -= input.len();
+                continue;
+            };
+            if input.len() >= output.len() {
+                return output.copy_from_slice(&input[..output.len()]);
+            }
+            copy_run(input, output, input.len());
+            (output, skipped_bytes) = (&mut output[input.len()..], 0);
+        }
+        unreachable!("start={start} and the output's length are inside the piece");
+    }
+
+    /// Returns the stored runs from the segment with the stored element `element_index` on, and that segment's start.
+    fn skip_segments(&self, element_index: u64) -> (&[ElementRun], u64) {
+        let runs = self.visible.as_ref().unwrap_or(&self.runs);
+        let run_count = SEGMENT_RUN_COUNT.get_value_for(runs.len());
+        let starts = self.segment_starts.get_or_init(|| {
+            let lengths = runs.chunks(run_count).map(|segment| segment.iter().map(|run| run.length).sum::<u64>());
+            lengths.scan(0, |end, length| Some(std::mem::replace(end, *end + length))).collect()
         });
-        copy_elements(copies, element_bytes, buffer, output);
+        let segment = starts.partition_point(|&start| start <= element_index) - 1;
+        (&runs[segment * run_count..], starts[segment])
     }
 }
 

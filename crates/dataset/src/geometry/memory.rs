@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Result};
+use epochstore_client::{Coordinates, Error, Result};
 use epochstore_protocol::StridedSpan;
 use smallvec::SmallVec;
 
@@ -104,6 +104,36 @@ impl Strides {
             let run = output.split_off_mut(..length).expect("the output has room for all elements");
             run.copy_from_slice(&buffer[offset..][..length]);
         });
+    }
+
+    /// Fills `output` with the bytes from `start` on of the result of [`Self::gather`]. They may divide elements.
+    pub(super) fn gather_range(&self, count: &[u64], buffer: &[u8], mut start: usize, mut output: &mut [u8]) {
+        if let Some(range) = self.find_contiguous_range(count) {
+            return output.copy_from_slice(&buffer[range][start..][..output.len()]);
+        }
+        // A slice is one index of the first dimension that has several. Only the first and the last can be partial.
+        let dimension = count.iter().position(|&length| length > 1).expect("one element is contiguous");
+        let slice_bytes = count[dimension + 1..].iter().product::<u64>() as usize * self.element_bytes;
+        let mut count = Coordinates::from_slice(count);
+        while !output.is_empty() {
+            let offset = self.offset.wrapping_add_signed((start / slice_bytes) as isize * self.strides[dimension]);
+            let (slices, skipped_bytes) = (Self { offset, ..self.clone() }, start % slice_bytes);
+            let missing_bytes = output.len();
+            if skipped_bytes == 0 && missing_bytes >= slice_bytes {
+                count[dimension] = (missing_bytes / slice_bytes) as u64;
+                slices.gather(&count, buffer, &mut output);
+            } else {
+                count[dimension] = 1;
+                let (part, rest) = output.split_at_mut(missing_bytes.min(slice_bytes - skipped_bytes));
+                slices.gather_range(&count, buffer, skipped_bytes, part);
+                output = rest;
+            }
+            start += missing_bytes - output.len();
+        }
+    }
+
+    pub(super) fn get_element_bytes(&self) -> usize {
+        self.element_bytes
     }
 
     /// Stores the next `count` row-major elements of `input` in `buffer`.
@@ -216,12 +246,18 @@ pub(super) fn copy_elements(
     for ElementRun { start, position, length } in runs {
         let (input, output) =
             (&input[start as usize * element_bytes..], &mut output[position as usize * element_bytes..]);
-        // A constant length lets the compiler turn the copy of one element into one move.
-        match length as usize * element_bytes {
-            4 => output[..4].copy_from_slice(&input[..4]),
-            8 => output[..8].copy_from_slice(&input[..8]),
-            run_bytes => output[..run_bytes].copy_from_slice(&input[..run_bytes]),
-        }
+        copy_run(input, output, length as usize * element_bytes);
+    }
+}
+
+/// Copies the first `run_bytes` of `input` to the start of `output`.
+#[inline(always)]
+pub(super) fn copy_run(input: &[u8], output: &mut [u8], run_bytes: usize) {
+    // A constant length lets the compiler turn the copy of one element into one move.
+    match run_bytes {
+        4 => output[..4].copy_from_slice(&input[..4]),
+        8 => output[..8].copy_from_slice(&input[..8]),
+        _ => output[..run_bytes].copy_from_slice(&input[..run_bytes]),
     }
 }
 
@@ -259,6 +295,24 @@ mod tests {
             [0, 4, 8, 1, 5, 9]
         );
         assert_eq!(gather(MemoryLayout::Strided { offset: 2, strides: vec![0, -1] }, &[2, 2]).unwrap(), [2, 1, 2, 1]);
+    }
+
+    #[test]
+    fn every_byte_range_of_a_gather_equals_that_part_of_the_whole() {
+        let (buffer, count) = (Vec::from_iter(0..240), [3, 1, 2, 4]);
+        for layout in [
+            MemoryLayout::Interior { shape: vec![4, 1, 4, 5], start: vec![1, 0, 1, 1] },
+            MemoryLayout::Interior { shape: vec![5, 1, 4, 4], start: vec![1, 0, 1, 0] },
+            MemoryLayout::Strided { offset: 100, strides: vec![3, 7, -40, 9] },
+        ] {
+            let (strides, mut expected) = (layout.resolve(&count, 3, buffer.len()).unwrap(), [0; 72]);
+            strides.gather(&count, &buffer, &mut &mut expected[..]);
+            for (start, end) in (0..72).flat_map(|start| (start..=72).map(move |end| (start, end))) {
+                let mut actual = vec![0; end - start];
+                strides.gather_range(&count, &buffer, start, &mut actual);
+                assert_eq!(actual, expected[start..end], "layout={layout:?} start={start}");
+            }
+        }
     }
 
     #[test]

@@ -99,7 +99,9 @@ fn the_last_of_overlapping_boxes_is_stored() {
         let expected =
             Vec::from_iter(sort_distinct(indexes.clone()).into_iter().map(find_last).flat_map(usize::to_le_bytes));
         let mut actual = vec![0; expected.len()];
-        runs.gather(&buffer, 8, &mut actual);
+        for (index, part) in actual.chunks_mut(21).enumerate() {
+            runs.gather_range(&buffer, 8, index * 21, part);
+        }
         assert_eq!(actual, expected);
     });
 }

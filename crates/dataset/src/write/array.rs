@@ -3,12 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Array, Result, Selection};
+use epochstore_client::{Array, Reservation, Result, Selection};
 use epochstore_protocol::{Threshold, define_threshold};
-use epochstore_stripe::Buffer;
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::queue::WriteQueue;
+use super::queue::{ArrayBounds, WriteQueue, reserve_write};
 use super::{Output, PutData};
 use crate::Hyperslab;
 use crate::geometry::{SLAB_BYTES_MAX, Slab, Strides, count_chunks};
@@ -17,6 +15,8 @@ use crate::geometry::{SLAB_BYTES_MAX, Slab, Strides, count_chunks};
 const EXTENT_COUNT_MAX: Threshold<u64> = define_threshold!(1024, 2..=8);
 /// What the descriptors of one extent take while its write is queued.
 const EXTENT_MEMORY_BYTES: usize = 256;
+/// A deferred slab is smaller than a copied one by this factor.
+const DEFERRED_SLAB_DIVISOR: u64 = 4;
 
 /// Consecutive boxes of a put that are written together.
 #[derive(Default)]
@@ -37,23 +37,46 @@ impl<'a> ArrayWriter<'a> {
         Self { array, queue: &output.queue, element_bytes: array.get_definition().get_element_bytes() as usize }
     }
 
-    /// Copies the elements chunk by chunk, so that the client has nothing to copy again.
-    pub(crate) async fn queue_elements(&self, hyperslab: &Hyperslab, buffer: &[u8], strides: &Strides) -> Result<()> {
+    /// Copies the elements chunk by chunk, so that the client has nothing to copy again. If `shared` is the buffer,
+    /// the copies are deferred.
+    pub(crate) async fn queue_elements(
+        &self,
+        hyperslab: &Hyperslab,
+        (buffer, shared): PutData<'_>,
+        strides: &Strides,
+    ) -> Result<()> {
         let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(self.element_bytes as u64);
-        for slab in hyperslab.iter_slabs(|part| !SLAB_BYTES_MAX.is_exceeded_by(count_bytes(part))) {
+        // Several deferred copies must fit in their budget, so that one is gathered while the others are sent.
+        let weight = if shared.is_some() { DEFERRED_SLAB_DIVISOR } else { 1 };
+        for slab in
+            hyperslab.iter_slabs(|part| !SLAB_BYTES_MAX.is_exceeded_by(count_bytes(part).saturating_mul(weight)))
+        {
             let strides = strides.move_to(&slab.origin);
             let mut remaining =
                 slab.part.iter_dense_slabs().flat_map(|dense| dense.split_at_chunks(self.get_chunk_shape())).peekable();
             while remaining.peek().is_some() {
                 let pieces: Vec<Slab> = remaining.by_ref().take(EXTENT_COUNT_MAX.get_value() as usize).collect();
                 let byte_count = pieces.iter().map(|piece| count_bytes(&piece.part) as usize).sum();
-                let permit = self.queue.reserve_bytes(byte_count + pieces.len() * EXTENT_MEMORY_BYTES).await;
-                let data = create_copy(byte_count, |mut output| {
+                let selections = Vec::from_iter(pieces.iter().map(|piece| piece.part.get_bounds()));
+                let (descriptor_bytes, strides) = (pieces.len() * EXTENT_MEMORY_BYTES, strides.clone());
+                let gather = move |buffer: &[u8], mut output: &mut [u8]| {
                     for Slab { origin, part } in &pieces {
                         strides.move_to(origin).gather(&part.count, buffer, &mut output);
                     }
-                });
-                self.start_write(pieces.iter().map(|piece| piece.part.get_bounds()).collect(), data, permit)?;
+                };
+                if let Some(shared) = shared.cloned() {
+                    let reservation = reserve_write(self.queue, 2 * descriptor_bytes).await;
+                    self.start_deferred_write(
+                        selections,
+                        byte_count,
+                        move |output| gather(&shared, output),
+                        reservation,
+                    )?;
+                } else {
+                    let reservation = reserve_write(self.queue, byte_count + descriptor_bytes).await;
+                    let data = self.queue.get_budget().create_copy(byte_count, |output| gather(buffer, output)).await;
+                    self.start_write(selections, data, reservation)?;
+                }
             }
         }
         Ok(())
@@ -64,21 +87,40 @@ impl<'a> ArrayWriter<'a> {
         let mut range = 0..0;
         for WritePlan { selections, byte_count, .. } in self.plan_writes(selections) {
             range = range.end..range.end + byte_count as usize;
-            let permit = self.queue.reserve_bytes(if shared.is_some() { 0 } else { range.len() }).await;
+            let reservation = reserve_write(self.queue, if shared.is_some() { 0 } else { range.len() }).await;
             let data = match shared {
                 Some(shared) => shared.slice(range.clone()),
-                None => create_copy(range.len(), |output| output.copy_from_slice(&buffer[range.clone()])),
+                None => {
+                    let fill = |output: &mut [u8]| output.copy_from_slice(&buffer[range.clone()]);
+                    self.queue.get_budget().create_copy(range.len(), fill).await
+                }
             };
-            self.start_write(selections, data, permit)?;
+            self.start_write(selections, data, reservation)?;
         }
         Ok(())
     }
 
-    fn start_write(&self, selections: Vec<Selection>, data: Bytes, permit: OwnedSemaphorePermit) -> Result<()> {
+    fn start_write(&self, selections: Vec<Selection>, data: Bytes, reservation: Reservation) -> Result<()> {
         let array = self.array.clone();
-        self.queue.start_write(Some((array.get_object(), compute_bounds(&selections))), async move |tracker| {
-            let _permit = permit;
+        self.queue.start_write(Some(compute_bounds(&array, &selections)), async move |tracker| {
+            let _reservation = reservation;
             array.write_many(&selections, tracker.track_data(data)).await.map(drop)
+        })
+    }
+
+    /// Like [`Self::start_write`], for the `byte_count` bytes that `fill` writes.
+    fn start_deferred_write(
+        &self,
+        selections: Vec<Selection>,
+        byte_count: usize,
+        fill: impl FnOnce(&mut [u8]) + Send + 'static,
+        reservation: Reservation,
+    ) -> Result<()> {
+        let (array, budget) = (self.array.clone(), self.queue.get_budget().clone());
+        self.queue.start_write(Some(compute_bounds(&array, &selections)), async move |_| {
+            let _reservation = reservation;
+            let _deferred_reservation = budget.reserve_deferred_bytes(byte_count).await;
+            array.write_many(&selections, budget.create_copy(byte_count, fill).await).await.map(drop)
         })
     }
 
@@ -121,7 +163,7 @@ impl<'a> ArrayWriter<'a> {
 }
 
 /// Returns the smallest box that contains all of the valid, non-empty `selections`.
-fn compute_bounds(selections: &[Selection]) -> Selection {
+fn compute_bounds(array: &Array, selections: &[Selection]) -> ArrayBounds {
     let mut bounds = selections[0].clone();
     for selection in &selections[1..] {
         for (dimension, (start, count)) in bounds.start.iter_mut().zip(&mut bounds.count).enumerate() {
@@ -130,16 +172,9 @@ fn compute_bounds(selections: &[Selection]) -> Selection {
             *count = end - *start;
         }
     }
-    bounds
+    ArrayBounds(array.get_object(), bounds)
 }
 
 fn is_bounded((byte_count, piece_count): (u64, u64)) -> bool {
     !SLAB_BYTES_MAX.is_exceeded_by(byte_count) && !EXTENT_COUNT_MAX.is_exceeded_by(piece_count)
-}
-
-/// Returns `byte_count` bytes that `fill` has written. The buffer is pooled, since page faults cost more than the copy.
-fn create_copy(byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Bytes {
-    let mut buffer = Buffer::allocate(byte_count);
-    fill(&mut buffer.as_mut()[..byte_count]);
-    buffer.freeze().slice(..byte_count)
 }

@@ -14,21 +14,19 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::overwrites::PieceLog;
-use super::queue::{FailureGuard, WriteQueue};
+use super::queue::{FailureGuard, WriteQueue, create_queue};
 use super::reclamation::remove_units;
 use super::summary::StreamSummary;
 use super::table::TableBuilder;
 use super::tickets::TicketLog;
 use super::units::UnitWriter;
 use super::writers::StateWriter;
+use crate::VariableDefinition;
 use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
 use crate::geometry::{Strides, Target};
-use crate::{Hyperslab, VariableDefinition};
 
 /// A stream is flushed at this many pieces, which bounds the memory of its table in writers and readers.
 const PIECE_COUNT_MAX: Threshold<usize> = define_threshold!(1 << 18, 2..=12);
-/// Upper bound of the bytes that are gathered from a strided buffer at once.
-const GATHER_BYTES_MAX: Threshold<u64> = define_threshold!(256 << 10, 1..=256);
 /// Between flushes, a handle looks for overwritten units whenever it has written this many.
 const SEARCH_INTERVAL_UNIT_COUNT: u64 = 8;
 const REASON_BYTES_MAX: usize = 512;
@@ -94,7 +92,7 @@ impl Output {
             object,
             step,
             is_owner,
-            queue: WriteQueue::new(step, copy_bytes_max),
+            queue: create_queue(step, copy_bytes_max),
             is_closed,
             has_writer_count,
             is_counted: is_owner.into(),
@@ -302,14 +300,13 @@ impl OpenStream {
         self.table.add_attributes(&schema.attributes);
     }
 
-    /// Appends the elements of `target`, which have the layout `strides` in `buffer`. They are not copied if they are
-    /// contiguous and `shared` is the buffer.
+    /// Appends the elements of `target`, which have the layout `strides` in `data`.
     pub(crate) async fn append_piece(
         &mut self,
         (name, definition): (&Arc<str>, &Arc<VariableDefinition>),
         target: &Target,
         strides: &Strides,
-        (buffer, shared): PutData<'_>,
+        data: PutData<'_>,
     ) -> Result<()> {
         let (pattern, element_bytes) = (target.get_pattern(), definition.get_element_bytes());
         let byte_count = pattern.get_element_count() as usize * element_bytes;
@@ -317,24 +314,6 @@ impl OpenStream {
         self.pieces.lock().add_piece((name, definition), id, address, pattern.clone());
         self.table.add_piece(name, definition, pattern);
         self.tickets.add_piece();
-        let slab = match target {
-            Target::Slab(slab) => slab,
-            Target::Runs(runs) => {
-                return self.units.append_with(byte_count, |output| runs.gather(buffer, element_bytes, output)).await;
-            }
-        };
-        match (strides.find_contiguous_range(&slab.count), shared) {
-            (Some(range), Some(shared)) => self.units.append_shared(shared.slice(range)).await,
-            (Some(range), None) => self.units.append_copy(&buffer[range]).await,
-            (None, _) => {
-                let count_bytes = |part: &Hyperslab| part.get_element_count().saturating_mul(element_bytes as u64);
-                for slab in slab.iter_slabs(|part| !GATHER_BYTES_MAX.is_exceeded_by(count_bytes(part))) {
-                    let strides = strides.move_to(&slab.origin);
-                    let gather = |mut output: &mut [u8]| strides.gather(&slab.part.count, buffer, &mut output);
-                    self.units.append_with(count_bytes(&slab.part) as usize, gather).await?;
-                }
-                Ok(())
-            }
-        }
+        self.units.append_elements(target, strides, byte_count, data).await
     }
 }

@@ -1,21 +1,26 @@
 //! Appends bytes to a stream, and queues each unit as soon as it is full.
+//!
+//! Borrowed memory is sent as it is where it is contiguous. The rest of it is *deferred*: a unit's task gathers it just
+//! before it is sent, so a zero-copy put neither copies nor waits.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Result, STREAM_UNIT_BYTES, Stream};
+use epochstore_client::{DataTracker, Reservation, Result, STREAM_UNIT_BYTES, Stream};
 use epochstore_protocol::{Threshold, define_threshold};
 use epochstore_stripe::Buffer;
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::queue::WriteQueue;
+use super::PutData;
+use super::queue::{WriteQueue, reserve_write};
+use crate::geometry::{Strides, Target};
 
-/// Shorter shared data is copied, because the encoder would copy most of it anyway.
+/// A shorter piece is copied by its put, because its description would take as much memory.
+const BORROWED_BYTES_MIN: Threshold<usize> = define_threshold!(2 << 10, 1..=24);
+/// Shorter contiguous data is deferred too, because the encoder would copy most of it anyway.
 const SHARED_BYTES_MIN: Threshold<usize> = define_threshold!(32 << 10, 1..=200);
-
-/// The start of a stream is copied to the heap, so that a short stream does not take a whole unit's buffer.
-const SHORT_STREAM_BYTES_MAX: Threshold<u64> = define_threshold!(256 << 10, 0..=500);
+/// This many copied bytes do not take a whole unit's buffer: at the start of a stream, and between borrowed bytes.
+const SHORT_COPY_BYTES_MAX: Threshold<usize> = define_threshold!(256 << 10, 0..=500);
 
 pub(super) struct UnitWriter {
     pub(super) stream: Stream,
@@ -24,59 +29,66 @@ pub(super) struct UnitWriter {
     /// The unfinished unit.
     parts: Vec<Part>,
     copies: Option<CopyBuffer>,
+    /// The bytes that have been copied since the last unit with borrowed memory.
+    copied_bytes: usize,
 }
 
 enum Part {
     Short(Vec<u8>),
     Copied(Range<usize>),
     Shared(Bytes),
+    /// A range of the piece's stored bytes.
+    Deferred(Arc<BorrowedPiece>, Range<usize>),
+}
+
+struct BorrowedPiece {
+    target: Target,
+    strides: Strides,
+    buffer: Bytes,
 }
 
 struct CopyBuffer {
     buffer: Buffer,
     used_bytes: usize,
-    permit: OwnedSemaphorePermit,
+    reservation: Reservation,
 }
 
 impl UnitWriter {
     pub(super) fn new(stream: Stream, queue: Arc<WriteQueue>) -> Self {
-        Self { stream, queue, length: 0, parts: Vec::new(), copies: None }
+        Self { stream, queue, length: 0, parts: Vec::new(), copies: None, copied_bytes: 0 }
     }
 
     pub(super) fn get_length(&self) -> u64 {
         self.length
     }
 
-    pub(super) async fn append_copy(&mut self, mut bytes: &[u8]) -> Result<()> {
-        while !bytes.is_empty() {
-            let (part, rest) = bytes.split_at(bytes.len().min(self.get_free_bytes()));
-            self.append_within_unit(part.len(), |output| output.copy_from_slice(part)).await?;
-            bytes = rest;
-        }
-        Ok(())
+    pub(super) async fn append_copy(&mut self, bytes: &[u8]) -> Result<()> {
+        self.append_with(bytes.len(), |start, output| output.copy_from_slice(&bytes[start..][..output.len()])).await
     }
 
-    /// Appends the `byte_count` bytes that `fill` writes.
-    pub(super) async fn append_with(&mut self, byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Result<()> {
-        if byte_count <= self.get_free_bytes() {
-            return self.append_within_unit(byte_count, fill).await;
+    /// Appends the `byte_count` bytes of `target`, whose elements have the layout `strides` in `buffer`. `shared` is
+    /// released once its units have been written, or this writer is dropped.
+    pub(super) async fn append_elements(
+        &mut self,
+        target: &Target,
+        strides: &Strides,
+        byte_count: usize,
+        (buffer, shared): PutData<'_>,
+    ) -> Result<()> {
+        let Some(shared) = shared.filter(|_| BORROWED_BYTES_MIN.is_reached_by(byte_count)) else {
+            let gather = |start, output: &mut [u8]| target.gather_range(strides, buffer, start, output);
+            return self.append_with(byte_count, gather).await;
+        };
+        if let Target::Slab(slab) = target
+            && let Some(range) = strides.find_contiguous_range(&slab.count)
+            && SHARED_BYTES_MIN.is_reached_by(byte_count)
+        {
+            let data = shared.slice(range);
+            return self.append_borrowed(byte_count, |range| Part::Shared(data.slice(range))).await;
         }
-        let mut bytes = vec![0; byte_count];
-        fill(&mut bytes);
-        self.append_copy(&bytes).await
-    }
-
-    /// Appends `data` without a copy. It is released once its units have been written, or this writer is dropped.
-    pub(super) async fn append_shared(&mut self, mut data: Bytes) -> Result<()> {
-        if !SHARED_BYTES_MIN.is_reached_by(data.len()) {
-            return self.append_copy(&data).await;
-        }
-        while !data.is_empty() {
-            let byte_count = data.len().min(self.get_free_bytes());
-            self.parts.push(Part::Shared(data.split_to(byte_count)));
-            self.advance(byte_count).await?;
-        }
-        Ok(())
+        let piece =
+            Arc::new(BorrowedPiece { target: target.clone(), strides: strides.clone(), buffer: shared.clone() });
+        self.append_borrowed(byte_count, |range| Part::Deferred(piece.clone(), range)).await
     }
 
     /// Queues the unfinished unit. Unless it is full, nothing may be appended afterwards.
@@ -84,22 +96,45 @@ impl UnitWriter {
         if self.parts.is_empty() {
             return Ok(());
         }
-        let (copies, permit) = match self.copies.take() {
-            Some(CopyBuffer { buffer, permit, .. }) => (buffer.freeze(), permit),
-            None => (Bytes::new(), self.queue.reserve_bytes(0).await),
+        let (mut short_bytes, mut deferred_bytes) = (0, 0);
+        for part in &self.parts {
+            match part {
+                Part::Short(bytes) => short_bytes += bytes.len(),
+                Part::Copied(_) => {}
+                Part::Shared(_) => self.copied_bytes = 0,
+                Part::Deferred(_, range) => (deferred_bytes, self.copied_bytes) = (deferred_bytes + range.len(), 0),
+            }
+        }
+        let (copies, reservation) = match self.copies.take() {
+            Some(CopyBuffer { buffer, reservation, .. }) => (buffer.freeze(), reservation),
+            None => (Bytes::new(), reserve_write(&self.queue, short_bytes).await),
         };
-        let (stream, parts) = (self.stream.clone(), std::mem::take(&mut self.parts));
+        let (budget, stream, parts) =
+            (self.queue.get_budget().clone(), self.stream.clone(), std::mem::take(&mut self.parts));
         let index = (self.length - 1) / Stream::UNIT_BYTES.get_value() as u64;
         self.queue.start_write(None, async move |tracker| {
-            let _permit = permit;
-            let parts = parts.into_iter().map(|part| match part {
-                Part::Short(bytes) => bytes.into(),
-                Part::Copied(range) => copies.slice(range),
-                Part::Shared(data) => tracker.track_data(data),
-            });
-            let parts = Vec::from_iter(parts);
-            stream.write_unit(index, parts).await
+            let _reservation = reservation;
+            // Boxed, so that the tasks of the many units that wait for their turn are small.
+            let write_unit =
+                |parts, gathered| Box::pin(stream.write_unit(index, resolve_parts(parts, copies, gathered, &tracker)));
+            if deferred_bytes == 0 {
+                return write_unit(parts, Bytes::new()).await;
+            }
+            // Buffers of one length replace each other in the pool.
+            let length =
+                if SHORT_COPY_BYTES_MAX.is_exceeded_by(deferred_bytes) { STREAM_UNIT_BYTES } else { deferred_bytes };
+            let _deferred_reservation = budget.reserve_deferred_bytes(length).await;
+            let gathered = gather_deferred_parts(&parts, budget.allocate_buffer(length).await);
+            write_unit(parts, gathered).await
         })
+    }
+
+    /// Cuts the next `byte_count` bytes at the boundaries of units. The first range starts at 0.
+    fn split_at_units(&self, byte_count: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let first = 0..byte_count.min(self.get_free_bytes());
+        let get_next =
+            move |last: &Range<usize>| Some(last.end..byte_count.min(last.end + Stream::UNIT_BYTES.get_value()));
+        std::iter::successors(Some(first), get_next).take_while(|range| !range.is_empty())
     }
 
     fn get_free_bytes(&self) -> usize {
@@ -107,32 +142,50 @@ impl UnitWriter {
         unit_bytes - (self.length % unit_bytes as u64) as usize
     }
 
-    async fn append_within_unit(&mut self, byte_count: usize, fill: impl FnOnce(&mut [u8])) -> Result<()> {
-        if !SHORT_STREAM_BYTES_MAX.is_exceeded_by(self.length + byte_count as u64) {
+    async fn append_borrowed(&mut self, byte_count: usize, create_part: impl Fn(Range<usize>) -> Part) -> Result<()> {
+        for range in self.split_at_units(byte_count) {
+            self.parts.push(create_part(range.clone()));
+            self.advance(range.len()).await?;
+        }
+        Ok(())
+    }
+
+    /// Appends `byte_count` bytes. `fill` stores those from an offset on.
+    async fn append_with(&mut self, byte_count: usize, fill: impl Fn(usize, &mut [u8])) -> Result<()> {
+        for range in self.split_at_units(byte_count) {
+            fill(range.start, self.extend_copies(range.len()).await);
+            self.advance(range.len()).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds `byte_count` bytes, which fit, to the unfinished unit, and returns their memory.
+    async fn extend_copies(&mut self, byte_count: usize) -> &mut [u8] {
+        self.copied_bytes += byte_count;
+        if !SHORT_COPY_BYTES_MAX.is_exceeded_by(self.copied_bytes) {
             if !matches!(self.parts.last(), Some(Part::Short(_))) {
                 self.parts.push(Part::Short(Vec::new()));
             }
             let Some(Part::Short(bytes)) = self.parts.last_mut() else { unreachable!("the part was just added") };
             let start = bytes.len();
             bytes.resize(start + byte_count, 0);
-            fill(&mut bytes[start..]);
-            return self.advance(byte_count).await;
+            return &mut bytes[start..];
         }
         let copies = match &mut self.copies {
             Some(copies) => copies,
             empty => {
-                let permit = self.queue.reserve_bytes(STREAM_UNIT_BYTES).await;
-                empty.insert(CopyBuffer { buffer: Buffer::allocate(STREAM_UNIT_BYTES), used_bytes: 0, permit })
+                let reservation = reserve_write(&self.queue, STREAM_UNIT_BYTES).await;
+                let buffer = self.queue.get_budget().allocate_buffer(STREAM_UNIT_BYTES).await;
+                empty.insert(CopyBuffer { buffer, used_bytes: 0, reservation })
             }
         };
         let range = copies.used_bytes..copies.used_bytes + byte_count;
-        fill(&mut copies.buffer.as_mut()[range.clone()]);
         copies.used_bytes = range.end;
         match self.parts.last_mut() {
             Some(Part::Copied(last)) => last.end = range.end,
-            _ => self.parts.push(Part::Copied(range)),
+            _ => self.parts.push(Part::Copied(range.clone())),
         }
-        self.advance(byte_count).await
+        &mut copies.buffer.as_mut()[range]
     }
 
     async fn advance(&mut self, byte_count: usize) -> Result<()> {
@@ -140,4 +193,27 @@ impl UnitWriter {
         self.length += byte_count as u64;
         if is_full { self.queue_unit().await } else { Ok(()) }
     }
+}
+
+/// Returns the concatenation of the deferred `parts`, in `buffer`.
+fn gather_deferred_parts(parts: &[Part], mut buffer: Buffer) -> Bytes {
+    let mut length = 0;
+    for part in parts {
+        if let Part::Deferred(piece, range) = part {
+            let output = &mut buffer.as_mut()[length..][..range.len()];
+            piece.target.gather_range(&piece.strides, &piece.buffer, range.start, output);
+            length += range.len();
+        }
+    }
+    buffer.freeze().slice(..length)
+}
+
+fn resolve_parts(parts: Vec<Part>, copies: Bytes, mut gathered: Bytes, tracker: &DataTracker) -> Vec<Bytes> {
+    let resolve_part = |part| match part {
+        Part::Short(bytes) => Bytes::from(bytes),
+        Part::Copied(range) => copies.slice(range),
+        Part::Shared(data) => tracker.track_data(data),
+        Part::Deferred(_, range) => gathered.split_to(range.len()),
+    };
+    parts.into_iter().map(resolve_part).collect()
 }
