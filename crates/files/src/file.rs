@@ -1,8 +1,8 @@
 //! Open files.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::format::{FILE_BYTES_MAX, Record, SET_ID_BITS, decode_value, encode_va
 use crate::open_files::SharedState;
 use crate::read::ReadCache;
 use crate::size::FileSize;
-use crate::write_queue::{WriteQueue, copy_bytes};
+use crate::write_queue::{BlockBuilder, FileWrites, copy_bytes, create_write_buffer};
 use crate::{BufferLimits, Creator, FileError, FileSystem, Metadata, NewNode, Node, NodeKind, Result};
 
 /// Whether opening a file creates it.
@@ -60,12 +60,12 @@ pub struct File(pub(crate) Arc<OpenFile>);
 pub(crate) struct OpenFile {
     pub(crate) file_system: FileSystem,
     pub(crate) data: Array,
-    pub(crate) queue: tokio::sync::Mutex<WriteQueue>,
-    /// The first failure of a queued write, which every later call returns.
-    pub(crate) write_error: OnceLock<FileError>,
+    pub(crate) queue: tokio::sync::Mutex<BlockBuilder>,
+    /// The blocks in flight, and their first failure, which every later call returns.
+    pub(crate) writes: Arc<FileWrites>,
     pub(crate) cache: parking_lot::Mutex<ReadCache>,
     pub(crate) shared: Arc<SharedState>,
-    handle: FileHandle,
+    pub(crate) handle: FileHandle,
     reserved_bytes: tokio::sync::Mutex<u64>,
     /// An attached handle leaves the modification time to its exporter, so that ranks do not all update one key.
     pub(crate) is_attached: bool,
@@ -92,7 +92,7 @@ pub struct FileHandle {
     chunk_bytes: u64,
     reserved_bytes: u64,
     validated_epoch: Epoch,
-    size: Option<FileSize>,
+    pub(crate) size: Option<FileSize>,
     clears_set_id_bits: bool,
     has_set_id_bits: bool,
 }
@@ -188,9 +188,9 @@ impl File {
         let data = file_system.attach_data(node, label.clone(), chunk_bytes, FILE_BYTES_MAX, validated_epoch)?;
         Ok(file_system.open_files.clone().add_file(node, |shared| OpenFile {
             data,
+            writes: create_write_buffer(file_system.in_flight_budget.clone()),
             file_system,
             queue: Default::default(),
-            write_error: OnceLock::new(),
             cache: ReadCache::new(shared.cache_version.load(Ordering::SeqCst), handle.size).into(),
             shared,
             has_set_id_bits: handle.has_set_id_bits.into(),
@@ -228,7 +228,7 @@ impl File {
     /// with that size.
     pub async fn get_metadata(&self) -> Result<Metadata> {
         // A write leaves the queue only after its commit, so this order misses none.
-        let queued_end = self.0.queue.lock().await.find_end();
+        let queued_end = self.find_queued_end().await;
         let cache_token = self.begin_cache_update();
         let (metadata, size) = self.0.file_system.read_metadata(self.get_node()).await?;
         if let Some(size) = size {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_client::{Container, Epoch, Object, ReadPosition, Versioned};
+use epochstore_client::{Container, Epoch, Object, ReadPosition, Versioned, WriteBudget};
 use tokio::sync::Semaphore;
 
 use crate::format::Key;
@@ -33,7 +33,7 @@ pub struct FileSystem {
     pub(crate) tree: Object,
     pub(crate) snapshot_epoch: Option<Epoch>,
     pub(crate) filling_budget: Arc<Semaphore>,
-    pub(crate) in_flight_budget: Arc<Semaphore>,
+    pub(crate) in_flight_budget: Arc<WriteBudget>,
     pub(crate) read_budget: Arc<Semaphore>,
     pub(crate) open_files: Arc<OpenFiles>,
 }
@@ -54,7 +54,7 @@ impl FileSystem {
             tree: container.open_file_tree_object(),
             snapshot_epoch,
             filling_budget: create_budget(limits.write_bytes),
-            in_flight_budget: create_budget(limits.write_bytes.max(BLOCK_COST_MAX)),
+            in_flight_budget: WriteBudget::new(limits.write_bytes.max(BLOCK_COST_MAX)),
             read_budget: create_budget(limits.read_bytes),
             open_files: Arc::default(),
         }

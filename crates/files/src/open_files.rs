@@ -25,8 +25,8 @@ struct Handles {
 pub(crate) struct SharedState {
     /// Incremented whenever their caches become invalid.
     pub(crate) cache_version: AtomicU64,
-    /// Whether this file system has opened the node, and not only attached to it.
-    pub(crate) is_opened_locally: AtomicBool,
+    /// Whether this file system has opened the node, or has attached to it and written at its end.
+    pub(crate) has_sequential_commits: AtomicBool,
     /// Held during an append, so that only appends of other file systems cause conflicts.
     pub(crate) append_lock: tokio::sync::Mutex<()>,
 }
@@ -36,7 +36,7 @@ impl OpenFiles {
         let mut nodes = self.0.lock();
         let handles = nodes.entry(node.id).or_default();
         let file = Arc::new(create_file(handles.shared.clone()));
-        handles.shared.is_opened_locally.fetch_or(!file.is_attached, Ordering::SeqCst);
+        handles.shared.has_sequential_commits.fetch_or(!file.is_attached, Ordering::SeqCst);
         handles.files.push(Arc::downgrade(&file));
         File(file)
     }

@@ -6,17 +6,17 @@
 //! block commits after it, so a reader sees a prefix of sequential writes.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Predecessor};
+use epochstore_client::{Error, Predecessor, WriteBudget, WriteBuffer, WriteRegion};
 use epochstore_stripe::Buffer;
-use futures::future::{BoxFuture, Shared, join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::metadata::convert_data_error;
-use crate::{File, Result};
+use crate::{File, FileError, Result};
 
 /// A queued range of up to this length is never divided between commits.
 pub const ATOMIC_WRITE_BYTES_MAX: usize = 16 << 20;
@@ -35,10 +35,11 @@ pub(crate) const BLOCK_COST_MAX: usize = ATOMIC_WRITE_BYTES_MAX;
 /// Upper bound of the commits that one block has in flight.
 const COMMIT_CONCURRENCY_MAX: usize = 256;
 
+pub(crate) type FileWrites = WriteBuffer<BlockRanges, FileError>;
+
 #[derive(Default)]
-pub(crate) struct WriteQueue {
+pub(crate) struct BlockBuilder {
     filling: Option<Block>,
-    in_flight: Vec<BlockInFlight>,
     /// The length of the previous block, which predicts that of the next.
     previous_block_bytes: usize,
     has_backlog: bool,
@@ -55,28 +56,25 @@ struct Block {
     permit: Option<OwnedSemaphorePermit>,
 }
 
-struct BlockInFlight {
+pub(crate) struct BlockRanges {
     /// Sorted by their starts.
     ranges: Vec<Range<u64>>,
-    completion: Shared<BoxFuture<'static, ()>>,
+    /// Whether the block also follows those that it continues.
+    is_sequential: bool,
 }
 
-impl WriteQueue {
-    /// Returns the highest end of the writes that may be uncommitted, or 0.
-    pub(crate) fn find_end(&mut self) -> u64 {
-        self.remove_completed();
-        let filling = self.filling.iter().flat_map(|block| &block.ranges);
-        filling.chain(self.in_flight.iter().flat_map(|block| &block.ranges)).map(|range| range.end).max().unwrap_or(0)
+impl WriteRegion for BlockRanges {
+    fn must_follow(&self, earlier: &Self) -> bool {
+        has_overlap(&earlier.ranges, &self.ranges, self.is_sequential.into())
     }
+}
 
-    fn remove_completed(&mut self) {
-        self.in_flight.retain(|block| block.completion.clone().now_or_never().is_none());
-    }
+pub(crate) fn create_write_buffer(budget: Arc<WriteBudget>) -> Arc<FileWrites> {
+    WriteBuffer::new(budget, Error::OutcomeUnknown("a queued write was interrupted".into()).into())
 }
 
 impl Block {
-    fn new(capacity: usize, length_max: usize) -> Self {
-        let buffer = Buffer::allocate(capacity);
+    fn new(buffer: Buffer, length_max: usize) -> Self {
         Self { buffer, length: 0, length_max, ranges: Vec::new(), permit: None }
     }
 
@@ -127,20 +125,22 @@ impl File {
         for &Range { mut start, end } in ranges {
             let is_atomic = end - start <= ATOMIC_WRITE_BYTES_MAX as u64;
             while start < end {
-                self.check_write_error()?;
+                self.0.writes.check_failure()?;
                 let mut byte_count = (end - start) as usize;
                 if is_atomic && queue.filling.as_ref().is_some_and(|block| block.length + byte_count > block.length_max)
                 {
                     self.submit_block(queue).await;
                 }
-                let block = queue.filling.get_or_insert_with(|| {
-                    let length_max = if queue.has_backlog { BACKLOG_BLOCK_BYTES } else { BLOCK_BYTES };
-                    let expected_bytes = data.len().max(queue.previous_block_bytes).clamp(BLOCK_BYTES_MIN, length_max);
-                    Block::new(
-                        expected_bytes.next_power_of_two().max(if is_atomic { byte_count } else { 0 }),
-                        length_max,
-                    )
-                });
+                let block = match &mut queue.filling {
+                    Some(block) => block,
+                    empty => {
+                        let length_max = if queue.has_backlog { BACKLOG_BLOCK_BYTES } else { BLOCK_BYTES };
+                        let expected_bytes =
+                            data.len().max(queue.previous_block_bytes).clamp(BLOCK_BYTES_MIN, length_max);
+                        let capacity = expected_bytes.next_power_of_two().max(if is_atomic { byte_count } else { 0 });
+                        empty.insert(Block::new(self.0.writes.get_budget().allocate_buffer(capacity).await, length_max))
+                    }
+                };
                 if !is_atomic {
                     byte_count = byte_count.min(block.length_max - block.length);
                 }
@@ -169,53 +169,46 @@ impl File {
 
     /// Waits until the writes that are queued now have been committed.
     pub(crate) async fn wait_for_writes(&self) -> Result<()> {
-        let mut queue = self.0.queue.lock().await;
-        self.submit_block(&mut queue).await;
-        queue.remove_completed();
-        let completions = Vec::from_iter(queue.in_flight.iter().map(|block| block.completion.clone()));
-        drop(queue);
-        join_all(completions).await;
-        self.check_write_error()
+        self.submit_writes().await;
+        self.0.writes.wait_for_writes().await
     }
 
-    async fn submit_block(&self, queue: &mut WriteQueue) {
+    /// Returns the highest end of the writes that may be uncommitted, or 0.
+    pub(crate) async fn find_queued_end(&self) -> u64 {
+        // The lock keeps a block from moving between the two.
+        let queue = self.0.queue.lock().await;
+        let filling_end = queue.filling.as_ref().map(|block| find_end(&block.ranges));
+        filling_end.max(self.0.writes.find_region_maximum(|block| find_end(&block.ranges))).unwrap_or(0)
+    }
+
+    async fn submit_block(&self, queue: &mut BlockBuilder) {
         let Some(block) = &queue.filling else { return };
         let cost = (block.get_capacity() + (block.ranges.len() - 1) * RANGE_COST_BYTES).min(BLOCK_COST_MAX);
         // The block stays in the queue during the wait, so a cancelled call loses nothing.
-        let permit = self.0.file_system.in_flight_budget.clone().acquire_many_owned(cost as u32).await;
+        let reservation = self.0.writes.get_budget().reserve_bytes(cost).await;
         let Some(mut block) = queue.filling.take() else { return };
         (block.permit, queue.previous_block_bytes) = (None, block.length);
 
         let mut ranges = block.ranges.clone();
         ranges.sort_unstable_by_key(|range| range.start);
-        queue.remove_completed();
-        // The parts of a shared file leave holes until all ranks are done, so only the opener's writes form a prefix.
-        let margin = u64::from(self.0.shared.is_opened_locally.load(Ordering::SeqCst));
-        let adjacent = queue.in_flight.iter().filter(|earlier| has_overlap(&earlier.ranges, &ranges, margin));
-        let completions = Vec::from_iter(adjacent.map(|earlier| earlier.completion.clone()));
-        queue.has_backlog = !completions.is_empty() && queue.in_flight.len() >= BACKLOG_BLOCK_COUNT_MIN;
-        let predecessor = (!completions.is_empty()).then(|| {
-            let file = self.clone();
-            // `write_error` keeps the cause, so the caller never gets this error.
-            let get_result = move |_| file.check_write_error().map_err(|_| Error::Aborted);
-            join_all(completions).map(get_result).boxed().shared()
-        });
-        let file = self.clone();
-        let task = tokio::spawn(async move {
-            let result = std::panic::AssertUnwindSafe(file.commit_block(block, predecessor)).catch_unwind().await;
-            if let Err(error) = result.unwrap_or_else(|_| Err(Error::OutcomeUnknown("a write panicked".into()).into()))
-            {
-                let _ = file.0.write_error.set(error);
-            }
-            drop(permit);
-        });
-        queue.in_flight.push(BlockInFlight { ranges, completion: task.map(drop).boxed().shared() });
+        // The parts of a shared file leave holes until all ranks are done. So writes form a prefix only in the process that
+        // opened the file, and in one that continues it.
+        let continues_file =
+            self.0.handle.size.is_some_and(|size| size.byte_count.abs_diff(ranges[0].start) < BLOCK_BYTES as u64);
+        let is_sequential =
+            self.0.shared.has_sequential_commits.fetch_or(continues_file, Ordering::SeqCst) || continues_file;
+        let (file, pending_count) = (self.clone(), self.0.writes.count_pending_writes());
+        let write = async move |_, predecessor| {
+            let _reservation = reservation;
+            file.commit_block(block, predecessor).await
+        };
+        // The only error is the permanent one, which the next check returns.
+        let has_predecessor = self.0.writes.start_pipelined_write(Some(BlockRanges { ranges, is_sequential }), write);
+        queue.has_backlog = has_predecessor == Ok(true) && pending_count >= BACKLOG_BLOCK_COUNT_MIN;
     }
 
     async fn commit_block(&self, block: Block, predecessor: Option<Predecessor>) -> Result<()> {
-        // After one failure the rest of the queue fails at once, so that timeouts do not add up.
-        self.check_write_error()?;
-        self.prepare_write(block.ranges.iter().map(|range| range.end).max().unwrap_or(0)).await?;
+        self.prepare_write(find_end(&block.ranges)).await?;
         let partitions = block.partition_by_commit(self.0.data.get_definition().get_chunk_shape()[0]);
         let commits = stream::iter(partitions).map(|pieces| self.commit_pieces(pieces, predecessor.clone()));
         commits.buffer_unordered(COMMIT_CONCURRENCY_MAX).try_collect().await
@@ -235,10 +228,10 @@ impl File {
         self.invalidate_cache();
         result.map(drop).map_err(|error| convert_data_error(data, error))
     }
+}
 
-    fn check_write_error(&self) -> Result<()> {
-        self.0.write_error.get().cloned().map_or(Ok(()), Err)
-    }
+fn find_end(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end).max().unwrap_or(0)
 }
 
 /// Copies `data` into a pooled buffer.

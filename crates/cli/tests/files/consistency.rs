@@ -21,6 +21,9 @@ async fn two_clients_see_consistent_files() {
     check_cached_size(open_handles(&trees, b"size").await).await;
     check_read_ahead_expires(open_handles(&trees, b"ahead").await).await;
     check_prefix_of_sequential_writes(open_handles(&trees, b"prefix").await).await;
+    let reader = trees[0].open_path(b"attached", SMALL_CHUNKS).await.unwrap();
+    let writer = trees[1].attach_file(reader.export_handle().await.unwrap()).unwrap();
+    check_prefix_of_sequential_writes([reader, writer]).await;
     check_concurrent_appends(open_handles(&trees, b"log").await).await;
     check_rename_follows_data(&trees).await;
     check_unlinked_file(&trees[0]).await;
