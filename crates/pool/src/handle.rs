@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Catalog, CatalogUsage, Error, LoadFactor, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance,
-    SharedClock, decode,
+    Catalog, CatalogUsage, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, SharedClock,
+    decode,
 };
 use epochstore_transport::Credential;
 use tokio::runtime::Handle;
@@ -130,16 +130,6 @@ impl PoolNode {
     /// Returns the pool time, which has started by the registration.
     pub fn get_clock(&self) -> &SharedClock {
         &self.node.timekeeper.clock
-    }
-
-    /// Records the load of this server's data plane, by which its clients slow their polls down.
-    pub fn set_load_factor(&self, load_factor: LoadFactor) {
-        *self.node.detector.load_factor.lock() = load_factor;
-    }
-
-    /// Returns the last value of [`Self::set_load_factor`].
-    pub fn get_load_factor(&self) -> LoadFactor {
-        *self.node.detector.load_factor.lock()
     }
 
     /// Makes the pool time of all servers continue from at least `time`.

@@ -1,5 +1,7 @@
 //! The top-level requests and responses. Bulk data travels beside them, as a frame's payload.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,8 @@ use crate::{
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
 /// Upper bound of a frame's payload.
 pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
+/// For how long a server holds a [`Request::WaitForMap`].
+pub const MAP_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A request to a group's leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +130,11 @@ pub enum Request {
     /// Deletes the server's unreferenced fragments now. A write that has been uncommitted for a few seconds must then
     /// store its stripes again, so this is for idle pools. Answered by [`Response::Done`] when it ends.
     Sweep,
+    /// Answered by [`Response::Map`] once the server has a newer map, or else after [`MAP_WAIT_TIMEOUT`].
+    WaitForMap {
+        /// The version that the sender has.
+        known_version: MapVersion,
+    },
 }
 
 /// The answer to a successful [`Request`].
@@ -139,8 +148,6 @@ pub enum Response {
         delta: MapDelta,
         /// The pool time, from which the client derives generations and snapshot epochs.
         clock: Epoch,
-        /// The sender's load.
-        load_factor: crate::LoadFactor,
     },
     /// A fragment is durable.
     Receipt {

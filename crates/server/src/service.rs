@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Epoch, Error, FragmentRequest, GroupRequest, Request, Response, Result, Role,
-    StripeScope,
+    Catalog, Claims, CredentialId, Error, FragmentRequest, GroupRequest, Request, Response, Result, Role, StripeScope,
 };
 use epochstore_transport::{Credential, PayloadQueue, Responder, Service, UnreadPayload};
 use tokio::sync::{SetOnce, watch};
@@ -128,10 +127,12 @@ impl Service for ServerService {
                 respond_later(responder, async move {
                     let view = view?;
                     view.catch_up(minimum_version).await?;
-                    let delta = view.get_placement().get_map().compute_delta(known_version);
-                    let clock = Epoch::from_unix_time(view.node.get_clock().get_time());
-                    Ok(Response::Map { delta, clock, load_factor: view.node.get_load_factor() })
+                    Ok(view.build_map_response(known_version))
                 });
+            }
+            Request::WaitForMap { known_version } => {
+                let view = self.get_data_plane().map(|plane| plane.view.clone());
+                respond_later(responder, async move { Ok(view?.wait_for_newer_map(known_version).await) });
             }
             Request::ReportBadFragment { scope, fragment } => responder.send(self.get_data_plane().and_then(|plane| {
                 plane.view.check_group(scope.group)?;
@@ -196,12 +197,6 @@ impl Service for ServerService {
     /// The answer to the registration carries the leader's catalog.
     fn check_readiness(&self) -> Result<()> {
         self.get_data_plane().map(drop)
-    }
-
-    fn record_client_count(&self, connection_count: usize) {
-        if let Some(plane) = self.data_plane.get() {
-            plane.view.node.set_load_factor(epochstore_protocol::LoadFactor::from_connection_count(connection_count));
-        }
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochstore_placement::Placement;
 use epochstore_pool::PoolNode;
-use epochstore_protocol::{Error, GroupId, MapVersion, PoolMap, Result};
+use epochstore_protocol::{Epoch, Error, GroupId, MAP_WAIT_TIMEOUT, MapVersion, PoolMap, Response, Result};
 use tokio::sync::watch;
 
 /// Shares one [`Placement`] per map version among the tasks of the data runtime.
@@ -60,6 +60,19 @@ impl PoolView {
             self.install_map(self.node.wait_for_map(version).await?);
         }
         Ok(())
+    }
+
+    pub(crate) fn build_map_response(&self, known_version: MapVersion) -> Response {
+        let delta = self.get_placement().get_map().compute_delta(known_version);
+        Response::Map { delta, clock: Epoch::from_unix_time(self.node.get_clock().get_time()) }
+    }
+
+    /// Answers `Request::WaitForMap`.
+    pub(crate) async fn wait_for_newer_map(&self, known_version: MapVersion) -> Response {
+        let mut placements = self.watch_placement();
+        let newer_map = placements.wait_for(|placement| placement.get_map().version > known_version);
+        drop(tokio::time::timeout(MAP_WAIT_TIMEOUT, newer_map).await);
+        self.build_map_response(known_version)
     }
 
     /// Refuses a request for `group` whose map is older than the server's, and catches up if it is newer.

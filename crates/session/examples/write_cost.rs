@@ -59,12 +59,8 @@ impl Service for DiscardingServer {
     async fn handle_request(&self, _: &Claims, request: Request, _: &[u8], responder: Responder) {
         match request {
             Request::Fragment { .. } => self.unsynced.lock().push(responder),
-            Request::GetMap { known_version, .. } => {
-                responder.send(Ok(Response::Map {
-                    delta: self.map.compute_delta(known_version),
-                    clock: Epoch(1),
-                    load_factor: Default::default(),
-                }));
+            Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
+                responder.send(Ok(Response::Map { delta: self.map.compute_delta(known_version), clock: Epoch(1) }));
             }
             _ => responder.send(Ok(Response::Group(GroupReply::Epoch(Epoch(1))))),
         }

@@ -10,14 +10,18 @@ use epochstore_protocol::{
     Result, ServerId, ServerInstance, StripeScope,
 };
 use epochstore_transport::{Payload, Reply, ReplyFuture};
+use tokio::time::Instant;
 
 use crate::Session;
 use crate::retry::{Retrier, is_ambiguous};
-use crate::watchdog::SUSPECT_SILENCE;
+use crate::watchdog::LAGGING_SILENCE;
 
 /// A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
 /// So a request other than a fragment transfer also fails after this many timeouts in total.
 const HELD_REQUEST_TIMEOUT_COUNT: u32 = 4;
+/// A connection to a holder or leader that has been silent for this long is replaced. They answer or report progress
+/// sooner, so the cause is a lost reset, or TCP's backoff, which outlasts a partition by up to its whole duration.
+const RECONNECT_SILENCE: Duration = Duration::from_secs(12);
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);
@@ -33,6 +37,8 @@ pub(crate) struct Call {
     pub instance: ServerInstance,
     send_time: Duration,
     is_transfer: bool,
+    /// Whether the request is for a holder or leader. Others, such as a sweep, take any time without a sign of life.
+    is_reconnect_allowed: bool,
     reply: ReplyFuture,
 }
 
@@ -55,6 +61,7 @@ impl Call {
             instance: ServerInstance { server, incarnation: entry.incarnation },
             send_time: session.shared.watchdog.get_active_time(),
             is_transfer: matches!(request, Request::Fragment { .. }),
+            is_reconnect_allowed: matches!(request, Request::Fragment { .. } | Request::Group { .. }),
             reply: connector.send_request(&entry.address, request, payload),
         })
     }
@@ -83,6 +90,9 @@ impl Call {
         let wait_duration = session.shared.watchdog.get_active_time().saturating_sub(self.send_time);
         if !self.is_transfer {
             session.shared.watchdog.map_check.record_wait(wait_duration);
+        }
+        if self.is_reconnect_allowed && wait_duration >= RECONNECT_SILENCE {
+            session.close_silent_connections(self.instance.server);
         }
         if wait_duration <= timeout {
             return Ok(());
@@ -255,9 +265,18 @@ impl Session {
         entry.and_then(|entry| self.shared.data_connections.get_silence(&entry.address)).unwrap_or_default()
     }
 
+    fn close_silent_connections(&self, server: ServerId) {
+        let placement = self.get_placement();
+        if self.get_silence(&placement, server) >= RECONNECT_SILENCE
+            && let Some(entry) = placement.get_map().get_server(server)
+        {
+            self.shared.data_connections.close_connections(&entry.address);
+        }
+    }
+
     async fn call_contact(&self, address: &str, request: &Request) -> Result<Result<Reply>, TimedOut> {
         let shared = &*self.shared;
-        let send_time = shared.watchdog.get_active_time();
+        let (send_time, start_time) = (shared.watchdog.get_active_time(), Instant::now());
         let mut reply = shared.control_connector.send_request(address, request, Payload::new());
         loop {
             tokio::select! {
@@ -273,7 +292,7 @@ impl Session {
                 return Err(TimedOut(format!("the pool service did not answer through {address} within {timeout:?}")));
             }
             // A map poll tells a slow pool service from a paused contact, and disconnects the latter.
-            if shared.control_connector.get_silence(address).is_some_and(|silence| silence >= SUSPECT_SILENCE) {
+            if start_time.elapsed() >= LAGGING_SILENCE {
                 self.request_map(MapVersion(0));
             }
         }

@@ -3,6 +3,7 @@
 //! A contact that is cut off from the pool service answers every poll with its old map, and a leader on its side of the
 //! partition holds requests without being silent. So while a request is overdue, the session also asks random servers
 //! for their map version. It uses the data connections, because a busy session has those already.
+//! While other requests succeed, the delay is almost certainly load, and checks are rare.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,12 +13,13 @@ use epochstore_transport::{Payload, Reply};
 
 use crate::Session;
 use crate::ids::draw_random_number;
+use crate::watchdog::SUSPECT_SILENCE;
 
-/// A request is overdue after this long, which is about the shortest time in which a silent server is marked down.
+/// A request is overdue after this long, by when a silent server is usually marked down.
 const OVERDUE_DURATION: Duration = Duration::from_millis(1200);
-/// A check runs on each of this many consecutive ticks with an overdue request, and then only at the slow interval.
-const FAST_TICK_COUNT: u64 = 10;
-const SLOW_INTERVAL_TICK_COUNT: u64 = 5;
+/// A check runs once per this many consecutive ticks with an overdue request. In a stalled session, the interval starts
+/// at one tick and doubles up to this.
+const CHECK_INTERVAL_TICK_COUNT: u64 = 16;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -37,20 +39,21 @@ impl MapCheck {
     }
 
     /// Ends a tick, and returns whether a check is due.
-    fn finish_tick(&self) -> bool {
+    fn finish_tick(&self, is_stalled: bool) -> bool {
         if !self.is_requested.swap(false, Ordering::Relaxed) {
             self.overdue_tick_count.store(0, Ordering::Relaxed);
             return false;
         }
-        let tick_count = self.overdue_tick_count.fetch_add(1, Ordering::Relaxed);
-        tick_count < FAST_TICK_COUNT || tick_count.is_multiple_of(SLOW_INTERVAL_TICK_COUNT)
+        let tick_count = self.overdue_tick_count.fetch_add(1, Ordering::Relaxed) + 1;
+        is_stalled && tick_count.is_power_of_two() || tick_count.is_multiple_of(CHECK_INTERVAL_TICK_COUNT)
     }
 }
 
 impl Session {
     /// Asks a random server for its map version if a check is due, and makes the poller fetch a newer one.
     pub(crate) fn check_map_version(&self) {
-        if !self.shared.watchdog.map_check.finish_tick() || !self.shared.maps.draw_participation() {
+        let is_stalled = self.shared.watchdog.get_stall_duration(Duration::ZERO) >= SUSPECT_SILENCE;
+        if !self.shared.watchdog.map_check.finish_tick(is_stalled) {
             return;
         }
         let placement = self.get_placement();
@@ -68,5 +71,23 @@ impl Session {
                 session.request_map(delta.version);
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checks_back_off_and_are_rare_while_other_requests_succeed() {
+        for (is_stalled, expected_ticks) in [(true, vec![1, 2, 4, 8, 16, 32, 48]), (false, vec![16, 32, 48])] {
+            let map_check = MapCheck::default();
+            let check_ticks = (1..50).filter(|_| {
+                map_check.record_wait(OVERDUE_DURATION);
+                map_check.finish_tick(is_stalled)
+            });
+            assert_eq!(Vec::from_iter(check_ticks), expected_ticks);
+            assert!(!map_check.finish_tick(is_stalled));
+        }
     }
 }

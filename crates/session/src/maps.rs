@@ -2,8 +2,8 @@
 //!
 //! Maps come from the *contact*: one server, chosen at random, that also receives this session's pool service requests
 //! and failure reports. An operation that suspects a newer map calls [`Session::request_map`], and one poller task
-//! serves all such requests, so the polling rate does not depend on how many operations wait. The intervals
-//! below grow with the contact's [`LoadFactor`], so it hardly depends on how many clients wait either.
+//! serves all such requests, with one request at a time. The contact holds that request until it has a newer map, so
+//! a waiting session learns of a change at once, for two requests per second.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Error, LoadFactor, MapDelta, MapVersion, PoolId, PoolMap, PoolParameters, Request, Response, Result, add_jitter,
+    Error, MAP_WAIT_TIMEOUT, MapDelta, MapVersion, PoolId, PoolMap, PoolParameters, Request, Response, Result,
+    add_jitter,
 };
 use epochstore_transport::{Payload, Reply};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Session;
 use crate::call::make_unexpected_reply_error;
@@ -25,14 +26,16 @@ use crate::ids::draw_random_number;
 use crate::retry::Retrier;
 use crate::session::Shared;
 
-/// The poller waits for a quarter of the time for which it has been polling, within these bounds.
+/// Polls start at least a quarter of the time for which the poller has been running apart, within these bounds.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
-/// After this many polls without a new map the contact is replaced, because it may be partitioned from the pool.
-const UNCHANGED_POLL_COUNT_MAX: u32 = 20;
-/// A fetch asks one more server whenever all have been silent for this long times their count, up to the maximum.
-const STAGGER_INTERVAL: Duration = Duration::from_millis(200);
-const STAGGER_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// A fetch asks one more server after each interval of silence. The first interval is the last fetch's latency times
+/// the factor, and each further one is longer by the factor, within these bounds.
+const STAGGER_INTERVAL_MIN: Duration = Duration::from_millis(80);
+const STAGGER_INTERVAL_MAX: Duration = Duration::from_millis(1500);
+const STAGGER_FACTOR: u32 = 3;
+/// An older latency says nothing about the network's present load.
+const LATENCY_LIFETIME: Duration = Duration::from_secs(2);
 /// A fetch fails if no server answers for this long, or for the session's timeout if that is shorter.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// A fetch fails once this many servers have answered with an error.
@@ -48,10 +51,10 @@ pub(crate) struct MapCache {
     version: AtomicU64,
     seeds: Vec<String>,
     contact: Mutex<Option<String>>,
-    /// From the last reply of a contact.
-    load_factor: Mutex<LoadFactor>,
+    /// How long the last successful fetch took, beyond the time for which it was held, and when it ended.
+    last_latency: Mutex<Option<(Duration, Instant)>>,
     poller: Mutex<PollerState>,
-    /// Ends the poller's sleep when a newer map is known to exist.
+    /// Ends the poller's wait when a newer map is known to exist.
     newer_map_exists: Notify,
     started_fetch_count: AtomicU64,
     /// Locked during a fetch. Holds the index and the result of the last completed one.
@@ -64,7 +67,13 @@ struct PollerState {
     is_requested: bool,
     /// The highest version that a server has named in a refusal.
     minimum_version: MapVersion,
-    unchanged_poll_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FetchMode {
+    Immediate,
+    /// The contact may hold the request until it has a newer map.
+    Held,
 }
 
 impl MapCache {
@@ -75,7 +84,7 @@ impl MapCache {
             version: AtomicU64::new(0),
             seeds,
             contact: Mutex::default(),
-            load_factor: Mutex::default(),
+            last_latency: Mutex::default(),
             poller: Mutex::default(),
             newer_map_exists: Notify::new(),
             started_fetch_count: AtomicU64::new(0),
@@ -91,14 +100,13 @@ impl MapCache {
         MapVersion(self.version.load(Ordering::Acquire))
     }
 
-    pub fn get_load_factor(&self) -> u32 {
-        self.load_factor.lock().get_value()
+    /// Returns whether this is the session of a server, which receives every map without asking.
+    pub fn is_following_server(&self) -> bool {
+        self.seeds.is_empty()
     }
 
-    /// Draws whether this client takes an action that every other client of its contact would take too.
-    pub fn draw_participation(&self) -> bool {
-        let load_factor = u64::from(self.get_load_factor());
-        load_factor == 1 || draw_random_number().is_multiple_of(load_factor * load_factor)
+    fn get_recent_latency(&self, lifetime: Duration) -> Option<Duration> {
+        self.last_latency.lock().filter(|(_, end_time)| end_time.elapsed() < lifetime).map(|(latency, _)| latency)
     }
 
     /// Returns the contact's address. If there is none, or it is `excluded_address`, another server becomes the contact.
@@ -220,31 +228,34 @@ impl Session {
         let maps = &self.shared.maps;
         let start_time = Instant::now();
         loop {
-            {
+            let mut newer_map_exists = std::pin::pin!(maps.newer_map_exists.notified());
+            let minimum_version = {
                 let mut poller = maps.poller.lock();
                 poller.is_running = std::mem::take(&mut poller.is_requested);
                 if !poller.is_running {
                     return;
                 }
+                poller.minimum_version
+            };
+            let interval = (start_time.elapsed() / 4).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX);
+            let next_poll_time = Instant::now() + add_jitter(interval, draw_random_number());
+            // A held request would hide for its duration that the contact has failed while this session was idle.
+            let is_held = minimum_version <= maps.get_version() && maps.get_recent_latency(MAP_WAIT_TIMEOUT).is_some();
+            // After an error, the operations that still wait request another poll.
+            if !is_held {
+                let _ = self.fetch_map().await;
             }
-            let newer_map_exists = maps.newer_map_exists.notified();
-            let old_version = maps.get_version();
-            let is_unchanged = self.fetch_map().await.is_err() || maps.get_version() == old_version;
-            self.count_poll(is_unchanged);
-            let load_factor = maps.get_load_factor();
-            let interval_min = POLL_INTERVAL_MIN * load_factor * load_factor;
-            let interval = (start_time.elapsed() / 4).clamp(interval_min, POLL_INTERVAL_MAX * load_factor);
-            let _ = timeout(add_jitter(interval, draw_random_number()), newer_map_exists).await;
-        }
-    }
-
-    fn count_poll(&self, is_unchanged: bool) {
-        let maps = &self.shared.maps;
-        let mut poller = maps.poller.lock();
-        poller.unchanged_poll_count =
-            if is_unchanged { (poller.unchanged_poll_count + 1) % UNCHANGED_POLL_COUNT_MAX } else { 0 };
-        if is_unchanged && poller.unchanged_poll_count == 0 {
-            *maps.contact.lock() = None;
+            let wait_for_next_poll = async {
+                if is_held {
+                    let _ = self.race_map_requests(FetchMode::Held).await;
+                }
+                sleep_until(next_poll_time).await;
+            };
+            tokio::select! {
+                biased;
+                () = &mut newer_map_exists => {}
+                () = wait_for_next_poll => {}
+            }
         }
     }
 
@@ -257,18 +268,18 @@ impl Session {
             return result.clone();
         }
         let index = maps.started_fetch_count.fetch_add(1, Ordering::SeqCst);
-        let result = self.race_map_requests().await;
+        let result = self.race_map_requests(FetchMode::Immediate).await;
         *last_fetch = Some((index, result.clone()));
         result
     }
 
     /// Asks the contact, and further servers after each failure or interval of silence. The first to answer becomes
     /// the contact. The error is `Disconnected` only if no server answered at all.
-    async fn race_map_requests(&self) -> Result<()> {
+    async fn race_map_requests(&self, mut mode: FetchMode) -> Result<()> {
         let Shared { maps, control_connector, options, .. } = &*self.shared;
         let placement = self.get_placement();
         let minimum_version = maps.poller.lock().minimum_version;
-        let request = Request::GetMap { known_version: placement.get_map().version, minimum_version };
+        let known_version = placement.get_map().version;
         let contact = maps.choose_contact(None);
         let mut candidates = contact.as_deref().into_iter().chain(maps.iter_candidates(placement.get_map()));
 
@@ -279,22 +290,32 @@ impl Session {
         let mut last_error = Error::Unavailable("this server has no pool map yet".into());
         // A sum of intervals rather than a deadline, so that suspending the process does not expire it.
         let mut silence = Duration::ZERO;
+        let mut interval = maps.get_recent_latency(LATENCY_LIFETIME).unwrap_or_default();
+        if mode == FetchMode::Held {
+            // Every session of a busy pool waits like this, so a small delay must not make all of them dial.
+            interval = interval.max(STAGGER_INTERVAL_MIN);
+        }
         let result = loop {
+            let (request, hold_duration) = match std::mem::replace(&mut mode, FetchMode::Immediate) {
+                FetchMode::Held => (Request::WaitForMap { known_version }, MAP_WAIT_TIMEOUT),
+                FetchMode::Immediate => (Request::GetMap { known_version, minimum_version }, Duration::ZERO),
+            };
             if let Some(address) = find_new_address(&mut candidates, &asked_addresses) {
                 asked_addresses.push(address);
                 silent_addresses.push(address);
                 let reply = control_connector.send_request(address, &request, Payload::new());
-                replies.push(async move { (address, reply.await) });
+                let due_time = Instant::now() + hold_duration;
+                replies.push(async move { (address, reply.await, due_time.elapsed()) });
             }
-            let interval = (STAGGER_INTERVAL * silent_addresses.len() as u32).min(STAGGER_INTERVAL_MAX);
-            let interval = (interval * maps.get_load_factor().pow(2)).min(FETCH_TIMEOUT / 2);
-            let (address, reply) = tokio::select! {
+            let next_interval = (interval * STAGGER_FACTOR).clamp(STAGGER_INTERVAL_MIN, STAGGER_INTERVAL_MAX);
+            let (address, reply, latency) = tokio::select! {
                 biased;
                 next = replies.next() => match next {
                     Some(next) => next,
                     None => break Err(refusals.pop().unwrap_or(last_error)),
                 },
-                () = sleep(interval) => {
+                () = sleep(hold_duration + next_interval) => {
+                    interval = next_interval;
                     silence += interval;
                     if silence < FETCH_TIMEOUT.min(options.timeout) {
                         continue;
@@ -305,7 +326,10 @@ impl Session {
             };
             silent_addresses.retain(|silent_address| *silent_address != address);
             match reply.and_then(|reply| self.handle_map_reply(address, reply)) {
-                Ok(()) => break Ok(()),
+                Ok(()) => {
+                    *maps.last_latency.lock() = Some((latency, Instant::now()));
+                    break Ok(());
+                }
                 Err(error @ Error::Disconnected { .. }) => last_error = error,
                 Err(error) if refusals.len() + 1 == REFUSAL_COUNT_MAX => break Err(error),
                 Err(error) => refusals.push(error),
@@ -321,11 +345,10 @@ impl Session {
     }
 
     fn handle_map_reply(&self, address: &str, reply: Reply) -> Result<()> {
-        let Response::Map { delta, clock, load_factor } = reply.response else {
+        let Response::Map { delta, clock } = reply.response else {
             return Err(make_unexpected_reply_error("GetMap", &reply.response));
         };
         self.shared.clock.observe_time(clock.to_unix_time());
-        *self.shared.maps.load_factor.lock() = load_factor;
         *self.shared.maps.contact.lock() = Some(address.to_owned());
         if let Some(map) = apply_delta(self.get_placement().get_map(), &delta)? {
             self.install_map(Arc::new(map));

@@ -10,6 +10,9 @@ use crate::call::describe_server;
 use crate::fetches::Fetches;
 use crate::hedge::{HolderMonitor, ReadCost, can_decode_without, find_down_indexes, iter_indexes};
 
+/// How often a read repeats the connections that have failed, if it cannot decode without them.
+const RECONNECT_COUNT_MAX: usize = 4;
+
 impl Session {
     /// Returns the verified bytes of each payload range, in pieces.
     ///
@@ -55,7 +58,7 @@ impl<'a> StripeRead<'a> {
     pub async fn read_ranges(&mut self, ranges: &[Span]) -> Result<Vec<Vec<Bytes>>> {
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
         // In a saturated network, connects to healthy holders time out.
-        for _ in 1..self.session.shared.maps.get_load_factor() {
+        for _ in 0..RECONNECT_COUNT_MAX {
             let is_recoverable = can_decode_without(find_down_indexes(self.session, self.location));
             if !matches!(result, Err(Error::DataUnreadable(_))) || !is_recoverable || !self.forget_disconnections() {
                 break;

@@ -44,7 +44,7 @@ impl ReportLimits {
     pub fn new() -> Self {
         Self {
             refused_servers: Mutex::new(RateLimit::new(Duration::from_millis(200), 4)),
-            silent_servers: Mutex::new(RateLimit::new(Duration::from_secs(1), 4)),
+            silent_servers: Mutex::new(RateLimit::new(Duration::from_secs(2), 3)),
             bad_fragments: Mutex::new(RateLimit::new(Duration::from_secs(1), 64)),
         }
     }
@@ -61,7 +61,7 @@ impl Session {
         };
         let limits = &self.shared.report_limits;
         let limit = if is_refused { &limits.refused_servers } else { &limits.silent_servers };
-        let is_admitted = limit.lock().admit_key(Instant::now(), instance) && self.shared.maps.draw_participation();
+        let is_admitted = limit.lock().admit_key(Instant::now(), instance);
         if is_admitted && let Some(contact) = self.shared.maps.choose_contact(Some(&entry.address)) {
             let request = Request::Pool(PoolRequest::ReportUnreachable { instance, is_refused });
             self.shared.control_connector.send_notification(&contact, &request);

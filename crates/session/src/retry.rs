@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use epochstore_protocol::{Backoff, Error, MapVersion, Result, add_jitter};
+use tokio::time::Instant;
 
 use crate::Session;
 use crate::call::TimedOut;
@@ -100,6 +101,8 @@ pub(crate) struct Retrier<'a> {
     /// The start of the operation, or its last progress.
     start_time: Duration,
     last_error: Option<Error>,
+    /// When the last repetition of the attempt began.
+    retry_time: Option<Instant>,
     _activity: Activity<'a>,
 }
 
@@ -108,7 +111,7 @@ impl<'a> Retrier<'a> {
     pub fn new(session: &'a Session, operation: &'static str) -> Self {
         let schedule = RetrySchedule::new(operation, session.shared.options.timeout);
         let start_time = session.shared.watchdog.get_active_time();
-        Self { session, schedule, start_time, last_error: None, _activity: session.begin_activity() }
+        Self { session, schedule, start_time, last_error: None, retry_time: None, _activity: session.begin_activity() }
     }
 
     /// Restarts the timeout and the backoff.
@@ -151,9 +154,13 @@ impl<'a> Retrier<'a> {
         let required_version = if let Error::StaleMap { current } = error { current } else { MapVersion(0) };
         loop {
             let now = shared.watchdog.get_active_time();
-            let delay = self.schedule.handle_failure(now, &error, draw_random_number())?;
+            let mut delay = self.schedule.handle_failure(now, &error, draw_random_number())?;
             if is_transient(&error) {
                 self.check_stall(&error)?;
+                // The delay only bounds the rate of attempts. After one that took long to fail, as in a partition, it
+                // would be a gap in which the end of the partition goes unnoticed.
+                let attempt_duration = self.retry_time.take().map_or(Duration::ZERO, |time| time.elapsed());
+                delay = delay.saturating_sub(attempt_duration).max(delay.min(FAILOVER_DELAY_MAX));
             } else {
                 // `NoSpace` is an answer, and must not end as a timeout of the next attempt.
                 shared.watchdog.record_progress();
@@ -174,7 +181,7 @@ impl<'a> Retrier<'a> {
                 self.schedule.reset_backoff();
             }
             if shared.maps.get_version() >= required_version {
-                self.last_error = Some(error);
+                (self.last_error, self.retry_time) = (Some(error), Some(Instant::now()));
                 return Ok(());
             }
             self.session.request_map(required_version);

@@ -8,28 +8,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::{MapVersion, ServerId};
+use epochstore_protocol::{MapVersion, ServerEntry, ServerId};
 use parking_lot::RwLock;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Session;
 use crate::map_check::MapCheck;
+use crate::session::Shared;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
+/// A session that was idle may have an old map that lists failed servers. It fetches the map if a request is unanswered
+/// for half of this time, this long after its activity began.
+const FIRST_CHECK_DELAY: Duration = Duration::from_millis(50);
 /// A late tick advances active time by at most this.
 const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
 /// A server that has been silent for this long is lagging: stripes that wait only for it leave the in-flight budget.
 /// It need not have failed. A leader that holds a commit for a paused backup is silent too.
-const LAGGING_SILENCE: Duration = Duration::from_millis(150);
-/// A server that has been silent for this long is reported, or disconnected if the map says that it is unreachable.
+pub(crate) const LAGGING_SILENCE: Duration = Duration::from_millis(150);
+/// A server that has been silent for this long is suspected, or disconnected if the map says that it is unreachable.
 pub(crate) const SUSPECT_SILENCE: Duration = Duration::from_secs(1);
-/// In a busy pool, a connection that has been silent for this long is replaced. A server reports progress every 2 s, so
-/// the cause is usually TCP's exponential backoff, which outlasts the congestion by up to its whole duration.
-const RECONNECT_SILENCE: Duration = Duration::from_secs(12);
+/// A suspect is reported after this long, which exceeds the interval of a busy server's progress frames. The servers'
+/// probes find a silent server sooner, so the report matters only for one that answers probes and nothing else.
+const REPORT_SILENCE: Duration = Duration::from_millis(2500);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
-/// While too many servers are silent to suspect any, the map is polled once per this many ticks.
-const OVERLOAD_POLL_TICK_COUNT: u64 = 5;
 
 /// In ascending order.
 pub(crate) type LaggingServers = Arc<[ServerId]>;
@@ -102,8 +104,10 @@ impl Session {
     async fn run_watchdog(self) {
         let watchdog = &self.shared.watchdog;
         let mut last_tick_time = Instant::now();
-        for tick_index in 0.. {
-            sleep(TICK_INTERVAL).await;
+        sleep(FIRST_CHECK_DELAY).await;
+        self.check_first_requests();
+        loop {
+            sleep_until(last_tick_time + TICK_INTERVAL).await;
             let now = Instant::now();
             let tick_duration = (now - std::mem::replace(&mut last_tick_time, now)).min(TICK_DURATION_MAX);
             watchdog.active_milliseconds.fetch_add(tick_duration.as_millis() as u64, Ordering::Relaxed);
@@ -113,39 +117,54 @@ impl Session {
             if self.shared.data_connections.main.take_progress_report() {
                 watchdog.record_progress();
             }
-            self.check_connections(tick_index);
+            self.check_connections();
             self.check_map_version();
             self.shared.events.notify_waiters();
         }
     }
 
-    fn check_connections(&self, tick_index: u64) {
+    fn check_first_requests(&self) {
+        let Shared { maps, data_connections, control_connector, watchdog, .. } = &*self.shared;
+        let is_late = |entry: &ServerEntry| {
+            let silence =
+                data_connections.get_silence(&entry.address).max(control_connector.get_silence(&entry.address));
+            silence >= Some(FIRST_CHECK_DELAY / 2)
+        };
+        let is_active = watchdog.activity_count.load(Ordering::SeqCst) > 0;
+        if is_active && !maps.is_following_server() && self.get_placement().get_map().servers.iter().any(is_late) {
+            self.request_map(MapVersion(0));
+        }
+    }
+
+    fn check_connections(&self) {
         let placement = self.get_placement();
         let map = placement.get_map();
         let mut lagging_servers = Vec::new();
         let mut suspects = Vec::new();
-        let mut longest_silence = Duration::ZERO;
         for (server, entry) in map.iter_servers() {
             let silence = self.shared.data_connections.get_silence(&entry.address).unwrap_or_default();
             if silence >= LAGGING_SILENCE {
                 lagging_servers.push(server);
             }
-            let is_backing_off = silence >= RECONNECT_SILENCE && self.shared.maps.get_load_factor() > 1;
-            if silence >= SUSPECT_SILENCE && entry.is_reachable() && !is_backing_off {
-                longest_silence = longest_silence.max(silence);
-                suspects.extend(map.get_instance(server));
+            if silence >= SUSPECT_SILENCE && entry.is_reachable() {
+                suspects.extend(map.get_instance(server).map(|instance| (instance, silence)));
             } else if silence >= SUSPECT_SILENCE {
                 self.shared.data_connections.close_connections(&entry.address);
             }
         }
+        // Silence cannot tell a queue from a failure. The servers' probes can, and their verdict is a new map.
+        if !lagging_servers.is_empty() && !self.shared.maps.is_following_server() {
+            self.request_map(MapVersion(0));
+        }
         *self.shared.watchdog.lagging_servers.write() = lagging_servers.into();
 
-        let is_overload = suspects.len() > SILENT_SERVER_COUNT_MAX;
-        if !is_overload {
-            self.shared.watchdog.map_check.record_wait(longest_silence);
-            suspects.into_iter().for_each(|instance| self.report_unreachable(instance, false));
-        } else if tick_index.is_multiple_of(OVERLOAD_POLL_TICK_COUNT) {
-            self.request_map(MapVersion(0));
+        if suspects.len() <= SILENT_SERVER_COUNT_MAX {
+            for (instance, silence) in suspects {
+                self.shared.watchdog.map_check.record_wait(silence);
+                if silence >= REPORT_SILENCE {
+                    self.report_unreachable(instance, false);
+                }
+            }
         }
     }
 }

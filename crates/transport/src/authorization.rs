@@ -70,7 +70,7 @@ fn check_right(claims: &Claims, operation: &str, right: Right) -> Result<()> {
 
 fn classify_request(request: &Request) -> (&'static str, Right) {
     match request {
-        Request::GetMap { .. } => ("reading the pool map", Right::Connect),
+        Request::GetMap { .. } | Request::WaitForMap { .. } => ("reading the pool map", Right::Connect),
         Request::Fragment { scope, request, .. } => classify_fragment_request(*scope, request),
         Request::Group { request, .. } => classify_group_request(request),
         Request::ReportBadFragment { scope, .. } => ("reporting a bad fragment", Right::Read(scope.container)),

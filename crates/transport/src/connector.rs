@@ -30,13 +30,14 @@ pub use self::simulated::{SimulatedConnection, SimulatedNetwork, set_simulated_n
 use crate::buffer_pool::BufferPool;
 use crate::credential::Credential;
 use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
+use crate::dial::connect_stream;
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
 use crate::link::UNSCHEDULED_BYTES_MAX;
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
 use crate::resolver::{refresh_address, resolve_address};
-use crate::socket::{acknowledge_received_bytes, configure_stream, convert_io_error};
+use crate::socket::{acknowledge_received_bytes, convert_io_error};
 
 /// A new attempt notices the end of a partition sooner than the kernel's exponential backoff does.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -354,7 +355,8 @@ impl ConnectionTask {
     async fn open_stream(&self) -> Result<TcpStream> {
         let socket_addresses = resolve_address(&self.connection.address).await.map_err(convert_io_error)?;
         let connect_time = std::time::Instant::now();
-        let connect = timeout(CONNECT_TIMEOUT, TcpStream::connect(&socket_addresses[..])).await;
+        let connect =
+            timeout(CONNECT_TIMEOUT, connect_stream(&socket_addresses, self.dialer.credential.claims.role)).await;
         if !matches!(connect, Ok(Ok(_))) {
             refresh_address(&self.connection.address);
         }
@@ -364,7 +366,6 @@ impl ConnectionTask {
         if stream.local_addr().ok() == stream.peer_addr().ok() {
             return Err(convert_io_error(std::io::ErrorKind::ConnectionRefused.into()));
         }
-        configure_stream(&stream)?;
         let handshake =
             authenticate_server(&mut stream, &self.dialer.credential, &self.connection.address, connect_time);
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await;

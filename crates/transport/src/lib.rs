@@ -13,6 +13,7 @@ mod buffer_pool;
 mod connector;
 mod credential;
 mod descriptors;
+mod dial;
 mod frame;
 mod handshake;
 mod link;

@@ -34,7 +34,6 @@ use crate::link::Link;
 use crate::reader::FrameReader;
 use crate::responder::ReplyChannel;
 
-const CLIENT_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
 const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
@@ -60,7 +59,6 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
     server.service.attach_link(server.link.clone());
     tokio::select! {
         _ = server.accept_connections(listener) => {}
-        _ = server.report_client_counts() => {}
         _ = server.link.ingress.run_timers() => {}
         _ = server.link.egress.run_timers() => {}
         _ = server.handshakes.evict_stalled_connections() => {}
@@ -91,13 +89,6 @@ impl Drop for ChannelGuard {
 }
 
 impl<S: Service> Server<S> {
-    async fn report_client_counts(&self) -> Infallible {
-        loop {
-            sleep(CLIENT_COUNT_INTERVAL).await;
-            self.service.record_client_count(self.clients.count_connections());
-        }
-    }
-
     async fn accept_connections(self: &Arc<Self>, listener: TcpListener) -> Infallible {
         let mut tasks = JoinSet::new();
         let mut is_failing = false;

@@ -50,7 +50,7 @@ pub fn configure_stream(stream: &TcpStream) -> Result<()> {
     set_options(SockRef::from(stream)).map_err(convert_io_error)
 }
 
-fn set_options(socket: SockRef<'_>) -> io::Result<()> {
+pub(crate) fn set_options(socket: SockRef<'_>) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     // A low watermark enlarges the receive buffer for good. Unlike `SO_RCVBUF`, it leaves its autotuning on.
     set_receive_low_watermark(&*socket, INITIAL_RECEIVE_BYTES)?;

@@ -83,11 +83,12 @@ impl Check {
 #[derive(Default)]
 pub(crate) struct Detector {
     pub delays: Delays,
-    pub load_factor: Mutex<epochstore_protocol::LoadFactor>,
     /// When each server last sent a `Heartbeat` to this one.
     heartbeat_times: Mutex<HashMap<ServerId, Instant>>,
     /// Each running confirmation of a failure holds a clone.
     confirmation_token: Arc<()>,
+    /// The last leader whose failure this voter has confirmed, and when.
+    failed_leader: Mutex<Option<(ServerInstance, Instant)>>,
     running_checks: Mutex<HashSet<(Check, ServerInstance)>>,
     /// A member of the pool that is not among the seeds.
     contact: Mutex<Option<String>>,

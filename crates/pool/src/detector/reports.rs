@@ -10,6 +10,7 @@ use epochstore_protocol::{ServerId, ServerInstance};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+use super::delays::SILENCE_TIMEOUT_MIN;
 use super::investigation::{ping_until_answered, record_answer, wait_for_refusal};
 use super::{Check, Finding, choose_peers, start_check, suspect_address};
 use crate::datagram::{Body, Probe, send_to_all};
@@ -92,7 +93,8 @@ pub(crate) fn receive_report(node: &Arc<Node>, report: Report) {
     let suspect_address = node.view.get_reachable_address(report.suspect);
     if let Some(leader) = node.view.get_leader().filter(|leader| Some(&leader.address) == suspect_address.as_ref()) {
         start_check(node, Check::Leadership, report.suspect, |node, address| async move {
-            if confirm_failure(&node, report.suspect.server, &address, report.get_silence()).await {
+            if confirm_failure(&node, report.suspect, &address, report.get_silence()).await {
+                *node.detector.failed_leader.lock() = Some((report.suspect, Instant::now()));
                 voter.suspect_leader(leader.leadership);
             }
             None
@@ -120,10 +122,16 @@ fn compute_confirmation_timeout(silence_timeout: Duration) -> Duration {
 /// Returns whether a server that has been silent for `reported_silence` refuses connections or stays silent.
 pub(crate) async fn confirm_failure(
     node: &Arc<Node>,
-    server: ServerId,
+    suspect: ServerInstance,
     address: &str,
     reported_silence: Duration,
 ) -> bool {
+    // A new leader need not repeat the confirmation that led to its election.
+    let failed_leader = *node.detector.failed_leader.lock();
+    if failed_leader.is_some_and(|(leader, time)| leader == suspect && time.elapsed() < SILENCE_TIMEOUT_MIN) {
+        return true;
+    }
+    let server = suspect.server;
     let (probe, witnesses) = (Probe::new(node), choose_witnesses(node, server, address));
     let mut relays = witnesses.iter().cycle();
     let answer = ping_until_answered(node, Some(server), &probe, |_| {

@@ -153,7 +153,7 @@ impl Leader {
             Finding::Crashed | Finding::Silent => {
                 let silence =
                     if arrival_time.elapsed() < REPORT_LIFETIME { report.get_silence() } else { Duration::ZERO };
-                confirm_failure(node, suspect.server, &address, silence).await.then_some(suspect)
+                confirm_failure(node, suspect, &address, silence).await.then_some(suspect)
             }
             // The reporter's test was on new connections, so a success elsewhere means a broken link.
             Finding::NotServing if is_serving_requests(node, &address).await => record_link(),

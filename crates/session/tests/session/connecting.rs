@@ -1,6 +1,10 @@
 //! Seeds, credentials, and the sources of maps.
 
-use epochstore_protocol::{Error, GroupId, GroupRequest, MapVersion, PoolReply, PoolRequest, Role, ServerId};
+use std::time::{Duration, Instant};
+
+use epochstore_protocol::{
+    Error, GroupId, GroupRequest, MAP_WAIT_TIMEOUT, MapVersion, PoolReply, PoolRequest, Role, ServerId,
+};
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::{Credential, PoolFile};
 use tokio::sync::watch;
@@ -87,4 +91,35 @@ async fn a_server_session_waits_for_its_first_map_and_follows_later_ones() {
     pool.wait_until(|_| session.get_placement().get_map().version == MapVersion(2)).await;
     let result = session.call_group(GroupId(GROUP_COUNT), GroupRequest::GetLastEpoch).await;
     assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_waiting_session_sends_few_map_requests_and_learns_of_a_change_without_a_report() {
+    let pool = MockPool::start(20);
+    pool.lock_state().is_detection_enabled = false;
+    let victim = pool.get_chunk_layout(0).members[7];
+    // The paused server is also the contact, and may hold a request for the map.
+    let servers = vec![pool.pool_file.servers[victim.0 as usize].clone(); 20];
+    let session = Session::connect(PoolFile { servers, ..pool.pool_file.clone() }, Default::default()).await.unwrap();
+    pool.pause_server(victim);
+    let (data, start_time) = (make_data(1, 1 << 20), Instant::now());
+    let exclude_victim = async {
+        pool.wait_until(|state| state.map_request_count >= 5).await;
+        // The first fetch and the first poll are not held.
+        assert!(start_time.elapsed() >= MAP_WAIT_TIMEOUT * 2, "five map requests within {:?}", start_time.elapsed());
+        pool.lock_state().mark_down(victim);
+    };
+    let (epoch, ()) = tokio::join!(write_chunk(&session, 0, &data), exclude_victim);
+    assert_eq!(pool.read_write(&session, epoch.unwrap()).await, data);
+}
+
+#[tokio::test]
+async fn a_silent_connection_to_a_server_that_stays_up_is_replaced() {
+    let pool = MockPool::start(5);
+    let session = pool.connect(SessionOptions { timeout: Duration::from_secs(20), ..Default::default() }).await;
+    let leader = pool.lock_state().placement.get_layout(GroupId(0)).replicas[0];
+    pool.lock_state().stalled_connection_server = Some(leader);
+    session.call_group(GroupId(0), GroupRequest::GetLastEpoch).await.unwrap();
+    let state = pool.lock_state();
+    assert_eq!((state.stalled_connection_server, state.placement.get_map().version), (None, MapVersion(1)));
 }

@@ -52,7 +52,9 @@ pub struct PoolState {
     pub fetch_count: usize,
     /// Each of these servers answers its next fetch as if the connection had failed.
     pub disconnecting_servers: BTreeSet<ServerId>,
-    pub load_factor: epochstore_protocol::LoadFactor,
+    pub map_request_count: usize,
+    /// This server stops reading the connection on which its next group request arrives.
+    pub stalled_connection_server: Option<ServerId>,
     /// The total size of the replies to gathers.
     pub gathered_bytes: usize,
     pub commit_faults: VecDeque<CommitFault>,
@@ -108,11 +110,10 @@ impl PoolState {
             Request::Fragment { map_version, .. } | Request::Group { map_version, .. } if map_version < map.version => {
                 Err(Error::StaleMap { current: map.version })
             }
-            Request::GetMap { known_version, .. } => Ok(Response::Map {
-                delta: map.compute_delta(known_version),
-                clock: Epoch::from_unix_time(SERVER_TIME),
-                load_factor: self.load_factor,
-            }),
+            Request::GetMap { known_version, .. } | Request::WaitForMap { known_version } => {
+                self.map_request_count += 1;
+                Ok(Response::Map { delta: map.compute_delta(known_version), clock: Epoch::from_unix_time(SERVER_TIME) })
+            }
             Request::Fragment { request: FragmentRequest::Store(copy), .. } => {
                 verify_fragment(copy.fragment, payload).unwrap();
                 self.store_count += 1;
@@ -247,6 +248,23 @@ struct MockServer {
 impl Service for MockServer {
     async fn handle_request(&self, _: &Claims, request: Request, payload: &[u8], responder: Responder) {
         let _ = self.is_paused.clone().wait_for(|is_paused| !is_paused).await;
+        if matches!(request, Request::Group { .. })
+            && self.state.lock().stalled_connection_server.take_if(|server| *server == self.server).is_some()
+        {
+            std::future::pending::<()>().await;
+        }
+        if let Request::WaitForMap { known_version } = request {
+            let (server, state, start_time) = (self.server, self.state.clone(), tokio::time::Instant::now());
+            tokio::spawn(async move {
+                while state.lock().placement.get_map().version <= known_version
+                    && start_time.elapsed() < MAP_WAIT_TIMEOUT
+                {
+                    tokio::time::sleep(Duration::from_millis(2)).await;
+                }
+                state.lock().handle_request(server, request, &[], responder);
+            });
+            return;
+        }
         let slow_server = self.state.lock().slow_server.filter(|(server, _)| *server == self.server);
         let store_delay = slow_server.map_or_else(|| self.state.lock().store_delay, |(_, delay)| delay);
         if !payload.is_empty() && !store_delay.is_zero() {
@@ -311,7 +329,8 @@ impl MockPool {
             slow_server: None,
             fetch_count: 0,
             disconnecting_servers: BTreeSet::new(),
-            load_factor: epochstore_protocol::LoadFactor::default(),
+            map_request_count: 0,
+            stalled_connection_server: None,
             gathered_bytes: 0,
             commit_faults: VecDeque::new(),
             commit_attempts: Vec::new(),

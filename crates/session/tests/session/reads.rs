@@ -249,9 +249,8 @@ async fn a_gather_decodes_around_corrupt_silent_and_missing_fragments() {
 }
 
 #[tokio::test]
-async fn a_read_in_a_busy_pool_retries_more_failed_connections_than_parities() {
+async fn a_read_retries_more_failed_connections_than_parities() {
     let pool = MockPool::start(5);
-    pool.lock_state().load_factor = epochstore_protocol::LoadFactor::from_connection_count(2000);
     let session = pool.connect(Default::default()).await;
     let data = make_data(1, 50_000);
     let epoch = write_chunk(&session, 0, &data).await.unwrap();

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    CopyId, Epoch, Error, FragmentRequest, GroupRequest, MapVersion, PoolReply, PoolRequest, Request, Response, Result,
-    ServerId, ServerInstance, Span, StripeScope, Ticket, UsageLevel,
+    CopyId, Epoch, Error, FragmentRequest, GroupRequest, MAP_WAIT_TIMEOUT, MapVersion, PoolReply, PoolRequest, Request,
+    Response, Result, ServerId, ServerInstance, Span, StripeScope, Ticket, UsageLevel,
 };
 use epochstore_stripe::{HolderGather, verify_fragment};
 use epochstore_transport::Reply;
@@ -46,12 +46,15 @@ pub(super) async fn handle_request(
         }
         Request::GetMap { known_version, minimum_version } => {
             catch_up(world, server, minimum_version)?;
-            let delta = world.get_placement(server).get_map().compute_delta(known_version);
-            Response::Map {
-                delta,
-                clock: Epoch::from_unix_time(world.get_cluster().get_pool_time()),
-                load_factor: Default::default(),
+            build_map_response(world, server, known_version)
+        }
+        Request::WaitForMap { known_version } => {
+            let deadline = world.get_time() + MAP_WAIT_TIMEOUT;
+            while catch_up(world, server, MapVersion(0))? <= known_version && world.get_time() < deadline {
+                world.sleep_for(MAP_WAIT_TIMEOUT / 20).await;
+                world.wait_for_instance(instance).await?;
             }
+            build_map_response(world, server, known_version)
         }
         Request::ReportBadFragment { scope, fragment } => {
             world.call_maintenance(server, |maintenance| maintenance.handle_bad_fragment(scope, fragment));
@@ -61,6 +64,11 @@ pub(super) async fn handle_request(
         request => panic!("the simulator does not serve {request:?}"),
     };
     Ok(Reply { response, payload: Bytes::new() })
+}
+
+fn build_map_response(world: &World, server: ServerId, known_version: MapVersion) -> Response {
+    let delta = world.get_placement(server).get_map().compute_delta(known_version);
+    Response::Map { delta, clock: Epoch::from_unix_time(world.get_cluster().get_pool_time()) }
 }
 
 fn call_pool(world: &World, server: ServerId, request: &PoolRequest) -> Result<PoolReply> {

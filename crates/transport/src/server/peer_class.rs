@@ -42,10 +42,6 @@ impl PeerClass {
         }
     }
 
-    pub fn count_connections(&self) -> usize {
-        self.connection_count_max - self.connections.available_permits()
-    }
-
     pub fn admit_connection(&self) -> Result<(SemaphorePermit<'_>, SocketPermit)> {
         let limit = self.connection_count_max;
         self.connections.try_acquire().ok().zip(LASTING_SOCKETS.try_add_socket(limit)).ok_or_else(|| {

@@ -71,9 +71,6 @@ pub trait Service: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Is called with the count of client connections once a second.
-    fn record_client_count(&self, _connection_count: usize) {}
-
     /// Returns whether `credential` was revoked. It is called for every request from a client.
     fn is_revoked(&self, credential: CredentialId) -> bool;
 }

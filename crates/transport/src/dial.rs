@@ -1,0 +1,93 @@
+//! Opens TCP connections that recover from packet loss sooner than the kernel's exponential backoff does.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
+
+use epochstore_protocol::Role;
+use socket2::SockRef;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use crate::socket::set_options;
+
+/// The kernel repeats a lost SYN only after 1 s. A second attempt starts after the minimum, and is replaced at
+/// intervals that double up to the maximum. That at most doubles the SYNs of a connect that takes several seconds.
+const ATTEMPT_INTERVAL_MIN: Duration = Duration::from_millis(250);
+const ATTEMPT_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// A server's connection fails, and the next message replaces it, once sent bytes are unacknowledged for this long.
+/// Notifications have no replies, so nothing else would notice.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Connects on behalf of a process whose credential has `role`.
+pub(crate) async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpStream> {
+    let stream = race_attempts(|| connect_first_address(addresses)).await?;
+    if role == Role::Server
+        && let Err(error) = SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))
+    {
+        tracing::debug!(%error, "cannot set TCP_USER_TIMEOUT");
+    }
+    Ok(stream)
+}
+
+/// Tries `addresses` in order. The options are set before the handshake, which initializes the congestion control.
+async fn connect_first_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    for &address in addresses {
+        let connect = async {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            set_options(SockRef::from(&socket))?;
+            socket.connect(address).await
+        };
+        match connect.await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+/// Returns the first result of any attempt. The first attempt is never abandoned, since it may be in a long queue.
+async fn race_attempts<Attempt: Future>(start_attempt: impl Fn() -> Attempt) -> Attempt::Output {
+    let first_attempt = pin!(start_attempt());
+    let further_attempts = async {
+        let mut interval = ATTEMPT_INTERVAL_MIN;
+        sleep(interval).await;
+        loop {
+            match timeout(interval, start_attempt()).await {
+                Ok(result) => return result,
+                Err(_) => interval = (interval * 2).min(ATTEMPT_INTERVAL_MAX),
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = first_attempt => result,
+        result = further_attempts => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn lost_attempts_are_replaced_and_a_slow_first_attempt_is_kept() {
+        for (successful_index, latency, expected_duration, expected_count) in
+            [(0, 10, 10, 1), (1, 10, 260, 2), (4, 10, 2010, 5), (0, 3500, 3500, 6)]
+        {
+            let (attempt_count, start_time) = (Cell::new(0), Instant::now());
+            race_attempts(|| {
+                let is_successful = attempt_count.replace(attempt_count.get() + 1) == successful_index;
+                sleep(Duration::from_millis(if is_successful { latency } else { 60_000 }))
+            })
+            .await;
+            assert_eq!((start_time.elapsed().as_millis(), attempt_count.get()), (expected_duration, expected_count));
+        }
+    }
+}
