@@ -33,6 +33,10 @@ const PENDING_BYTES_MAX: usize = 32 << 20;
 const CONFIRMATION_COUNT_MAX: usize = 1 << 16;
 /// How long a record or a confirmation may be outstanding before the backups are probed, and again after that.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader gives up its configuration once it has waited this long for a backup that sends nothing.
+const SILENT_BACKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same while all backups answer. They are then overloaded, and a new configuration would add to their load.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Upper bound of the bytes that one probe's answer retransmits, beyond the first record.
 const RETRANSMISSION_BYTES_MAX: Threshold<usize> = define_threshold!(4 << 20, 0..=512);
 
@@ -63,6 +67,7 @@ struct Backup {
     /// A probe round, and the last record that was sent before it. If the answer lacks that record, it was lost.
     loss_check: Option<(u64, LogPosition)>,
     latencies: RecentLatencies,
+    acknowledgment_time: Duration,
 }
 
 pub(super) struct Batch {
@@ -96,7 +101,13 @@ impl ReplicatedLog {
             group: replica.state.group,
             configuration: replica.configuration.id,
             backups: backups
-                .map(|&instance| Backup { instance, progress, loss_check: None, latencies: RecentLatencies::default() })
+                .map(|&instance| Backup {
+                    instance,
+                    progress,
+                    loss_check: None,
+                    latencies: RecentLatencies::default(),
+                    acknowledgment_time: Duration::ZERO,
+                })
                 .collect(),
             last_position: position,
             open_buffer: Vec::new(),
@@ -201,6 +212,7 @@ impl ReplicatedLog {
 
     pub fn handle_acknowledgment(&mut self, sender: ServerInstance, reported: BackupProgress, context: &mut Context) {
         let Some(backup) = self.backups.iter_mut().find(|backup| backup.instance == sender) else { return };
+        backup.acknowledgment_time = context.now.monotonic;
         let progress = &mut backup.progress;
         let oldest_awaited = self.batches.iter().find(|batch| batch.position > progress.durable);
         if let Some(batch) = oldest_awaited.filter(|batch| batch.position <= reported.durable) {
@@ -253,9 +265,16 @@ impl ReplicatedLog {
     }
 
     /// Returns since when the oldest record or confirmation has been outstanding.
-    pub fn get_oldest_wait_start(&self) -> Option<Duration> {
+    fn get_oldest_wait_start(&self) -> Option<Duration> {
         let batch_time = self.batches.front().map(|batch| batch.send_time);
         find_earliest([batch_time, self.confirmations.front().map(|confirmation| confirmation.arrival_time)])
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        let Some(wait_start) = self.get_oldest_wait_start() else { return false };
+        let is_silent = |backup: &Backup| now >= wait_start.max(backup.acknowledgment_time) + SILENT_BACKUP_TIMEOUT;
+        now >= wait_start + STALL_TIMEOUT
+            || self.backups.iter().any(|backup| self.is_lagging(backup) && is_silent(backup))
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {

@@ -39,8 +39,6 @@ use crate::state::{FreedStripes, Outcome, build_deleted_error};
 use crate::timer::{find_earliest, take_if_due};
 use crate::{Action, LeaderView, MaintenanceCommand};
 
-/// A leader whose log makes no progress for this long gives up its configuration.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Interval at which unfinished cross-group commits, intents and blocked reads are checked for timeouts.
 const TRANSACTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// An unanswered two-phase commit message is repeated after this long, and at once under a new map.
@@ -262,7 +260,7 @@ impl Leader {
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        self.log.get_oldest_wait_start().is_some_and(|start| now >= start + STALL_TIMEOUT)
+        self.log.is_stalled(now)
     }
 
     pub fn write_checkpoint(&mut self, context: &mut Context) {

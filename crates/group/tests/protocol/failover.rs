@@ -209,6 +209,19 @@ fn a_stalled_group_answers_with_the_server_that_it_waits_for() {
 }
 
 #[test]
+fn a_leader_keeps_its_configuration_while_an_overloaded_backup_answers() {
+    let mut cluster = Cluster::start(1);
+    let backup = cluster.get_replicas(FIRST)[1];
+    cluster.get_server(backup).disk_delay = Duration::from_secs(15);
+    let commit = cluster.build_commit(&[FIRST], 1);
+    let token = cluster.submit_request(FIRST, GroupRequest::Commit(commit));
+    cluster.run_for(Duration::from_secs(12));
+    assert_eq!(cluster.replies.get(&token), None);
+    cluster.run_for(Duration::from_secs(40));
+    cluster.wait_for_reply(token).unwrap();
+}
+
+#[test]
 fn a_sealed_replica_blocks_the_old_leader_before_the_successor_is_recorded() {
     let mut cluster = Cluster::start(1);
     let deposed = cluster.get_leader(FIRST);
