@@ -8,7 +8,7 @@ use epochstore_protocol::{Error, Request, Result, decode};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{Connection, Reply};
-use crate::frame::HEADER_BYTES;
+use crate::frame::{FrameKind, HEADER_BYTES};
 
 /// The replacement of one socket.
 pub struct SimulatedConnection {
@@ -45,7 +45,8 @@ impl SimulatedConnection {
                     }
                 }
                 Some(batch) = poll_fn(|context| connection.outbox.poll_batch(context)) => {
-                    for (frame, ()) in batch {
+                    // A cancellation may always arrive too late, so the simulated server answers every request.
+                    for (frame, ()) in batch.into_iter().filter(|(frame, ())| frame.kind != FrameKind::Cancellation) {
                         let request = decode(&frame.head[HEADER_BYTES..])?;
                         (self.send_request)(frame.request_id, request, frame.payload.concat().into());
                     }
