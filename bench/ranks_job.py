@@ -24,9 +24,9 @@ def list_library_flags() -> list[str]:
     return [*flags, f"-Wl,-rpath,{query_library_variable('libdir')}"]
 
 
-def build_program(path: Path) -> Path:
-    flags = [*list_library_flags(), "-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-lm"]
-    run_command(["cc", *sorted(BENCH_DIRECTORY.glob("ranks/*.c")), *flags, "-o", path])
+def build_program(path: Path, source_pattern: str = "ranks/*.c", *extra_flags: str) -> Path:
+    flags = [*list_library_flags(), "-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-lm", *extra_flags]
+    run_command(["cc", *sorted(BENCH_DIRECTORY.glob(source_pattern)), *flags, "-o", path])
     return path
 
 

@@ -1,7 +1,8 @@
-"""Tiny runs of the rank benchmark. scripts/test-native runs them with its library and its pool, EPOCHSTORE_POOL."""
+"""Tiny runs of the benchmarks. scripts/test-native runs them with its library and its pool, EPOCHSTORE_POOL."""
 
 from __future__ import annotations
 
+import argparse
 import json
 import os
 import socket
@@ -11,6 +12,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from models_pool import add_pool_options, start_model_pool
 from ranks_hosts import HostGroup
 from ranks_job import build_program, start_job
 from run_ranks import WORKLOADS, build_parser
@@ -72,6 +74,29 @@ class RankBenchmarkTest(unittest.TestCase):
         ):
             for phase, step in [("connect", 1), ("open", 1), ("read", 1), ("verify", 2)]:
                 job.run_phase(phase, step)
+
+
+class ModelBenchmarkTest(unittest.TestCase):
+    def test_readers_load_few_piece_tables(self) -> None:
+        parser = argparse.ArgumentParser()
+        add_pool_options(parser)
+        with start_model_pool(parser.parse_args(["--servers", "6"])) as pool:
+
+            def measure_program(name: str, arguments: str) -> Record:
+                return pool.measure_command(pool.build_program(name), *arguments.split())
+
+            # Each of the 144 tables has more than 2 KiB.
+            measure_program("model_job", "-n 144 -v 400 -f 0 -p 8 -c 4 columns columns")
+            level = measure_program("analyst_get", "columns 1/1/7:1:1/0:24:1/0:24:1")
+            point = measure_program("analyst_get", "columns 1/1/7:1:1/0:1:1/0:1:1")
+            self.assertLess(level["received_mib"] - point["received_mib"], 144 / 1024)
+
+            # Each of the 128 tables has a list of 1,024 runs, with more than a byte for each.
+            mesh_arguments = "-n 128 -v 1 -e 32 -l 1 -c 4 mesh random-mesh"
+            measure_program("model_job", mesh_arguments)
+            same_count = measure_program("model_job", f"-r 128 {mesh_arguments}")["ranks"]
+            other_count = measure_program("model_job", f"-r 96 {mesh_arguments}")["ranks"]
+            self.assertLess(other_count["received_mib"] / 96 - same_count["received_mib"] / 128, 64 / 1024)
 
 
 if __name__ == "__main__":
