@@ -7,6 +7,7 @@ from typing import Any, Self
 
 import numpy as np
 import xarray
+from numpy.typing import NDArray
 from xarray.core import indexing
 
 # xarray expands index arrays to the size of the result, and reads the bounding slice of all but one of them.
@@ -40,6 +41,16 @@ class RunVariable(xarray.Variable):
             return result
         selected = source[key].chunk(dict(result.chunksizes), name=f"read-{result.data.name}")
         return result.copy(deep=False, data=selected.data)
+
+    @property
+    def values(self) -> NDArray[Any]:
+        # One get fills the result. Dask would hold every chunk in memory, and then copy them all on one thread.
+        source = None if self.chunks is None else self._find_lazy_source()
+        return super().values if source is None else source.values
+
+    @values.setter
+    def values(self, values: Any) -> None:
+        self.data = values
 
     def _find_lazy_source(self) -> xarray.Variable | None:
         """Return the variable that the Dask array was made from, if no operation has been applied to it since."""

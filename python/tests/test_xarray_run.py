@@ -87,8 +87,9 @@ def test_dask_selections_match_numpy(run: epochstore.Run) -> None:
                 continue
             actual, expected = actual.isel({dimension: key}), expected.isel({dimension: key})
         xarray.testing.assert_identical(actual.compute(), expected)
+        np.testing.assert_array_equal(actual.values, expected.values, strict=True)
     field[0, 0] = -1
-    assert field[0, 0, 0, 0] == -1
+    assert field[0, 0, 0, 0] == field.values[0, 0, 0, 0] == -1
 
 
 def test_steps_may_differ_in_variables_shapes_and_attributes(run: epochstore.Run, tmp_path: Path) -> None:
