@@ -70,6 +70,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--directory", type=Path, help="a directory on the disk to measure")
     add("--servers-down", type=int, default=0, help="repeat the restart with this many servers down")
     add("--discard-writes", metavar="GB_PER_SECOND", help="use the discarding device, which allows no reads")
+    add("--device-limits", metavar="LIMITS", help="give each server a modelled disk, such as 20,server-13=5:15")
     add("--limit", choices=["disk", "tcp", "none"], help="measured before and after (default: disk; tcp if discarding)")
     add = parser.add_argument_group("an existing pool, from one host or many").add_argument
     add("--pool", type=Path, help="the pool file")
@@ -94,6 +95,8 @@ def parse_options(case: str) -> argparse.Namespace:
         (not 0 <= (options.client_hosts or 0) <= options.hosts, "--client-hosts must be at most --hosts"),
         (options.hosts > 1 and not (options.pool and options.coordinator), "--hosts needs --pool and --coordinator"),
         (options.pool and options.servers_down, "--servers-down cannot be combined with --pool"),
+        (options.pool and options.device_limits, "--device-limits cannot be combined with --pool"),
+        ("=" in (options.device_limits or "").split(",")[0], "--device-limits must start with all servers' rate"),
         (options.discard_writes and options.readers, "--readers cannot be combined with --discard-writes"),
         (not 0 <= (options.kill_at or 0) <= 1, "--kill-at must be from 0 to 1"),
         (options.pool and is_victim_host and not options.pid_files, "--kill-at needs --pid-files on the last host"),
@@ -104,6 +107,8 @@ def parse_options(case: str) -> argparse.Namespace:
         options.restart_ranks = options.ranks
     if options.discard_writes:
         options.restart_ranks = 0
+    if options.device_limits:
+        options.limit = "device"
     options.limit = options.limit or ("none" if options.pool else "tcp" if options.discard_writes else "disk")
     return options
 
@@ -171,6 +176,8 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
     cluster_arguments = ["--servers", options.servers, *options.cluster_arguments.split()]
     if options.discard_writes:
         os.environ["EPOCHSTORE_DISCARD_WRITES"] = options.discard_writes
+    if options.device_limits:
+        os.environ["EPOCHSTORE_DEVICE_LIMITS"] = options.device_limits
     with contextlib.ExitStack() as stack:
         pool = None if options.pool else stack.enter_context(start_pool(options.binary, directory, *cluster_arguments))
         os.environ.update(pool.environment if pool else {"EPOCHSTORE_POOL": str(options.pool)})
@@ -188,12 +195,15 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
     return result
 
 
-def measure_limit(kind: str, directory: Path) -> dict[str, float]:
+def measure_limit(options: argparse.Namespace, directory: Path) -> dict[str, float]:
     """Return limits in GiB/s of application data, by the name of the share that each defines."""
-    if kind == "disk":
+    if options.limit == "device":
+        rate = options.servers * float(options.device_limits.split(",")[0].split(":")[0]) / 1024
+        return {"write": rate / CODING_OVERHEAD, "read": rate}
+    if options.limit == "disk":
         disk = measure_disk(directory)
         return {name: rate / (1 if name == "read" else CODING_OVERHEAD) for name, rate in disk.items()}
-    if kind == "tcp":
+    if options.limit == "tcp":
         program, core_count = directory / "tcp_limit", min(64, max(2, os.cpu_count() or 2))
         run_command(["cc", "-O2", "-pthread", BENCH_DIRECTORY / "tcp_limit.c", "-lisal", "-o", program])
         server_count = max(1, core_count * 3 // 8)
@@ -206,9 +216,9 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
     options.program = (options.program or directory / "rank_checkpoint").resolve()
     if not options.program.exists():
         build_program(options.program)
-    before = measure_limit(options.limit, directory)
+    before = measure_limit(options, directory)
     result = measure_job(options, directory)
-    after = measure_limit(options.limit, directory)
+    after = measure_limit(options, directory)
     result["limits"] = {name: [before[name], after[name]] for name in before}
     restarts = [result[name] for name in ("restart", "degraded_restart") if name in result]
     for name, rates in result["limits"].items():

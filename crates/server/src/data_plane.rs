@@ -21,7 +21,7 @@ use crate::file_system::FileSystem;
 use crate::grants::WindowGrants;
 use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
 use crate::group_hosts::LocalHosts;
-use crate::memory_limit::compute_default_index_memory;
+use crate::memory_limit::{INDEX_MEMORY_DIVISOR, READ_CACHE_MEMORY_DIVISOR, compute_server_memory};
 use crate::view::PoolView;
 
 /// How many threads may receive fragments for one target at once. That exceeds the bandwidth of any device.
@@ -61,10 +61,13 @@ impl DataPlane {
             devices.active.iter().map(|device| FileSystem::open(&device.directory)).collect::<Result<_>>()?;
         let instance = node.wait_for_registration().await?;
         let view = PoolView::start(node.clone(), node.wait_for_map(MapVersion(1)).await?);
-        let compute_default = || compute_default_index_memory(view.get_placement().get_map(), instance.server);
-        let memory = Arc::new(MemoryBudget::new(index_memory_bytes.unwrap_or_else(compute_default)));
+        let memory_bytes = compute_server_memory(view.get_placement().get_map(), instance.server);
+        let memory = Arc::new(MemoryBudget::new(index_memory_bytes.unwrap_or(memory_bytes / INDEX_MEMORY_DIVISOR)));
         let targets = devices.list_active_targets();
         let target_count = targets.len() as u16;
+        for target in &targets {
+            target.set_read_cache_limit((memory_bytes / READ_CACHE_MEMORY_DIVISOR) as usize / targets.len());
+        }
         let (mut handles, mut receivers) = (Vec::new(), Vec::new());
         for (target_index, replicas) in (0..).zip(replicas) {
             let options =

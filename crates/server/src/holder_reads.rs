@@ -62,6 +62,10 @@ impl ReadReceiver for Fetch {
         self.context.responder.get_connection_id()
     }
 
+    fn report_progress(&self) {
+        self.context.responder.report_progress();
+    }
+
     fn try_reserve_memory(&mut self, byte_count: usize) -> bool {
         self.context.responder.try_reserve_payload(byte_count)
     }
@@ -97,6 +101,10 @@ impl Gather {
 impl ReadReceiver for Gather {
     fn get_client_id(&self) -> usize {
         self.context.responder.get_connection_id()
+    }
+
+    fn report_progress(&self) {
+        self.context.responder.report_progress();
     }
 
     fn try_reserve_memory(&mut self, _: usize) -> bool {

@@ -1,4 +1,4 @@
-//! The default limit of a server's index memory.
+//! Divides a server's memory between its index and its read caches.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -8,12 +8,14 @@ use rustix::process::{Resource, getrlimit};
 
 /// The index gets one part in this many of a server's memory. The rest is for buffers and the reserve, and for the
 /// logs, images and second copies of a restart or failover. `journal/admission-control.md` has the measurements.
-const MEMORY_DIVISOR: u64 = 6;
+pub(crate) const INDEX_MEMORY_DIVISOR: u64 = 6;
+/// The read caches may grow to one part in this many. `journal/slow-disks.md` has the measurements.
+pub(crate) const READ_CACHE_MEMORY_DIVISOR: u64 = 6;
 /// The least memory that a server expects of a host that it shares.
 const SHARE_BYTES_MIN: u64 = 192 << 20;
 
-/// Returns the limit for `server`, which shares its host and control group with the servers of the same host name.
-pub(crate) fn compute_default_index_memory(map: &PoolMap, server: ServerId) -> u64 {
+/// Returns the memory of `server`, which shares its host and control group with the servers of the same host name.
+pub(crate) fn compute_server_memory(map: &PoolMap, server: ServerId) -> u64 {
     let system = rustix::system::sysinfo();
     let host_bytes = (system.totalram as u64).saturating_mul(system.mem_unit.into());
     let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
@@ -23,7 +25,7 @@ pub(crate) fn compute_default_index_memory(map: &PoolMap, server: ServerId) -> u
     let shared_bytes = host_bytes.min(cgroup_bytes);
     let share_bytes = (shared_bytes / server_count.max(1) as u64).max(SHARE_BYTES_MIN.min(shared_bytes));
     let process_limits = [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current);
-    process_limits.fold(share_bytes, u64::min) / MEMORY_DIVISOR
+    process_limits.fold(share_bytes, u64::min)
 }
 
 fn get_host_name(address: &str) -> &str {

@@ -40,6 +40,8 @@ pub struct Batch {
     pub staged_counts: Vec<usize>,
     /// The room for further records, with their directory and summary entries.
     pub remaining_bytes: usize,
+    /// See [`BatchSample::is_short`](crate::batch_limit::BatchSample::is_short).
+    pub is_short: bool,
     payloads: Vec<Payload>,
     /// Only a replica's last state in the batch is written, because a batch takes effect as a whole.
     states: BTreeMap<ReplicaKey, Option<ReplicaState>>,
@@ -74,8 +76,8 @@ impl Batch {
         self.states.insert(key, state);
     }
 
-    /// Adds as many of the first staged fragments as fit.
-    pub fn add_staged(&mut self, buffers: &VecDeque<StagingBuffer>) {
+    /// Adds as many of the first staged fragments as fit, and returns whether all did.
+    pub fn add_staged(&mut self, buffers: &VecDeque<StagingBuffer>) -> bool {
         for buffer in buffers {
             let padding_bytes = 2 * BLOCK_BYTES;
             self.remaining_bytes = self.remaining_bytes.saturating_sub(padding_bytes);
@@ -90,9 +92,10 @@ impl Batch {
                 self.staged_counts.push(count);
             }
             if count < buffer.fragments.len() {
-                return;
+                return false;
             }
         }
+        true
     }
 
     /// Places the batch at `offset` of a segment. Each fragment is written with the highest generation under which it

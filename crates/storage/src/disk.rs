@@ -18,6 +18,8 @@ use rustix::io::{Errno, retry_on_intr};
 #[cfg(feature = "discarding-device")]
 use crate::discarding_device::DiscardingDevice;
 use crate::format::BLOCK_BYTES;
+#[cfg(feature = "discarding-device")]
+use crate::limited_device::{LimitedDevice, SYNC_OPERATION_COUNT, sleep_until};
 
 /// Entries that belong to the pool service and to the file system.
 const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];
@@ -90,6 +92,8 @@ pub struct Disk {
     pub faults: crate::faults::Faults,
     #[cfg(feature = "discarding-device")]
     discarding_device: Option<DiscardingDevice>,
+    #[cfg(feature = "discarding-device")]
+    pub limited_device: Option<LimitedDevice>,
     directory: File,
 }
 
@@ -112,6 +116,8 @@ impl Disk {
             faults: crate::faults::Faults::default(),
             #[cfg(feature = "discarding-device")]
             discarding_device: DiscardingDevice::read_selection()?,
+            #[cfg(feature = "discarding-device")]
+            limited_device: LimitedDevice::read_selection(path)?,
             directory,
         })
     }
@@ -240,6 +246,9 @@ impl Disk {
             self.counters.write_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             return Ok(());
         }
+        #[cfg(feature = "discarding-device")]
+        let completion_time = (self.limited_device.as_ref())
+            .map(|device| device.schedule_transfer(slices.iter().map(|slice| slice.len()).sum(), 1));
         while !slices.is_empty() {
             let write = || Ok(retry_on_intr(|| rustix::io::pwritev(&file.file, slices, offset))?);
             let written_bytes = match retry_on_resource_shortage(write) {
@@ -250,6 +259,8 @@ impl Disk {
             offset += written_bytes as u64;
             IoSlice::advance_slices(&mut slices, written_bytes);
         }
+        #[cfg(feature = "discarding-device")]
+        completion_time.into_iter().for_each(sleep_until);
         Ok(())
     }
 
@@ -265,6 +276,12 @@ impl Disk {
         self.counters.sync_count.fetch_add(1, Ordering::Relaxed);
         #[cfg(feature = "discarding-device")]
         if self.get_discarding_device(file.id).is_some() {
+            return Ok(());
+        }
+        #[cfg(feature = "discarding-device")]
+        if let Some(device) = &self.limited_device {
+            // The latency of the host's disk would add to that of the model.
+            sleep_until(device.schedule_transfer(0, SYNC_OPERATION_COUNT));
             return Ok(());
         }
         file.file.sync_data().map_err(convert)

@@ -7,6 +7,7 @@
 //! live records is reused in place, and `compaction` empties those with few. `docs/disk-format.md` specifies the files.
 
 mod batch;
+mod batch_limit;
 mod buffer;
 mod compaction;
 #[cfg(feature = "discarding-device")]
@@ -17,6 +18,8 @@ mod faults;
 mod format;
 mod fragment_index;
 mod inventory;
+#[cfg(feature = "discarding-device")]
+mod limited_device;
 mod log;
 mod options;
 mod pacing;

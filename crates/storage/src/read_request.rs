@@ -55,6 +55,9 @@ pub trait ReadReceiver: Send + 'static {
         0
     }
 
+    /// Called every few seconds for one queued read of each client, while the device completes others.
+    fn report_progress(&self) {}
+
     /// Called at most once, just before the device is read. If it returns false, the read is refused.
     fn try_reserve_memory(&mut self, byte_count: usize) -> bool;
 
@@ -67,12 +70,17 @@ pub trait ReadReceiver: Send + 'static {
 
 /// [`ReadReceiver`] as a trait object.
 trait BoxedReceiver: Send {
+    fn report_progress(&self);
     fn try_reserve_memory(&mut self, byte_count: usize) -> bool;
     fn handle_refusal(self: Box<Self>, byte_count: usize);
     fn handle_result(self: Box<Self>, result: Result<ReadBytes>);
 }
 
 impl<R: ReadReceiver> BoxedReceiver for R {
+    fn report_progress(&self) {
+        R::report_progress(self);
+    }
+
     fn try_reserve_memory(&mut self, byte_count: usize) -> bool {
         R::try_reserve_memory(self, byte_count)
     }
@@ -133,6 +141,10 @@ impl ReadRequest {
     /// Returns the range from the first byte of the result to its last.
     pub fn get_required_bounds(&self) -> Span {
         compute_bounds(&self.spans)
+    }
+
+    pub fn report_progress(&self) {
+        self.receiver.report_progress();
     }
 
     /// Returns the request if its receiver has memory for the result, and refuses it otherwise.

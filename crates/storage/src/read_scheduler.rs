@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use epochstore_protocol::Span;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::{SmallVec, smallvec};
 
 use crate::buffer::HUGE_PAGE_BYTES;
@@ -95,6 +95,13 @@ impl ReadScheduler {
 
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
+    }
+
+    /// Tells each client with a queued request that the queue advances.
+    pub fn report_progress(&self) {
+        let mut client_ids = HashSet::default();
+        let requests = self.requests.values().filter(|request| client_ids.insert(request.client_id));
+        requests.for_each(ReadRequest::report_progress);
     }
 
     /// Removes the next request together with the neighbours that fit in `bytes_max`, which is at most a huge page.

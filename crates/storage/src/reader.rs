@@ -6,7 +6,7 @@
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::{Arc, atomic::Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{mem, slice, thread};
 
 use bytes::Bytes;
@@ -35,12 +35,14 @@ const SUBMISSION_READ_COUNT_MAX: usize = 8;
 const IN_FLIGHT_BYTES_MIN: usize = 768 << 10;
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
 const IN_FLIGHT_DEMAND_DIVISOR: usize = 16;
-/// The cache may keep what the device delivers in about a second.
+/// The cache may always keep what the device delivers in about a second.
 const CACHE_DEMAND_FACTOR: usize = 5;
 /// A shorter rest of a page does not limit the next read, because a full fragment would not fit.
 const PAGE_REST_BYTES_MIN: usize = 264 << 10;
 /// A cached read that spans at least this fraction of its fragment reads all of it, for the fragment's other readers.
 const WHOLE_FRAGMENT_DIVISOR: u32 = 4;
+/// How often the clients with queued reads learn that the queue advances. Well below their timeout.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 struct ReaderState {
     disk: Arc<Disk>,
@@ -77,6 +79,11 @@ impl Reader {
             .map_err(|error| Error::Io(format!("cannot create an eventfd: {error}")))?;
         let cache = Mutex::new(ReadCache::new());
         Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue: WorkerQueue::new(), wakeup, cache })))
+    }
+
+    /// See [`ReadCache::set_memory_limit`].
+    pub fn set_cache_limit(&self, byte_count: usize) {
+        self.0.cache.lock().set_memory_limit(byte_count);
     }
 
     /// Completes `request` on this thread if its bytes are cached.
@@ -119,6 +126,8 @@ struct StartedRead {
     file: Rc<DiskFile>,
     /// Has `read.get_length()` bytes.
     lease: BufferLease,
+    #[cfg(feature = "discarding-device")]
+    completion_time: Option<Instant>,
 }
 
 impl StartedRead {
@@ -126,6 +135,8 @@ impl StartedRead {
     /// how an error of the ring gets retried. If that fails, each request is read alone, so that an unreadable block
     /// fails only the requests that need it.
     fn finish(self, state: &ReaderState, ring_read_bytes: usize) {
+        #[cfg(feature = "discarding-device")]
+        self.completion_time.into_iter().for_each(crate::limited_device::sleep_until);
         state.disk.counters.read_bytes.fetch_add(ring_read_bytes as u64, Ordering::Relaxed);
         let offset = self.read.get_offset();
         let is_complete = offset + ring_read_bytes >= self.read.bounds.get_end() as usize
@@ -199,9 +210,17 @@ impl ReaderThread {
     }
 
     fn run(mut self) {
+        let mut report_time = None;
         loop {
             self.state.queue.take_items().into_iter().for_each(|request| self.add_request(request));
-            if self.start_reads() | self.finish_reads() {
+            let has_progress = self.start_reads() | self.finish_reads();
+            if self.scheduler.is_empty() {
+                report_time = None;
+            } else if has_progress && report_time.get_or_insert_with(Instant::now).elapsed() >= PROGRESS_INTERVAL {
+                report_time = Some(Instant::now());
+                self.scheduler.report_progress();
+            }
+            if has_progress {
                 continue;
             }
             let is_reading = self.unused_indexes.len() < QUEUE_DEPTH;
@@ -254,7 +273,14 @@ impl ReaderThread {
             self.demand.record_transfer(read.get_length());
             self.state.disk.counters.read_count.fetch_add(1, Ordering::Relaxed);
             match self.open_segment(read.slot) {
-                Ok(file) => self.start_read(StartedRead { read, file, lease }),
+                Ok(file) => self.start_read(StartedRead {
+                    #[cfg(feature = "discarding-device")]
+                    completion_time: (self.state.disk.limited_device.as_ref())
+                        .map(|device| device.schedule_transfer(read.get_length(), 1)),
+                    read,
+                    file,
+                    lease,
+                }),
                 Err(error) => read.requests.into_iter().for_each(|request| request.complete(Err(error.clone()))),
             }
         }

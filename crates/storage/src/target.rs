@@ -270,6 +270,11 @@ impl Target {
         }
     }
 
+    /// Lets the read cache grow to `byte_count` while further readers of its fragments are expected.
+    pub fn set_read_cache_limit(&self, byte_count: usize) {
+        self.shared.reader.set_cache_limit(byte_count);
+    }
+
     /// Returns the segment of a fragment, the spans of `ranges` in it, and its key in the cache.
     fn pin_ranges(
         &self,

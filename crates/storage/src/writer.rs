@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use epochstore_protocol::{Error, Result};
 
 use crate::batch::Batch;
+use crate::batch_limit::{BatchLimit, BatchSample};
 use crate::buffer::{HUGE_PAGE_BYTES, IoBuffer};
 use crate::compaction::Compactor;
 use crate::log::Log;
@@ -25,6 +26,8 @@ use crate::staging::{StagingBuffer, get_staging_charge};
 const IDLE_DELAY: Duration = Duration::from_millis(500);
 /// How often a full file system is tried again.
 const ALLOCATION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// For this long after a read, more are expected.
+const RECENT_READ_DURATION: Duration = Duration::from_secs(10);
 /// A batch prefix up to this size uses ordinary pages, so that small commits need no huge page.
 const SMALL_PREFIX_BYTES: usize = 160 << 10;
 
@@ -38,6 +41,9 @@ pub struct Writer {
     backlog: VecDeque<StagingBuffer>,
     small_prefix: IoBuffer,
     pacer: Pacer,
+    batch_limit: BatchLimit,
+    /// The end of the last batch during which the device was read.
+    last_read_time: Option<Instant>,
 }
 
 impl Writer {
@@ -49,6 +55,8 @@ impl Writer {
             log,
             replicas,
             backlog: VecDeque::new(),
+            batch_limit: BatchLimit::default(),
+            last_read_time: None,
             small_prefix: IoBuffer::new(SMALL_PREFIX_BYTES),
         }
     }
@@ -189,12 +197,17 @@ impl Writer {
         batch.remaining_bytes = self.log.get_remaining_bytes().min(self.shared.tuning.batch_bytes_max as usize);
         self.shared.queued_record_bytes.fetch_sub(self.replicas.fill_batch(batch)?, Ordering::Relaxed);
         self.compactor.fill_batch(batch, !self.backlog.is_empty());
-        batch.add_staged(&self.backlog);
+        let has_recent_reads = self.last_read_time.is_some_and(|time| time.elapsed() < RECENT_READ_DURATION);
+        let limit = self.batch_limit.choose_limit(has_recent_reads).filter(|&limit| limit < batch.remaining_bytes);
+        batch.remaining_bytes = limit.unwrap_or(batch.remaining_bytes);
+        let has_all_fragments = batch.add_staged(&self.backlog);
+        batch.is_short = limit.is_some() && !has_all_fragments;
         Ok(())
     }
 
     fn write_batch(&mut self, batch: &mut Batch) -> Result<()> {
-        let started_at = Instant::now();
+        let (started_at, old_read_bytes) =
+            (Instant::now(), self.shared.disk.counters.read_bytes.load(Ordering::Relaxed));
         let head = self.log.head.as_ref().expect("only a head has room for entries");
         let (slot, salt) = (head.slot, head.salt);
         let layout = batch.compute_layout(head.position.offset, &self.backlog, &self.shared.inventory.lock());
@@ -205,6 +218,10 @@ impl Writer {
         };
         let prefix = &mut large_prefix.as_mut().unwrap_or(&mut self.small_prefix)[..layout.prefix_bytes];
         self.log.append_batch(&layout.directory, batch.encode(&layout, salt, &self.backlog, prefix))?;
+        let read_bytes = (self.shared.disk.counters.read_bytes.load(Ordering::Relaxed) - old_read_bytes) as usize;
+        self.last_read_time = (read_bytes > 0).then(Instant::now).or(self.last_read_time);
+        let (written_bytes, duration) = (layout.directory.span.length as usize, started_at.elapsed());
+        self.batch_limit.record_batch(BatchSample { written_bytes, read_bytes, duration, is_short: batch.is_short });
         batch.apply(slot, &layout.directory, &mut self.shared.inventory.lock());
         if let Some(buffer) = large_prefix.filter(|buffer| buffer.len() == HUGE_PAGE_BYTES) {
             self.shared.queues.lock().staging.pool.return_buffer(buffer);

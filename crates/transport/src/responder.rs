@@ -185,6 +185,13 @@ impl Responder {
         self.charge.as_ref().map_or(0, |charge| Arc::as_ptr(&charge.channel).addr())
     }
 
+    /// Tells the peer that its request waits in a queue that advances, which restarts its timeout.
+    pub fn report_progress(&self) {
+        if let Some(charge) = &self.charge {
+            charge.channel.report_progress();
+        }
+    }
+
     /// Like [`Self::reserve_payload`], but returns false if it would have to wait.
     pub fn try_reserve_payload(&mut self, byte_count: usize) -> bool {
         let Some(charge) = self.charge.as_mut().filter(|charge| charge.permit.is_none()) else { return true };
