@@ -46,7 +46,12 @@ fn a_read_error_fails_the_start_and_the_next_start_finds_everything() {
         (head, get_block(16 * BLOCK_BYTES as u64), Errno::IO),
     ] {
         let error = open_with_error(&fixture, Some((file, range, errno))).err();
-        assert!(matches!(&error, Some(Error::Io(message)) if message.contains(&file.get_name())), "{error:?}");
+        let ((Some(Error::Io(message)), false) | (Some(Error::Unavailable(message)), true)) =
+            (&error, errno == Errno::NOMEM)
+        else {
+            panic!("unexpected {error:?} for errno={errno}");
+        };
+        assert!(message.contains(&file.get_name()), "{error:?}");
         let (target, replicas) = fixture.open_target();
         assert!(replicas == expected, "file={file:?}");
         verify_fragments(&target, 0..FRAGMENT_COUNT, FRAGMENT_BYTES);
