@@ -68,7 +68,7 @@ pub(crate) struct Region {
 pub(crate) enum StoredRegion {
     /// The start and the length in each dimension.
     Box(Intervals),
-    Other(Region),
+    Other(Box<Region>),
 }
 
 impl Summary {
@@ -151,7 +151,7 @@ impl StoredRegion {
     pub(crate) fn sum_elements(&self) -> ElementSum {
         match self {
             Self::Box(extents) => ElementSum {
-                fingerprint: Fingerprint::compute_box(&self.list_intervals()),
+                fingerprint: Fingerprint::compute_box(extents),
                 element_count: extents.iter().fold(1, |product, &(_, length)| product.saturating_mul(length)),
             },
             Self::Other(region) => ElementSum { fingerprint: region.fingerprint, element_count: region.element_count },
@@ -161,7 +161,7 @@ impl StoredRegion {
     /// Returns the region if `is_match` accepts its hull.
     pub(crate) fn expand_if(self, is_match: impl Fn(&Hull) -> bool) -> Option<Region> {
         if let Self::Other(region) = self {
-            return is_match(&region.hull).then_some(region);
+            return is_match(&region.hull).then_some(*region);
         }
         let hull = Some(Hull::from_intervals(&self.list_intervals())).filter(is_match)?;
         let ElementSum { fingerprint, element_count } = self.sum_elements();

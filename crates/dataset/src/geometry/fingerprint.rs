@@ -12,7 +12,6 @@ use epochstore_protocol::mix_bits;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::box_tree::Interval;
 use super::pattern::split_flat_index;
 use super::{Hyperslab, Pattern};
 
@@ -36,11 +35,12 @@ impl Fingerprint {
         sum_hyperslab(&Hyperslab::select_all(shape))
     }
 
-    pub(crate) fn compute_box(intervals: &[Interval]) -> Self {
-        intervals
+    /// `extents` has the start and the length in each dimension.
+    pub(crate) fn compute_box(extents: &[(u64, u64)]) -> Self {
+        extents
             .iter()
             .enumerate()
-            .map(|(dimension, &(start, end))| sum_interval(dimension, start, end))
+            .map(|(dimension, &(start, length))| sum_interval(dimension, start, start + length))
             .fold(Self(1), Mul::mul)
     }
 

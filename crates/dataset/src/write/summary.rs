@@ -6,6 +6,7 @@ use bytes::Bytes;
 use epochstore_protocol::{Threshold, Ticket, define_threshold};
 use indexmap::{IndexMap, IndexSet};
 
+use crate::Hyperslab;
 use crate::format::{
     ElementSum, FIRST_FOOTPRINT, NO_FOOTPRINT, Region, SPILLED_FOOTPRINT, Schema, Spill, StoredRegion, Summary,
     compress_record,
@@ -25,6 +26,12 @@ const RECORD_TICKET_RUN_COUNT_MAX: Threshold<usize> = define_threshold!(64, 0..=
 const REGION_SAMPLE_COUNT_MAX: usize = 64;
 /// Samples do not enlarge a stream's footprints beyond this, so that they defer no directory of 40,000 streams.
 const SAMPLED_FOOTPRINT_BYTES_MAX: usize = 700;
+/// A record that spills keeps the footprints with this many variables per region.
+const VARIABLES_PER_REGION_MIN: usize = 8;
+/// It also keeps the single regions with at least this fraction of their variable, which many ranks may have put.
+const SHARED_FRACTION_DENOMINATOR: u64 = 1024;
+/// It marks a variable without pieces as spilled too if it has this size, so that more ranks have equal assignments.
+const SPILLED_VARIABLE_BYTES_MIN: Threshold<u64> = define_threshold!(64 << 10, 8..=2048);
 
 type Hasher = foldhash::fast::RandomState;
 
@@ -41,8 +48,8 @@ struct Footprint {
     region_count: usize,
     sum: ElementSum,
     variable_count: usize,
-    /// The size of the smallest variable.
-    variable_bytes: u64,
+    /// That of the smallest variable.
+    variable_element_count: u64,
 }
 
 struct Summarizer<'a> {
@@ -124,32 +131,37 @@ impl<'a> Summarizer<'a> {
                 region_count: regions.len(),
                 sum,
                 variable_count: 0,
-                variable_bytes: u64::MAX,
+                variable_element_count: u64::MAX,
             });
             for variable in members {
                 footprint.variable_count += 1;
-                footprint.variable_bytes = footprint.variable_bytes.min(schema.variables[variable].1.get_byte_count());
+                let element_count = Hyperslab::select_all(&schema.variables[variable].1.shape).get_element_count();
+                footprint.variable_element_count = footprint.variable_element_count.min(element_count);
                 variables[variable] = variables[variable].map(|(_, ticket_range)| (index, ticket_range));
             }
         }
         Self { schema, tickets, footprints, variables }
     }
 
-    /// Returns the indexes of the flush record's footprints. If not all fit, it takes those with at most one region per
-    /// variable, and prefers small variables, which many ranks may have put.
+    /// Returns the indexes of the flush record's footprints.
     fn select_footprints(&self) -> IndexSet<usize> {
         let mut indexes = IndexSet::from_iter(0..self.footprints.len());
         if !RECORD_FOOTPRINT_BYTES_MAX.is_exceeded_by(self.footprints.keys().map(Vec::len).sum()) {
             return indexes;
         }
-        let get_density = |index: usize| self.footprints[index].variable_count / self.footprints[index].region_count;
+        indexes.retain(|&index| {
+            let Footprint { region_count, sum, variable_count, variable_element_count } = self.footprints[index];
+            variable_count / region_count >= VARIABLES_PER_REGION_MIN
+                || region_count == 1 && sum.element_count >= variable_element_count / SHARED_FRACTION_DENOMINATOR
+        });
         indexes.sort_by_cached_key(|&index| {
-            (std::cmp::Reverse(get_density(index)), self.footprints[index].variable_bytes)
+            let footprint = &self.footprints[index];
+            (std::cmp::Reverse(footprint.variable_count / footprint.region_count), footprint.variable_element_count)
         });
         let mut byte_count = 0;
         indexes.retain(|&index| {
             byte_count += self.footprints.keys()[index].len();
-            get_density(index) > 0 && byte_count <= RECORD_FOOTPRINT_BYTES_MAX.get_value() / 2
+            byte_count <= RECORD_FOOTPRINT_BYTES_MAX.get_value() / 2
         });
         indexes
     }
@@ -161,9 +173,17 @@ impl<'a> Summarizer<'a> {
             footprints.extend_from_slice(&self.footprints.keys()[index]);
             footprint_ends.push(footprints.len() as u32);
         }
-        let assignment = Vec::from_iter(self.variables.iter().map(|variable| match variable {
+        let has_spill = selected.len() < self.footprints.len();
+        let variables = self.variables.iter().zip(&self.schema.variables);
+        let assignment = Vec::from_iter(variables.map(|(variable, (_, definition))| match variable {
             Some((index, _)) => {
                 selected.get_index_of(index).map_or(SPILLED_FOOTPRINT, |index| FIRST_FOOTPRINT + index as u32)
+            }
+            None if has_spill
+                && !definition.is_incremental
+                && SPILLED_VARIABLE_BYTES_MIN.is_reached_by(definition.get_byte_count()) =>
+            {
+                SPILLED_FOOTPRINT
             }
             None => NO_FOOTPRINT,
         }));
@@ -238,9 +258,10 @@ fn limit_samples(region_lists: &mut [Vec<StoredRegion>]) {
     let mut byte_count: usize = region_lists.iter().map(|regions| StoredRegion::encode_all(regions).len()).sum();
     for _ in 0..=REGION_SAMPLE_COUNT_MAX.ilog2() {
         for region in region_lists.iter_mut().flatten().rev() {
-            if let StoredRegion::Other(Region { samples, .. }) = region
+            if let StoredRegion::Other(region) = region
                 && byte_count > SAMPLED_FOOTPRINT_BYTES_MAX
             {
+                let samples = &mut region.samples;
                 byte_count -= samples.get_byte_count();
                 samples.remove_half();
                 byte_count += samples.get_byte_count();
@@ -254,13 +275,13 @@ fn build_region(patterns: &[Pattern], shape: &[u64]) -> StoredRegion {
         [Pattern::Slab(slab)] if slab.is_dense() => {
             StoredRegion::Box(slab.start.iter().copied().zip(slab.count.iter().copied()).collect())
         }
-        _ => StoredRegion::Other(Region {
+        _ => StoredRegion::Other(Box::new(Region {
             hull: Hull::enclose_patterns(patterns.iter(), shape),
             fingerprint: patterns.iter().map(|pattern| Fingerprint::compute(pattern, shape)).sum(),
             element_count: patterns.iter().map(Pattern::get_element_count).sum(),
             is_box: false,
             samples: ElementSamples::from_patterns(patterns, REGION_SAMPLE_COUNT_MAX),
-        }),
+        })),
     }
 }
 
