@@ -4,6 +4,7 @@
 //! have acknowledged enough earlier ones. All other frames leave at once, and find the queues short.
 //! `journal/receiver-grants.md` has the design and its measurements.
 
+mod headroom;
 mod schedule;
 #[cfg(test)]
 mod simulation;
@@ -88,7 +89,7 @@ impl Direction {
         let (now, had_backlog) = (self.start_time.elapsed(), schedule.has_waiting_transfers());
         let output = update(&mut schedule, now);
         let grants = SmallVec::<[_; 4]>::from_iter(std::iter::from_fn(|| schedule.poll_grant(now)));
-        let (standing_bytes, has_backlog) = (schedule.get_standing_window_bytes(), schedule.has_waiting_transfers());
+        let (standing_bytes, has_backlog) = (schedule.get_standing_window_bytes(now), schedule.has_waiting_transfers());
         drop(schedule);
         if has_backlog && !had_backlog {
             self.backlog_started.notify_one();

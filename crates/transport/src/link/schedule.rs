@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::headroom::Headroom;
 use super::window::Window;
 
 /// For how long a sender may use the standing window in a grant, and so the period over which senders are counted.
@@ -48,6 +49,7 @@ pub struct LinkCounters {
 /// The transfers of one direction. A waiting one has an item of type `T`, which its grant returns.
 pub struct LinkSchedule<T> {
     window: Window,
+    headroom: Headroom,
     flows: BTreeMap<u64, Flow>,
     transfers: BTreeMap<TransferId, Transfer<T>>,
     destinations: BTreeMap<usize, Destination>,
@@ -102,6 +104,7 @@ impl<T> Default for LinkSchedule<T> {
     fn default() -> Self {
         Self {
             window: Window::default(),
+            headroom: Headroom::default(),
             flows: BTreeMap::new(),
             transfers: BTreeMap::new(),
             destinations: BTreeMap::new(),
@@ -280,8 +283,16 @@ impl<T> LinkSchedule<T> {
     }
 
     /// Returns how many bytes each recent sender may have unanswered without a grant.
-    pub fn get_standing_window_bytes(&self) -> usize {
-        self.window.get_window_bytes() / self.senders.current.max(self.senders.previous).max(1)
+    pub fn get_standing_window_bytes(&self, now: Duration) -> usize {
+        let total_bytes = self.window.get_window_bytes().max(self.headroom.get_headroom_bytes(now) as usize);
+        total_bytes / self.senders.current.max(self.senders.previous).max(1)
+    }
+
+    /// Records a large payload, granted or not, whose last byte arrived `duration` after its header was read. Returns the
+    /// standing window if the payload was delayed and no longer fits in it.
+    pub fn record_arrival(&mut self, now: Duration, byte_count: usize, duration: Duration) -> Option<usize> {
+        let is_delayed = self.headroom.record_arrival(now, byte_count, duration);
+        Some(self.get_standing_window_bytes(now)).filter(|&window_bytes| is_delayed && window_bytes < byte_count)
     }
 
     /// Returns the totals up to the last [`Self::poll_grant`].

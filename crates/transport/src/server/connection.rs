@@ -96,7 +96,15 @@ impl<'a, S: Service> Connection<'a, S> {
     async fn receive_bulk_frame(&mut self, reader: &mut FrameReader<'_>) -> Result<()> {
         let head = reader.peek_bulk_frame()?;
         let (transfer, mut accepted) = (self.find_transfer(&head), self.accept_request(&head).await?);
+        let (payload_bytes, header_time) = (head.payload_bytes, Instant::now());
         self.wait_for_payload(reader, transfer).await?;
+        let (ingress, duration) = (&self.channel.link.ingress, header_time.elapsed());
+        let reduced_window =
+            ingress.update_schedule(|schedule, now| schedule.record_arrival(now, payload_bytes, duration));
+        if let Some(window_bytes) = reduced_window.filter(|_| transfer.is_none()) {
+            // No request has the id 0, so this grant only replaces the standing window.
+            self.channel.send_control_frame(FrameKind::Grant, 0, &window_bytes);
+        }
         let queue = accepted.as_ref().and_then(|(request, _)| self.get_payload_queue(request));
         self.record_delivery(transfer, queue);
         let mut permit = match queue {
