@@ -51,11 +51,11 @@ pub(crate) struct Waiter {
 }
 
 impl Link {
-    pub(crate) fn add_flow(&self, weight: u64) -> u64 {
+    pub(crate) fn add_flow(&self, ingress_weight: u64) -> u64 {
         let flow_id = self.next_flow_id.fetch_add(1, Ordering::Relaxed);
-        for direction in [&self.ingress, &self.egress] {
-            direction.schedule.lock().add_flow(flow_id, weight);
-        }
+        self.ingress.schedule.lock().add_flow(flow_id, ingress_weight);
+        // Rebuild reads 16 bytes for each that it stores, so a higher weight here would delay a restart.
+        self.egress.schedule.lock().add_flow(flow_id, 1);
         flow_id
     }
 
