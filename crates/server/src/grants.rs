@@ -1,6 +1,7 @@
 //! Divides a server's queue among its senders. Each receipt grants its sender an equal share as a window.
 //!
-//! A grant is advice that expires: nothing is reserved for it, and a sender that stops is forgotten after two periods.
+//! A window bounds the fragments that its sender encodes and announces, and the transport decides when they are sent.
+//! A window is advice that expires: nothing is reserved for it, and a sender that stops is forgotten after two periods.
 //! `journal/flow-control.md` has the design.
 
 use std::time::{Duration, Instant};
@@ -38,9 +39,11 @@ impl WindowGrants {
         }
     }
 
-    pub(crate) fn get_window_bytes(&self) -> u32 {
+    /// Returns the window for the receipt of a fragment that was announced `wait_duration` ago.
+    pub(crate) fn get_window_bytes(&self, wait_duration: Duration) -> u32 {
         let sender_count = self.senders.len().max(self.previous_sender_count).max(1);
-        u32::try_from(self.queue_bytes / sender_count).unwrap_or(u32::MAX)
+        // A long queue has more senders than the last periods have seen, and its stripe ids must not expire in it.
+        ((self.queue_bytes / sender_count) as f64 * (2 * PERIOD).div_duration_f64(wait_duration).min(1.0)) as u32
     }
 }
 
@@ -56,8 +59,9 @@ mod tests {
         let shared_bytes = (8 * TARGET_QUEUE_BYTES / 40_000) as u32;
         let windows = [0, 1, 2].map(|period_count| {
             grants.record_sender(7, start + period_count * PERIOD);
-            grants.get_window_bytes()
+            grants.get_window_bytes(Duration::ZERO)
         });
         assert_eq!(windows, [shared_bytes, shared_bytes, 8 * TARGET_QUEUE_BYTES as u32]);
+        assert_eq!(grants.get_window_bytes(16 * PERIOD), TARGET_QUEUE_BYTES as u32);
     }
 }

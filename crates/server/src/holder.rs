@@ -1,7 +1,5 @@
 //! Serves the requests that a server gets as a holder of fragments.
 
-use std::time::Instant;
-
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentRequest, Response, Result, Role, StripeScope, check_generation_limit,
 };
@@ -78,7 +76,6 @@ impl DataPlane {
             });
         }
         let priority = if is_client { Priority::Client } else { Priority::Maintenance };
-        self.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
         let (holder, maintenance, grants) = (self.instance, self.maintenance.clone(), self.grants.clone());
         let target_count = self.targets.len() as u16;
         let on_durable = move |mut result: Result<()>| {
@@ -88,7 +85,7 @@ impl DataPlane {
                     result = Err(Error::ReclaimingSpace(std::mem::take(message)));
                 }
             }
-            let window_bytes = grants.lock().get_window_bytes();
+            let window_bytes = grants.lock().get_window_bytes(responder.get_wait_duration());
             responder.send(result.map(|()| Response::Receipt { holder, window_bytes, target_count }));
         };
         let target = if is_client {

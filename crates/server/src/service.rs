@@ -4,7 +4,7 @@ mod pool_gateway;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
@@ -89,6 +89,9 @@ impl Service for ServerService {
     /// against the group's members (P4).
     async fn admit_request(&self, request: &Request) -> Result<()> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
+        if let Request::Fragment { request: FragmentRequest::Store(copy), .. } = request {
+            self.get_data_plane()?.grants.lock().record_sender(copy.fragment.stripe.client, Instant::now());
+        }
         match *request {
             Request::Fragment { map_version, scope: StripeScope { group, .. }, .. }
             | Request::Group { map_version, group, .. } => {

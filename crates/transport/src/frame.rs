@@ -16,7 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub type Payload = SmallVec<[Bytes; 4]>;
 
 pub(crate) const HEADER_BYTES: usize = size_of::<WireHeader>();
-/// Upper bound of the unanswered announcements of one connection.
+/// Bounds the unanswered announcements of one connection. Concurrent threads can exceed it, so a server allows twice this.
 pub(crate) const ANNOUNCEMENT_COUNT_MAX: usize = 1024;
 const MAGIC: [u8; 4] = *b"EPST";
 /// Holds the header and message of a fragment request or reply without reallocation.

@@ -28,6 +28,9 @@ use crate::responder::{Charge, ReplyChannel};
 pub(crate) const UNSCHEDULED_BYTES_MAX: usize = 12 << 10;
 /// How often a connection that waits in an advancing queue says so. Well below a client's timeout.
 pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// With many waiting connections the interval grows up to this, so that the reports themselves load no link.
+pub(crate) const PROGRESS_INTERVAL_MAX: Duration = Duration::from_secs(8);
+const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Both directions of a server's link.
@@ -115,16 +118,18 @@ impl Direction {
                     break;
                 }
                 if Instant::now() >= report_time {
-                    report_time = Instant::now() + PROGRESS_INTERVAL;
-                    self.report_progress();
+                    let interval = PROGRESS_INTERVAL_PER_CONNECTION * self.report_progress();
+                    report_time = Instant::now() + interval.clamp(PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX);
                 }
             }
         }
     }
 
-    fn report_progress(&self) {
+    /// Returns the count of connections that it has told.
+    fn report_progress(&self) -> u32 {
         let get_channel = |waiter: &Waiter| waiter.channel.clone();
         let channels = Vec::from_iter(self.schedule.lock().list_advancing_items().into_iter().map(get_channel));
         channels.iter().for_each(|channel| channel.report_progress());
+        channels.len() as u32
     }
 }

@@ -3,6 +3,8 @@
 //! The payload of a fetch is reserved before the disk is read. A service may defer that until the read starts, so that
 //! queued fetches take no share of the reply budget and more of them can merge.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -15,7 +17,7 @@ use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 use crate::authorization::authorize_response;
 use crate::budget::Budget;
 use crate::frame::{EncodedFrame, FrameKind, Payload};
-use crate::link::{Link, TransferId, UNSCHEDULED_BYTES_MAX, Waiter};
+use crate::link::{Link, PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX, TransferId, UNSCHEDULED_BYTES_MAX, Waiter};
 use crate::outbox::Outbox;
 
 /// A connection reads no further request while its unanswered requests and unsent replies are charged this much.
@@ -24,6 +26,8 @@ const WINDOW_BYTES: usize = 16 << 20;
 const REDUCED_WINDOW_BYTES: usize = 512 << 10;
 /// The least that a request is charged, which bounds a connection's outstanding requests to 16,384.
 const REQUEST_CHARGE_BYTES_MIN: usize = 1 << 10;
+/// A cancellation that is forgotten only costs the payload of its reply.
+const CANCELLED_ID_COUNT_MAX: usize = 256;
 
 /// What a server connection shares with its responders.
 pub(crate) struct ReplyChannel {
@@ -31,6 +35,8 @@ pub(crate) struct ReplyChannel {
     pub(crate) outbox: Outbox<Option<Charge>>,
     pub(crate) link: Arc<Link>,
     flow_id: u64,
+    /// The latest cancelled requests whose reply was not waiting for the link. It may have been sent, or be unfinished.
+    cancelled_ids: parking_lot::Mutex<BTreeSet<u64>>,
     charged_bytes: AtomicUsize,
     window_opened: Notify,
     reply_budget: Arc<Budget>,
@@ -56,6 +62,7 @@ impl ReplyChannel {
             flow_id: link.add_flow(link_weight),
             link,
             claims,
+            cancelled_ids: <_>::default(),
             outbox: Outbox::new(),
             charged_bytes: AtomicUsize::new(0),
             window_opened: Notify::new(),
@@ -79,6 +86,31 @@ impl ReplyChannel {
     pub(crate) fn send_control_frame(self: &Arc<Self>, kind: FrameKind, request_id: u64, message: &impl Serialize) {
         let frame = EncodedFrame::new(kind, request_id, message, Payload::new());
         self.outbox.push_frame(frame.expect("a frame without data is within the limits"), Some(Charge::new(self)));
+    }
+
+    pub(crate) fn send_cancellation_reply(self: &Arc<Self>, request_id: u64) {
+        let result: Result<Response> = Err(Error::Unavailable("the request was cancelled".to_owned()));
+        self.send_control_frame(FrameKind::Reply, request_id, &result);
+    }
+
+    pub(crate) fn record_cancellation(&self, request_id: u64) {
+        let mut cancelled_ids = self.cancelled_ids.lock();
+        if cancelled_ids.insert(request_id) && cancelled_ids.len() > CANCELLED_ID_COUNT_MAX {
+            cancelled_ids.pop_first();
+        }
+    }
+
+    /// Reports progress while the replies that hold the reply budget are being delivered.
+    async fn report_deliveries(self: &Arc<Self>) -> Infallible {
+        let mut interval = PROGRESS_INTERVAL;
+        loop {
+            let old_count = self.link.get_egress_counters().delivered_count;
+            tokio::time::sleep(interval).await;
+            if self.link.get_egress_counters().delivered_count != old_count {
+                self.report_progress();
+            }
+            interval = PROGRESS_INTERVAL_MAX.min(interval * 2);
+        }
     }
 
     pub(crate) fn report_progress(self: &Arc<Self>) {
@@ -185,6 +217,11 @@ impl Responder {
         self.charge.as_ref().map_or(0, |charge| Arc::as_ptr(&charge.channel).addr())
     }
 
+    /// Returns the time since the request or its announcement arrived.
+    pub fn get_wait_duration(&self) -> Duration {
+        self.arrival_time.elapsed()
+    }
+
     /// Tells the peer that its request waits in a queue that advances, which restarts its timeout.
     pub fn report_progress(&self) {
         if let Some(charge) = &self.charge {
@@ -208,7 +245,12 @@ impl Responder {
         let Some(charge) = self.charge.as_mut().filter(|charge| charge.permit.is_none()) else { return };
         let channel = charge.channel.clone();
         let _queue_head = channel.reservation_queue.lock().await;
-        charge.attach_permit(channel.acquire_permit(byte_count.min(PAYLOAD_BYTES_MAX)).await);
+        tokio::select! {
+            biased;
+            permit = channel.acquire_permit(byte_count.min(PAYLOAD_BYTES_MAX)) => charge.attach_permit(permit),
+            // Boxed, so that an idle connection does not keep its state.
+            never = async { Box::pin(channel.report_deliveries()).await } => match never {},
+        }
         self.deferral = None;
     }
 
@@ -224,6 +266,9 @@ impl Responder {
 
     fn queue_reply(&mut self, result: Result<Response>, payload: Payload) {
         let Some(mut charge) = self.charge.take() else { return };
+        if !payload.is_empty() && charge.channel.cancelled_ids.lock().remove(&self.request_id) {
+            return charge.channel.send_cancellation_reply(self.request_id);
+        }
         if let Some(observer) = &self.observer {
             observer.record_reply(self.arrival_time.elapsed(), payload.iter().map(Bytes::len).sum());
         }

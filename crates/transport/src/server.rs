@@ -37,7 +37,7 @@ use crate::responder::ReplyChannel;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
 const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
-/// A peer server gets this many times a client's share of the link. Rebuild bounds its own bytes in flight.
+/// A peer server gets this many times a client's share of the incoming link. Rebuild bounds its own bytes in flight.
 const SERVER_LINK_WEIGHT: u64 = 16;
 
 /// Serves a `listener` from [`bind_listener`](crate::bind_listener) with the pool's server credential. It never returns;

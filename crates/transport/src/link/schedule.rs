@@ -13,10 +13,13 @@ use super::window::Window;
 
 /// For how long a sender may use the standing window in a grant, and so the period over which senders are counted.
 pub const STANDING_WINDOW_LIFETIME: Duration = Duration::from_secs(2);
-/// A destination gets no grant while it has not handled this much, or a window if that is more.
-const UNHANDLED_BYTES_MIN: usize = 2 << 20;
+/// A destination gets no grant while its bytes in flight and unhandled exceed the window by this much.
+const DESTINATION_EXTRA_BYTES: usize = 2 << 20;
 /// After this long without a grant the window starts over, because the next peers may be prompter.
 const WINDOW_LIFETIME: Duration = Duration::from_secs(5);
+
+/// While the link carries nothing, a grant lasts for that time divided by this. So a partition that heals releases few.
+const STALL_DIVISOR: u32 = 16;
 
 /// Names a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +92,7 @@ enum State<T> {
 struct Destination {
     /// The waiting transfers of flows without a late one, by finish tag.
     queue: BTreeSet<(u64, TransferId)>,
+    /// Of the transfers that are in flight or delivered.
     unhandled_bytes: usize,
     has_advanced: bool,
 }
@@ -146,8 +150,12 @@ impl<T> LinkSchedule<T> {
     ) -> Result<(), T> {
         let flow = self.flows.get_mut(&id.flow_id).filter(|_| !self.transfers.contains_key(&id));
         let Some(flow) = flow else { return Err(item) };
-        if self.transfers.is_empty() && now > self.last_grant_time + WINDOW_LIFETIME {
-            self.window = Window::default();
+        if self.counters.waiting_bytes == 0 && now > self.last_grant_time + self.window.get_grant_timeout() {
+            // A link without work was idle, and not stalled.
+            self.last_progress_time = now;
+            if now > self.last_grant_time + WINDOW_LIFETIME {
+                self.window = Window::default();
+            }
         }
         self.senders.record_sender(now, flow);
         let tag = flow.last_tag.max(self.virtual_time) + (byte_count as u64).div_ceil(flow.weight);
@@ -166,10 +174,15 @@ impl<T> LinkSchedule<T> {
         }
         let window_bytes = self.window.get_window_bytes();
         let is_eligible = |destination: &&mut Destination| {
-            !destination.queue.is_empty() && destination.unhandled_bytes < window_bytes.max(UNHANDLED_BYTES_MIN)
+            !destination.queue.is_empty() && destination.unhandled_bytes < window_bytes + DESTINATION_EXTRA_BYTES
         };
         let destinations = self.destinations.values_mut().filter(is_eligible);
-        let destination = destinations.min_by_key(|destination| destination.queue.first().copied())?;
+        let Some(destination) = destinations.min_by_key(|destination| destination.queue.first().copied()) else {
+            if self.destinations.values().any(|destination| !destination.queue.is_empty()) {
+                self.window.record_full_destinations();
+            }
+            return None;
+        };
         if self.in_flight_bytes >= window_bytes {
             self.window.record_limit();
             self.backlog_start_time = Some(now);
@@ -183,6 +196,7 @@ impl<T> LinkSchedule<T> {
         };
         self.counters.waiting_bytes -= transfer.byte_count as u64;
         self.in_flight_bytes += transfer.byte_count;
+        destination.unhandled_bytes += transfer.byte_count;
         self.in_flight.insert(id);
         (self.virtual_time, self.last_grant_time) = (self.virtual_time.max(tag), now);
         Some((id, item))
@@ -207,9 +221,9 @@ impl<T> LinkSchedule<T> {
             return;
         };
         transfer.state = State::Delivered;
-        let byte_count = transfer.byte_count;
-        self.destinations.entry(transfer.destination_id).or_default().unhandled_bytes += byte_count;
-        self.release_grant(id, byte_count);
+        let Transfer { byte_count, destination_id, .. } = *transfer;
+        self.destinations.entry(destination_id).or_default().unhandled_bytes += byte_count;
+        self.release_grant(id, byte_count, destination_id);
         self.counters.delivered_bytes += byte_count as u64;
         self.counters.delivered_count += 1;
         if has_loss {
@@ -226,9 +240,11 @@ impl<T> LinkSchedule<T> {
             State::Waiting { tag, item } => {
                 destination.queue.remove(&(tag, id));
                 self.counters.waiting_bytes -= byte_count as u64;
+                let flow = self.flows.get_mut(&id.flow_id).expect("a flow outlives its transfers");
+                flow.last_tag = flow.last_tag.saturating_sub((byte_count as u64).div_ceil(flow.weight));
                 return Some(item);
             }
-            State::Granted { .. } => self.release_grant(id, byte_count),
+            State::Granted { .. } => self.release_grant(id, byte_count, destination_id),
             State::Delivered => {
                 destination.unhandled_bytes -= byte_count;
                 destination.has_advanced = true;
@@ -245,9 +261,10 @@ impl<T> LinkSchedule<T> {
     /// Makes the grants late that have had no progress for their timeout. Call it every few milliseconds while
     /// [`Self::has_waiting_transfers`].
     pub fn expire_grants(&mut self, now: Duration) {
-        let timeout = self.window.get_grant_timeout();
+        let timeout = self.window.get_grant_timeout().max(now.saturating_sub(self.last_progress_time) / STALL_DIVISOR);
         for id in self.in_flight.clone() {
-            let Transfer { byte_count, state: State::Granted { grant_time, progress_time }, .. } = self.transfers[&id]
+            let Transfer { byte_count, destination_id, state: State::Granted { grant_time, progress_time } } =
+                self.transfers[&id]
             else {
                 unreachable!("only granted transfers are in flight");
             };
@@ -257,7 +274,7 @@ impl<T> LinkSchedule<T> {
             if self.last_progress_time <= grant_time {
                 self.window.record_idle_grant(byte_count);
             }
-            self.release_grant(id, byte_count);
+            self.release_grant(id, byte_count, destination_id);
             self.counters.late_count += 1;
             self.change_late_count(id.flow_id, 1);
         }
@@ -300,9 +317,10 @@ impl<T> LinkSchedule<T> {
         LinkCounters { window_bytes: self.window.get_window_bytes() as u64, ..self.counters }
     }
 
-    fn release_grant(&mut self, id: TransferId, byte_count: usize) {
+    fn release_grant(&mut self, id: TransferId, byte_count: usize, destination_id: usize) {
         if self.in_flight.remove(&id) {
             self.in_flight_bytes -= byte_count;
+            self.destinations.entry(destination_id).or_default().unhandled_bytes -= byte_count;
         } else {
             self.change_late_count(id.flow_id, -1);
         }

@@ -113,7 +113,68 @@ fn a_small_transfer_overtakes_large_ones_and_a_full_destination_delays_no_other(
         schedule.record_delivery(Duration::ZERO, id, false);
         Some(id.flow_id)
     }));
-    assert_eq!(flow_ids, [101, 0, 1, 2, 3, 4, 5, 6, 7, 100]);
+    assert_eq!(flow_ids, [101, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 100]);
     (0..102).for_each(|flow_id| schedule.remove_flow(flow_id));
     assert!(!schedule.has_waiting_transfers());
+}
+
+fn create_backlog() -> LinkSchedule<()> {
+    let mut schedule = LinkSchedule::default();
+    for flow_id in 0..5000 {
+        schedule.add_flow(flow_id, 1);
+        schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 0 }, FRAGMENT_BYTES, 0, ()).unwrap();
+    }
+    schedule
+}
+
+fn take_grants(schedule: &mut LinkSchedule<()>, now: Duration) -> Vec<TransferId> {
+    std::iter::from_fn(|| schedule.poll_grant(now)).map(|(id, ())| id).collect()
+}
+
+#[test]
+fn a_slow_destination_that_takes_batches_keeps_the_window_small() {
+    let mut schedule = create_backlog();
+    for _ in 0..100 {
+        let mut batch = Vec::new();
+        while let ids @ [_, ..] = &take_grants(&mut schedule, Duration::ZERO)[..] {
+            ids.iter().for_each(|&id| schedule.record_delivery(Duration::ZERO, id, false));
+            batch.extend_from_slice(ids);
+        }
+        assert!(batch.len() * FRAGMENT_BYTES <= 8 << 20, "batch_count={}", batch.len());
+        batch.into_iter().for_each(|id| assert!(schedule.remove_transfer(id).is_none()));
+    }
+}
+
+#[test]
+fn one_near_peer_does_not_hold_the_window_of_distant_ones() {
+    let (mut schedule, mut now) = (create_backlog(), Duration::ZERO);
+    for round_index in 0..50 {
+        let ids = take_grants(&mut schedule, now);
+        now += if round_index == 0 { STEP } else { Duration::from_millis(10) };
+        for id in ids {
+            schedule.record_delivery(now, id, false);
+            schedule.remove_transfer(id);
+        }
+    }
+    assert!(schedule.get_counters().window_bytes > 4 << 20);
+}
+
+#[test]
+fn a_partitioned_server_grants_ever_less() {
+    let mut schedule = create_backlog();
+    for now in (0..4000).map(|tick| Duration::from_millis(10) * tick) {
+        schedule.expire_grants(now);
+        take_grants(&mut schedule, now);
+    }
+    assert!(schedule.get_counters().late_count < 500, "{:?}", schedule.get_counters());
+}
+
+#[test]
+fn cancelled_transfers_do_not_delay_the_next_one_of_their_flow() {
+    let mut schedule = create_backlog();
+    let get_id = |request_id| TransferId { flow_id: 7, request_id };
+    (1..16).for_each(|index| schedule.add_transfer(Duration::ZERO, get_id(index), FRAGMENT_BYTES, 0, ()).unwrap());
+    (0..16).for_each(|index| schedule.remove_waiting_transfer(get_id(index)).unwrap());
+    schedule.add_transfer(Duration::ZERO, get_id(16), 1000, 0, ()).unwrap();
+    assert_eq!(take_grants(&mut schedule, Duration::ZERO)[0], get_id(16));
 }

@@ -26,7 +26,7 @@ const GRANT_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct Window {
     window_bytes: usize,
-    /// The least delay so far, which stands for the round trip.
+    /// The least recent delay, which stands for the round trip.
     base_delay: Duration,
     mean_delay: Duration,
     round: Round,
@@ -39,6 +39,9 @@ struct Round {
     loss_count: u32,
     least_delay: Option<Duration>,
     was_limiting: bool,
+    /// Whether the previous round saw a queue with the smallest window.
+    follows_queue_at_minimum: bool,
+    were_destinations_full: bool,
 }
 
 impl Default for Window {
@@ -65,6 +68,11 @@ impl Window {
     /// Records that the window has kept a transfer waiting.
     pub fn record_limit(&mut self) {
         self.round.was_limiting = true;
+    }
+
+    /// Records that all transfers waited for their destinations, which a larger window would not help.
+    pub fn record_full_destinations(&mut self) {
+        self.round.were_destinations_full = true;
     }
 
     pub fn record_loss(&mut self) {
@@ -98,10 +106,15 @@ impl Window {
             return;
         }
         let round = std::mem::take(&mut self.round);
+        self.round.follows_queue_at_minimum = has_queue && self.window_bytes == WINDOW_BYTES_MIN;
+        if self.round.follows_queue_at_minimum && round.follows_queue_at_minimum {
+            // This window is too small to cause the delay. The peers are farther away now, or the queue is foreign.
+            self.base_delay += least_delay;
+        }
         if has_queue || round.loss_count * LOSS_DIVISOR > round.sample_count {
             let factor = QUEUE_DELAY_TARGET.div_duration_f64(least_delay).clamp(0.5, 0.8);
             self.window_bytes = WINDOW_BYTES_MIN.max((self.window_bytes as f64 * factor) as usize);
-        } else if round.was_limiting {
+        } else if round.was_limiting && !round.were_destinations_full {
             self.window_bytes = WINDOW_BYTES_MAX.min(self.window_bytes + self.window_bytes / GROWTH_DIVISOR);
         }
     }

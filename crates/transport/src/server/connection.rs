@@ -37,6 +37,8 @@ pub(super) struct Connection<'a, S> {
     channel: &'a Arc<ReplyChannel>,
     stream: &'a TcpStream,
     announcements: HashMap<u64, Announcement>,
+    /// Otherwise the peer has no standing window.
+    has_announced: bool,
     reordered_packet_count: u32,
 }
 
@@ -55,7 +57,16 @@ impl<'a, S: Service> Connection<'a, S> {
         channel: &'a Arc<ReplyChannel>,
         stream: &'a TcpStream,
     ) -> Self {
-        Self { service, class, identity, channel, stream, announcements: HashMap::default(), reordered_packet_count: 0 }
+        Self {
+            service,
+            class,
+            identity,
+            channel,
+            stream,
+            announcements: HashMap::default(),
+            has_announced: false,
+            reordered_packet_count: 0,
+        }
     }
 
     pub async fn receive_requests(mut self, mut reader: FrameReader<'_>) -> Result<Infallible> {
@@ -101,7 +112,7 @@ impl<'a, S: Service> Connection<'a, S> {
         let (ingress, duration) = (&self.channel.link.ingress, header_time.elapsed());
         let reduced_window =
             ingress.update_schedule(|schedule, now| schedule.record_arrival(now, payload_bytes, duration));
-        if let Some(window_bytes) = reduced_window.filter(|_| transfer.is_none()) {
+        if let Some(window_bytes) = reduced_window.filter(|_| transfer.is_none() && self.has_announced) {
             // No request has the id 0, so this grant only replaces the standing window.
             self.channel.send_control_frame(FrameKind::Grant, 0, &window_bytes);
         }
@@ -226,7 +237,7 @@ impl<'a, S: Service> Connection<'a, S> {
         let (payload_bytes, request): (usize, Request) = decode(frame.message)?;
         if frame.message.len() > ANNOUNCEMENT_BYTES_MAX
             || !(1..=PAYLOAD_BYTES_MAX).contains(&payload_bytes)
-            || announcement_count >= ANNOUNCEMENT_COUNT_MAX
+            || announcement_count >= 2 * ANNOUNCEMENT_COUNT_MAX
         {
             return Err(Error::Malformed(format!(
                 "an announcement exceeds a limit: message_bytes={} payload_bytes={payload_bytes} \
@@ -239,6 +250,7 @@ impl<'a, S: Service> Connection<'a, S> {
             return Ok(());
         }
         let destination_id = self.get_payload_queue(&request).map_or(0, |queue| std::ptr::from_ref(queue).addr());
+        self.has_announced = true;
         self.announcements.insert(request_id, Announcement { request, payload_bytes, arrival_time: Instant::now() });
         let (id, waiter) =
             (self.channel.get_transfer_id(request_id), Waiter { channel: self.channel.clone(), reply: None });
@@ -254,8 +266,9 @@ impl<'a, S: Service> Connection<'a, S> {
         let was_announced = self.announcements.remove(&request_id).is_some();
         self.finish_transfer(was_announced.then_some(id));
         if was_announced || link.egress.update_schedule(|schedule, _| schedule.remove_waiting_transfer(id)).is_some() {
-            let result: Result<Response> = Err(Error::Unavailable("the request was cancelled".to_owned()));
-            self.channel.send_control_frame(FrameKind::Reply, request_id, &result);
+            self.channel.send_cancellation_reply(request_id);
+        } else {
+            self.channel.record_cancellation(request_id);
         }
     }
 
