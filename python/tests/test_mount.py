@@ -179,7 +179,6 @@ def test_unsupported_calls_fail(first: Path, second: Path) -> None:
             (errno.EPERM, lambda: os.mkfifo(first / "fifo")),
             (errno.ENOSYS, lambda: fcntl.flock(file, fcntl.LOCK_EX)),
             (errno.ENOSYS, lambda: fcntl.lockf(file, fcntl.LOCK_EX)),
-            (errno.ENODEV, lambda: mmap.mmap(file.fileno(), 4)),
             (errno.EOPNOTSUPP, lambda: os.setxattr(path, "user.name", b"value")),
             (errno.EOPNOTSUPP, lambda: os.open(first, os.O_TMPFILE | os.O_RDWR)),
             (errno.ENAMETOOLONG, (first / ("n" * 256)).touch),
@@ -264,13 +263,65 @@ def test_pages_of_a_writable_descriptor_are_dropped_by_a_sync_and_expire(first: 
         wait_until(lambda: mapping[:] == b"step 3")
 
 
-def test_sync_updates_the_size_for_sendfile(first: Path, second: Path, tmp_path: Path) -> None:
+def test_copies_return_current_bytes_or_fall_back_to_reads(first: Path, second: Path, tmp_path: Path) -> None:
     (first / "file").touch()
-    with (second / "file").open("rb") as reader, (tmp_path / "copy").open("wb") as copy:
+    with (second / "file").open("rb") as reader, (second / "copy").open("wb") as copy:
+
+        def copy_range() -> int:
+            return os.copy_file_range(reader.fileno(), copy.fileno(), 100, 0, 0)
+
         (first / "file").write_bytes(b"data")
         os.fsync(reader)
-        os.sendfile(copy.fileno(), reader.fileno(), 0, 100)
-    assert (tmp_path / "copy").read_bytes() == b"data"
+        assert copy_range() == 4
+        (first / "file").write_bytes(b"more data")
+        wait_until(lambda: copy_range() == 9)
+        with pytest.raises(OSError, match="Invalid argument"):
+            os.sendfile(copy.fileno(), reader.fileno(), 0, 100)
+    assert (first / "copy").read_bytes() == b"more data"
+    expected = random.Random(1).randbytes(9_000_001)
+    (first / "file").write_bytes(expected)
+    for directory in (first, second, tmp_path):
+        assert shutil.copyfile(second / "file", directory / "python").read_bytes() == expected
+        subprocess.run(["cp", second / "file", directory / "cp"], check=True)
+        assert (directory / "cp").read_bytes() == expected
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="reading another process's system call can need root")
+def test_append_flag_of_one_call_overwrites_nothing(first: Path, second: Path) -> None:
+    with (first / "log").open("wb") as first_log, (second / "log").open("wb") as second_log:
+        for index in range(10):
+            os.pwritev((first_log, second_log)[index % 2].fileno(), [b"%d" % index], 0, os.RWF_APPEND)
+        os.pwritev(first_log.fileno(), [b"x"], 9, os.RWF_DSYNC)
+    assert (first / "log").read_bytes() == b"012345678x"
+
+
+def test_writable_shared_mapping_fails_and_changes_nothing(first: Path, second: Path) -> None:
+    path = first / "file"
+    path.write_bytes(b"data")
+    source = "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4)[0] = 1"
+    assert subprocess.run([sys.executable, "-c", source, path], check=False).returncode == -signal.SIGBUS
+    assert "MAP_SHARED" in first.with_suffix(".log").read_text()
+    assert (second / "file").read_bytes() == b"data"
+
+
+def test_mappings_follow_the_size(first: Path, second: Path) -> None:
+    with (first / "file").open("ab", buffering=0) as writer, (second / "file").open("rb") as reader:
+        for size in (1, 11, mmap.PAGESIZE + 1, mmap.PAGESIZE + 11, 3 * mmap.PAGESIZE):
+            writer.write(b"x" * (size - writer.tell()))
+            with mmap.mmap(reader.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
+                assert mapping[:] == b"x" * size
+    source = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[2], os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+os.truncate(sys.argv[1], 2)
+os.write(1, mapping[:2])
+mapping[-1]
+"""
+    command = [sys.executable, "-c", source, first / "file", second / "file"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert (result.stdout, result.returncode) == (b"xx", -signal.SIGBUS)
+    program = shutil.copy(shutil.which("echo"), first)
+    assert subprocess.check_output([program, "mapped"]) == b"mapped\n"
 
 
 def test_reader_sees_no_zeros_after_a_page_with_one_byte(first: Path, second: Path) -> None:
@@ -298,16 +349,7 @@ def test_size_changes_around_page_boundaries_match_a_model(first: Path, second: 
                     os.fsync(file)
             else:
                 expected += bytes([step]) * writer.write(bytes([step]) * max(10, size - len(expected)))
-            actual = b""
-            # After a truncation, a read can fail with ESTALE, or end early at the page that does.
-            while len(actual) < len(expected):
-                try:
-                    actual += (data := os.pread(reader.fileno(), 1 << 24, len(actual)))
-                    assert data
-                except OSError as error:
-                    if error.errno != errno.ESTALE:
-                        raise
-            assert actual == expected
+            assert os.pread(reader.fileno(), 1 << 24, 0) == expected
 
 
 def test_reads_end_at_the_current_end_of_file(first: Path, second: Path) -> None:
@@ -339,12 +381,7 @@ def test_readers_see_no_zeros_while_the_size_changes(
         with path.open("rb", buffering=0) as file:
             while not writer.done():
                 offset = generator.randint(0, os.fstat(file.fileno()).st_size)
-                try:
-                    data = os.pread(file.fileno(), 1 << 20, offset)
-                except OSError as error:
-                    if error.errno != errno.ESTALE or not truncation_probability:
-                        raise
-                    continue
+                data = os.pread(file.fileno(), 1 << 20, offset)
                 assert data.count(0) == 0
                 byte_count += len(data)
         return byte_count

@@ -2,16 +2,18 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use epochstore_files::{AttributeChanges, File, FileSystem, Node};
+use epochstore_files::{AttributeChanges, FILE_BYTES_MAX, File, FileSystem, Node};
 use fuser::asynchronous::Result;
-use fuser::{Errno, FileAttr, FileHandle, OpenFlags, WriteFlags};
+use fuser::{Errno, FileAttr, FileHandle};
 use parking_lot::Mutex;
 
-use crate::page_cache::{DELIVERY_TIME, PageCache};
+use crate::page_cache::PageCache;
 use crate::state::report_error;
+
+/// A read of pages that arrives within this time of a failed one is taken for its repetition, and fails too.
+const REPETITION_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Inode {
     pub(crate) node: Node,
@@ -20,24 +22,27 @@ pub(crate) struct Inode {
     /// The latest attributes, with the time of their read.
     pub(crate) attributes: Mutex<Option<(Instant, FileAttr)>>,
     /// `None` for directories, links and snapshots, which have no pages that change.
-    pub(crate) page_cache: Option<PageCache>,
+    page_cache: Option<PageCache>,
     open_state: Mutex<OpenState>,
-    is_expiring: AtomicBool,
+    /// Held during the periodic tasks, so that an outage does not accumulate them.
+    expiry_lock: tokio::sync::Mutex<()>,
+    pub(crate) size_refresh_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct OpenState {
     descriptors: HashMap<FileHandle, Descriptor>,
-    cached_descriptor_count: usize,
+    /// Whether pages have been read. After the last close none is accessible, and the next open drops them all.
+    has_pages: bool,
+    /// Whether there has been an open since the last read of pages.
+    has_new_descriptor: bool,
     /// All descriptors write through this, so that they share their updates of the file's record.
     writer: Option<File>,
 }
 
-#[derive(Clone)]
 struct Descriptor {
     /// Each descriptor has its own read-ahead.
     reader: File,
-    uses_page_cache: bool,
     /// The kernel repeats a failed read of pages at once, which would double the timeout.
     read_failure: Option<(Instant, Range<u64>, Errno)>,
 }
@@ -50,25 +55,22 @@ impl Inode {
             attributes: Mutex::default(),
             page_cache,
             open_state: Mutex::default(),
-            is_expiring: AtomicBool::new(false),
+            expiry_lock: Default::default(),
+            size_refresh_lock: Default::default(),
         }
     }
 
-    pub(crate) fn add_descriptor(&self, handle: FileHandle, reader: File, uses_page_cache: bool) {
-        // An older descriptor's read-ahead could otherwise refill the pages that this open drops.
-        reader.invalidate_cache();
+    pub(crate) fn add_descriptor(&self, handle: FileHandle, reader: File) {
         let mut state = self.open_state.lock();
         state.writer.get_or_insert_with(|| reader.clone());
-        state.cached_descriptor_count += usize::from(uses_page_cache);
-        state.descriptors.insert(handle, Descriptor { reader, uses_page_cache, read_failure: None });
+        state.has_new_descriptor = true;
+        state.descriptors.insert(handle, Descriptor { reader, read_failure: None });
     }
 
     /// Returns whether no descriptor remains.
     pub(crate) fn remove_descriptor(&self, handle: FileHandle) -> bool {
         let mut state = self.open_state.lock();
-        if let Some(descriptor) = state.descriptors.remove(&handle) {
-            state.cached_descriptor_count -= usize::from(descriptor.uses_page_cache);
-        }
+        state.descriptors.remove(&handle);
         if state.descriptors.is_empty() {
             *state = OpenState::default();
         }
@@ -79,9 +81,9 @@ impl Inode {
         self.open_state.lock().writer.clone()
     }
 
-    /// Without such a descriptor no page is accessible, and the next open drops them all.
-    pub(crate) fn has_cached_descriptor(&self) -> bool {
-        self.open_state.lock().cached_descriptor_count > 0
+    /// Returns the page cache if it may have accessible pages.
+    fn get_used_page_cache(&self) -> Option<&PageCache> {
+        self.page_cache.as_ref().filter(|_| self.open_state.lock().has_pages)
     }
 
     /// The handles of one file drop their caches together.
@@ -96,65 +98,86 @@ impl Inode {
         if previous.is_none_or(|(_, previous)| previous != attributes) {
             self.invalidate_readers();
         }
-        page_cache.announce_size(attributes.size, self.get_writer().filter(|_| self.has_cached_descriptor())).await
+        let previous_size = page_cache.update_size(|_| attributes.size);
+        if attributes.size > previous_size && self.get_used_page_cache().is_some() {
+            // The previous last page is padded with zeros. After this invalidation the kernel ignores the reply's size.
+            page_cache.invalidate_range(previous_size..FILE_BYTES_MAX).await;
+            self.store_size().await?;
+        }
+        Ok(())
     }
 
-    /// `is_page_read` is true if the kernel is going to cache the bytes. A private mapping and `posix_fadvise` cause such
-    /// reads through any descriptor, which uses the page cache from then on.
-    pub(crate) async fn read_bytes(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        buffer: &mut [u8],
-        is_page_read: bool,
-    ) -> Result<usize> {
-        let descriptor = {
-            let OpenState { descriptors, cached_descriptor_count, .. } = &mut *self.open_state.lock();
-            let descriptor = descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
-            *cached_descriptor_count += usize::from(is_page_read && !descriptor.uses_page_cache);
-            descriptor.uses_page_cache |= is_page_read;
-            Descriptor { read_failure: descriptor.read_failure.take(), ..descriptor.clone() }
+    /// Raises the kernel's size of an open file to that of the latest attributes.
+    pub(crate) async fn store_size(&self) -> Result<()> {
+        let (Some(page_cache), Some(reader)) = (&self.page_cache, self.get_writer()) else { return Ok(()) };
+        page_cache.store_size(&reader).await
+    }
+
+    /// Returns a short count only at the current end of the file.
+    pub(crate) async fn read_bytes(&self, handle: FileHandle, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let reader = self.open_state.lock().descriptors.get(&handle).ok_or(Errno::EBADF)?.reader.clone();
+        let byte_count = reader.read_at(offset, buffer).await.map_err(report_error)?;
+        if byte_count < buffer.len() && reader.get_size().await.map_err(report_error)? > offset + byte_count as u64 {
+            return reader.read_at(offset, buffer).await.map_err(report_error);
+        }
+        Ok(byte_count)
+    }
+
+    /// Like [`Self::read_bytes`] for bytes that the kernel is going to cache.
+    pub(crate) async fn read_pages(&self, handle: FileHandle, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let read_failure = {
+            let state = &mut *self.open_state.lock();
+            let descriptor = state.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
+            state.has_pages = true;
+            if std::mem::take(&mut state.has_new_descriptor) && self.page_cache.is_some() {
+                // An older descriptor's read-ahead could otherwise refill the pages that the open has dropped.
+                descriptor.reader.invalidate_cache();
+            }
+            descriptor.read_failure.take()
         };
-        if let Some((time, range, errno)) = descriptor.read_failure
-            && time.elapsed() < DELIVERY_TIME
+        if let Some((time, range, errno)) = read_failure
+            && time.elapsed() < REPETITION_INTERVAL
             && range.contains(&offset)
         {
             return Err(errno);
         }
-        let result = match self.page_cache.as_ref().filter(|_| is_page_read) {
-            Some(page_cache) => page_cache.read_pages(&descriptor.reader, offset, buffer).await,
-            None => descriptor.reader.read_at(offset, buffer).await.map_err(report_error),
-        };
-        if let Err(errno) = result
-            && errno != Errno::ESTALE
-            && is_page_read
-            && let Some(descriptor) = self.open_state.lock().descriptors.get_mut(&handle)
-        {
-            descriptor.read_failure = Some((Instant::now(), offset..offset + buffer.len() as u64, errno));
+        let range = offset..offset + buffer.len() as u64;
+        let byte_count = self.read_bytes(handle, offset, buffer).await.inspect_err(|&errno| {
+            if let Some(descriptor) = self.open_state.lock().descriptors.get_mut(&handle) {
+                descriptor.read_failure = Some((Instant::now(), range.clone(), errno));
+            }
+        })?;
+        if let Some(page_cache) = &self.page_cache {
+            if buffer.len() - byte_count >= rustix::param::page_size() {
+                // The kernel would map zeros for truncated pages. It now reads single pages, and raises SIGBUS for those.
+                return Err(Errno::ESTALE);
+            }
+            page_cache.record_range(range);
         }
-        result
+        Ok(byte_count)
     }
 
-    /// Commits `data`. The kernel's `offset` is ignored for an append, because it misses other hosts' writes.
+    /// Commits `data` at `offset`, or for `None` at the end of the file.
     pub(crate) async fn write_bytes(
         &self,
         file_system: &FileSystem,
-        offset: u64,
+        offset: Option<u64>,
         data: &[u8],
-        write_flags: WriteFlags,
-        open_flags: OpenFlags,
+        clears_set_id_bits: bool,
     ) -> Result<()> {
         let (writer, length) = (self.get_writer().ok_or(Errno::EBADF)?, data.len() as u64);
-        if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+        if clears_set_id_bits {
             self.clear_set_id_bits(file_system).await.map_err(report_error)?;
         }
-        let result = match open_flags.0 & libc::O_APPEND {
-            0 => writer.write_through(offset, data).await.and(Ok(offset + length)),
-            _ => writer.append(data).await,
+        let result = match offset {
+            Some(offset) => writer.write_through(offset, data).await.and(Ok(offset + length)),
+            None => writer.append(data).await,
         };
         let end = result.map_err(report_error)?;
-        if let Some(page_cache) = &self.page_cache {
-            page_cache.announce_write(end - length..end, offset + length, self.has_cached_descriptor()).await;
+        let Some(page_cache) = &self.page_cache else { return Ok(()) };
+        let previous_size = page_cache.update_size(|size| size.max(end));
+        if self.get_used_page_cache().is_some() {
+            page_cache.invalidate_range(previous_size.min(end - length)..end).await;
         }
         Ok(())
     }
@@ -184,18 +207,14 @@ impl Inode {
 
     pub(crate) async fn invalidate_caches(&self) {
         self.invalidate_readers();
-        if let Some(page_cache) = self.page_cache.as_ref().filter(|_| self.has_cached_descriptor()) {
-            page_cache.invalidate_pages().await;
+        if let Some(page_cache) = self.get_used_page_cache() {
+            page_cache.invalidate_range(0..FILE_BYTES_MAX).await;
         }
     }
 
-    /// Does nothing while the previous call is blocked, so that an outage does not accumulate threads.
     pub(crate) async fn expire_pages(&self) {
-        if let Some(page_cache) = &self.page_cache
-            && !self.is_expiring.swap(true, Ordering::SeqCst)
-        {
+        if let (Some(page_cache), Ok(_guard)) = (&self.page_cache, self.expiry_lock.try_lock()) {
             page_cache.expire_pages().await;
-            self.is_expiring.store(false, Ordering::SeqCst);
         }
     }
 }

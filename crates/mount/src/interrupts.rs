@@ -12,6 +12,8 @@ use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::caller::read_process_file;
+
 /// No signal ends a call that completes within this time.
 const INTERRUPTION_DELAY: Duration = Duration::from_secs(1);
 /// The kernel reports only a request's first signal, so later ones are polled.
@@ -44,8 +46,8 @@ pub(crate) async fn wait_for_interruption<T>(context: &RequestContext, repetitio
     tokio::time::sleep_until(deadline).await;
     loop {
         // A thread in another PID namespace has no status here, and must remain killable.
-        let status = std::fs::read(format!("/proc/{}/status", context.pid())).unwrap_or_default();
-        if has_interrupting_signal(&String::from_utf8_lossy(&status), repetition).unwrap_or(true) {
+        let status = read_process_file(context, "status").await.unwrap_or_default();
+        if has_interrupting_signal(&status, repetition).unwrap_or(true) {
             return Err(Errno::EINTR);
         }
         sleep(POLL_INTERVAL).await;

@@ -1,5 +1,6 @@
 //! Serves an [`epochstore_files::FileSystem`] through FUSE. `docs/files.md` is the manual.
 
+mod caller;
 mod inode;
 mod interrupts;
 mod maintenance;

@@ -1,33 +1,50 @@
 //! Periodic work, and the destruction of files that were unlinked while in use.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_files::{Node, UNLINKED_RENEWAL_INTERVAL};
 use futures::future::join_all;
 use tokio::time::sleep;
 
+use crate::inode::Inode;
 use crate::page_cache::EXPIRY_INTERVAL;
 use crate::state::{MountState, report_error};
 
 /// How often a mount looks for the unlinked files of dead mounts.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(60);
+/// How often the kernel learns the size of each open file.
+const SIZE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 impl MountState {
-    pub(crate) async fn run_maintenance(&self) -> Infallible {
+    pub(crate) async fn run_maintenance(self: &Arc<Self>) -> Infallible {
+        let expire_pages = |inode: Arc<Inode>| async move { inode.expire_pages().await };
+        let refresh_size = |inode: Arc<Inode>| {
+            let state = self.clone();
+            async move {
+                if let Ok(_guard) = inode.size_refresh_lock.try_lock() {
+                    let _ = state.refresh_size(&inode).await;
+                }
+            }
+        };
         tokio::select! {
-            never = self.expire_pages() => never,
+            never = self.repeat_for_open_files(EXPIRY_INTERVAL, expire_pages) => never,
+            never = self.repeat_for_open_files(SIZE_REFRESH_INTERVAL, refresh_size), if !self.is_snapshot() => never,
             never = self.renew_unlinked_files() => never,
             never = self.collect_abandoned_files(), if self.file_system.is_writable() => never,
         }
     }
 
-    async fn expire_pages(&self) -> Infallible {
+    async fn repeat_for_open_files<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        interval: Duration,
+        create_task: impl Fn(Arc<Inode>) -> F,
+    ) -> Infallible {
         loop {
-            sleep(EXPIRY_INTERVAL).await;
+            sleep(interval).await;
             for inode in self.open_files.lock().values() {
-                let inode = inode.clone();
-                tokio::spawn(async move { inode.expire_pages().await });
+                tokio::spawn(create_task(inode.clone()));
             }
         }
     }

@@ -1,16 +1,16 @@
 //! The FUSE operations, each of which runs as a task. Those that are missing here fail with `ENOSYS`, or with `EPERM`
 //! for hard links.
 //!
-//! Consistency between hosts rests on three choices. The kernel caches no name and no file's attributes. Writable
-//! descriptors bypass the page cache, and each of their writes is committed before it returns. The pages of read-only
-//! descriptors expire, and every open and sync drops them.
+//! Consistency between hosts rests on three choices. The kernel caches no name and no file's attributes. Reads and
+//! writes bypass the page cache, and each write is committed before it returns. The pages of mappings expire, and every
+//! open and sync drops them.
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use epochstore_files::{AttributeChanges, Creator, DirectoryEntry, NAME_BYTES_MAX, NewNode, Node};
 use epochstore_stripe::Buffer;
@@ -19,11 +19,13 @@ use fuser::asynchronous::{
     RequestContext, Result, StatfsResponse, WriteData,
 };
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
-    Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+    CopyFileRangeFlags, Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow,
+    WriteFlags,
 };
 use futures::FutureExt;
 
+use crate::caller::{check_page_read, is_append, reject_writable_mapping};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_query, wait_for_interruption};
 use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, report_error};
@@ -33,6 +35,8 @@ const NAME_LIFETIME: Duration = Duration::ZERO;
 const LOOKUP_ATTEMPT_COUNT_MAX: usize = 32;
 /// No signal interrupts a close, so it waits only this long for the modification time to be stored.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// One `copy_file_range` is one commit of up to this length.
+const COPY_BYTES_MAX: u64 = 8 << 20;
 
 pub(crate) struct Operations {
     pub(crate) state: Arc<MountState>,
@@ -96,16 +100,19 @@ impl Operations {
     async fn open_descriptor(&self, inode: &Arc<Inode>, flags: OpenFlags) -> Result<OpenResponse> {
         let file_system = &self.state.file_system;
         let file = file_system.open_node(inode.node, file_system.is_writable()).await.map_err(report_error)?;
-        // A read-only descriptor uses the page cache, which `mmap` needs.
-        let (handle, uses_page_cache) = (self.state.allocate_handle(), flags.acc_mode() == OpenAccMode::O_RDONLY);
+        let handle = self.state.allocate_handle();
+        let reply_flags = match flags.acc_mode() {
+            _ if self.state.is_snapshot() => FopenFlags::FOPEN_NOFLUSH | FopenFlags::FOPEN_KEEP_CACHE,
+            OpenAccMode::O_RDONLY => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH,
+            _ => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
+        };
         let mut open_files = self.state.open_files.lock();
-        inode.add_descriptor(handle, file, uses_page_cache);
+        inode.add_descriptor(handle, file);
         open_files.insert(inode.node, inode.clone());
-        let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         // The task of the kernel's last `forget` can overtake that of `release`.
         let parent = *inode.parent.lock();
         self.state.add_reference(parent, inode.node)?.transfer_to_kernel();
-        Ok(OpenResponse::new(handle, if uses_page_cache { FopenFlags::FOPEN_NOFLUSH } else { direct_flags }))
+        Ok(OpenResponse::new(handle, reply_flags))
     }
 
     async fn remove_name(
@@ -133,7 +140,7 @@ impl Operations {
 
 impl AsyncFilesystem for Operations {
     async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
-        let mut flags = InitFlags::FUSE_PARALLEL_DIROPS;
+        let mut flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
         if !self.has_local_locks {
             // Lock requests then come here to be refused. The kernel's own locks exclude no other host.
             flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
@@ -182,27 +189,18 @@ impl AsyncFilesystem for Operations {
             },
         };
         let change = |state: Arc<MountState>| async move {
-            let update = async {
-                if let Some(size) = size {
-                    let file = state.file_system.open_node(inode.node, true).await.map_err(report_error)?;
-                    file.set_size(size).await.map_err(report_error)?;
-                }
-                // Otherwise the close would replace the time, on account of earlier writes.
-                if attributes.modification_time.is_some() {
-                    inode.store_modification_time().await?;
-                }
-                if attributes != AttributeChanges::default() {
-                    state.file_system.set_attributes(inode.node, attributes).await.map_err(report_error)?;
-                }
-                Ok((Instant::now(), state.fetch_attributes(inode.node).await?))
-            };
-            if let (Some(size), Some(page_cache)) = (size, &inode.page_cache) {
-                let updated = page_cache.run_truncation(size, update, || inode.has_cached_descriptor()).await?;
-                *inode.attributes.lock() = Some(updated);
-                return Ok(FileAttr { size, ..updated.1 });
+            if let Some(size) = size {
+                let file = state.file_system.open_node(inode.node, true).await.map_err(report_error)?;
+                file.set_size(size).await.map_err(report_error)?;
             }
-            let (read_time, updated) = update.await?;
-            inode.announce_attributes(read_time, updated).await.and(Ok(updated))
+            // Otherwise the close would replace the time, on account of earlier writes.
+            if attributes.modification_time.is_some() {
+                inode.store_modification_time().await?;
+            }
+            if attributes != AttributeChanges::default() {
+                state.file_system.set_attributes(inode.node, attributes).await.map_err(report_error)?;
+            }
+            state.read_attributes(&inode).await
         };
         let updated = self.run_change(context, Repetition::Safe, change).await?;
         Ok(AttrResponse::new(get_lifetime(&updated), updated))
@@ -328,13 +326,22 @@ impl AsyncFilesystem for Operations {
         handle: FileHandle,
         offset: u64,
         length: u32,
-        _: OpenFlags,
+        open_flags: OpenFlags,
         lock_owner: Option<LockOwner>,
     ) -> Result<ReadResponse> {
         let (inode, mut buffer) = (self.state.get_inode(number)?, Buffer::allocate(length as usize));
         let target = &mut buffer.as_mut()[..length as usize];
-        // Only a read that bypasses the page cache has a `lock_owner`.
-        let byte_count = run_query(context, inode.read_bytes(handle, offset, target, lock_owner.is_none())).await?;
+        let read = async {
+            // Only a read that bypasses the page cache has a `lock_owner`.
+            if lock_owner.is_some() {
+                return inode.read_bytes(handle, offset, target).await;
+            }
+            if !self.state.is_snapshot() {
+                check_page_read(context, number, open_flags).await?;
+            }
+            inode.read_pages(handle, offset, target).await
+        };
+        let byte_count = run_query(context, read).await?;
         Ok(ReadResponse::new(buffer.freeze().slice(..byte_count)))
     }
 
@@ -349,13 +356,50 @@ impl AsyncFilesystem for Operations {
         open_flags: OpenFlags,
         _: Option<LockOwner>,
     ) -> Result<u32> {
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return Err(reject_writable_mapping(number));
+        }
         let inode = self.state.get_inode(number)?;
-        let repetition = if open_flags.0 & libc::O_APPEND == 0 { Repetition::Safe } else { Repetition::Unsafe };
+        // The kernel's `offset` of an append misses other hosts' writes.
+        let (offset, repetition) = match run_query(context, is_append(context, open_flags).map(Ok)).await? {
+            true => (None, Repetition::Unsafe),
+            false => (Some(offset), Repetition::Safe),
+        };
+        let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let write = |state: Arc<MountState>| async move {
-            inode.write_bytes(&state.file_system, offset, &data, write_flags, open_flags).await?;
+            inode.write_bytes(&state.file_system, offset, &data, clears_set_id_bits).await?;
             Ok(data.len() as u32)
         };
         self.run_change(context, repetition, write).await
+    }
+
+    /// Without this the kernel would copy through its page cache.
+    async fn copy_file_range(
+        &self,
+        context: &RequestContext,
+        source_number: INodeNo,
+        source_handle: FileHandle,
+        source_offset: u64,
+        target_number: INodeNo,
+        _: FileHandle,
+        target_offset: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+    ) -> Result<u64> {
+        let (source, target) = (self.state.get_inode(source_number)?, self.state.get_inode(target_number)?);
+        let length = length.min(COPY_BYTES_MAX) as usize;
+        let mut buffer = Buffer::allocate(length);
+        let read = source.read_bytes(source_handle, source_offset, &mut buffer.as_mut()[..length]);
+        let (byte_count, clears_set_id_bits) = (run_query(context, read).await?, context.uid() != Some(0));
+        if byte_count == 0 {
+            return Ok(0);
+        }
+        let write = |state: Arc<MountState>| async move {
+            let data = &buffer.as_ref()[..byte_count];
+            target.write_bytes(&state.file_system, Some(target_offset), data, clears_set_id_bits).await?;
+            Ok(byte_count as u64)
+        };
+        self.run_change(context, Repetition::Safe, write).await
     }
 
     async fn flush(&self, _: &RequestContext, number: INodeNo, _: FileHandle, _: LockOwner) -> Result<()> {
@@ -389,10 +433,7 @@ impl AsyncFilesystem for Operations {
         let inode = self.state.get_inode(number)?;
         let sync = |state: Arc<MountState>| async move {
             inode.invalidate_caches().await;
-            // `sendfile` and `copy_file_range` end at the kernel's size, without asking for a current one.
-            if inode.has_cached_descriptor() {
-                state.read_attributes(&inode).await?;
-            }
+            state.refresh_size(&inode).await?;
             inode.store_modification_time().await
         };
         self.run_change(context, Repetition::Safe, sync).await

@@ -82,6 +82,10 @@ impl MountState {
         }
     }
 
+    pub(crate) fn is_snapshot(&self) -> bool {
+        self.notifier.get().is_none()
+    }
+
     pub(crate) fn allocate_handle(&self) -> FileHandle {
         FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
     }
@@ -140,7 +144,13 @@ impl MountState {
         Ok(attributes)
     }
 
-    pub(crate) async fn fetch_attributes(&self, node: Node) -> Result<FileAttr> {
+    /// Updates the kernel's size, at which `copy_file_range` ends without asking for a current one.
+    pub(crate) async fn refresh_size(&self, inode: &Inode) -> Result<()> {
+        self.read_attributes(inode).await?;
+        inode.store_size().await
+    }
+
+    async fn fetch_attributes(&self, node: Node) -> Result<FileAttr> {
         let metadata = self.file_system.get_metadata(node).await.map_err(report_error)?;
         Ok(FileAttr {
             ino: INodeNo(node.get_inode_number()),
@@ -190,10 +200,14 @@ pub(crate) fn get_lifetime(attributes: &FileAttr) -> Duration {
 /// Converts `error`. A failure of the pool is also printed, because an error number cannot name its cause.
 pub(crate) fn report_error(error: FileError) -> Errno {
     if let FileError::Store(cause) = &error {
-        // Unlike `eprintln`, this survives a closed terminal.
-        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("error: {cause}\n"));
+        print_error(cause);
     }
     Errno::from_i32(error.get_errno())
+}
+
+/// Unlike `eprintln`, this survives a closed terminal.
+pub(crate) fn print_error(cause: impl std::fmt::Display) {
+    let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("error: {cause}\n"));
 }
 
 pub(crate) fn convert_kind(kind: NodeKind) -> FileType {
