@@ -43,5 +43,4 @@ pub use format::{FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind};
 pub use metadata::{AttributeChanges, Metadata};
 pub use mount_source::MountSource;
 pub use read::CACHE_LIFETIME;
-pub use unlinked::UNLINKED_RENEWAL_INTERVAL;
 pub use write_queue::ATOMIC_WRITE_BYTES_MAX;

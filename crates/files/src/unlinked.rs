@@ -10,11 +10,6 @@ use epochstore_client::{Epoch, KeyRange};
 use crate::format::{Key, decode_value};
 use crate::{FileError, FileSystem, Node, Result};
 
-/// How often the user of an unlinked file calls [`FileSystem::renew_unlinked`].
-pub const UNLINKED_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
-/// An unlinked file is abandoned after this much pool time without a renewal.
-const UNLINKED_LIFETIME: Duration = Duration::from_secs(600);
-
 impl FileSystem {
     /// Records that an unlinked file is still open.
     pub async fn renew_unlinked(&self, node: Node) -> Result<()> {
@@ -35,11 +30,12 @@ impl FileSystem {
         self.destroy_unlinked_if(node, |_| true).await
     }
 
-    /// Frees the unlinked files that have had no renewal for 10 minutes. If there are any, it takes 30 s to confirm that.
-    pub async fn destroy_abandoned_files(&self) -> Result<()> {
+    /// Frees the unlinked files that have had no renewal for `lifetime` of pool time, and get none within a further
+    /// `confirmation_delay`.
+    pub async fn destroy_abandoned_files(&self, lifetime: Duration, confirmation_delay: Duration) -> Result<()> {
         let session = self.get_container().get_pool().get_session();
         session.refresh_stale_clock().await?;
-        let expiry_time = session.get_clock().to_unix_time().saturating_sub(UNLINKED_LIFETIME);
+        let expiry_time = session.get_clock().to_unix_time().saturating_sub(lifetime);
         let is_abandoned = |renewal_epoch: Epoch| renewal_epoch.to_unix_time() < expiry_time;
         let mut nodes = Vec::new();
         for shard in Node::UNLINKED.iter_shards() {
@@ -53,7 +49,7 @@ impl FileSystem {
         }
         if !nodes.is_empty() {
             // An outage of the pool may have prevented the renewals.
-            tokio::time::sleep(2 * UNLINKED_RENEWAL_INTERVAL).await;
+            tokio::time::sleep(confirmation_delay).await;
         }
         for node in nodes {
             self.destroy_unlinked_if(node, is_abandoned).await?;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_files::{Node, UNLINKED_RENEWAL_INTERVAL};
+use epochstore_files::Node;
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -12,6 +12,9 @@ use crate::inode::Inode;
 use crate::page_cache::EXPIRY_INTERVAL;
 use crate::state::{MountState, report_error};
 
+const UNLINKED_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
+/// An unlinked file is abandoned after this much pool time without a renewal.
+const UNLINKED_LIFETIME: Duration = Duration::from_secs(600);
 /// How often a mount looks for the unlinked files of dead mounts.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(60);
 /// How often the kernel learns the size of each open file.
@@ -64,7 +67,9 @@ impl MountState {
 
     async fn collect_abandoned_files(&self) -> Infallible {
         loop {
-            let _ = self.file_system.destroy_abandoned_files().await.map_err(report_error);
+            let result =
+                self.file_system.destroy_abandoned_files(UNLINKED_LIFETIME, 2 * UNLINKED_RENEWAL_INTERVAL).await;
+            let _ = result.map_err(report_error);
             sleep(COLLECTION_INTERVAL).await;
         }
     }

@@ -112,6 +112,25 @@ async fn large_and_fragmented_operations_read_back_exactly() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_during_a_deletion_returns_the_data_or_fails() {
+    let cluster = start_cluster(6);
+    let container = connect(&cluster).await.create_container("c", Default::default()).await.unwrap();
+    let reader_container = connect(&cluster).await.open_container("c").await.unwrap();
+    for name in (0..40).map(|index| format!("array-{index}")) {
+        container.open_or_create_byte_array(&name).await.unwrap().write_bytes(0, "data").await.unwrap();
+        let array = reader_container.open_or_create_byte_array(&name).await.unwrap();
+        let read_until_deleted = async |_| loop {
+            match array.read(0..4, LATEST).await {
+                Err(Error::NotFound(_)) => break,
+                result => assert_eq!(result.unwrap().value, b"data"),
+            }
+        };
+        let readers = futures::future::join_all((0..8).map(&read_until_deleted));
+        tokio::join!(async { container.delete_array(&name).await.unwrap() }, readers);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn racing_clients_agree_on_definitions_and_conditional_puts() {
     let cluster = start_cluster(6);
     let mut clients = JoinSet::new();

@@ -1,5 +1,7 @@
 //! What one client sees of another's writes, truncations and appends, and the attributes of new files.
 
+use std::time::Duration;
+
 use epochstore_client::Pool;
 use epochstore_files::{
     AttributeChanges, CACHE_LIFETIME, Creator, File, FileError, FileSystem, NewNode, Node, OpenOptions,
@@ -111,7 +113,7 @@ async fn check_unlinked_file(tree: &FileSystem) {
     assert_eq!(tree.remove_entry(Node::ROOT, b"scratch", false, |_| true).await, Ok(Some(node)));
     assert!(matches!(tree.resolve_path(b"scratch").await, Err(FileError::NotFound(_))));
     tree.renew_unlinked(node).await.unwrap();
-    tree.destroy_abandoned_files().await.unwrap();
+    tree.destroy_abandoned_files(Duration::from_secs(600), Duration::ZERO).await.unwrap();
     file.write_through(0, b"state").await.unwrap();
     assert_read(&file, b"state", 0, 100).await;
     tree.destroy_unlinked(node).await.unwrap();
