@@ -36,9 +36,9 @@ has holes until all ranks are done anyway, so ranks that only attach order only 
 
 ## Truncation and appends
 
-The index has no punch "from this offset on". A truncation therefore punches up to the reserved length, or 1,024 chunks
-beyond the end if that is less, and repeats if data lies beyond at its epoch. Until the repetition, a reader can see a
-concurrent write that far beyond the end. An append is conditional on the record and on a key that every append puts.
+A truncation is one commit, whose `PunchChunks` hides every chunk from an index on, including writes that a group applies
+late. The first design avoided a new mutation: it punched each chunk up to 1,024 beyond the end, and repeated if data lay
+beyond. Until the repetition, a reader could see a torn concurrent write. An append is conditional on the record and on a key that every append puts.
 
 ## What the simulator found
 

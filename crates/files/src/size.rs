@@ -2,26 +2,19 @@
 //!
 //! Every commit that shortens a file puts its record. So between two epochs with the same record, the size only grows.
 
-use epochstore_client::{Epoch, Error, ReadPosition, Versioned};
+use epochstore_client::{Epoch, ReadPosition, Versioned};
 use serde::{Deserialize, Serialize};
 
 use crate::error::reject_argument;
 use crate::format::{FILE_BYTES_MAX, ModificationTime, Record};
 use crate::metadata::{StoredRecord, convert_data_error};
 use crate::transaction::Transaction;
-use crate::{ATOMIC_WRITE_BYTES_MAX, FileError, FileSystem, Node, Result};
-
-/// Upper bound of the chunks below the end of a file that one commit of a truncation punches.
-const PUNCH_CHUNK_COUNT_MAX: u64 = 1 << 16;
-/// A truncation also punches at least this many chunks beyond the end, to cover writes that commit just before it.
-const PUNCH_MARGIN_CHUNK_COUNT: u64 = 1024;
+use crate::{FileError, FileSystem, Node, Result};
 
 /// The size of a file at one epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct FileSize {
     pub(crate) byte_count: u64,
-    /// The end of the last written byte.
-    data_end: u64,
     pub(crate) epoch: Epoch,
     /// The epoch at which the record was put.
     pub(crate) record_epoch: Epoch,
@@ -53,12 +46,7 @@ impl FileSystem {
         if data_end.epoch < epoch || record.write_epoch != first_write_epoch {
             data_end = self.find_data_end(node, &record, &ReadPosition::Epoch(epoch)).await?;
         }
-        Ok(FileSize {
-            byte_count: data_end.value.max(record.value.size_min),
-            data_end: data_end.value,
-            epoch,
-            record_epoch: record.write_epoch,
-        })
+        Ok(FileSize { byte_count: data_end.value.max(record.value.size_min), epoch, record_epoch: record.write_epoch })
     }
 
     async fn find_data_end(
@@ -76,49 +64,29 @@ impl FileSystem {
         if size > FILE_BYTES_MAX {
             return Err(reject_argument(format!("size={size} exceeds {FILE_BYTES_MAX}")));
         }
-        while !self.retry_conflicts(|| self.try_truncate(node, size)).await? {}
-        Ok(())
+        self.retry_conflicts(|| self.try_truncate(node, size)).await
     }
 
-    /// Returns `false` if data beyond `size` may remain at the epoch of the commit.
-    async fn try_truncate(&self, node: Node, size: u64) -> Result<bool> {
+    async fn try_truncate(&self, node: Node, size: u64) -> Result<()> {
         let mut transaction = self.begin_transaction()?;
         let (record, append_epoch, old_size) = transaction.read_size(node).await?;
         let data = self.attach_reserved_data(node, &record, Epoch::ZERO)?;
         let is_shortened = size < old_size.byte_count;
         // An extension punches nothing, so that it cannot erase a concurrent write.
         let tail = size..if is_shortened { record.reserved_bytes } else { size };
-        let mut punched = tail.clone();
         if tail.is_empty() {
             // A concurrent write counts as later than this commit, which an append at the old size cannot.
             transaction.require_value(&node.build_append_key(), append_epoch)?;
         } else {
-            // A punch of the whole array is one mutation per group, and any other is one per chunk.
-            if size > 0 {
-                let margin_bytes = (PUNCH_MARGIN_CHUNK_COUNT * record.chunk_bytes).max(ATOMIC_WRITE_BYTES_MAX as u64);
-                punched.start = size.max(old_size.data_end.saturating_sub(PUNCH_CHUNK_COUNT_MAX * record.chunk_bytes));
-                punched.end = tail.end.min(old_size.data_end.max(size) + margin_bytes);
-            }
-            transaction.punch_array(&data, punched.clone().into())?;
+            // A write beyond the reservation puts the record first, which fails this commit.
+            transaction.punch_array(&data, tail.into())?;
         }
         let new_record = Record { size_min: size, ..record.clone() };
         if is_shortened || new_record != record {
             transaction.put_value(&node.build_record_key(), &new_record)?;
         }
         transaction.put_value(&node.build_time_key(), &ModificationTime::None)?;
-        let epoch = transaction.commit().await?;
-        if punched == tail {
-            return Ok(true);
-        }
-        if punched.start > size {
-            return Ok(false);
-        }
-        // Only data beyond the punch justifies another, which would also erase the writes since this one.
-        let mut data_end = data.get_size(&ReadPosition::Epoch(epoch)).await;
-        if let Err(Error::EpochReclaimed { .. }) = data_end {
-            data_end = data.get_size(&ReadPosition::Latest).await;
-        }
-        Ok(data_end.map_err(|error| convert_data_error(&data, error))?.value <= punched.end)
+        transaction.commit().await.map(drop)
     }
 }
 

@@ -147,7 +147,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [1043122807, 141941241, 486810931];
+        let expected = [1043122807, 3063583958, 486810931];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (4, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 

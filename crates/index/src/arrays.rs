@@ -7,7 +7,7 @@ use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, Extent, ObjectId};
 
 use crate::bounds::Bounds;
 use crate::chunk::ChunkKey;
-use crate::container::{Container, PunchScope, StripeSlots};
+use crate::container::{Container, StripeSlots};
 use crate::piece::{Filter, Footprint, Piece};
 use crate::retention::make_piece_expiry;
 use crate::stripes::{ExtentRef, StoredExtent};
@@ -27,9 +27,9 @@ impl Container {
         self.write_piece(chunk_slot, Piece::new(Bounds::from(&region.bounds), epoch, ExtentRef::NONE));
     }
 
-    /// Hides at `epoch` all that was written at or below it to one object, or to all objects.
-    pub fn hide_chunks(&mut self, object: Option<ObjectId>, epoch: Epoch) {
-        for chunk_slot in self.chunks.list_slots(object) {
+    /// Hides at `epoch` all that was written at or below it to one object from `first_chunk` on, or to all objects.
+    pub fn hide_chunks(&mut self, object: Option<ObjectId>, first_chunk: u64, epoch: Epoch) {
+        for chunk_slot in self.chunks.list_slots(object, first_chunk) {
             self.hide_box(chunk_slot, None, epoch, epoch);
             self.remove_chunk_if_empty(chunk_slot);
         }
@@ -37,7 +37,7 @@ impl Container {
 
     /// Writes at `epoch` the pieces of one object, or of all objects, that are visible at the lower `restored_epoch`.
     pub fn restore_chunks(&mut self, object: Option<ObjectId>, restored_epoch: Epoch, epoch: Epoch) {
-        for chunk_slot in self.chunks.list_slots(object) {
+        for chunk_slot in self.chunks.list_slots(object, 0) {
             let mut pieces =
                 self.chunks.slab[chunk_slot].copy_pieces(&Filter::select_visible(&[], restored_epoch), |_| true);
             pieces.sort_unstable();
@@ -123,7 +123,7 @@ impl Container {
         }
         self.count_write_for_merge(chunk_slot, bounds.get_byte_count());
         let chunk = &self.chunks.slab[chunk_slot];
-        let (object, mut later_writes) = (chunk.key.object, Vec::new());
+        let (object, chunk_index, mut later_writes) = (chunk.key.object, chunk.key.chunk, Vec::new());
         if chunk.last_epoch > epoch {
             later_writes = chunk.copy_pieces(&Filter::select_after(&bounds.0, epoch), |Piece { footprint, .. }| {
                 footprint.write_epoch > epoch && footprint.start == footprint.write_epoch
@@ -136,7 +136,7 @@ impl Container {
                 self.hide_box(chunk_slot, Some(&common), footprint.start, epoch);
             }
         }
-        if let Some(punch_epoch) = self.find_next_punch([PunchScope::Container, PunchScope::Object(object)], epoch) {
+        if let Some(punch_epoch) = self.find_next_punch(self.iter_chunk_scopes(object, chunk_index), epoch) {
             self.hide_box(chunk_slot, Some(&bounds), punch_epoch, epoch);
         }
     }

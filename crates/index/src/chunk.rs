@@ -110,8 +110,8 @@ impl ChunkTable {
     }
 
     /// Returns the slots of the chunks of one object, or of all objects, in key order.
-    pub fn list_slots(&self, object: Option<ObjectId>) -> Vec<u32> {
+    pub fn list_slots(&self, object: Option<ObjectId>, first_chunk: u64) -> Vec<u32> {
         let (first, last) = (object.unwrap_or(ObjectId(0)), object.unwrap_or(ObjectId(u128::MAX)));
-        self.slots.range(ChunkKey::make_range((first, 0), (last, u64::MAX))).map(|(_, &slot)| slot).collect()
+        self.slots.range(ChunkKey::make_range((first, first_chunk), (last, u64::MAX))).map(|(_, &slot)| slot).collect()
     }
 }

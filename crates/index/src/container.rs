@@ -19,6 +19,8 @@ pub enum PunchScope {
     Container,
     Object(ObjectId),
     Dkey(ObjectId, Bytes),
+    /// The chunks from this index on.
+    Chunks(ObjectId, u64),
 }
 
 /// The slots of the stripes that an update introduces.
@@ -166,6 +168,13 @@ impl Container {
         scopes.into_iter().filter_map(find_in_scope).min()
     }
 
+    /// Returns the scopes that contain `chunk` and may have been punched.
+    pub fn iter_chunk_scopes(&self, object: ObjectId, chunk: u64) -> impl Iterator<Item = PunchScope> {
+        let keys = (PunchScope::Chunks(object, 0), Epoch::ZERO)..=(PunchScope::Chunks(object, chunk), Epoch::MAX);
+        let chunk_scopes = self.punches.range(keys).map(|(scope, _)| scope.clone());
+        [PunchScope::Container, PunchScope::Object(object)].into_iter().chain(chunk_scopes)
+    }
+
     fn apply_mutation(&mut self, mutation: &Mutation, slots: &StripeSlots, epoch: Epoch) {
         match mutation {
             // An intent that was checked before its object was destroyed must not leave bytes that nothing deletes.
@@ -181,6 +190,9 @@ impl Container {
             Mutation::PunchValue(key) => self.set_version(key, epoch, None),
             Mutation::PunchDkey { object, dkey } => self.punch_scope(PunchScope::Dkey(*object, dkey.clone()), epoch),
             Mutation::PunchObject(object) => self.punch_scope(PunchScope::Object(*object), epoch),
+            Mutation::PunchChunks { object, first_chunk } => {
+                self.punch_scope(PunchScope::Chunks(*object, *first_chunk), epoch)
+            }
             Mutation::DestroyObject(object) => self.destroy_object(*object, epoch),
             Mutation::Require { .. } | Mutation::AddInlineStripe(_) => {}
             Mutation::RaiseWriteFence(token) => self.write_fence = self.write_fence.max(*token),
@@ -202,8 +214,9 @@ impl Container {
 
     fn punch_scope(&mut self, scope: PunchScope, epoch: Epoch) {
         match scope {
-            PunchScope::Container => self.hide_chunks(None, epoch),
-            PunchScope::Object(object) => self.hide_chunks(Some(object), epoch),
+            PunchScope::Container => self.hide_chunks(None, 0, epoch),
+            PunchScope::Object(object) => self.hide_chunks(Some(object), 0, epoch),
+            PunchScope::Chunks(object, first_chunk) => self.hide_chunks(Some(object), first_chunk, epoch),
             PunchScope::Dkey(..) => {}
         }
         self.hide_values(&scope, epoch);
@@ -222,7 +235,7 @@ impl Container {
         }
         if epoch < self.last_epoch {
             // These extents would have been refused, had the destruction been applied first.
-            self.hide_chunks(Some(object), self.last_epoch);
+            self.hide_chunks(Some(object), 0, self.last_epoch);
         }
         self.destroyed_objects.insert(object, epoch);
         self.expiries.insert((epoch, Subject::Tombstone(Box::new(object))));

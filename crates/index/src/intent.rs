@@ -80,6 +80,7 @@ impl<'a> QueryScope<'a> {
             },
             Mutation::PunchDkey { object, dkey } => self.overlaps_dkey(*object, dkey),
             Mutation::PunchObject(object)
+            | Mutation::PunchChunks { object, .. }
             | Mutation::DestroyObject(object)
             | Mutation::LegacyRollback { object: Some(object), .. }
             | Mutation::Rollback { object: Some(object), .. } => self.overlaps_object(*object),

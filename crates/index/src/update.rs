@@ -187,6 +187,7 @@ impl Validator {
                 location.shape.validate().and_then(|()| self.add_stripe(&location))
             }
             Mutation::PunchObject(_)
+            | Mutation::PunchChunks { .. }
             | Mutation::DestroyObject(_)
             | Mutation::RaiseWriteFence(_)
             | Mutation::LegacyRollback { .. }

@@ -86,12 +86,13 @@ impl ValueTable {
     fn iter_scope(&self, scope: &PunchScope) -> impl Iterator<Item = (&ValueKey, &VecDeque<Version>)> {
         let (object, dkey) = match scope {
             PunchScope::Container => (None, None),
-            PunchScope::Object(object) => (Some(*object), None),
+            PunchScope::Object(object) | PunchScope::Chunks(object, _) => (Some(*object), None),
             PunchScope::Dkey(object, dkey) => (Some(*object), Some(dkey)),
         };
         let first_key = make_first_key(object.unwrap_or_default(), dkey.cloned().unwrap_or_default());
+        let has_values = !matches!(scope, PunchScope::Chunks(..));
         self.versions.range(first_key..).take_while(move |(key, _)| {
-            object.is_none_or(|object| key.object == object) && dkey.is_none_or(|dkey| key.dkey == dkey)
+            has_values && object.is_none_or(|object| key.object == object) && dkey.is_none_or(|dkey| key.dkey == dkey)
         })
     }
 }

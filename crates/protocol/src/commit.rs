@@ -188,6 +188,13 @@ pub enum Mutation {
     /// Introduces a stripe that the later extents of this part can reference. A leader that lacks the memory or log
     /// space for it answers `Error::NoSpace`, and the client then stores fragments instead.
     AddInlineStripe(InlineStripe),
+    /// Makes all chunks of an array from `first_chunk` on unwritten.
+    PunchChunks {
+        /// The array's object.
+        object: ObjectId,
+        /// The lowest chunk index.
+        first_chunk: u64,
+    },
 }
 
 /// The share of a commit that belongs to one group.

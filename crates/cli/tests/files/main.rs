@@ -7,7 +7,7 @@ mod consistency;
 use std::time::Duration;
 
 use epochstore_client::{ContainerOptions, Pool};
-use epochstore_files::{BufferLimits, Creation, FILE_BYTES_MAX, File, FileError, FileSystem, OpenOptions};
+use epochstore_files::{BufferLimits, Creation, FILE_BYTES_MAX, File, FileError, FileSystem, Node, OpenOptions};
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -33,6 +33,8 @@ async fn files_match_a_model_and_survive_races() {
     let tree = open_tree("races", 32 << 20).await;
     check_concurrent_creation(&tree).await;
     check_sparse_truncation(&tree).await;
+    check_truncation_tears_no_distant_write(&tree).await;
+    check_abandoned_file_expires(&tree).await;
     check_replacement_is_atomic(&tree).await;
     for index in 0..RACE_COUNT {
         check_opposite_moves(&tree, &format!("moves-{index}")).await;
@@ -136,6 +138,50 @@ async fn check_sparse_truncation(tree: &FileSystem) {
     file.set_size(4).await.unwrap();
     assert_eq!(file.get_size().await, Ok(4));
     assert_read(&file, b"ab\0\0", 0, 10).await;
+}
+
+async fn check_truncation_tears_no_distant_write(tree: &FileSystem) {
+    let options = OpenOptions { chunk_bytes: Some(4096), ..OpenOptions::CREATE };
+    let other_tree = FileSystem::open(tree.get_container().clone(), None, Default::default()).await.unwrap();
+    let (writer, data) = (tree.open_path(b"distant", options).await.unwrap(), vec![1; 16 * 4096]);
+    let (truncator, offset) = (other_tree.open_path(b"distant", options).await.unwrap(), 1016 * 4096);
+    writer.export_handle().await.unwrap();
+    for delay_milliseconds in 0..RACE_COUNT as u64 {
+        writer.set_size(100).await.unwrap();
+        let truncate = async {
+            let write = async {
+                tokio::time::sleep(Duration::from_millis(delay_milliseconds)).await;
+                writer.write_through(offset, &data).await
+            };
+            tokio::try_join!(write, truncator.set_size(1)).unwrap();
+        };
+        let check_write = async || {
+            let mut buffer = vec![0; data.len()];
+            writer.invalidate_cache();
+            let byte_count = writer.read_at(offset, &mut buffer).await.unwrap();
+            assert!(byte_count == 0 || buffer == data, "byte_count={byte_count}");
+        };
+        tokio::select! {
+            () = truncate => check_write().await,
+            _ = async { loop { check_write().await } } => {}
+        }
+    }
+}
+
+async fn check_abandoned_file_expires(tree: &FileSystem) {
+    let open_unlinked = async || {
+        let file = tree.open_path(b"scratch", OpenOptions::CREATE).await.unwrap();
+        file.write_through(0, b"state").await.unwrap();
+        tree.remove_entry(Node::ROOT, b"scratch", false, |_| true).await.unwrap();
+        file
+    };
+    let (abandoned, renewed) = (open_unlinked().await, open_unlinked().await);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let renewal_time = std::time::Instant::now();
+    tree.renew_unlinked(renewed.get_node()).await.unwrap();
+    tree.destroy_abandoned_files(renewal_time.elapsed() + Duration::from_secs(1), Duration::ZERO).await.unwrap();
+    assert!(matches!(abandoned.read_at(0, &mut [0; 5]).await, Err(FileError::Removed(_))));
+    assert_read(&renewed, b"state", 0, 10).await;
 }
 
 async fn check_replacement_is_atomic(tree: &FileSystem) {

@@ -46,7 +46,35 @@ impl Array {
         if selections == [self.get_definition().select_all()] {
             return Ok(self.get_container().build_array_mutations(self.get_record(), &Mutation::PunchObject(object)));
         }
-        let (pieces, _) = self.cut_selections(selections, None)?;
+        if let [selection] = selections
+            && let Some((head, first_chunk)) = self.split_long_suffix(selection)
+        {
+            let mutation = Mutation::PunchChunks { object, first_chunk };
+            let mut operations = self.get_container().build_array_mutations(self.get_record(), &mutation);
+            operations.extend(self.build_extent_punches(&[head])?);
+            return Ok(operations);
+        }
+        self.build_extent_punches(selections)
+    }
+
+    /// Returns the partial first chunk and the index of the next one, if `selection` is a suffix of a one-dimensional array
+    /// that has at least as many chunks as there are groups.
+    fn split_long_suffix(&self, selection: &Selection) -> Option<(Selection, u64)> {
+        let definition = self.get_definition();
+        let (&[start], &[count], &[length]) = (&selection.start[..], &selection.count[..], definition.get_shape())
+        else {
+            return None;
+        };
+        let chunk_length = definition.get_chunk_shape()[0];
+        let (first_chunk, group_count) =
+            (start.div_ceil(chunk_length), self.get_container().get_pool().shared.group_count);
+        let is_long = definition.get_chunk_count().checked_sub(first_chunk)? >= u64::from(group_count);
+        (is_long && start.checked_add(count) == Some(length))
+            .then(|| ((start..first_chunk * chunk_length).into(), first_chunk))
+    }
+
+    fn build_extent_punches(&self, selections: &[Selection]) -> Result<Vec<WriteOperation>> {
+        let (object, (pieces, _)) = (self.get_object(), self.cut_selections(selections, None)?);
         let operations = self.partition_pieces(pieces).into_iter().map(|(group, pieces)| {
             let regions = pieces.into_iter().map(|piece| piece.region).collect();
             WriteOperation::Metadata { group, mutation: Mutation::PunchExtents { object, regions } }

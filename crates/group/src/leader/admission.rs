@@ -155,6 +155,7 @@ fn classify_update(update: &IndexUpdate, index: &GroupIndex) -> Growth {
         Mutation::WriteExtents { .. }
         | Mutation::PunchValue(_)
         | Mutation::PunchDkey { .. }
+        | Mutation::PunchChunks { .. }
         | Mutation::PunchObject(_)
         | Mutation::DestroyObject(_)
         | Mutation::Require { .. }

@@ -28,6 +28,8 @@ pub enum Operation {
     Set(Address, Vec<u8>),
     Clear(Address),
     ClearDkey(ObjectId, bytes::Bytes),
+    /// Clears the chunks from an index on.
+    ClearChunks(ObjectId, u64),
     /// Clears one object, or all.
     ClearObjects(Option<ObjectId>),
 }
@@ -51,6 +53,9 @@ impl Model {
                     Operation::Clear(address) => drop(state.remove(address)),
                     Operation::ClearDkey(object, dkey) => state
                         .retain(|address, _| !matches!(address, Address::Value(key) if key.object == *object && key.dkey == dkey)),
+                    Operation::ClearChunks(cleared_object, first_chunk) => state.retain(|address, _| {
+                        !matches!(address, Address::Byte { object, chunk, .. } if object == cleared_object && chunk >= first_chunk)
+                    }),
                     Operation::ClearObjects(object) => {
                         state.retain(|address, _| object.is_some_and(|object| object != address.get_object()));
                     }

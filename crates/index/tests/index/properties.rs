@@ -299,6 +299,10 @@ impl Simulation {
                 operations.push(Operation::ClearObjects(Some(object)));
                 Mutation::PunchObject(object)
             }
+            (35..37, _) => {
+                operations.push(Operation::ClearChunks(object, region.chunk));
+                Mutation::PunchChunks { object, first_chunk: region.chunk }
+            }
             (32..35, Some(epoch)) => {
                 let object = Some(object).filter(|_| self.rng.random_bool(0.7));
                 operations.extend(self.model.plan_rollback(object, epoch));
