@@ -37,12 +37,9 @@ fsspec, so it does not cover the kernel's cache.
 
 ## Not fixed
 
-- The kernel uses its cached size for `sendfile`, `splice`, `copy_file_range` and `RWF_APPEND`, and for the position after an
-  append. FUSE shows none of these calls. Polling each open file's size would load all groups from every host.
-- The mount's rules for padding still assume delivery within 200 ms.
+[The mount's journal](mount.md#direct-io-for-every-read) covers the kernel's size and padding, which were open at the review.
+
 - If the container is rolled back while a mount writes a file beyond its first chunk, other hosts can see too small a size until
   the writer's next sync or close.
 - A mount does not clear set-ID bits that another host set after its last `stat`. Mounts are `nosuid`.
-- Ranks that only attach do not order adjoining blocks, so a live reader can see holes in their unsynced appends.
 - A write above 16 MiB is several commits, and a truncation can fall between them. The manual states that limit.
-- The expiry of abandoned unlinked files, and a read of a plain array during its deletion, have no test.

@@ -44,16 +44,38 @@ that was overtaken by another reply or by an invalidation. The first three optio
 | `FUSE_AUTO_INVAL_DATA` | Compares modification times, which unsynced writes do not change. |
 | refuse a short reply within 50 ms after a larger size | Passed once. Then three readers of a file under random truncations and appends got 21,963 zeros. |
 | also hold back larger sizes after such a reply | Zeros in 6 of 6 runs on the truncating mount. A trace showed that the kernel ignores sizes for the whole `setattr` request. |
-| also count that whole request as a size event | No zeros in 11 runs of all four variants, at load averages up to 200. Chosen; see `page_cache.rs`. |
+| also count that whole request as a size event | No zeros in 11 runs of all four variants, at load averages up to 200. Chosen at first. |
 | also treat every announced size as the start of padding | Added by [the review](file-review.md), which read zeros from a file that only grew. |
 
-The chosen rules assume that a request arrives, and that the kernel applies a reply, within 200 ms. FUSE confirms neither. A
-reader that is descheduled for longer during a truncation, or between the kernel's page lookup and its size check while
-another process learns a larger size, could still get padding. Reads through writable descriptors have no such race. A truncation that races with readers
-on its own mount takes about 0.4 s.
+These rules assumed that a request arrives, and that the kernel applies a reply, within 200 ms. FUSE confirms neither. Reads after
+a truncation were short or failed in 2 of 4,243 calls. No rule can protect a reader that is descheduled between the kernel's page
+lookup and its size check, so [direct I/O](#direct-io-for-every-read) replaced them.
 
 Pages expire by range, 0.5 to 1 s after their read. Invalidating whole files would wait for pages that are being read, and a
 mount that is killed during that wait cannot exit until `umount -f`.
+
+## Direct I/O for every read
+
+Every descriptor of a live mount bypasses the page cache, and `FUSE_DIRECT_IO_ALLOW_MMAP` keeps read-only shared mappings. Kernels
+before 6.6 refuse those, which is better than zeros in `read`. In a mapping, padding is what POSIX specifies, and it expires.
+
+That flag also admits writable shared mappings, and FUSE has no request for `mmap` or for a write fault. Only the last option was built.
+
+| option | objection |
+|---|---|
+| commit the pages | They overwrite another host's bytes in the same page. |
+| commit the bytes that differ from the served page | A stored byte that equals a stale one is lost, and small integers make 512 extents per page. |
+| fail the write-back | A program that never calls `msync` exits with the status 0. |
+| also fail page reads while `/proc/PID/maps` shows such a mapping | Chosen. Programs that fell back after `ENODEV` from `mmap` now get `SIGBUS`. |
+
+The guess that direct I/O also covers `sendfile` was wrong. On Linux 7.3, `splice` from a direct descriptor still used the page
+cache and ended at a stale size, and `RWF_APPEND` overwrote another mount's byte. `/proc/PID/syscall` identifies both while the
+caller is blocked. Such page reads are refused, because the race with padding is inside the kernel, and the mount implements
+`copy_file_range` itself. The kernel clamps that call to its size without any request, so only polling bounds its staleness.
+The load of that polling on a large pool is unmeasured.
+
+Where the system call is unreadable, `RWF_APPEND` equals a `pwrite` at the kernel's size. Refusing such writes over existing
+data would break parallel HDF5, which overwrites another host's fill values.
 
 ## Signals
 
