@@ -28,8 +28,11 @@ use crate::state::{FreedStripes, GroupState};
 
 /// Version of the image format, which is its first byte.
 const IMAGE_FORMAT_VERSION: u8 = 1;
-/// Upper bound of the records that a backup keeps because an earlier one has not arrived.
-const REORDERED_RECORD_COUNT_MAX: Threshold<usize> = define_threshold!(32, 0..=2);
+/// With this many uncommitted records, a leader adds further entries to the next one.
+pub(crate) const PIPELINE_DEPTH_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
+/// While an earlier record is missing, a backup keeps a whole pipeline of records and this many more. With less than a
+/// pipeline it would drop each new record too, and the log would advance only by retransmissions.
+const EXTRA_REORDERED_COUNT_MAX: Threshold<usize> = define_threshold!(16, 0..=2);
 
 /// Returns the index of the most advanced among `copies` of one replica, which an interrupted move between a server's
 /// targets leaves. They are decoded only if there are several.
@@ -220,7 +223,8 @@ impl Replica {
     pub fn handle_append(&mut self, record: Bytes, context: &mut Context) -> Result<()> {
         let (position, _) = split_record(&record)?;
         if position > self.state.position.get_next() {
-            if !REORDERED_RECORD_COUNT_MAX.is_reached_by(self.reordered_records.len()) {
+            let extra_count = (self.reordered_records.len() + 1).saturating_sub(PIPELINE_DEPTH_MAX.get_value());
+            if !EXTRA_REORDERED_COUNT_MAX.is_exceeded_by(extra_count) {
                 self.reordered_records.insert(position, record);
             }
             return Ok(());

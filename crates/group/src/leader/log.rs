@@ -19,15 +19,13 @@ use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
 use crate::latency::RecentLatencies;
 use crate::message::{BackupProgress, PeerMessage};
-use crate::replica::Replica;
+use crate::replica::{PIPELINE_DEPTH_MAX, Replica};
 use crate::timer::find_earliest;
 
 /// A batch of this size is sent without waiting for the flush.
 const BATCH_BYTES_MAX: Threshold<usize> = define_threshold!(1 << 20, 64..=1024);
 /// Initial capacity of a batch, which fits a few commits.
 const BATCH_BYTES_INITIAL: usize = 512;
-/// With this many uncommitted records, further entries share the next one.
-const PIPELINE_DEPTH_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
 /// With this many uncommitted bytes, or requests that wait for a probe, new requests are refused.
 const PENDING_BYTES_MAX: usize = 32 << 20;
 const CONFIRMATION_COUNT_MAX: usize = 1 << 16;
