@@ -11,4 +11,6 @@ mod scenario;
 
 pub use cluster::{CONTAINER, Cluster, ClusterOptions, Counters, Disk, HostConfigurator, Notification, Server};
 #[cfg(feature = "scenarios")]
-pub use scenario::{DeliberateBugs, FILE_SEED_MIN, Report, TINY_THRESHOLD_SEEDS, Violation, run_scenario};
+pub use scenario::{
+    DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, Report, TINY_THRESHOLD_SEEDS, Violation, run_scenario,
+};

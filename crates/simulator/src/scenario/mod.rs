@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `world` | the single-threaded executor and the state that all tasks share |
 //! | `process` | the runtime of one client or server process |
-//! | `network`, `observer` | the connections of production sessions, and the inspection of their messages |
+//! | `network`, `link`, `observer` | the connections of production sessions, their grants, and the inspection of their messages |
 //! | `service`, `holder`, `server` | a server's request handler, stored fragments and production background work |
 //! | `data`, `items`, `client`, `history` | the workload on arrays and values, and its epoch-ordered model |
 //! | `checkpoints` | the workload on a run, and its model |
@@ -22,6 +22,7 @@ mod files;
 mod history;
 mod holder;
 mod items;
+mod link;
 mod network;
 mod observer;
 mod process;
@@ -64,6 +65,9 @@ const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// From this seed on, the clients use files instead of arrays and values.
 pub const FILE_SEED_MIN: u64 = 1_000_000_000;
+
+/// In these seeds, each server has a limited link, and grants the payloads that cross it.
+pub const LIMITED_LINK_SEEDS: Range<u64> = 500_000_000..FILE_SEED_MIN;
 
 /// These seeds have tiny thresholds, as do all that are congruent to them modulo the end of the range.
 pub const TINY_THRESHOLD_SEEDS: Range<u64> = 90..130;
@@ -120,6 +124,7 @@ struct Parameters {
     pub stall_probability: f64,
     pub has_checkpoints: bool,
     pub has_files: bool,
+    pub has_limited_links: bool,
     pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
     /// The probability of a new fault, about every 50 ms.
@@ -176,6 +181,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         stall_probability: if is_mild { 0.003 } else { 0.03 },
         has_checkpoints: seed < FILE_SEED_MIN && (is_mild || rng.random_bool(0.5)),
         has_files: seed >= FILE_SEED_MIN,
+        has_limited_links: LIMITED_LINK_SEEDS.contains(&seed),
         has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),
         fault_probability: choose_value(rng, if is_mild { &[0.005, 0.02] } else { &[0.05, 0.15, 0.3] }),

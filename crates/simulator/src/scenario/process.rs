@@ -159,7 +159,7 @@ impl Process {
         }
     }
 
-    fn get_resume_time(&self) -> Duration {
+    pub fn get_resume_time(&self) -> Duration {
         self.server.map_or(self.resume_time.get(), |server| self.world.get_cluster().get_server(server).resume_time)
     }
 

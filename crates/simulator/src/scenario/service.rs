@@ -84,7 +84,7 @@ fn call_pool(world: &World, server: ServerId, request: &PoolRequest) -> Result<P
     }
 }
 
-async fn handle_fragment_request(
+pub(super) async fn handle_fragment_request(
     world: &World,
     is_client: bool,
     instance: ServerInstance,
@@ -161,7 +161,7 @@ async fn store_copy(
 }
 
 /// Refuses a request with an older map than the server's, and catches up before one with a newer map.
-fn admit_request(world: &World, server: ServerId, map_version: MapVersion) -> Result<()> {
+pub(super) fn admit_request(world: &World, server: ServerId, map_version: MapVersion) -> Result<()> {
     let current = catch_up(world, server, map_version)?;
     if current == map_version { Ok(()) } else { Err(Error::StaleMap { current }) }
 }

@@ -32,6 +32,7 @@ use super::files::FileEntry;
 use super::history::History;
 use super::holder::FragmentDisk;
 use super::items::ItemHandles;
+use super::link::Link;
 use super::network::{build_reset_error, open_connection};
 use super::observer::Observer;
 use super::process::Process;
@@ -69,6 +70,7 @@ pub(super) struct World {
     cluster: RefCell<Cluster>,
     running_process: RefCell<Option<Rc<Process>>>,
     stores: Vec<RefCell<FragmentDisk>>,
+    links: RefCell<BTreeMap<ServerInstance, Rc<Link>>>,
     violation: RefCell<Option<String>>,
     spawner: LocalSpawner,
     timers: RefCell<BTreeMap<(Duration, u64), oneshot::Sender<()>>>,
@@ -98,6 +100,7 @@ impl World {
             is_fault_phase: Cell::new(false),
             stores: cluster.servers.iter().map(|_| RefCell::default()).collect(),
             cluster: RefCell::new(cluster),
+            links: RefCell::default(),
             violation: RefCell::default(),
             spawner: executor.spawner(),
             timers: RefCell::default(),
@@ -175,6 +178,12 @@ impl World {
 
     pub fn get_store(&self, server: ServerId) -> RefMut<'_, FragmentDisk> {
         self.stores[server.0 as usize].borrow_mut()
+    }
+
+    /// Returns `None` in a run without limited links.
+    pub fn get_link(&self, instance: ServerInstance) -> Option<Rc<Link>> {
+        let get_link = || self.links.borrow_mut().entry(instance).or_insert_with(|| Rc::new(Link::new(self))).clone();
+        self.parameters.has_limited_links.then(get_link)
     }
 
     pub fn get_time(&self) -> Duration {
