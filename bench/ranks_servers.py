@@ -1,4 +1,4 @@
-"""The servers of a rank benchmark: their counters, their restart, and the kill during a checkpoint."""
+"""The servers of a rank benchmark: their counters, their restart, and the fault during a checkpoint."""
 
 from __future__ import annotations
 
@@ -16,13 +16,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ranks_hosts import HostGroup, Report
+from ranks_links import Links
 from soak_pool import LocalPool, Record
 from suite_systems import run_command
 
 CODING_OVERHEAD = 1.125
 SCRAPE_TIMEOUT_SECONDS = 5
 SCRAPE_THREAD_COUNT = 32
-KILL_POLL_SECONDS = 0.01
+FAULT_POLL_SECONDS = 0.01
 
 # The value of each counter, by its name and then by server id or process id.
 Counters = dict[str, dict[int, float]]
@@ -68,15 +69,19 @@ def subtract_counters(before: Counters, after: Counters, name: str) -> list[floa
 class Servers:
     """A pool that this host started (`local_pool`), or an existing one. EPOCHSTORE_POOL names its pool file."""
 
-    def __init__(self, options: argparse.Namespace, hosts: HostGroup, local_pool: LocalPool | None) -> None:
+    def __init__(
+        self, options: argparse.Namespace, hosts: HostGroup, local_pool: LocalPool | None, links: Links | None = None
+    ) -> None:
         self.options = options
         self.hosts = hosts
         self.local_pool = local_pool
+        self.links = links
+        self.victim_index = options.servers // 2
         self.pid_paths: list[Path] = options.pid_files
         self.victim_pid_paths = self.pid_paths if hosts.index == options.hosts - 1 else []
         if local_pool:
             self.pid_paths = [local_pool.get_server_directory(index) / "pid" for index in range(options.servers)]
-            self.victim_pid_paths = [self.pid_paths[options.servers // 2]]
+            self.victim_pid_paths = [self.pid_paths[self.victim_index]]
 
     def list_responding_servers(self) -> list[Record]:
         status = json.loads(run_command([self.options.binary, "status", "--json", "--servers"]))
@@ -113,27 +118,36 @@ class Servers:
         figures |= self.hosts.reduce_reports(Report({"server_cpu_seconds": cpu_seconds} if self.pid_paths else {})).sums
         figures |= summarize_counters(before, self.read_counters(), direction, byte_count)
 
+    def inject_fault(self) -> None:
+        """Apply --link-fault to the victim, or else send SIGKILL."""
+        if self.links and self.local_pool and self.options.link_fault:
+            self.links.inject_fault(self.local_pool, self.victim_index)
+            return
+        for path in self.victim_pid_paths:
+            os.kill(int(path.read_text()), signal.SIGKILL)
+
     @contextlib.contextmanager
-    def kill_victims_at(self, fraction: float, byte_count: float, figures: Record) -> Iterator[None]:
-        """Send SIGKILL once one server has written `fraction` of its share, or else at the end of the block."""
+    def inject_fault_at(self, fraction: float, byte_count: float, figures: Record) -> Iterator[None]:
+        """Inject the fault once one server has written `fraction` of its share, or else at the end of the block."""
         is_finished, report = threading.Event(), Report()
 
-        def wait_and_kill(server: Record, share_bytes: float) -> None:
+        def wait_and_inject(server: Record, share_bytes: float) -> None:
             progress = 0.0
-            while progress < fraction and not is_finished.wait(KILL_POLL_SECONDS):
+            # A server can exceed the mean share before the commit.
+            while (progress < fraction or fraction == 1) and not is_finished.wait(FAULT_POLL_SECONDS):
                 if (written_bytes := scrape_metric(server, "device_written_bytes_total")) is None:
-                    raise RuntimeError(f"--kill-at cannot read the metrics of the server at {server['address']}")
+                    raise RuntimeError(f"timing the fault needs the metrics of the server at {server['address']}")
                 progress = (written_bytes - server["storage"]["device_write_bytes"]) / share_bytes
-            for path in self.victim_pid_paths:
-                os.kill(int(path.read_text()), signal.SIGKILL)
-            report.maxima["killed_at"] = 1.0 if is_finished.is_set() else progress
+            self.inject_fault()
+            figure_name = "link_fault_at" if self.options.link_fault else "killed_at"
+            report.maxima[figure_name] = 1.0 if is_finished.is_set() else progress
 
         with ThreadPoolExecutor(1) as executor:
             task = None
             if self.victim_pid_paths:
                 servers = self.list_responding_servers()
                 share_bytes = byte_count * CODING_OVERHEAD / len(servers)
-                task = executor.submit(wait_and_kill, servers[len(servers) // 2], share_bytes)
+                task = executor.submit(wait_and_inject, servers[len(servers) // 2], share_bytes)
             try:
                 self.hosts.wait_for_hosts()
                 yield
@@ -146,8 +160,11 @@ class Servers:
     def restart_servers(self, down_count: int) -> None:
         """Restart the servers, so that no read is served from memory. `down_count` of a local pool stay down."""
         self.hosts.wait_for_hosts()
+        # Limited links bound reads from memory too, and a restart would end their fault.
+        if self.links and not down_count:
+            return
         if self.local_pool:
-            skipped = ",".join(str(self.options.servers // 2 + offset) for offset in range(down_count))
+            skipped = ",".join(str(self.victim_index + offset) for offset in range(down_count))
             self.local_pool.stop_servers()
             self.local_pool.start_servers(*(["--skip", skipped] if skipped else []))
         elif self.options.restart_command:

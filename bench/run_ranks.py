@@ -7,7 +7,9 @@ Needs `epochstore` on PATH and the C library in PKG_CONFIG_PATH. README.md expla
 from __future__ import annotations
 
 import argparse
+import bisect
 import contextlib
+import itertools
 import json
 import os
 import resource
@@ -20,6 +22,7 @@ from pathlib import Path
 
 from ranks_hosts import HostGroup, Report
 from ranks_job import Job, build_program, start_job
+from ranks_links import BASE_PORT, LINK_FAULTS, Links
 from ranks_servers import CODING_OVERHEAD, Servers
 from soak_pool import Record, start_pool
 from suite_systems import BENCH_DIRECTORY, GIBIBYTE, measure_disk, run_command
@@ -39,6 +42,7 @@ CASES = {
 }
 # Readers of the previous checkpoint read this fraction of its variables.
 READER_VARIABLE_FRACTION = 0.25
+PERCENTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1}
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -72,6 +76,12 @@ def build_parser() -> argparse.ArgumentParser:
     add("--discard-writes", metavar="GB_PER_SECOND", help="use the discarding device, which allows no reads")
     add("--device-limits", metavar="LIMITS", help="give each server a modelled disk, such as 20,server-13=5:15")
     add("--limit", choices=["disk", "tcp", "none"], help="measured before and after (default: disk; tcp if discarding)")
+    add = parser.add_argument_group("limited links of a new pool; these need root, tc and nft").add_argument
+    add("--link-mbit", type=float, help="Mbit/s of each server's link, in each direction")
+    add("--queue-kib", type=int, default=2048, help="the queue in front of each link, which drops packets when full")
+    add("--lossless", action="store_true", help="links slow their senders down instead of dropping packets")
+    add("--link-fault", choices=LINK_FAULTS, help="one link has a quarter of the rate, 15%% loss, or no traffic")
+    add("--link-fault-at", type=float, default=0, metavar="FRACTION", help="of the last checkpoint; 1 is after it")
     add = parser.add_argument_group("an existing pool, from one host or many").add_argument
     add("--pool", type=Path, help="the pool file")
     add("--hosts", type=int, default=1, help="count of hosts that run this command")
@@ -100,6 +110,13 @@ def parse_options(case: str) -> argparse.Namespace:
         (options.discard_writes and options.readers, "--readers cannot be combined with --discard-writes"),
         (not 0 <= (options.kill_at or 0) <= 1, "--kill-at must be from 0 to 1"),
         (options.pool and is_victim_host and not options.pid_files, "--kill-at needs --pid-files on the last host"),
+        (options.link_mbit is not None and options.link_mbit <= 0, "--link-mbit must be positive"),
+        (options.link_mbit and options.pool, "--link-mbit cannot be combined with --pool"),
+        ((options.link_fault or options.lossless) and not options.link_mbit, "the link options need --link-mbit"),
+        (not 0 <= options.link_fault_at <= 1, "--link-fault-at must be from 0 to 1"),
+        (options.link_fault_at and not options.link_fault, "--link-fault-at needs --link-fault"),
+        (options.link_fault and options.kill_at is not None, "--link-fault cannot be combined with --kill-at"),
+        (options.link_fault and options.servers_down, "--link-fault cannot be combined with --servers-down"),
     ]:
         if is_invalid:
             parser.error(message)
@@ -109,8 +126,17 @@ def parse_options(case: str) -> argparse.Namespace:
         options.restart_ranks = 0
     if options.device_limits:
         options.limit = "device"
-    options.limit = options.limit or ("none" if options.pool else "tcp" if options.discard_writes else "disk")
+    local_limit = "tcp" if options.discard_writes else "disk"
+    options.limit = options.limit or ("none" if options.pool or options.link_mbit else local_limit)
     return options
+
+
+def summarize_latencies(*reports: Report) -> dict[str, float]:
+    """Return upper bounds of percentiles of the puts or gets of all ranks, in seconds."""
+    entries = (entry for report in reports for entry in report.sums.items() if entry[0].startswith("latency_"))
+    buckets = sorted((float(name.removeprefix("latency_")), count) for name, count in entries)
+    totals = list(itertools.accumulate(count for _, count in buckets))
+    return {name: buckets[bisect.bisect_left(totals, share * totals[-1])][0] for name, share in PERCENTILES.items()}
 
 
 def summarize_phases(phases: dict[str, Report], idle: Report) -> Record:
@@ -120,6 +146,7 @@ def summarize_phases(phases: dict[str, Report], idle: Report) -> Record:
         "seconds": seconds,
         "gib_per_second": idle.sums["bytes"] / GIBIBYTE / seconds,
         "phase_seconds": {name: report.maxima["seconds"] for name, report in phases.items()},
+        "latency_seconds": summarize_latencies(*phases.values()),
         "client_cpu_seconds": sum(report.sums["cpu_seconds"] for report in phases.values()),
         "rank_sockets": max(report.maxima["sockets"] for report in phases.values()),
         "rank_threads": max(report.maxima["threads"] for report in phases.values()),
@@ -139,9 +166,10 @@ def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: J
             readers = jobs.enter_context(job)
             readers.run_phase("connect")
             readers.run_phase("open", step - 1)
+        fault_fraction = options.link_fault_at if options.link_fault else options.kill_at
         with servers.measure_usage("write", byte_count, figures), contextlib.ExitStack() as faults:
-            if options.kill_at is not None and step == options.checkpoints:
-                faults.enter_context(servers.kill_victims_at(options.kill_at, byte_count, figures))
+            if fault_fraction is not None and step == options.checkpoints:
+                faults.enter_context(servers.inject_fault_at(fault_fraction, byte_count, figures))
             phases = {name: writers.run_phase(name, step) for name in ("begin", "attach_define")}
             if readers:
                 readers.start_phase("read", step - 1)
@@ -151,6 +179,7 @@ def measure_checkpoint(options: argparse.Namespace, servers: Servers, writers: J
             readers.run_phase("verify", step - 1)
             readers.run_phase("close")
             figures |= {"reader_gib": report.sums["bytes"] / GIBIBYTE, "reader_seconds": report.maxima["seconds"]}
+            figures["reader_latency_seconds"] = summarize_latencies(report)
     return summarize_phases(phases, measure_idle_and_close(options, writers)) | figures
 
 
@@ -174,6 +203,8 @@ def measure_restart(options: argparse.Namespace, servers: Servers, down_count: i
 def measure_job(options: argparse.Namespace, directory: Path) -> Record:
     hosts = HostGroup(options.host_index, options.hosts, options.coordinator, options.timeout)
     cluster_arguments = ["--servers", options.servers, *options.cluster_arguments.split()]
+    links = Links(options) if options.link_mbit else None
+    cluster_arguments += ["--base-port", BASE_PORT] if links else []
     if options.discard_writes:
         os.environ["EPOCHSTORE_DISCARD_WRITES"] = options.discard_writes
     if options.device_limits:
@@ -183,7 +214,9 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
         os.environ.update(pool.environment if pool else {"EPOCHSTORE_POOL": str(options.pool)})
         if pool:
             pool.run_command("container", "create", options.container, *options.container_arguments.split())
-        servers = Servers(options, hosts, pool)
+        servers = Servers(options, hosts, pool, links)
+        if pool and options.link_fault == "silent":
+            stack.callback(pool.kill_servers, [servers.victim_index])
         with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
             result: Record = {"connect_seconds": writers.run_phase("connect").maxima["seconds"]}
             steps = range(1, options.checkpoints + 1)
@@ -192,6 +225,8 @@ def measure_job(options: argparse.Namespace, directory: Path) -> Record:
             result["restart"] = measure_restart(options, servers, 0)
             if options.servers_down:
                 result["degraded_restart"] = measure_restart(options, servers, options.servers_down)
+    if links:
+        result["queue_drop_count"] = links.count_queue_drops()
     return result
 
 
@@ -224,6 +259,11 @@ def measure_case(options: argparse.Namespace, directory: Path) -> Record:
     for name, rates in result["limits"].items():
         for figures in restarts if name == "read" else result["checkpoints"]:
             figures[f"{name}_share"] = figures["gib_per_second"] / statistics.mean(rates)
+    if options.link_mbit:
+        link_gib_per_second = options.servers * options.link_mbit * 1e6 / 8 / GIBIBYTE
+        for records, overhead in [(result["checkpoints"], CODING_OVERHEAD), (restarts, 1)]:
+            for figures in records:
+                figures["link_share"] = figures["gib_per_second"] * overhead / link_gib_per_second
     return result
 
 

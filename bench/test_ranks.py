@@ -6,6 +6,7 @@ import argparse
 import json
 import os
 import socket
+import subprocess
 import sys
 import tempfile
 import unittest
@@ -13,9 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from models_pool import add_pool_options, start_model_pool
-from ranks_hosts import HostGroup
+from ranks_hosts import HostGroup, Report
 from ranks_job import build_program, start_job
-from run_ranks import WORKLOADS, build_parser
+from run_ranks import WORKLOADS, build_parser, summarize_latencies
 from soak_pool import Record
 from suite_systems import BENCH_DIRECTORY, run_command
 
@@ -53,6 +54,20 @@ class RankBenchmarkTest(unittest.TestCase):
         self.assertGreater(result["checkpoints"][1]["reader_gib"], 0)
         self.assertGreaterEqual(result["checkpoints"][1]["killed_at"], 0.4)
         self.assertEqual(result["degraded_restart"]["verified_bytes"], CHECKPOINT_BYTES)
+
+    def test_percentiles_follow_the_counts_of_the_buckets(self) -> None:
+        report = Report({"bytes": 7, "latency_2": 1, "latency_0.5": 50, "latency_1e-05": 5000, "latency_0.01": 4949})
+        self.assertEqual(summarize_latencies(report), {"p50": 1e-5, "p99": 0.01, "p999": 0.5, "max": 2})
+
+    def test_a_restart_on_limited_links_avoids_a_silent_server(self) -> None:
+        probe = "unshare --net sh -c 'ip link add type ifb && tc qdisc add dev lo root htb && nft list ruleset'"
+        if subprocess.run(probe, shell=True, capture_output=True, check=False).returncode:
+            self.skipTest("limited links need root, tc and nft")
+        arguments = "--servers 6 --link-mbit 20 --link-fault silent --link-fault-at 1"
+        result = self.run_benchmark(arguments, is_pool_shared=False)
+        self.assertEqual(result["checkpoints"][0]["link_fault_at"], 1)
+        self.assertEqual(result["restart"]["verified_bytes"], CHECKPOINT_BYTES)
+        self.assertLess(result["restart"]["latency_seconds"]["max"], 1.05 * result["restart"]["seconds"])
 
     def test_hosts_divide_the_ranks(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -2,6 +2,7 @@
 #include "phases.h"
 
 #include <err.h>
+#include <math.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -28,6 +29,12 @@ static int64_t rank;
 static uint64_t *payload;
 static epochstore_handle run, checkpoint;
 
+double read_clock(clockid_t clock) {
+    struct timespec time;
+    clock_gettime(clock, &time);
+    return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
 size_t initialize_rank(job_settings job, int64_t rank_index) {
     settings = job;
     rank = rank_index;
@@ -39,7 +46,8 @@ size_t initialize_rank(job_settings job, int64_t rank_index) {
     return byte_count;
 }
 
-static void visit_variables(int64_t step, void (*visit)(const variable_view *)) {
+// Adds the duration of each visit to `latency_counts`, unless that is NULL.
+static void measure_variables(int64_t step, void (*visit)(const variable_view *), _Atomic long *latency_counts) {
     for (variable_view view = {.step = step, .elements = payload}; view.index < settings.variable_count; view.index++) {
         const piece *part = &view.part;
         snprintf(view.name, sizeof view.name, "variable_%ld", view.index);
@@ -48,9 +56,17 @@ static void visit_variables(int64_t step, void (*visit)(const variable_view *)) 
         view.selection =
             (epochstore_selection){part->dimension_count, part->start, part->count, part->step, NULL, NULL};
         view.extents = (epochstore_extents){part->dimension_count, part->extent_count, part->start, part->count};
+        double start_time = read_clock(CLOCK_MONOTONIC);
         visit(&view);
+        double microseconds = fmax(1, (read_clock(CLOCK_MONOTONIC) - start_time) * 1e6);
+        int bucket = fmin(LATENCY_BUCKET_COUNT - 1, ceil(log2(microseconds) * LATENCY_BUCKETS_PER_DOUBLING));
+        if (latency_counts) latency_counts[bucket]++;
         view.elements += part->element_count;
     }
+}
+
+static void visit_variables(int64_t step, void (*visit)(const variable_view *)) {
+    measure_variables(step, visit, NULL);
 }
 
 static int64_t format_attribute(const variable_view *view, int64_t index, char name[NAME_BYTES_MAX]) {
@@ -131,7 +147,7 @@ static void define_variables(phase_arguments *arguments) {
 }
 
 static void put_variables(phase_arguments *arguments) {
-    visit_variables(arguments->step, put_variable);
+    measure_variables(arguments->step, put_variable, arguments->latency_counts);
     CHECK(epochstore_flush(checkpoint));
 }
 
@@ -148,7 +164,7 @@ static void open_checkpoint(phase_arguments *arguments) {
 
 static void get_variables(phase_arguments *arguments) {
     attach_checkpoint(arguments);
-    visit_variables(arguments->step, get_variable);
+    measure_variables(arguments->step, get_variable, arguments->latency_counts);
 }
 
 static void verify_variables(phase_arguments *arguments) { visit_variables(arguments->step, verify_variable); }
