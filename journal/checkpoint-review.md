@@ -43,3 +43,4 @@ a count writes nothing. It passes `a(2:0)` exactly like `a(*)`, so that section 
 - **Conditional writes** are not repeated, so the states of an overlapping attempt can still end in `OutcomeUnknown` after such a pause.
 - **Simulator seed 1000000686** aborts a cross-group commit for 8 s. Its tiny reorder buffer drops records, whose retransmission takes
   250 ms or more, and its intent timeout is 100 ms. It passes with either setting at its production size.
+  [A later review](grants-review.md) corrected the threshold.
