@@ -50,15 +50,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
-      - alert: EpochstoreSlowDisk
-        expr: >-
-          epochstore_commit_latency_seconds > 0.05
-          and epochstore_commit_latency_seconds
-          > on (job) group_left () 5 * quantile by (job) (0.5, epochstore_commit_latency_seconds)
+      - alert: EpochstoreSlowServer
+        expr: max by (job) (epochstore_servers_slow) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} commits over 5 times more slowly than the median server."
+          summary: "{{ $value }} servers of {{ $labels.job }} are slow. `epochstore status` has the evidence."
+      - alert: EpochstoreSlowDisk
+        expr: epochstore_target_slow > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} is slow, and gets no new fragments."
       - alert: EpochstoreCorruptFragments
         expr: increase(epochstore_corrupt_fragments_total[1h]) > 0
         labels: {severity: warning}

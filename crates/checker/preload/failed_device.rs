@@ -1,11 +1,13 @@
-//! Fails `fdatasync` under the directory to which the symbolic link `EPOCHSTORE_FAILED_DEVICE_LINK` points.
+//! Fails, delays or blocks `fdatasync` under the directory to which the symbolic link `EPOCHSTORE_FAILED_DEVICE_LINK`,
+//! `EPOCHSTORE_SLOW_DEVICE_LINK` or `EPOCHSTORE_HUNG_DEVICE_LINK` points.
 
-use core::ffi::{c_char, c_int, c_void};
+use core::ffi::{CStr, c_char, c_int, c_void};
 
 use crate::{RTLD_NEXT, dlsym, getenv};
 
 const EIO: c_int = 5;
 const PATH_BYTES_MAX: usize = 4096;
+const DELAY_MICROSECONDS: u32 = 500_000;
 
 type Fdatasync = unsafe extern "C" fn(c_int) -> c_int;
 
@@ -14,13 +16,14 @@ unsafe extern "C" {
     fn readlink(path: *const c_char, buffer: *mut c_char, length: usize) -> isize;
     fn snprintf(buffer: *mut c_char, length: usize, format: *const c_char, ...) -> c_int;
     fn strncmp(left: *const c_char, right: *const c_char, length: usize) -> c_int;
+    safe fn usleep(microseconds: u32) -> c_int;
 }
 
-fn is_on_failed_device(descriptor: c_int) -> bool {
+fn is_under_link(descriptor: c_int, link_variable: &CStr) -> bool {
     let [mut directory, mut descriptor_link, mut path] = [[0; PATH_BYTES_MAX]; 3];
     // SAFETY: each call gets its buffer's length, and every string that is read without one ends with a null byte.
     unsafe {
-        let link = getenv(c"EPOCHSTORE_FAILED_DEVICE_LINK".as_ptr());
+        let link = getenv(link_variable.as_ptr());
         let length = if link.is_null() { -1 } else { readlink(link, directory.as_mut_ptr(), PATH_BYTES_MAX) };
         snprintf(descriptor_link.as_mut_ptr(), PATH_BYTES_MAX, c"/proc/self/fd/%d".as_ptr(), descriptor);
         length > 0
@@ -32,9 +35,15 @@ fn is_on_failed_device(descriptor: c_int) -> bool {
 /// Replaces the C library's function.
 #[unsafe(no_mangle)]
 pub extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    if is_under_link(descriptor, c"EPOCHSTORE_SLOW_DEVICE_LINK") {
+        usleep(DELAY_MICROSECONDS);
+    }
+    while is_under_link(descriptor, c"EPOCHSTORE_HUNG_DEVICE_LINK") {
+        usleep(DELAY_MICROSECONDS);
+    }
     // SAFETY: `errno` is thread-local, and the next definition of this symbol is the C library's.
     unsafe {
-        if is_on_failed_device(descriptor) {
+        if is_under_link(descriptor, c"EPOCHSTORE_FAILED_DEVICE_LINK") {
             *__errno_location() = EIO;
             return -1;
         }

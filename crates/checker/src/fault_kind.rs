@@ -27,6 +27,8 @@ pub enum FaultKind {
     FailDevice,
     /// A drain of a server's device to two added ones, and back with SIGKILL during it
     DrainDevice,
+    /// A device that flaps between a slow and a normal `fdatasync`. The next fault meets its server still marked slow
+    SlowDevice,
     /// SIGSTOP of all clients but one, while four servers return with empty disks, two at a time
     StaleClients,
     /// A wall clock that is decades ahead or behind for several seconds, and a restart with it

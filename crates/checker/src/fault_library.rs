@@ -13,6 +13,27 @@ use rustix::fs::{MemfdFlags, memfd_create};
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/injected_faults.so"));
 const LIBRARY_NAME: &str = "injected_faults.so";
 
+/// What happens to every `fdatasync` on a device.
+#[derive(Clone, Copy, Debug)]
+pub enum DeviceFault {
+    /// It returns `EIO`.
+    Failed,
+    /// It takes half a second.
+    Slow,
+    /// It blocks until the fault ends.
+    Hung,
+}
+
+impl DeviceFault {
+    fn get_variable(self) -> &'static str {
+        match self {
+            Self::Failed => "EPOCHSTORE_FAILED_DEVICE_LINK",
+            Self::Slow => "EPOCHSTORE_SLOW_DEVICE_LINK",
+            Self::Hung => "EPOCHSTORE_HUNG_DEVICE_LINK",
+        }
+    }
+}
+
 /// Lets the clocks and devices of child processes fail. It must outlive every start of one.
 pub struct FaultLibrary {
     /// In memory, because a temporary directory may forbid executable files.
@@ -25,7 +46,9 @@ impl FaultLibrary {
         let library = Self::create()?;
         for server in 0..cluster.get_server_count() {
             let mut environment = library.build_environment(&get_offset_path(cluster, server));
-            environment.push(("EPOCHSTORE_FAILED_DEVICE_LINK", get_device_link_path(cluster, server).into()));
+            for fault in [DeviceFault::Failed, DeviceFault::Slow, DeviceFault::Hung] {
+                environment.push((fault.get_variable(), get_device_link_path(cluster, server, fault).into()));
+            }
             cluster.set_server_environment(server, environment);
         }
         Ok(library)
@@ -57,9 +80,14 @@ pub(crate) fn get_offset_path(cluster: &LocalCluster, server: usize) -> PathBuf 
     cluster.get_directory().join(format!("clock-offset-{server}"))
 }
 
-/// Fails every `fdatasync` of `server` under `directory`, until the next call. It needs a [`FaultLibrary`].
-pub fn set_failed_device(cluster: &LocalCluster, server: usize, directory: Option<&Path>) -> Result<()> {
-    let link_path = get_device_link_path(cluster, server);
+/// Applies `fault` to the files of `server` under `directory`, until the next call. It needs a [`FaultLibrary`].
+pub fn set_device_fault(
+    cluster: &LocalCluster,
+    server: usize,
+    fault: DeviceFault,
+    directory: Option<&Path>,
+) -> Result<()> {
+    let link_path = get_device_link_path(cluster, server, fault);
     if link_path.is_symlink() {
         std::fs::remove_file(&link_path)?;
     }
@@ -70,6 +98,6 @@ pub fn set_failed_device(cluster: &LocalCluster, server: usize, directory: Optio
     Ok(())
 }
 
-fn get_device_link_path(cluster: &LocalCluster, server: usize) -> PathBuf {
-    cluster.get_directory().join(format!("failed-device-{server}"))
+fn get_device_link_path(cluster: &LocalCluster, server: usize, fault: DeviceFault) -> PathBuf {
+    cluster.get_directory().join(format!("{fault:?}-device-{server}").to_lowercase())
 }

@@ -22,7 +22,7 @@ mod workload;
 
 pub use audit::{AuditSummary, audit_container};
 pub use fault_kind::FaultKind;
-pub use fault_library::{FaultLibrary, set_failed_device};
+pub use fault_library::{DeviceFault, FaultLibrary, set_device_fault};
 pub use faults::{FaultSchedule, set_clock_offsets, verify_pool_time};
 pub use history::{History, Promise, Violation};
 pub use inspection::{delete_container, inspect_final_state};

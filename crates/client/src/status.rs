@@ -10,14 +10,14 @@ use epochstore_placement::Placement;
 use epochstore_protocol::{
     CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, Error, GroupId, GroupStatus,
     PARITY_FRAGMENT_COUNT, PoolReply, PoolRequest, Request, Response, Result, ServerId, ServerState, ServerStatus,
-    ServiceStatus, StorageStatus, TargetSpace, VOTER_COUNT,
+    ServiceStatus, SlowEvidence, StorageStatus, TargetSpace, VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 pub use self::health::Health;
-use self::health::{assess_health, find_slow_servers, list_problems};
+use self::health::{assess_health, list_problems};
 use crate::Pool;
 use crate::support::reject_reply;
 
@@ -33,7 +33,7 @@ pub struct PoolStatus {
     pub map_version: u64,
     /// The overall verdict.
     pub health: Health,
-    /// A description of each exhausted resource and wrong clock.
+    /// A description of each exhausted resource, slow server or device, and wrong clock.
     pub problems: Vec<String>,
     /// Count of servers that are up in the map, slow ones included.
     pub servers_up: usize,
@@ -47,7 +47,7 @@ pub struct PoolStatus {
     pub down_servers: Vec<ServerId>,
     /// The servers that are `Up` but did not answer.
     pub unresponsive_servers: Vec<ServerId>,
-    /// The servers that store records much more slowly than the median server.
+    /// The servers that are slow in the map.
     pub slow_servers: Vec<ServerId>,
     /// Count of `Up` servers that answered under another map version, or that precede the pool service's.
     pub stale_server_count: usize,
@@ -155,6 +155,8 @@ pub struct ServerSummary {
     pub fault_domain: String,
     /// Its state in the map. `SlowBackup` is reported as `Slow`, and `Recovered` as `Up`.
     pub state: ServerState,
+    /// Why it is slow, if it is and has answered.
+    pub slow_evidence: Option<SlowEvidence>,
     /// Count of its process starts.
     pub incarnation: u32,
     /// Count of the groups that it leads and serves.
@@ -229,7 +231,7 @@ fn aggregate_status(
         pool_id: map.parameters.pool.to_string(),
         map_version: map.version.0,
         group_count: map.parameters.group_count.into(),
-        slow_servers: find_slow_servers(reports),
+        slow_servers: map.iter_servers().map(|(id, _)| id).filter(|&id| map.is_slow(id)).collect(),
         available_bytes: TargetSpace::sum_available_bytes(reports.iter().flat_map(|report| &report.target_spaces)),
         ..PoolStatus::default()
     };
@@ -259,6 +261,7 @@ fn aggregate_status(
                 ServerState::Recovered => ServerState::Up,
                 state => state,
             },
+            slow_evidence: report.and_then(|report| report.slow_evidence),
             incarnation: entry.incarnation.0,
             led_group_count: report.map_or(0, |report| report.groups.len()),
             storage: report.map(|report| report.storage),
@@ -406,7 +409,7 @@ mod tests {
             index_memory_bytes: 10,
             index_memory_limit_bytes: 100,
             clock_offset_seconds: 1,
-            backup_latencies: Vec::new(),
+            slow_evidence: None,
             groups: vec![GroupStatus { group: GroupId(index), containers: vec![usage], ..Default::default() }],
         });
         (map.clone(), reports.collect())
@@ -501,16 +504,15 @@ mod tests {
     }
 
     #[test]
-    fn peer_latencies_identify_a_slow_server_but_not_its_backups() {
-        let (map, mut reports) = make_pool();
-        for (leader, report) in (0..).zip(&mut reports) {
-            let backups = (1..4).map(|offset| (leader + offset) % 6);
-            report.backup_latencies = backups
-                .map(|backup| (ServerId(backup), if leader == 2 || backup == 2 { 200_000 } else { 1000 }))
-                .collect();
-        }
+    fn slow_server_is_up_and_is_named_with_its_evidence() {
+        let (mut map, mut reports) = make_pool();
+        (map.servers[2].state, map.servers[3].state) = (ServerState::SlowBackup, ServerState::Recovered);
+        let cause = epochstore_protocol::SlowCause::WriteRate;
+        reports[2].slow_evidence = Some(SlowEvidence { cause, value: 5 << 20, peer_value: 20 << 20 });
         let status = aggregate_with_service(&map, &reports);
-        assert_eq!((status.health, status.slow_servers), (Health::Impaired, vec![ServerId(2)]));
+        assert_eq!((status.health, status.servers_up, status.slow_servers), (Health::Impaired, 6, vec![ServerId(2)]));
+        assert_eq!([2, 3].map(|index| status.servers[index].state), [ServerState::Slow, ServerState::Up]);
+        assert_eq!(status.problems, ["slow server: server 2 (write rate 5.0 MiB/s, against 20.0 MiB/s on its peers)"]);
     }
 
     #[test]
@@ -521,12 +523,11 @@ mod tests {
     }
 
     #[test]
-    fn slow_server_and_remaining_rebuild_time_are_reported() {
+    fn remaining_rebuild_time_is_reported() {
         let (map, mut reports) = make_pool();
-        reports[2].storage.commit_latency_microseconds = 200_000;
         reports[3].groups[0].degraded_stripe_count = 300;
         reports[3].maintenance.rebuilt_stripes_per_second = 100;
         let status = aggregate_with_service(&map, &reports);
-        assert_eq!((status.slow_servers, status.rebuild_seconds_remaining), (vec![ServerId(2)], Some(3.0)));
+        assert_eq!(status.rebuild_seconds_remaining, Some(3.0));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, ContainerId, Error, GroupId, RecoveredReplica, Resource, Result, ServerId, ServerInstance, UsageLevel,
+    Catalog, ContainerId, Error, GroupId, RecoveredReplica, Resource, Result, ServerInstance, UsageLevel,
 };
 
 use crate::context::Context;
@@ -161,12 +161,6 @@ impl GroupHost {
     /// Returns the groups that this host serves, in ascending order.
     pub fn list_served_groups(&self) -> Vec<GroupId> {
         self.groups.iter().filter(|(_, hosted)| hosted.group.get_leader().is_some()).map(|(id, _)| *id).collect()
-    }
-
-    /// Returns how long each backup of each served group has recently taken to store a record.
-    pub fn list_backup_latencies(&self) -> Vec<(ServerId, Duration)> {
-        let leaders = self.groups.values().filter_map(|hosted| hosted.group.get_leader());
-        leaders.flat_map(|leader| leader.iter_backup_latencies(self.context.now.monotonic)).collect()
     }
 
     /// Returns the index memory that this host shares with the others of its server.

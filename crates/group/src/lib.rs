@@ -21,7 +21,6 @@ mod entry;
 mod fault;
 mod group;
 mod host;
-mod latency;
 mod leader;
 mod memory;
 mod message;

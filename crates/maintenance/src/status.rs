@@ -85,7 +85,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     count_findings(context, &led_group, &placement, &mut status)?;
     context
         .read_group(group, |view| {
-            status.last_epoch = view.last_epoch;
+            (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
             status.unverified_holder_count += u32::from(view.has_witness);
             for (_, holders, stripe_count) in view.index.iter_holder_lists() {
                 status.holders.extend(holders);

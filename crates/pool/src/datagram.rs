@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::detector::{self, DelaySamples, Report};
 use crate::node::Node;
+use crate::speed::{self, SpeedMessage};
 use crate::view::{LeaderHint, Update, Versions};
 
 /// A larger update is left out, so that a datagram fits into one Ethernet frame. The receiver fetches it over TCP.
@@ -57,6 +58,8 @@ pub(crate) enum Body {
     ClockRequest { nonce: u64 },
     /// Answers a `ClockRequest`.
     ClockReply { nonce: u64, reading: ClockReading },
+    /// Concerns the speed of a server.
+    Speed(SpeedMessage),
 }
 
 pub(crate) struct DatagramSocket {
@@ -207,6 +210,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
         Body::Announcement(update) => node.view.offer_update(update, &sender),
         Body::Report(report) => detector::receive_report(node, report),
         Body::Heartbeat(server) => detector::receive_heartbeat(node, server),
+        Body::Speed(message) => speed::handle_message(node, &node.socket.socket, &sender, message),
         Body::ClockRequest { nonce } => {
             let reading = node.timekeeper.clock.update_clock(|clock, now| clock.get_reading(now));
             node.socket.send_bytes(&seal_body(node, Body::ClockReply { nonce, reading }), source);

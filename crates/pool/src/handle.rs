@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_protocol::{
     Catalog, CatalogUsage, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, SharedClock,
-    decode,
+    SlowEvidence, decode,
 };
 use epochstore_transport::Credential;
 use tokio::runtime::Handle;
@@ -20,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 use crate::files::convert_io_error;
 use crate::node::Node;
 use crate::raft::Voter;
+use crate::speed::{SpeedSource, monitor_speed};
 use crate::{Caller, forwarding, registration};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
@@ -130,6 +131,17 @@ impl PoolNode {
     /// Returns the pool time, which has started by the registration.
     pub fn get_clock(&self) -> &SharedClock {
         &self.node.timekeeper.clock
+    }
+
+    /// Starts to compare the speed of `source` with that of the other servers. Call it once, after the registration.
+    pub fn monitor_speed(&self, source: Arc<dyn SpeedSource>) {
+        let _runtime = self.control.runtime.enter();
+        self.node.spawn_critical_task(monitor_speed(self.node.clone(), source));
+    }
+
+    /// Returns why the device of `device_index`, or with `None` this whole server, is slow.
+    pub fn get_slow_evidence(&self, device_index: Option<usize>) -> Option<SlowEvidence> {
+        self.node.speed.get_evidence(device_index)
     }
 
     /// Makes the pool time of all servers continue from at least `time`.

@@ -21,10 +21,12 @@ mod node;
 mod raft;
 mod registration;
 mod relay;
+mod speed;
 mod state;
 mod timekeeping;
 mod view;
 
 pub use files::probe_directory;
 pub use handle::{PoolNode, PoolNodeOptions};
+pub use speed::{ServerCounters, SpeedSource};
 pub use state::{Caller, MembershipChange, PoolState};

@@ -14,6 +14,7 @@ use crate::Caller;
 use crate::leader::HorizonLimits;
 use crate::raft::{LogId, RecoveryPlan, VoterId, VoterRequest};
 use crate::relay::MergeableRequest;
+use crate::speed::LoadRequest;
 use crate::view::{MapStamp, Update, Versions};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ pub(crate) enum PeerRequest {
     Survey,
     /// Makes the server's voter the only one of a new Raft group. Answered by `()`.
     Recover(Box<RecoveryPlan>),
+    /// A step of a probing load.
+    Load(LoadRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use crate::detector::{self, Detector};
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
 use crate::raft::{Voter, VoterSlot, describe_server};
 use crate::relay::{self, Relay};
+use crate::speed::{self, SpeedMonitor};
 use crate::timekeeping::{self, Timekeeper};
 use crate::view::{Publication, Versions, View};
 use crate::{PoolNodeOptions, dissemination, format, registration};
@@ -36,6 +37,7 @@ pub(crate) struct Node {
     call_connector: Mutex<Weak<Connector>>,
     pub socket: DatagramSocket,
     pub detector: Detector,
+    pub speed: SpeedMonitor,
     pub timekeeper: Timekeeper,
     pub voter: VoterSlot,
     /// Held while the identity file is replaced.
@@ -55,6 +57,7 @@ impl Node {
             call_connector: Mutex::default(),
             socket: DatagramSocket::new(socket),
             detector: Detector::default(),
+            speed: SpeedMonitor::default(),
             timekeeper: Timekeeper::default(),
             voter: VoterSlot::default(),
             identity_file: tokio::sync::Mutex::default(),
@@ -139,6 +142,7 @@ impl Node {
                 PeerRequest::MeasureDisk => encode_reply(&detector::measure_disk(self).await?),
                 PeerRequest::Inspect { address } => encode_reply(&format::handle_inspect(self, &address)?),
                 PeerRequest::Found(server) => encode_reply(&Voter::found_service(self, server).await?),
+                PeerRequest::Load(request) => speed::handle_load_request(self, request).await?,
                 PeerRequest::Survey => encode_reply(&describe_server(self)),
                 PeerRequest::Recover(plan) => encode_reply(&Voter::refound_service(self, *plan).await?),
                 PeerRequest::Join { leader_log } => encode_reply(&Voter::join_service(self, leader_log).await?),

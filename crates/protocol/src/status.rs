@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ContainerId, Epoch, GroupId, MapVersion, ServerId, ServerInstance};
+use crate::{ContainerId, Epoch, GroupId, MapVersion, ServerId, ServerInstance, SlowEvidence};
 
 /// The space and I/O counters of a server's targets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub enum DeviceState {
         /// The error of the failed operation.
         cause: String,
     },
+    /// It serves its fragments and index replicas, but new fragments go to the server's other devices.
+    Slow(SlowEvidence),
 }
 
 /// One of a server's devices.
@@ -129,6 +131,8 @@ pub struct GroupStatus {
     /// Count of holders whose inventory has not been compared with the index since they or the leader started,
     /// and of index replicas that have yet to receive the index.
     pub unverified_holder_count: u32,
+    /// Whether an index replica has yet to receive the index.
+    pub has_witness: bool,
     /// Count of unreferenced fragments whose holders have not yet confirmed the delete.
     pub pending_delete_count: u64,
     /// The servers with an index replica, or with a fragment that the index references.
@@ -175,8 +179,8 @@ pub struct ServerStatus {
     pub index_memory_limit_bytes: u64,
     /// Its wall clock minus the median of the servers' clocks.
     pub clock_offset_seconds: i64,
-    /// The microseconds that each backup of each of its groups has recently taken to store a record.
-    pub backup_latencies: Vec<(ServerId, u64)>,
+    /// Why it considers itself slow, if it does.
+    pub slow_evidence: Option<SlowEvidence>,
     /// Its background work.
     pub maintenance: MaintenanceStatus,
     /// The groups that it leads and serves under `map_version`.

@@ -13,7 +13,7 @@ use epochstore_protocol::{
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::Target;
-use epochstore_transport::{Connector, Credential, PayloadQueue};
+use epochstore_transport::{Connector, Credential, Link, PayloadQueue};
 use parking_lot::Mutex;
 
 use crate::devices::{Devices, Drain, TargetSelector};
@@ -22,6 +22,7 @@ use crate::grants::WindowGrants;
 use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
 use crate::group_hosts::LocalHosts;
 use crate::memory_limit::{INDEX_MEMORY_DIVISOR, READ_CACHE_MEMORY_DIVISOR, compute_server_memory};
+use crate::speed::DataPlaneSpeed;
 use crate::view::PoolView;
 
 /// How many threads may receive fragments for one target at once. That exceeds the bandwidth of any device.
@@ -134,9 +135,18 @@ impl DataPlane {
         })
     }
 
+    pub(crate) fn monitor_speed(&self, link: Arc<Link>) {
+        let (targets, selector) = (self.targets.clone(), self.selector.clone());
+        let file_system =
+            if targets[0].is_device_modelled() { self.instance.server.0.into() } else { self.file_systems[0].id };
+        self.view.node.monitor_speed(Arc::new(DataPlaneSpeed { link, targets, selector, file_system }));
+    }
+
     pub(crate) fn get_status(&self) -> ServerStatus {
+        let get_state =
+            |index| self.view.node.get_slow_evidence(Some(index)).map_or(DeviceState::Active, DeviceState::Slow);
         let mut devices: Vec<_> =
-            self.devices.active.iter().map(|device| device.get_status(DeviceState::Active)).collect();
+            self.devices.active.iter().enumerate().map(|(index, device)| device.get_status(get_state(index))).collect();
         let target_spaces: Vec<_> = std::iter::zip(&self.file_systems, &devices)
             .map(|(file_system, device)| file_system.describe_space(device.storage.available_bytes))
             .collect();
@@ -158,7 +168,7 @@ impl DataPlane {
             index_memory_bytes: self.memory.get_used_bytes(),
             index_memory_limit_bytes: self.memory.get_limit_bytes(),
             clock_offset_seconds: self.view.node.get_clock().get_wall_clock_offset_seconds().round() as i64,
-            backup_latencies: self.hosts.list_backup_latencies(),
+            slow_evidence: self.view.node.get_slow_evidence(None),
             maintenance: self.maintenance.get_status(),
             groups: self.maintenance.list_group_statuses(),
         }

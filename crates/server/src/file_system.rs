@@ -13,7 +13,7 @@ const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 pub(crate) struct FileSystem {
     directory: File,
-    id: u64,
+    pub(crate) id: u64,
 }
 
 impl FileSystem {

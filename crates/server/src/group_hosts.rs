@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_group::{Event, LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_maintenance::GroupHosts;
-use epochstore_protocol::{Error, GroupId, ReplicaKey, Result, ServerId, ServerInstance, Shortage};
+use epochstore_protocol::{Error, GroupId, ReplicaKey, Result, ServerInstance, Shortage};
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
@@ -22,12 +22,6 @@ pub(crate) struct LocalHosts(pub(crate) Vec<Arc<DriverHandle>>);
 impl LocalHosts {
     pub(crate) fn get_driver(&self, group: GroupId) -> &DriverHandle {
         &self.0[locate_host(group, self.0.len())]
-    }
-
-    /// Returns the latency, in microseconds, of each backup of each served group.
-    pub(crate) fn list_backup_latencies(&self) -> Vec<(ServerId, u64)> {
-        let latencies = self.0.iter().flat_map(|driver| driver.host.lock().list_backup_latencies());
-        latencies.map(|(server, latency)| (server, latency.as_micros() as u64)).collect()
     }
 
     pub(crate) fn deliver_messages(&self, sender: ServerInstance, messages: Vec<(GroupId, Bytes)>) {

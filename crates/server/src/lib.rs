@@ -21,6 +21,7 @@ mod memory_limit;
 mod metrics;
 mod process;
 mod service;
+mod speed;
 mod view;
 
 pub use command::{ServerArguments, run_server_command};

@@ -79,6 +79,7 @@ fn encode_metrics(service: &ServerService, state: Option<(&ServerStatus, &PoolMa
     if let Some((status, _)) = state {
         let catalog = service.get_catalog();
         register_device_metrics(&registry, &status.devices)?;
+        register_slow_evidence(&registry, status)?;
         register_container_space(&registry, &status.groups, &catalog)?;
         service.recorder.register_metrics(&registry, &catalog)?;
     }
@@ -115,6 +116,9 @@ fn register_device_metrics(registry: &Registry, devices: &[DeviceStatus]) -> pro
     table.register_metric("target_failed", "Whether the server runs without this target.", |device| {
         matches!(device.state, DeviceState::Failed { .. }).into()
     })?;
+    table.register_metric("target_slow", "Whether this target is slow.", |device| {
+        matches!(device.state, DeviceState::Slow(_)).into()
+    })?;
     table.register_metric("target_commit_latency_seconds", "Moving average of its group commits.", |device| {
         Duration::from_micros(device.storage.commit_latency_microseconds).as_secs_f64()
     })?;
@@ -126,6 +130,23 @@ fn register_device_metrics(registry: &Registry, devices: &[DeviceStatus]) -> pro
     register_count("target_written_bytes_total", "Bytes written to its device.", |storage| storage.device_write_bytes)?;
     register_count("target_read_bytes_total", "Bytes read from its device.", |storage| storage.device_read_bytes)?;
     register_count("target_reads_total", "Read requests to its device.", |storage| storage.device_read_count)
+}
+
+/// The series of the whole server has an empty `directory`.
+fn register_slow_evidence(registry: &Registry, status: &ServerStatus) -> prometheus::Result<()> {
+    let devices = status.devices.iter().filter_map(|device| match &device.state {
+        DeviceState::Slow(evidence) => Some((device.directory.as_str(), evidence)),
+        _ => None,
+    });
+    let subjects = status.slow_evidence.iter().map(|evidence| ("", evidence)).chain(devices);
+    let rows = subjects.map(|(directory, evidence)| ([directory, evidence.cause.get_name()], evidence)).collect();
+    let table = SeriesTable { registry, label_names: ["directory", "cause"], rows };
+    table.register_metric("slow_value", "The measurement that made this server or device slow.", |evidence| {
+        evidence.value as f64
+    })?;
+    table.register_metric("slow_peer_value", "The median of its peers at that time.", |evidence| {
+        evidence.peer_value as f64
+    })
 }
 
 fn register_container_space(registry: &Registry, groups: &[GroupStatus], catalog: &Catalog) -> prometheus::Result<()> {

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochstore_pool::{PoolNode, PoolNodeOptions, probe_directory};
 use epochstore_protocol::{Error, Result, Role};
@@ -22,6 +23,9 @@ use crate::service::ServerService;
 /// One thread cannot receive as fast as a device writes. A server with one target has one thread nevertheless, because
 /// hundreds of those share a host.
 const DATA_THREADS_PER_TARGET: usize = 2;
+
+/// The stall of one of several devices counts against its server after this long, in which the device should fail alone.
+const DEVICE_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs a server on the calling thread until SIGTERM, SIGINT or a failure that it cannot survive.
 ///
@@ -84,7 +88,9 @@ fn create_node_options(
         advertised_address: config.get_advertised_address(),
         seeds: config.seeds.iter().chain(&key.servers).cloned().collect(),
         get_disk_stall: Box::new(move || {
-            monitored_targets.iter().map(Target::get_stall_duration).max().unwrap_or_default()
+            let stalls = monitored_targets.iter().map(Target::get_stall_duration);
+            let longest_stall = stalls.clone().max().unwrap_or_default();
+            stalls.min().unwrap_or_default().max(longest_stall.saturating_sub(DEVICE_FAILURE_TIMEOUT))
         }),
     }
 }
@@ -126,6 +132,7 @@ async fn serve_until_exit(config: ServerConfig, key: PoolFile, recovered: Recove
         )
         .await?;
         tracing::info!(server = %plane.instance.server, incarnation = %plane.instance.incarnation, "registered");
+        plane.monitor_speed(service.link.wait().await.clone());
         service.set_data_plane(plane);
         Ok(())
     };

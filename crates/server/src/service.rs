@@ -10,7 +10,7 @@ use epochstore_pool::PoolNode;
 use epochstore_protocol::{
     Catalog, Claims, CredentialId, Error, FragmentRequest, GroupRequest, Request, Response, Result, Role, StripeScope,
 };
-use epochstore_transport::{Credential, PayloadQueue, Responder, Service, UnreadPayload};
+use epochstore_transport::{Credential, Link, PayloadQueue, Responder, Service, UnreadPayload};
 use tokio::sync::{SetOnce, watch};
 
 use self::pool_gateway::PoolGateway;
@@ -30,6 +30,7 @@ pub(crate) struct ServerService {
     gateway: Arc<PoolGateway>,
     catalogs: watch::Receiver<Arc<Catalog>>,
     data_plane: SetOnce<DataPlane>,
+    pub(crate) link: SetOnce<Arc<Link>>,
     pub(crate) recorder: Recorder,
     pub(crate) request_count: AtomicU64,
     /// Count of the requests for the pool service, from clients and from peers.
@@ -46,6 +47,7 @@ impl ServerService {
             credential,
             advertised_address,
             data_plane: SetOnce::new(),
+            link: SetOnce::new(),
             request_count: 0.into(),
             pool_request_count: 0.into(),
         }
@@ -187,6 +189,10 @@ impl Service for ServerService {
     fn get_payload_queue(&self, request: &Request) -> Option<&PayloadQueue> {
         let Request::Fragment { request: FragmentRequest::Store(copy), .. } = request else { return None };
         Some(self.data_plane.get()?.get_payload_queue(copy.fragment))
+    }
+
+    fn attach_link(&self, link: Arc<Link>) {
+        assert!(self.link.set(link).is_ok(), "a server has one listener");
     }
 
     fn get_wall_time(&self) -> Option<Duration> {

@@ -20,6 +20,7 @@ use crate::discarding_device::DiscardingDevice;
 use crate::format::BLOCK_BYTES;
 #[cfg(feature = "discarding-device")]
 use crate::limited_device::{LimitedDevice, SYNC_OPERATION_COUNT, sleep_until};
+use crate::speed::SpeedMeter;
 
 /// Entries that belong to the pool service and to the file system.
 const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];
@@ -88,6 +89,7 @@ pub struct DiskCounters {
 pub struct Disk {
     pub path: PathBuf,
     pub counters: DiskCounters,
+    pub speed: SpeedMeter,
     #[cfg(any(test, feature = "fault-injection"))]
     pub faults: crate::faults::Faults,
     #[cfg(feature = "discarding-device")]
@@ -112,6 +114,7 @@ impl Disk {
         Ok(Self {
             path: path.to_owned(),
             counters: DiskCounters::default(),
+            speed: SpeedMeter::default(),
             #[cfg(any(test, feature = "fault-injection"))]
             faults: crate::faults::Faults::default(),
             #[cfg(feature = "discarding-device")]

@@ -34,6 +34,7 @@ mod scrub;
 mod segments;
 mod shared;
 mod space;
+mod speed;
 mod staging;
 mod superblock;
 mod target;

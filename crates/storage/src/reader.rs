@@ -138,6 +138,7 @@ impl StartedRead {
         #[cfg(feature = "discarding-device")]
         self.completion_time.into_iter().for_each(crate::limited_device::sleep_until);
         state.disk.counters.read_bytes.fetch_add(ring_read_bytes as u64, Ordering::Relaxed);
+        state.disk.speed.record_read(self.read.get_length());
         let offset = self.read.get_offset();
         let is_complete = offset + ring_read_bytes >= self.read.bounds.get_end() as usize
             || self.read_span(&state.disk, self.read.bounds).is_ok();
@@ -220,6 +221,7 @@ impl ReaderThread {
                 report_time = Some(Instant::now());
                 self.scheduler.report_progress();
             }
+            self.state.disk.speed.record_read_backlog(!self.scheduler.is_empty(), self.in_flight_bytes);
             if has_progress {
                 continue;
             }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ContainerId, CopyId, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, Shortage, Span,
-    StorageStatus, StripeScope, UsageLevel, compute_crc32c,
+    ContainerId, CopyId, DeviceCounters, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result,
+    Shortage, SlowCause, Span, StorageStatus, StripeScope, UsageLevel, compute_crc32c, describe_io_error,
 };
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -409,6 +409,27 @@ impl Target {
     /// Returns how long the current write has made no progress, or zero if there is none.
     pub fn get_stall_duration(&self) -> Duration {
         self.shared.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Returns the totals from which the speed of the device follows.
+    pub fn get_device_counters(&self) -> DeviceCounters {
+        self.shared.get_device_counters()
+    }
+
+    /// Returns whether a model sets the speed of the device, which other targets on its file system then do not affect.
+    pub fn is_device_modelled(&self) -> bool {
+        #[cfg(feature = "discarding-device")]
+        return self.shared.disk.limited_device.is_some();
+        #[cfg(not(feature = "discarding-device"))]
+        false
+    }
+
+    /// Repeats the operation that `cause` concerns on a temporary file, until `on_transfer`, which gets the length of
+    /// each, returns false. It blocks.
+    pub fn run_probing_load(&self, cause: SlowCause, on_transfer: &mut dyn FnMut(usize) -> bool) -> Result<()> {
+        let disk = &self.shared.disk;
+        crate::speed::run_probing_load(disk, cause, on_transfer)
+            .map_err(|error| describe_io_error("measure the device of", &disk.path, error))
     }
 
     /// Returns the expected duration of the commit in progress, or zero unless many callers share the commits.

@@ -159,7 +159,7 @@ impl Writer {
 
     /// Commits the next batch. Returns false if it needs a new segment and the file system is full.
     fn commit_batch(&mut self) -> Result<bool> {
-        let mut is_blocked = false;
+        let (start_time, mut is_blocked) = (Instant::now(), false);
         let is_requested = self.shared.is_renewal_requested.swap(false, Ordering::Relaxed);
         if is_requested {
             self.log.rewrite_superblock()?;
@@ -181,6 +181,7 @@ impl Writer {
         let is_first_batch = self.log.is_head_empty();
         if batch.has_entries() || is_first_batch {
             self.write_batch(&mut batch)?;
+            self.shared.record_commit_speed(start_time.elapsed());
         }
         batch.replica_callbacks.into_iter().for_each(|callback| callback());
         batch.staged_counts.into_iter().for_each(|count| self.complete_fragments(count, &Ok(())));

@@ -102,6 +102,7 @@ impl Injector<'_> {
                 return self.damage_disks(fault.kind, victims).await;
             }
             FaultKind::FailDevice | FaultKind::DrainDevice => return self.change_devices(fault.kind, victims).await,
+            FaultKind::SlowDevice => self.slow_down_devices(victims).await?,
             FaultKind::StaleClients => {
                 // Their pending writes lose more fragments than a stripe tolerates, and must store them again.
                 let paused_clients = self.clients.borrow_mut().pause_clients(1)?;

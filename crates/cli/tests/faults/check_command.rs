@@ -86,3 +86,8 @@ async fn saved_history_is_verified_later_and_detects_a_later_loss() {
     array.punch(array.get_definition().select_all()).await.unwrap();
     assert_eq!(run_check("check --pool pool.toml --verify history.json", false)["violation_counts"]["P1"], 1);
 }
+
+#[tokio::test]
+async fn history_is_correct_under_a_flapping_slow_device() {
+    check_temporary_pool_for(2, "slow-device").await;
+}

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use epochstore_checker::{FaultLibrary, set_failed_device};
+use epochstore_checker::{DeviceFault, FaultLibrary, set_device_fault};
 use epochstore_client::{Health, PoolStatus};
 use epochstore_local_cluster::ClusterOptions;
-use epochstore_protocol::{DeviceState, DeviceStatus};
+use epochstore_protocol::{DeviceState, DeviceStatus, ServerId, ServerState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::harness::{ARRAY_BYTES, TestPool, list_files};
+use crate::harness::{ARRAY_BYTES, TIMEOUT, TestPool, list_files};
 
 const SERVER_COUNT: usize = 5;
 /// Stripe ids are random. With this many, any three groups have a stripe on every target, but for a chance of 10^-9.
@@ -65,6 +65,91 @@ async fn fetch_metrics(address: &str) -> String {
     text
 }
 
+async fn start_with_fault_library(options: ClusterOptions) -> (TestPool, FaultLibrary) {
+    let mut test = TestPool::start(options).await;
+    let library = FaultLibrary::install(&test.cluster).unwrap();
+    test.cluster.stop().unwrap();
+    test.start_servers();
+    test.wait_for_status(|status| status.health == Health::Healthy).await;
+    test.overwrite_array().await;
+    (test, library)
+}
+
+/// Appends stripes that replace no others, so that the counts of stored fragments only grow.
+async fn write_until(test: &TestPool, is_expected: impl Fn(&PoolStatus) -> bool) -> PoolStatus {
+    let mut offset = test.array.get_size(&epochstore_client::ReadPosition::Latest).await.unwrap().value;
+    let append_forever = async {
+        loop {
+            test.array.write_bytes(offset, bytes::Bytes::from(vec![1; 512 << 10])).await.unwrap();
+            offset += 512 << 10;
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        status = test.wait_for_status_within(TIMEOUT, is_expected) => status,
+        status = append_forever => status,
+    }
+}
+
+#[tokio::test]
+async fn a_slow_server_loses_its_roles_and_regains_them_and_no_fragment_moves() {
+    let (test, _library) = start_with_fault_library(ClusterOptions { server_count: 20, ..get_options(1) }).await;
+    let healthy = test.settle_and_audit().await;
+    let server = healthy.service_leader.unwrap();
+    let (index, count_fragments) =
+        (server.0 as usize, |status: &PoolStatus| status.servers[server.0 as usize].storage.unwrap().fragment_count);
+    set_device_fault(&test.cluster, index, DeviceFault::Slow, Some(&test.cluster.get_data_directory(index))).unwrap();
+    write_until(&test, |status| {
+        status.slow_servers == [server] && status.service_leader.is_some_and(|leader| leader != server)
+    })
+    .await;
+    test.settle_and_audit().await;
+    let slow = test.wait_for_status(|status| status.health == Health::Impaired).await;
+    let summary = &slow.servers[index];
+    assert_eq!((slow.health, summary.state, summary.led_group_count), (Health::Impaired, ServerState::Slow, 0));
+    assert!(slow.problems[0].contains(&summary.slow_evidence.unwrap().to_string()), "{:?}", slow.problems);
+    let metrics = fetch_metrics(summary.metrics_address.as_ref().unwrap()).await;
+    assert!(
+        metrics.contains("epochstore_servers_slow 1") && metrics.contains("epochstore_slow_value{cause="),
+        "{metrics}"
+    );
+    let later = write_until(&test, |status| status.stripe_count > slow.stripe_count + 40).await;
+    assert!((1..=count_fragments(&slow)).contains(&count_fragments(&later)));
+    assert_eq!(later.tolerated_failure_count, 2);
+
+    set_device_fault(&test.cluster, index, DeviceFault::Slow, None).unwrap();
+    test.wait_for_status(|status| status.health == Health::Healthy).await;
+    let recovered = test.settle_and_audit().await;
+    assert_eq!(recovered.servers[index].led_group_count, healthy.servers[index].led_group_count);
+    assert_eq!(recovered.rebuilt_stripe_count, healthy.rebuilt_stripe_count);
+    write_until(&test, |status| count_fragments(status) > count_fragments(&recovered)).await;
+}
+
+#[tokio::test]
+async fn a_slow_device_is_avoided_and_a_hung_one_fails_alone() {
+    let (test, _library) = start_with_fault_library(get_options(2)).await;
+    let (directory, pid) = (get_directory(&test, 0, 1), test.cluster.find_pid(0).unwrap());
+    set_device_fault(&test.cluster, 0, DeviceFault::Slow, Some(&directory)).unwrap();
+    let is_slow = |device: &DeviceStatus| matches!(device.state, DeviceState::Slow(_));
+    write_until(&test, |status| find_device(status, &directory).is_some_and(is_slow)).await;
+    let slow = test.settle_and_audit().await;
+    assert!(
+        slow.slow_servers.is_empty() && slow.problems[0].contains(directory.to_str().unwrap()),
+        "{:?}",
+        slow.problems
+    );
+    let first = write_until(&test, |status| status.stripe_count > slow.stripe_count + 4).await;
+    let last = write_until(&test, |status| status.stripe_count > first.stripe_count + 12).await;
+    let [first_count, last_count] =
+        [&first, &last].map(|status| find_device(status, &directory).unwrap().storage.fragment_count);
+    assert!(last_count <= first_count);
+
+    set_device_fault(&test.cluster, 0, DeviceFault::Hung, Some(&directory)).unwrap();
+    write_until(&test, |status| is_failed(status, &directory)).await;
+    let status = test.settle_and_audit().await;
+    assert_eq!((status.down_servers, test.cluster.find_pid(0).unwrap()), (Vec::<ServerId>::new(), pid));
+}
+
 #[tokio::test]
 async fn a_server_outlives_its_devices_until_the_last() {
     let (mut test, _) = start_filled(get_options(3)).await;
@@ -75,7 +160,7 @@ async fn a_server_outlives_its_devices_until_the_last() {
     test.cluster.kill_server(1).unwrap();
     // Each of these has the pool service's files when it fails.
     for directory in [0, 1].map(|target_index| get_directory(&test, 0, target_index)) {
-        set_failed_device(&test.cluster, 0, Some(&directory)).unwrap();
+        set_device_fault(&test.cluster, 0, DeviceFault::Failed, Some(&directory)).unwrap();
         test.write_ranges((0..64).map(|index| (index * ARRAY_BYTES / 64, 100_000))).await;
         test.start_servers();
         test.wait_for_status(|status| is_failed(status, &directory)).await;
@@ -88,11 +173,11 @@ async fn a_server_outlives_its_devices_until_the_last() {
     assert_eq!(test.cluster.find_pid(0).unwrap(), Some(pid));
     assert_eq!(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap(), "epochstore\n");
 
-    set_failed_device(&test.cluster, 0, Some(&get_directory(&test, 0, 2))).unwrap();
+    set_device_fault(&test.cluster, 0, DeviceFault::Failed, Some(&get_directory(&test, 0, 2))).unwrap();
     test.overwrite_array().await;
     test.wait_for_status(|status| status.servers_down == 1 && test.cluster.find_pid(0).unwrap().is_none()).await;
     // All three return, each with replicas and a voter of another age.
-    set_failed_device(&test.cluster, 0, None).unwrap();
+    set_device_fault(&test.cluster, 0, DeviceFault::Failed, None).unwrap();
     test.start_servers();
     test.settle_and_audit().await;
     test.wait_for_status(|status| status.problems.is_empty() && status.tolerated_failure_count == 2).await;

@@ -1,15 +1,10 @@
 //! The verdict on a pool, and the conditions that refuse or delay its clients' operations.
 
-use std::collections::BTreeMap;
-
-use epochstore_protocol::{CatalogUsage, DeviceState, ServerId, ServerStatus, VOTER_COUNT};
+use epochstore_protocol::{CatalogUsage, DeviceState, ServerStatus, VOTER_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::PoolStatus;
 
-/// A server is slow if a latency exceeds the pool's median by this factor, and also the minimum below.
-const SLOW_LATENCY_FACTOR: u64 = 5;
-const SLOW_LATENCY_MICROSECONDS_MIN: u64 = 50_000;
 /// A large write is refused before the usage reaches the limit, so index memory is reported from this percentage on.
 const INDEX_MEMORY_PERCENTAGE_MAX: u64 = 90;
 /// A clock that differs by more from the median of the servers is reported.
@@ -66,6 +61,13 @@ pub(super) fn list_problems(reports: &[ServerStatus], catalog_usage: &[CatalogUs
                 _ => None,
             })
         }),
+        describe_problem("slow server", |report| report.slow_evidence.map(|evidence| evidence.to_string())),
+        describe_problem("slow device", |report| {
+            describe_devices(report, |state| match state {
+                DeviceState::Slow(evidence) => Some(evidence.to_string()),
+                _ => None,
+            })
+        }),
         describe_problem("draining device", |report| {
             describe_devices(report, |state| match state {
                 DeviceState::Draining { remaining_fragment_count: count } => Some(format!("{count} fragments remain")),
@@ -106,36 +108,4 @@ fn describe_devices(report: &ServerStatus, describe_state: fn(&DeviceState) -> O
         .filter_map(|device| Some(format!("{}: {}", device.directory, describe_state(&device.state)?)))
         .collect();
     (!descriptions.is_empty()).then(|| descriptions.join("; "))
-}
-
-/// Compares the servers by their own disk latency, and by the latency that the leaders of their groups observe.
-pub(super) fn find_slow_servers(reports: &[ServerStatus]) -> Vec<ServerId> {
-    let disk_latencies =
-        reports.iter().map(|report| (report.instance.server, report.storage.commit_latency_microseconds));
-    // A slow leader observes that all its backups are slow, so each leader has one vote on each.
-    let votes = reports.iter().flat_map(|report| compute_medians(report.backup_latencies.iter().copied(), 1));
-    let mut servers = [find_outliers(disk_latencies.collect()), find_outliers(compute_medians(votes, 2))].concat();
-    servers.sort_unstable();
-    servers.dedup();
-    servers
-}
-
-fn find_outliers(latencies: Vec<(ServerId, u64)>) -> Vec<ServerId> {
-    let median = compute_median(latencies.iter().map(|(_, latency)| *latency).collect());
-    let threshold = median.saturating_mul(SLOW_LATENCY_FACTOR).max(SLOW_LATENCY_MICROSECONDS_MIN);
-    latencies.into_iter().filter(|(_, latency)| *latency > threshold).map(|(server, _)| server).collect()
-}
-
-/// Returns the median of each server that has at least `sample_count_min` samples.
-fn compute_medians(samples: impl Iterator<Item = (ServerId, u64)>, sample_count_min: usize) -> Vec<(ServerId, u64)> {
-    let mut samples_by_server = BTreeMap::<_, Vec<_>>::new();
-    samples.for_each(|(server, sample)| samples_by_server.entry(server).or_default().push(sample));
-    samples_by_server.retain(|_, samples| samples.len() >= sample_count_min);
-    samples_by_server.into_iter().map(|(server, samples)| (server, compute_median(samples))).collect()
-}
-
-/// Returns the lower median, or zero without samples.
-fn compute_median(mut samples: Vec<u64>) -> u64 {
-    samples.sort_unstable();
-    samples.get(samples.len().saturating_sub(1) / 2).copied().unwrap_or(0)
 }

@@ -13,11 +13,10 @@ use epochstore_protocol::{
     define_threshold, encode_into,
 };
 
-use super::{Leader, Waiter};
+use super::Waiter;
 use crate::HostOptions;
 use crate::context::Context;
 use crate::entry::{Entry, LogPosition};
-use crate::latency::RecentLatencies;
 use crate::message::{BackupProgress, PeerMessage};
 use crate::replica::{PIPELINE_DEPTH_MAX, Replica};
 use crate::timer::find_earliest;
@@ -64,7 +63,6 @@ struct Backup {
     progress: BackupProgress,
     /// A probe round, and the last record that was sent before it. If the answer lacks that record, it was lost.
     loss_check: Option<(u64, LogPosition)>,
-    latencies: RecentLatencies,
     acknowledgment_time: Duration,
 }
 
@@ -82,14 +80,6 @@ struct Confirmation {
     waiter: Waiter,
 }
 
-impl Leader {
-    /// Returns how long each backup has recently taken to store a record.
-    pub fn iter_backup_latencies(&self, now: Duration) -> impl Iterator<Item = (ServerId, Duration)> {
-        let backups = self.log.backups.iter();
-        backups.filter_map(move |backup| Some((backup.instance.server, backup.latencies.compute_trimmed_mean(now)?)))
-    }
-}
-
 impl ReplicatedLog {
     pub fn new(replica: &Replica) -> Self {
         let position = replica.state.position;
@@ -99,13 +89,7 @@ impl ReplicatedLog {
             group: replica.state.group,
             configuration: replica.configuration.id,
             backups: backups
-                .map(|&instance| Backup {
-                    instance,
-                    progress,
-                    loss_check: None,
-                    latencies: RecentLatencies::default(),
-                    acknowledgment_time: Duration::ZERO,
-                })
+                .map(|&instance| Backup { instance, progress, loss_check: None, acknowledgment_time: Duration::ZERO })
                 .collect(),
             last_position: position,
             open_buffer: Vec::new(),
@@ -212,10 +196,6 @@ impl ReplicatedLog {
         let Some(backup) = self.backups.iter_mut().find(|backup| backup.instance == sender) else { return };
         backup.acknowledgment_time = context.now.monotonic;
         let progress = &mut backup.progress;
-        let oldest_awaited = self.batches.iter().find(|batch| batch.position > progress.durable);
-        if let Some(batch) = oldest_awaited.filter(|batch| batch.position <= reported.durable) {
-            backup.latencies.add_sample(batch.send_time, context.now.monotonic);
-        }
         progress.round = progress.round.max(reported.round);
         progress.received = progress.received.max(reported.received);
         progress.durable = progress.durable.max(reported.durable);

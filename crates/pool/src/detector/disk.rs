@@ -23,6 +23,7 @@ const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const MEASUREMENT_FILE_NAME: &str = "disk-probe";
 
 pub(super) fn check_stall(node: &Arc<Node>, instance: ServerInstance) {
+    node.speed.idle_tick.notify_waiters();
     let stall = (node.options.get_disk_stall)();
     if stall < STALL_TIMEOUT {
         return;

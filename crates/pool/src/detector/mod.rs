@@ -141,6 +141,7 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
         tokio::join!(interval, investigate_late_probes).0?;
 
         if probes.iter().any(|(_, _, probe)| probe.get_acknowledgment_count() == 0) {
+            node.speed.extend_activity();
             instance.inspect(|instance| reports::send_heartbeat(&node, instance.server));
             // This server's map may be so old that it lists no live server.
             ping_seeds(&node);

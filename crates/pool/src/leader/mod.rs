@@ -5,6 +5,7 @@ mod horizons;
 mod lifetimes;
 mod membership;
 mod redundancy;
+mod speed;
 mod voters;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 pub(crate) use horizons::HorizonLimits;
+pub(crate) use speed::choose_next_state;
 
 use self::lifetimes::{ClockBase, EXPIRY_INTERVAL_MIN};
 use crate::coalescer::Coalescer;
@@ -48,6 +50,8 @@ pub(crate) struct Leader {
     suspects: Mutex<exclusion::SuspectTable>,
     /// Held from the redundancy check of an administrator's exclusion until its commit.
     exclusion_lock: tokio::sync::Mutex<()>,
+    /// Held from the checks of a change of a server's speed until its commit.
+    speed_lock: tokio::sync::Mutex<()>,
     horizons: horizons::HorizonQueue,
     /// Signalled after a request that can create a pin with an earlier expiry time.
     pin_created: Notify,
@@ -75,6 +79,7 @@ impl Leader {
             changes,
             suspects: Mutex::default(),
             exclusion_lock: tokio::sync::Mutex::default(),
+            speed_lock: tokio::sync::Mutex::default(),
             horizons: horizons::HorizonQueue::default(),
             pin_created: Notify::new(),
             ticket_count: AtomicU64::new(0),

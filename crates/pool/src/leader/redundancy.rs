@@ -41,7 +41,7 @@ impl Leader {
         let (connector, deadline) = (node.create_connector(), Instant::now() + SETTLE_TIMEOUT);
         loop {
             let map = self.get_map()?;
-            let groups = fetch_group_statuses(&connector, &map).await;
+            let groups = fetch_group_statuses(&connector, &map, |_| true, STATUS_TIMEOUT).await;
             let is_complete =
                 groups.len() == usize::from(map.parameters.group_count) && self.get_map()?.version == map.version;
             let verdict = groups.iter().try_for_each(|group| check_group(&map, &servers, group));
@@ -60,9 +60,14 @@ impl Leader {
     }
 }
 
-/// Returns the status of each group that is served under `map`.
-async fn fetch_group_statuses(connector: &Connector, map: &PoolMap) -> Vec<GroupStatus> {
-    let deadline = Instant::now() + STATUS_TIMEOUT;
+/// Returns the status of each group that is served under `map` by a server that satisfies `is_asked`.
+pub(super) async fn fetch_group_statuses(
+    connector: &Connector,
+    map: &PoolMap,
+    is_asked: impl Fn(ServerId) -> bool,
+    timeout: Duration,
+) -> Vec<GroupStatus> {
+    let deadline = Instant::now() + timeout;
     let fetch_groups = async |entry: &ServerEntry| {
         let reply = connector.send_request(&entry.address, &Request::GetStatus, Payload::new());
         match timeout_at(deadline, reply).await.map(|reply| reply.map(|reply| reply.response)) {
@@ -70,7 +75,8 @@ async fn fetch_group_statuses(connector: &Connector, map: &PoolMap) -> Vec<Group
             _ => Vec::new(),
         }
     };
-    let requests: Vec<_> = map.servers.iter().filter(|entry| entry.state.is_up()).map(&fetch_groups).collect();
+    let servers = map.iter_servers().filter(|&(server, entry)| entry.state.is_up() && is_asked(server));
+    let requests: Vec<_> = servers.map(|(_, entry)| fetch_groups(entry)).collect();
     stream::iter(requests).buffer_unordered(REQUEST_COUNT_MAX).concat().await
 }
 

@@ -34,6 +34,7 @@ pub(crate) use edit::RecordEdit;
 use quota::UsageBounds;
 pub use servers::MembershipChange;
 use servers::ServerTable;
+pub(crate) use servers::is_another_slow_server_allowed;
 pub use snapshots::Caller;
 use snapshots::OwnerTable;
 use tokens::{TokenKey, TokenTable};

@@ -285,3 +285,25 @@ fn recovery_adopts_a_cached_catalog_and_reuses_no_id_or_version() {
         assert_eq!(&cache, survivor.get_versioned_catalog());
     }
 }
+
+#[test]
+fn few_servers_can_be_slow_and_only_a_failure_or_a_reintegration_ends_their_substitutes() {
+    let set_speed = |server, state| MembershipChange::SetSpeed(make_instance(server, 1), state);
+    let list_states =
+        |state: &PoolState| Vec::from_iter(state.get_map().unwrap().servers.iter().map(|entry| entry.state));
+    for (server_count, expected_count) in [(5, 1), (9, 1), (10, 2), (36, 2), (512, 32)] {
+        let mut state = create_pool(server_count);
+        state.change_membership(&Vec::from_iter((0..server_count).map(|server| set_speed(server, ServerState::Slow))));
+        assert_eq!(list_states(&state).into_iter().filter(|state| state.is_slow()).count(), expected_count);
+    }
+    let mut state = create_pool(64);
+    state.change_membership(&[0, 1, 2].map(|server| set_speed(server, ServerState::Slow)));
+    state.change_membership(&[make_registration(0, 1, u64::MAX), MembershipChange::MarkDown(make_instance(1, 1))]);
+    state.execute_request(NOW, &PoolRequest::Reintegrate(make_ids(&[2]))).unwrap();
+    state.change_membership(&[
+        set_speed(0, ServerState::Slow),
+        set_speed(1, ServerState::Slow),
+        set_speed(2, ServerState::Recovered),
+    ]);
+    assert_eq!(list_states(&state)[..3], [ServerState::Recovered, ServerState::Down, ServerState::Up]);
+}

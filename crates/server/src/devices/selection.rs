@@ -5,7 +5,7 @@
 //! equal devices a client's store and a read each lock the inventory of one target only.
 
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use epochstore_placement::locate_target;
@@ -24,6 +24,8 @@ pub(crate) struct TargetSelector {
     targets: Vec<Target>,
     /// The count of fragments of the largest size that each active target has room for.
     weights: Vec<AtomicU64>,
+    /// Whether each active target is slow.
+    slow_flags: Vec<AtomicBool>,
     start_time: Instant,
     /// Milliseconds after `start_time`.
     weight_deadline: AtomicU64,
@@ -34,6 +36,7 @@ impl TargetSelector {
         Self {
             targets: devices.iter_open().map(|device| device.target.clone()).collect(),
             weights: devices.active.iter().map(|device| measure_weight(&device.target).into()).collect(),
+            slow_flags: devices.active.iter().map(|_| false.into()).collect(),
             start_time: Instant::now(),
             weight_deadline: 0.into(),
         }
@@ -52,8 +55,14 @@ impl TargetSelector {
             return 0;
         }
         self.refresh_weights();
-        let weights: SmallVec<[u64; 32]> = self.weights.iter().map(|weight| weight.load(Ordering::Relaxed)).collect();
+        let mut weights: SmallVec<[u64; 32]> =
+            self.weights.iter().map(|weight| weight.load(Ordering::Relaxed)).collect();
+        avoid_slow_targets(&mut weights, |index| self.slow_flags[index].load(Ordering::Relaxed));
         choose_weighted_index(stripe, &weights)
+    }
+
+    pub(crate) fn set_slow(&self, index: usize, is_slow: bool) {
+        self.slow_flags[index].store(is_slow, Ordering::Relaxed);
     }
 
     /// Returns the active target for a fragment that may replace a corrupt copy: the one that reads would use.
@@ -87,6 +96,13 @@ impl TargetSelector {
 
 fn measure_weight(target: &Target) -> u64 {
     target.get_status().available_bytes / STORED_FRAGMENT_BYTES_MAX as u64
+}
+
+/// Clears the weights of slow targets, unless only those have room.
+fn avoid_slow_targets(weights: &mut [u64], is_slow: impl Fn(usize) -> bool) {
+    if (0..weights.len()).any(|index| weights[index] > 0 && !is_slow(index)) {
+        (0..weights.len()).filter(|&index| is_slow(index)).for_each(|index| weights[index] = 0);
+    }
 }
 
 /// Returns each index with a probability proportional to its weight. A home below the mean weight passes its deficit on
@@ -129,6 +145,14 @@ mod tests {
                 let expected = u64::from(STRIPE_COUNT) * weight / weights.iter().sum::<u64>();
                 assert!(count.abs_diff(expected) <= expected / 8, "weights={weights:?} counts={counts:?}");
             }
+        }
+    }
+
+    #[test]
+    fn slow_target_gets_fragments_only_if_the_others_are_full() {
+        for (mut weights, expected) in [([5, 7, 0], [0, 7, 0]), ([5, 0, 0], [5, 0, 0])] {
+            avoid_slow_targets(&mut weights, |index| index == 0);
+            assert_eq!(weights, expected);
         }
     }
 

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochstore_maintenance::RepairPlan;
+use epochstore_pool::MembershipChange;
 use epochstore_protocol::{PoolRequest, ServerId, ServerState, Shortage, UsageLevel};
 use futures::future::join_all;
 
@@ -30,6 +31,8 @@ const WALL_CLOCK_STEP_PROBABILITY: f64 = 0.03;
 const EXHAUSTION_PROBABILITY: f64 = 0.01;
 /// The same for the failure of a device.
 const DEVICE_FAILURE_PROBABILITY: f64 = 0.01;
+/// The same for a server that becomes slow.
+const SLOWNESS_PROBABILITY: f64 = 0.02;
 /// The same for a requested sweep. Scheduled sweeps are too rare to race with the faults.
 const SWEEP_PROBABILITY: f64 = 0.1;
 const DEVICE_COUNT: usize = 2;
@@ -80,6 +83,9 @@ impl FaultInjector {
             if world.get_time() < end_time && world.draw_bool(DEVICE_FAILURE_PROBABILITY) {
                 injector.spawn_fault(Self::fail_device);
             }
+            if world.get_time() < end_time && world.draw_bool(SLOWNESS_PROBABILITY) {
+                injector.spawn_fault(Self::flap_speed);
+            }
             if world.draw_bool(SWEEP_PROBABILITY) {
                 world.call_maintenance(injector.draw_server(), |maintenance| {
                     let maintenance = maintenance.clone();
@@ -118,6 +124,25 @@ impl FaultInjector {
         world.sleep_for(world.draw_duration(if world.draw_bool(0.1) { 6000..8000 } else { 0..600 })).await;
         set_usage_level(world, server, resource, UsageLevel::Available).await;
         world.count_event("fault: exhausted resource");
+    }
+
+    /// Changes a server's speed in any order and at any time, which the pool service's leader avoids only to spare groups
+    /// a pause. The last state remains after the fault phase.
+    async fn flap_speed(&self) {
+        const STATES: [ServerState; 3] = [ServerState::Slow, ServerState::SlowBackup, ServerState::Recovered];
+        let (world, server) = (&*self.world, self.draw_server());
+        for _ in 0..world.draw_number(1..6) {
+            let map = world.get_cluster().placement.get_map().clone();
+            if let Some(instance) = map.get_instance(server).filter(|_| world.get_cluster().is_pool_available) {
+                let change = MembershipChange::SetSpeed(instance, STATES[world.draw_number(0..STATES.len())]);
+                world.get_cluster().update_pool(|pool, _| pool.change_membership(&[change]));
+                let is_slow = world.get_cluster().placement.get_map().is_slow(server);
+                if is_slow != map.is_slow(server) {
+                    world.count_event(if is_slow { "fault: slow server" } else { "slow server recovered" });
+                }
+            }
+            world.sleep_for(world.draw_duration(0..500)).await;
+        }
     }
 
     /// Restarts a server without one device. Half of the devices return later, beside what has replaced their contents.

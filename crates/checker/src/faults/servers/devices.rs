@@ -1,6 +1,7 @@
 //! Adds devices to servers, fails one, and drains the added ones again.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use epochstore_client::PoolStatus;
@@ -8,9 +9,9 @@ use epochstore_protocol::{DeviceState, DeviceStatus, PARITY_FRAGMENT_COUNT};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::{DISK_AGE_MAX, Injector, OUTAGE_MAX, START_INTERVAL_MAX};
+use super::{DISK_AGE_MAX, FAULT_INTERVAL_MAX, Injector, OUTAGE_MAX, START_INTERVAL_MAX};
 use crate::fault_kind::FaultKind;
-use crate::fault_library::{set_failed_device, verify_library_loaded};
+use crate::fault_library::{DeviceFault, set_device_fault, verify_library_loaded};
 
 impl Injector<'_> {
     /// The victims end with their original directory alone, which the other faults expect.
@@ -31,6 +32,25 @@ impl Injector<'_> {
         self.remove_added_devices(victims).await
     }
 
+    /// The first period lasts long enough for the pool to mark the victims slow, and the second one may delay their return.
+    pub(super) async fn slow_down_devices(&mut self, victims: &[usize]) -> Result<()> {
+        self.cluster.find_pid(victims[0])?.map(verify_library_loaded).transpose()?;
+        let cluster = self.cluster;
+        let set_slow = |is_slow: bool| {
+            victims.iter().try_for_each(|&victim| {
+                let directory = cluster.get_data_directory(victim);
+                set_device_fault(cluster, victim, DeviceFault::Slow, is_slow.then_some(&directory))
+            })
+        };
+        for duration in [OUTAGE_MAX, self.rng.random_range(Duration::ZERO..DISK_AGE_MAX)] {
+            self.sleep_up_to(FAULT_INTERVAL_MAX).await;
+            set_slow(true)?;
+            tokio::time::sleep(duration).await;
+            set_slow(false)?;
+        }
+        Ok(())
+    }
+
     /// Returns the original directory of `server`, and two more.
     fn list_directories(&self, server: usize) -> [PathBuf; 3] {
         let original = self.cluster.get_data_directory(server);
@@ -47,7 +67,7 @@ impl Injector<'_> {
             cluster.find_pid(victim)?.map(verify_library_loaded).transpose()?;
             let directories = self.list_directories(victim);
             let directory = &directories[self.rng.random_range(0..directories.len())];
-            set_failed_device(cluster, victim, Some(directory))?;
+            set_device_fault(cluster, victim, DeviceFault::Failed, Some(directory))?;
             failed_directories.push(directory.clone());
         }
         if victims.len() < PARITY_FRAGMENT_COUNT {
@@ -62,7 +82,7 @@ impl Injector<'_> {
         self.wait_for_status("the failed devices are reported", is_reported).await?;
         self.wait_for_full_redundancy(&[]).await?;
         for (&victim, directory) in victims.iter().zip(failed_directories) {
-            set_failed_device(cluster, victim, None)?;
+            set_device_fault(cluster, victim, DeviceFault::Failed, None)?;
             if self.rng.random() {
                 std::fs::remove_dir_all(directory)?;
             }

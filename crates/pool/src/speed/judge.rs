@@ -1,0 +1,327 @@
+//! Compares a server's measurements with those of its peers. No I/O.
+//!
+//! Latency under load cannot tell a slow server from the busiest one of a healthy pool, where the whole queue collects
+//! too. Capacity can: the rate at which a resource works while it has a backlog.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use epochstore_protocol::{ServerId, SlowCause, SlowEvidence};
+use serde::{Deserialize, Serialize};
+
+use super::ServerCounters;
+use super::rates::{DeviceHistory, LinkHistory, RATE_WINDOW, Rate};
+use super::trains::TrainTable;
+
+const PEER_COUNT_MIN: usize = 3;
+/// Only the newest summaries count, because the load of a checkpoint begins at once.
+const PEER_COUNT_MAX: usize = 8;
+const SUMMARY_LIFETIME: Duration = Duration::from_millis(600);
+
+/// How long a suspicion must last if the peers agree closely with each other, and if they do not.
+const SHORT_DURATION: Duration = Duration::from_millis(150);
+const LOSS_DURATION: Duration = Duration::from_millis(250);
+const LINK_DURATION: Duration = Duration::from_millis(400);
+const DEVICE_DURATION: Duration = Duration::from_millis(1200);
+/// The same for quantities that an overloaded host or network disturbs.
+const LONG_DURATION: Duration = Duration::from_secs(4);
+/// A rate is also observed until a peer would have transferred this much, so that it is no accident of a few transfers.
+const OBSERVED_BYTES_MIN: f64 = (8 << 20) as f64;
+/// A single stall does not make a device slow, unless its peers agree closely.
+const PROGRESS_COUNT_MIN: u64 = 2;
+
+/// A slow rate is below this percentage of the peers' lower quartile, or below the second if they agree closely.
+const SLOW_RATE_PERCENTAGES: [u64; 2] = [50, 65];
+/// Peers agree closely if their lower quartile is at least this percentage of the upper one.
+const AGREEMENT_PERCENTAGE: u64 = 80;
+pub(super) const LOSS_PERCENTAGE_MIN: u64 = 6;
+const LOSS_FACTOR: u64 = 4;
+const LOSS_PROBE_COUNT_MIN: u64 = 48;
+pub(super) const DELAY_MICROSECONDS_MIN: u64 = 50_000;
+pub(super) const DELAY_SAMPLE_COUNT: usize = 12;
+pub(super) const COMMIT_MICROSECONDS_MIN: u64 = 100_000;
+/// The duration of a longer commit depends on its length, so its rate is compared instead.
+const SMALL_COMMIT_BYTES_MAX: u64 = 1 << 20;
+/// A slow delay or latency is this many times the peers' upper quartile.
+const LATENCY_FACTOR: u64 = 10;
+
+/// In the order of `Summary::list_rates`: two of the link, and two of a device.
+pub(super) const RATE_CAUSES: [SlowCause; 4] =
+    [SlowCause::ReceiveRate, SlowCause::SendRate, SlowCause::WriteRate, SlowCause::ReadRate];
+
+/// What a server tells its peers about itself. Of several devices it describes the median one.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    receive: Rate,
+    send: Rate,
+    write: Rate,
+    read: Rate,
+    commit_microseconds: Option<u64>,
+    delay_microseconds: Option<u64>,
+    loss_percentage: Option<u64>,
+    file_system: u64,
+}
+
+impl Summary {
+    pub fn is_saturated(&self) -> bool {
+        self.list_rates().iter().any(|rate| rate.is_saturated)
+    }
+
+    fn list_rates(&self) -> [Rate; 4] {
+        [self.receive, self.send, self.write, self.read]
+    }
+}
+
+/// A quantity, with the index of its device if it has one.
+pub(super) type Subject = (Option<usize>, SlowCause);
+
+/// A measurement that makes its subject slow if it lasts.
+struct Suspicion {
+    evidence: SlowEvidence,
+    duration_min: Duration,
+    progress_count_min: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Judge {
+    pub trains: TrainTable,
+    pub summary: Summary,
+    receive: LinkHistory,
+    send: LinkHistory,
+    devices: Vec<DeviceHistory>,
+    delays: VecDeque<u64>,
+    peers: BTreeMap<ServerId, (Duration, Summary)>,
+    /// The fraction of its duration that each current suspicion has lasted, and the device's `progress_count` before it.
+    suspicions: BTreeMap<Subject, (f64, u64)>,
+}
+
+impl Judge {
+    pub fn record_summary(&mut self, now: Duration, peer: ServerId, summary: Summary) {
+        self.peers.insert(peer, (now, summary));
+        let oldest = self.peers.iter().min_by_key(|(_, (time, _))| *time).map(|(peer, _)| *peer);
+        oldest.filter(|_| self.peers.len() > PEER_COUNT_MAX).map(|peer| self.peers.remove(&peer));
+    }
+
+    /// `timer_delay` is how late this sample is taken, or `None` on an idle server.
+    pub fn add_sample(&mut self, now: Duration, counters: &ServerCounters, timer_delay: Option<Duration>) {
+        self.trains.expire_trains(now);
+        self.peers.retain(|_, (time, _)| *time + SUMMARY_LIFETIME + timer_delay.unwrap_or_default() > now);
+        self.receive.add_sample(now, counters.received);
+        self.send.add_sample(now, counters.sent);
+        self.devices.resize_with(counters.devices.len(), DeviceHistory::default);
+        self.devices.iter_mut().zip(&counters.devices).for_each(|(device, counters)| device.add_sample(now, *counters));
+        // A busy server's own queue is no fault.
+        let is_saturated = self.receive.transfers.rate.is_saturated || self.send.transfers.rate.is_saturated;
+        let round_trip = if is_saturated { Duration::ZERO } else { self.trains.compute_round_trips()[0] };
+        self.delays.truncate(timer_delay.map_or(0, |_| DELAY_SAMPLE_COUNT - 1));
+        timer_delay.into_iter().for_each(|delay| self.delays.push_front((delay + round_trip).as_micros() as u64));
+
+        let find_median_rate = |get_rate: fn(&DeviceHistory) -> Rate| {
+            let mut rates = Vec::from_iter(self.devices.iter().map(get_rate));
+            rates.sort_by_key(|rate| rate.capacity);
+            rates.get(rates.len() / 2).copied().unwrap_or_default()
+        };
+        let commits = self.devices.iter().filter_map(|device| Some(device.commit?.microseconds));
+        let loss = self.trains.compute_reference_loss(now);
+        self.summary = Summary {
+            receive: self.receive.compute_rate(),
+            send: self.send.compute_rate(),
+            write: find_median_rate(|device| device.writes.rate),
+            read: find_median_rate(|device| device.reads.rate),
+            commit_microseconds: compute_quartiles(commits, 1).map(|[_, median, _]| median),
+            delay_microseconds: compute_quartiles(self.delays.iter().copied(), 3).map(|[_, median, _]| median),
+            loss_percentage: (loss.probe_count > 0).then_some(loss.percentage),
+            file_system: counters.file_system,
+        };
+    }
+
+    /// Returns the evidence that has lasted long enough, each with the index of its device if it has one.
+    pub fn find_evidence(&mut self, now: Duration, interval: Duration) -> Vec<(Option<usize>, SlowEvidence)> {
+        let (receive, send) = (&self.receive, &self.send);
+        let mut suspicions = vec![
+            (None, self.examine_loss(now)),
+            (None, self.examine_delay()),
+            (None, self.examine_link(SlowCause::ReceiveRate, receive, send, |peer| peer.receive)),
+            (None, self.examine_link(SlowCause::SendRate, send, receive, |peer| peer.send)),
+        ];
+        for (index, device) in self.devices.iter().enumerate() {
+            let (write, read) = (device.writes.rate, device.reads.rate);
+            suspicions.extend([
+                (Some(index), self.examine_device(SlowCause::WriteRate, write, read, |peer| peer.write)),
+                (Some(index), self.examine_device(SlowCause::ReadRate, read, write, |peer| peer.read)),
+                (Some(index), self.examine_commits(device)),
+            ]);
+        }
+        let (previous, mut evidence) = (std::mem::take(&mut self.suspicions), Vec::new());
+        for (device_index, suspicion) in suspicions {
+            let Some(suspicion) = suspicion else { continue };
+            let subject = (device_index, suspicion.evidence.cause);
+            let progress_count = device_index.map_or(0, |index| self.devices[index].progress_count);
+            // Fewer peers only raise the suspicion, so that more are asked.
+            let earlier = previous.get(&subject).filter(|_| self.peers.len() >= PEER_COUNT_MIN);
+            let increment = interval.div_duration_f64(suspicion.duration_min).min(0.5);
+            let (fraction, start_count) =
+                earlier.map_or((0.0, progress_count), |&(fraction, count)| (fraction + increment, count));
+            self.suspicions.insert(subject, (fraction, start_count));
+            if fraction >= 1.0 && progress_count - start_count >= suspicion.progress_count_min {
+                evidence.push((device_index, suspicion.evidence));
+            }
+        }
+        evidence
+    }
+
+    /// Returns a saturated resource, the link first, in which any peer is far faster. That precedes a suspicion.
+    pub fn find_doubtful_rate(&self) -> Option<SlowCause> {
+        let is_doubtful = |index: usize| {
+            let (own, get_threshold) =
+                (self.summary.list_rates()[index], |peer: Rate| peer.capacity / 100 * SLOW_RATE_PERCENTAGES[1]);
+            own.is_saturated && self.count_peers(|peer| own.capacity < get_threshold(peer.list_rates()[index])) > 0
+        };
+        let first_index = if self.trains.has_queue() { 0 } else { 2 };
+        (first_index..RATE_CAUSES.len()).find(|&index| is_doubtful(index)).map(|index| RATE_CAUSES[index])
+    }
+
+    /// Returns the total of the probing loads that this server has received, or sent.
+    pub fn get_probing_bytes(&mut self, is_received: bool) -> &mut u64 {
+        if is_received { &mut self.receive.probing_bytes } else { &mut self.send.probing_bytes }
+    }
+
+    pub fn iter_suspected_causes(&self) -> impl Iterator<Item = SlowCause> {
+        self.suspicions.keys().map(|(_, cause)| *cause)
+    }
+
+    /// Returns the current packet loss or response delay.
+    pub fn measure_probes(&self, now: Duration, cause: SlowCause) -> Option<SlowEvidence> {
+        let get_value = |summary: &Summary| match cause {
+            SlowCause::PacketLoss => summary.loss_percentage,
+            _ => summary.delay_microseconds,
+        };
+        let loss = Some(self.trains.compute_own_loss(now)).filter(|loss| loss.probe_count >= LOSS_PROBE_COUNT_MIN);
+        let own = Summary { loss_percentage: loss.map(|loss| loss.percentage), ..self.summary };
+        Some(SlowEvidence { cause, value: get_value(&own)?, peer_value: self.compare_peers(get_value)?[1] })
+    }
+
+    /// Returns the quartiles of a value that most peers have.
+    fn compare_peers(&self, get_value: impl Fn(&Summary) -> Option<u64>) -> Option<[u64; 3]> {
+        compute_quartiles(self.peers.values().filter_map(|(_, peer)| get_value(peer)), self.peers.len() / 2 + 1)
+    }
+
+    fn count_peers(&self, is_counted: impl Fn(&Summary) -> bool) -> usize {
+        self.peers.values().filter(|(_, peer)| is_counted(peer)).count()
+    }
+
+    fn is_device_shared(&self) -> bool {
+        self.count_peers(|peer| peer.file_system == self.summary.file_system) > 0
+    }
+
+    fn examine_loss(&self, now: Duration) -> Option<Suspicion> {
+        let loss = Some(self.trains.compute_own_loss(now)).filter(|loss| loss.percentage >= LOSS_PERCENTAGE_MIN)?;
+        let peer_losses = self.compare_peers(|peer| peer.loss_percentage);
+        let [_, median, upper] = peer_losses.unwrap_or_default();
+        // The only queue that overflows in a healthy pool is that of a server with far more traffic.
+        let get_capacity = |summary: &Summary| summary.receive.capacity.max(summary.send.capacity);
+        let is_busiest = self.summary.receive.current.max(self.summary.send.current) / 2
+            > self.compare_peers(|peer| Some(get_capacity(peer)))?[2];
+        if loss.percentage < median.saturating_mul(LOSS_FACTOR) || is_busiest && self.trains.has_queue() {
+            return None;
+        }
+        let is_conclusive = peer_losses.is_some() && loss.probe_count >= LOSS_PROBE_COUNT_MIN && loss.peer_count > 1;
+        let duration_min = match (is_conclusive, upper < loss.percentage / LOSS_FACTOR) {
+            (false, _) => Duration::MAX,
+            (true, true) => LOSS_DURATION,
+            (true, false) => LONG_DURATION,
+        };
+        let evidence = SlowEvidence { cause: SlowCause::PacketLoss, value: loss.percentage, peer_value: median };
+        Some(Suspicion { evidence, duration_min, progress_count_min: 0 })
+    }
+
+    fn examine_delay(&self) -> Option<Suspicion> {
+        let value = self.summary.delay_microseconds.filter(|&value| value >= DELAY_MICROSECONDS_MIN)?;
+        let evidence = self.compare_latency(SlowCause::ResponseDelay, value, |peer| peer.delay_microseconds)?;
+        Some(Suspicion { evidence, duration_min: LONG_DURATION, progress_count_min: 0 })
+    }
+
+    fn examine_commits(&self, device: &DeviceHistory) -> Option<Suspicion> {
+        let commit = device.commit.filter(|commit| commit.byte_count <= SMALL_COMMIT_BYTES_MAX)?;
+        let value = Some(commit.microseconds).filter(|&value| value >= COMMIT_MICROSECONDS_MIN)?;
+        let evidence = self.compare_latency(SlowCause::CommitLatency, value, |peer| peer.commit_microseconds)?;
+        let duration_min = if self.is_device_shared() { LONG_DURATION } else { DEVICE_DURATION };
+        Some(Suspicion { evidence, duration_min, progress_count_min: PROGRESS_COUNT_MIN })
+    }
+
+    fn compare_latency(
+        &self,
+        cause: SlowCause,
+        value: u64,
+        get_value: fn(&Summary) -> Option<u64>,
+    ) -> Option<SlowEvidence> {
+        let [_, peer_value, upper] = self.compare_peers(get_value)?;
+        (value / LATENCY_FACTOR >= upper).then_some(SlowEvidence { cause, value, peer_value })
+    }
+
+    /// The suspicion awaits a probing load, which refutes it if the link has room that the clients leave unused.
+    fn examine_link(
+        &self,
+        cause: SlowCause,
+        own: &LinkHistory,
+        reverse: &LinkHistory,
+        get_rate: fn(&Summary) -> Rate,
+    ) -> Option<Suspicion> {
+        if !own.transfers.rate.is_saturated || !self.trains.has_queue() {
+            return None;
+        }
+        // Traffic in the reverse direction delays the grants and acknowledgments of this one.
+        let rate = own.compute_rate().capacity.max(reverse.transfers.rate.current);
+        let suspicion = self.compare_rate(cause, rate, get_rate, LINK_DURATION)?;
+        Some(Suspicion { progress_count_min: if own.has_probing_load() { 0 } else { u64::MAX }, ..suspicion })
+    }
+
+    fn examine_device(
+        &self,
+        cause: SlowCause,
+        own: Rate,
+        reverse: Rate,
+        get_rate: fn(&Summary) -> Rate,
+    ) -> Option<Suspicion> {
+        let rate = own.is_saturated.then_some(own.current.saturating_add(reverse.current))?;
+        let suspicion = self.compare_rate(cause, rate, get_rate, DEVICE_DURATION)?;
+        if !self.is_device_shared() {
+            return Some(suspicion);
+        }
+        // A share of one device varies for seconds, and an idle peer's capacity says nothing about the present.
+        let are_peers_loaded = self.compare_peers(|peer| Some(get_rate(peer).current))?[2] >= rate / 2
+            || self.suspicions.keys().any(|(_, suspected)| *suspected == cause)
+                && self.compare_peers(|peer| peer.commit_microseconds).is_some();
+        let duration_min = suspicion.duration_min.max(LONG_DURATION);
+        are_peers_loaded.then_some(Suspicion { duration_min, progress_count_min: PROGRESS_COUNT_MIN, ..suspicion })
+    }
+
+    /// `duration_min` applies unless the peers agree closely.
+    fn compare_rate(
+        &self,
+        cause: SlowCause,
+        value: u64,
+        get_rate: fn(&Summary) -> Rate,
+        duration_min: Duration,
+    ) -> Option<Suspicion> {
+        let [lower, peer_value, upper] = self.compare_peers(|peer| Some(get_rate(peer).capacity))?;
+        let do_peers_agree = lower >= upper / 100 * AGREEMENT_PERCENTAGE
+            && 2 * self.count_peers(|peer| get_rate(peer).is_measured) > self.peers.len();
+        if value >= lower / 100 * SLOW_RATE_PERCENTAGES[usize::from(do_peers_agree)] {
+            return None;
+        }
+        let (duration_min, progress_count_min) =
+            if do_peers_agree { (SHORT_DURATION, 0) } else { (duration_min, PROGRESS_COUNT_MIN) };
+        let transfer_duration = Duration::from_secs_f64(OBSERVED_BYTES_MIN / lower as f64);
+        let duration_min = duration_min.max(transfer_duration.saturating_sub(RATE_WINDOW));
+        Some(Suspicion { evidence: SlowEvidence { cause, value, peer_value }, duration_min, progress_count_min })
+    }
+}
+
+/// Returns the lower quartile, the median and the upper quartile, or `None` with fewer than `count_min` values, or none.
+pub(super) fn compute_quartiles<T: Copy + Ord>(values: impl Iterator<Item = T>, count_min: usize) -> Option<[T; 3]> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    let count = Some(values.len()).filter(|&count| count >= count_min.max(1))?;
+    Some([count / 4, count / 2, count - 1 - count / 4].map(|index| values[index]))
+}

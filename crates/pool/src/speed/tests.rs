@@ -1,0 +1,204 @@
+//! Runs the monitors of a pool against a model of its links and devices.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::judge::RATE_CAUSES;
+use super::*;
+
+const SERVER_COUNT: usize = 20;
+const STEP: Duration = Duration::from_millis(100);
+const RATE: f64 = 25e6;
+const SEED_COUNT: u64 = 10;
+
+/// What one server experiences during one step. Rates are fractions of `RATE`.
+#[derive(Clone, Copy)]
+struct Conditions {
+    demand: f64,
+    capacity: f64,
+    loss_probability: f64,
+    /// Whether a backlog on the link makes packets queue.
+    has_queue: bool,
+    /// What a probing load can add to the rate.
+    unused_capacity: f64,
+    timer_delay: Duration,
+    commit_duration: Duration,
+    is_device_shared: bool,
+}
+
+const BUSY: Conditions = Conditions {
+    demand: 2.0,
+    capacity: 1.0,
+    loss_probability: 0.0,
+    has_queue: true,
+    unused_capacity: 0.001,
+    timer_delay: Duration::from_millis(1),
+    commit_duration: Duration::from_millis(2),
+    is_device_shared: false,
+};
+
+fn advance_counters(counters: &mut ServerCounters, resource: SlowCause, conditions: Conditions) {
+    let device = &mut counters.devices[0];
+    device.commit_count += 1;
+    device.commit_duration += conditions.commit_duration;
+    let transfers = match resource {
+        SlowCause::SendRate => &mut counters.sent,
+        SlowCause::WriteRate => &mut device.writes,
+        SlowCause::ReadRate => &mut device.reads,
+        _ => &mut counters.received,
+    };
+    transfers.byte_count += (conditions.demand.min(conditions.capacity) * RATE * STEP.as_secs_f64()) as u64;
+    transfers.backlog_duration += STEP * u32::from(conditions.demand > conditions.capacity);
+}
+
+/// Loads `resource` for `step_count` steps, and requires that exactly `expected` servers find it slow, for every seed.
+#[track_caller]
+fn assert_slow_servers(
+    resource: SlowCause,
+    step_count: u32,
+    expected: &[usize],
+    get_conditions: impl Fn(usize, u32, &mut StdRng) -> Conditions,
+) {
+    for seed in 0..SEED_COUNT {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut monitors = Vec::from_iter((0..SERVER_COUNT).map(|_| MonitorState::default()));
+        for step in 0..=step_count {
+            let now = STEP * step;
+            let conditions = Vec::from_iter((0..SERVER_COUNT).map(|server| get_conditions(server, step, rng)));
+            for (server, own) in conditions.iter().enumerate() {
+                let mut counters = monitors[server].counters.clone();
+                counters.devices.resize(1, DeviceCounters::default());
+                counters.file_system = if own.is_device_shared { 0 } else { server as u64 };
+                advance_counters(&mut counters, resource, *own);
+                let (plan, _) = monitors[server].add_sample(now, counters, Some(own.timer_delay));
+                monitors[server].begin_link_test(now);
+                if now < monitors[server].link_test_time {
+                    let byte_count = (own.unused_capacity * RATE * STEP.as_secs_f64()) as u64;
+                    *monitors[server].judge.get_probing_bytes(resource != SlowCause::SendRate) += byte_count;
+                }
+                for peer in (0..SERVER_COUNT).filter(|&peer| peer != server).choose_multiple(rng, plan.peer_count) {
+                    let (summary, judge) = (monitors[peer].judge.summary, &mut monitors[server].judge);
+                    let train_id = judge.trains.begin_train(now, ServerId(peer as u32), plan.train_length);
+                    let has_queue = step > 0 && own.has_queue && own.demand > own.capacity;
+                    let answer_time = now + Duration::from_micros(if has_queue { 5000 } else { 50 });
+                    let success_probability =
+                        ((1.0 - own.loss_probability) * (1.0 - conditions[peer].loss_probability)).powi(2);
+                    for index in (0..plan.train_length).filter(|_| rng.random_bool(success_probability)) {
+                        let peer = judge.trains.record_answer(answer_time, train_id, index, Duration::ZERO).unwrap();
+                        judge.record_summary(answer_time, peer, summary);
+                    }
+                }
+            }
+        }
+        let findings = monitors
+            .iter()
+            .enumerate()
+            .filter_map(|(server, monitor)| Some((server, monitor.get_server_evidence()?.cause)));
+        let expected = expected.iter().map(|&server| (server, resource));
+        assert_eq!(Vec::from_iter(findings), Vec::from_iter(expected), "seed={seed} resource={resource:?}");
+    }
+}
+
+#[test]
+fn link_or_device_at_a_quarter_or_half_of_the_rate_is_found_within_a_second() {
+    for (resource, capacity) in RATE_CAUSES.into_iter().flat_map(|cause| [(cause, 0.25), (cause, 0.5)]) {
+        assert_slow_servers(resource, 10, &[3], |server, _, rng| Conditions {
+            capacity: rng.random_range(0.95..1.05) * if server == 3 { capacity } else { 1.0 },
+            ..BUSY
+        });
+    }
+}
+
+#[test]
+fn server_that_throttles_its_peers_is_compared_with_their_earlier_rate() {
+    for resource in RATE_CAUSES {
+        assert_slow_servers(resource, 40, &[3], |server, step, _| match (server, step) {
+            (_, ..10) => Conditions { demand: 0.9, ..BUSY },
+            (3, _) => Conditions { capacity: 0.25, ..BUSY },
+            _ => Conditions { demand: 0.25, ..BUSY },
+        });
+    }
+}
+
+#[test]
+fn one_or_two_lossy_servers_are_found_and_their_peers_are_not() {
+    for (lossy_servers, loss_probability) in [(&[3][..], 0.15), (&[3, 4], 0.15), (&[3, 4], 0.3)] {
+        for step_count in [15, 100] {
+            assert_slow_servers(SlowCause::PacketLoss, step_count, lossy_servers, |server, _, _| Conditions {
+                loss_probability: if lossy_servers.contains(&server) { loss_probability } else { 0.0 },
+                ..BUSY
+            });
+        }
+    }
+}
+
+#[test]
+fn lasting_delay_or_commit_latency_is_slow_unless_all_servers_have_it() {
+    let (light, delay) = (Conditions { demand: 0.01, ..BUSY }, Duration::from_millis(200));
+    for (cause, late) in [
+        (SlowCause::ResponseDelay, Conditions { timer_delay: delay, ..light }),
+        (SlowCause::CommitLatency, Conditions { commit_duration: delay, ..light }),
+    ] {
+        assert_slow_servers(cause, 60, &[3], |server, _, _| if server == 3 { late } else { light });
+        assert_slow_servers(cause, 60, &[], |server, step, _| if server == 3 && step % 20 < 8 { late } else { light });
+        assert_slow_servers(cause, 60, &[], |_, step, _| if step > 5 { late } else { light });
+    }
+}
+
+#[test]
+fn busiest_server_of_a_healthy_pool_is_not_slow() {
+    for (resource, demand) in RATE_CAUSES.into_iter().flat_map(|cause| [(cause, 0.0), (cause, 0.99)]) {
+        assert_slow_servers(resource, 60, &[], |server, _, _| match server {
+            3 => Conditions { capacity: 0.8, ..BUSY },
+            _ => Conditions { demand, ..BUSY },
+        });
+    }
+}
+
+#[test]
+fn backlog_of_slow_or_paused_clients_does_not_make_a_link_slow() {
+    let stalled = Conditions { capacity: 0.01, ..BUSY };
+    for conditions in [Conditions { has_queue: false, ..stalled }, Conditions { unused_capacity: 0.9, ..stalled }] {
+        assert_slow_servers(
+            SlowCause::ReceiveRate,
+            60,
+            &[],
+            |server, _, _| if server == 3 { conditions } else { BUSY },
+        );
+    }
+    assert_slow_servers(
+        SlowCause::ReceiveRate,
+        60,
+        &[],
+        |server, step, _| if server == 3 && step % 30 >= 18 { stalled } else { BUSY },
+    );
+}
+
+#[test]
+fn congestion_of_every_link_makes_none_slow() {
+    assert_slow_servers(SlowCause::ReceiveRate, 100, &[], |_, step, rng| match step {
+        ..20 => BUSY,
+        _ => Conditions { capacity: rng.random_range(0.0..0.3), loss_probability: rng.random_range(0.0..0.08), ..BUSY },
+    });
+}
+
+#[test]
+fn unequal_shares_of_one_device_are_slow_only_if_they_last() {
+    for (period, expected) in [(30, &[][..]), (1000, &[0])] {
+        assert_slow_servers(SlowCause::WriteRate, 100, expected, |server, step, _| Conditions {
+            capacity: if (step / period) as usize == server { 0.1 } else { 1.0 },
+            is_device_shared: true,
+            ..BUSY
+        });
+    }
+}
+
+#[test]
+fn first_test_is_delayed_twice_as_long_after_each_relapse() {
+    let (mut history, mut now) = (RelapseHistory::default(), Duration::ZERO);
+    for (stable_seconds, expected_seconds) in [(0, 4), (1, 8), (1, 16), (1, 32), (600, 16), (86_400, 4)] {
+        now += Duration::from_secs(stable_seconds);
+        assert_eq!(history.record_relapse(now).as_secs(), expected_seconds);
+        history.record_recovery(now);
+    }
+}

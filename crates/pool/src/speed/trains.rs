@@ -1,0 +1,128 @@
+//! Measures packet loss and queueing with *trains*: several probes that go to one peer back to back. No I/O.
+//!
+//! Only a train with an answer counts, so a dead, paused or late peer causes no loss. A full queue tends to drop a whole
+//! train too, whereas a faulty link drops single packets.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use epochstore_protocol::ServerId;
+
+use super::judge::compute_quartiles;
+
+const TRAIN_COUNT_MAX: usize = 32;
+const ROUND_TRIP_COUNT: usize = 7;
+const TRAIN_LIFETIME: Duration = Duration::from_secs(2);
+/// A train is complete this long after its last answer.
+const SETTLE_DELAY: Duration = Duration::from_millis(30);
+/// A round trip shows a queue if it exceeds twice the shortest one by this much.
+const QUEUE_DELAY_MIN: Duration = Duration::from_micros(500);
+
+struct Train {
+    id: u64,
+    peer: ServerId,
+    send_time: Duration,
+    length: u8,
+    /// One bit per probe.
+    answers: u8,
+    last_answer_time: Duration,
+    round_trip: Option<Duration>,
+}
+
+/// The loss towards all peers but the worst ones, which may be lossy themselves.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Loss {
+    pub percentage: u64,
+    pub probe_count: u64,
+    pub peer_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct TrainTable {
+    trains: VecDeque<Train>,
+    next_id: u64,
+    round_trip_min: Option<Duration>,
+}
+
+impl TrainTable {
+    /// Returns the id of a new train of up to 8 probes.
+    pub fn begin_train(&mut self, now: Duration, peer: ServerId, length: u8) -> u64 {
+        if self.trains.len() == TRAIN_COUNT_MAX {
+            self.trains.pop_front();
+        }
+        self.next_id += 1;
+        let id = self.next_id;
+        self.trains.push_back(Train {
+            id,
+            peer,
+            send_time: now,
+            length,
+            answers: 0,
+            last_answer_time: now,
+            round_trip: None,
+        });
+        id
+    }
+
+    /// `hold_duration` is the time for which the probe and its answer waited for threads. Returns the train's peer.
+    pub fn record_answer(&mut self, now: Duration, id: u64, index: u8, hold_duration: Duration) -> Option<ServerId> {
+        let train = self.trains.iter_mut().find(|train| train.id == id && index < train.length)?;
+        let round_trip = now.saturating_sub(train.send_time).saturating_sub(hold_duration);
+        (train.answers, train.last_answer_time) = (train.answers | 1 << index, now);
+        for minimum in [&mut train.round_trip, &mut self.round_trip_min] {
+            *minimum = Some(minimum.map_or(round_trip, |minimum| minimum.min(round_trip)));
+        }
+        Some(train.peer)
+    }
+
+    pub fn expire_trains(&mut self, now: Duration) {
+        self.trains.retain(|train| train.send_time + TRAIN_LIFETIME > now);
+    }
+
+    /// Returns whether a train that was sent at or after `start_time` lacks some of its answers.
+    pub fn has_partial_train(&self, start_time: Duration) -> bool {
+        let is_partial = |train: &Train| (1..train.length.into()).contains(&train.answers.count_ones());
+        self.trains.iter().any(|train| train.send_time >= start_time && is_partial(train))
+    }
+
+    /// Omits the worst quarter of the peers, so that the result is a loss of this server's own link.
+    pub fn compute_own_loss(&self, now: Duration) -> Loss {
+        self.compute_loss(now, TRAIN_COUNT_MAX, |peer_count| peer_count * 3 / 4)
+    }
+
+    /// Is more recent and omits less, so that a congestion of all links shows here before it does in the own loss.
+    pub fn compute_reference_loss(&self, now: Duration) -> Loss {
+        self.compute_loss(now, TRAIN_COUNT_MAX / 3, |peer_count| peer_count.saturating_sub(1))
+    }
+
+    fn compute_loss(&self, now: Duration, train_count: usize, count_retained_peers: fn(usize) -> usize) -> Loss {
+        let mut counts_by_peer = BTreeMap::<_, (u64, u64)>::new();
+        for train in self
+            .trains
+            .iter()
+            .rev()
+            .take(train_count)
+            .filter(|train| train.answers != 0 && train.last_answer_time + SETTLE_DELAY <= now)
+        {
+            let (lost_count, probe_count) = counts_by_peer.entry(train.peer).or_default();
+            *lost_count += u64::from(train.length) - u64::from(train.answers.count_ones());
+            *probe_count += u64::from(train.length);
+        }
+        let mut counts = Vec::from_iter(counts_by_peer.into_values());
+        counts.sort_by_key(|(lost_count, probe_count)| 1000 * lost_count / probe_count);
+        counts.truncate(count_retained_peers(counts.len()));
+        let (lost_count, probe_count) = counts.iter().fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1));
+        Loss { percentage: 100 * lost_count / probe_count.max(1), probe_count, peer_count: counts.len() }
+    }
+
+    /// Returns the quartiles of the last round trips, without the time in which threads did not run.
+    pub fn compute_round_trips(&self) -> [Duration; 3] {
+        compute_quartiles(self.trains.iter().rev().filter_map(|train| train.round_trip).take(ROUND_TRIP_COUNT), 1)
+            .unwrap_or_default()
+    }
+
+    /// Returns whether packets queue in the network. Otherwise a backlog is caused by the peers, or by processors.
+    pub fn has_queue(&self) -> bool {
+        self.round_trip_min.is_some_and(|minimum| self.compute_round_trips()[2] >= 2 * minimum + QUEUE_DELAY_MIN)
+    }
+}
