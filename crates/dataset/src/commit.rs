@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use epochstore_client::{Container, Epoch, Error, ReadPosition, Result, Snapshot};
 use epochstore_protocol::RunMarker;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::attempt_record::{AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt};
@@ -144,7 +144,7 @@ impl Ownership {
         verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
-        let merged = merge_records(&object, &records).await?;
+        let merged = merge_records(&object, &records, self.load_latest_manifest().boxed().shared()).await?;
         let has_open_predecessor = self.run.shared.job.lock().open_serials.first() != Some(&self.attempt.serial);
         let omitted =
             self.history.lock().build_record(&merged.manifest, self.lacks_predecessor || has_open_predecessor);
@@ -152,6 +152,13 @@ impl Ownership {
             tokio::try_join!(merged.store(&object, self.attempt), omitted.store(&container, self.attempt))?;
         remove_omitted_arrays(&container, &stored.1, &self.inherited_arrays).await?;
         Ok(stored)
+    }
+
+    /// The result only saves time, so a failure is ignored.
+    async fn load_latest_manifest(&self) -> Option<Arc<Manifest>> {
+        let (attempt, snapshot) = self.run.load_checkpoints().await.ok()?.pop_last()?;
+        let checkpoint = CheckpointReader::new(self.run.get_container(), attempt, snapshot);
+        Some(checkpoint.load_manifest().await.ok()??.index.manifest.clone())
     }
 
     async fn verify_intact(&self, position: &ReadPosition) -> Result<()> {

@@ -245,7 +245,7 @@ impl CheckpointReader {
     }
 
     /// Returns `None` if the checkpoint stores each variable as an array.
-    async fn load_manifest(&self) -> Result<Option<&Arc<StreamedCheckpoint>>> {
+    pub(crate) async fn load_manifest(&self) -> Result<Option<&Arc<StreamedCheckpoint>>> {
         if let Some(streamed) = self.shared.streamed.get() {
             return Ok(Some(streamed));
         }

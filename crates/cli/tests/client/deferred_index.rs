@@ -39,6 +39,14 @@ pub async fn run_patch_job(pool: &Pool, seed: u64) -> bool {
     assert_eq!(!list_index_dkeys(&run).await.is_empty(), has_index);
     run.delete_checkpoint(CheckpointSelector::Latest).await.unwrap();
     assert!(list_index_dkeys(&run).await.is_empty());
+
+    // The second of these commits confirms the sums of the first, and the third must not.
+    for (step, has_gap) in [(3, true), (4, true), (5, false)] {
+        write_step(&run, step, &mut random.clone(), has_gap).await.unwrap();
+        let checkpoint = run.open_checkpoint(CheckpointSelector::Latest).await.unwrap();
+        let coverage = checkpoint.open_variable("v7").await.unwrap().check_coverage().await.unwrap();
+        assert_eq!(coverage.unwritten_count, u64::from(has_gap) * PATCH_LENGTH, "step={step}");
+    }
     has_index
 }
 

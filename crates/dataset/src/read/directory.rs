@@ -1,14 +1,12 @@
 //! Finds the streams that may have some elements of a variable.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
 use epochstore_protocol::draw_random_id;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::cache::{CacheScope, LoadCache, run_loads};
 use crate::Hyperslab;
@@ -29,9 +27,13 @@ pub(crate) struct DirectoryReader {
     pub(crate) manifest: Arc<Manifest>,
     pages: PageReader,
     scope: Arc<CacheScope>,
-    deferred: OnceCell<Option<(DeferredIndex, PageReader)>>,
-    /// Whether a page of the deferred index has been found missing.
-    is_deferred_lost: AtomicBool,
+    deferred: tokio::sync::Mutex<IndexState>,
+}
+
+enum IndexState {
+    Unknown,
+    Absent,
+    Loaded(Arc<(DeferredIndex, PageReader)>),
 }
 
 struct PageReader {
@@ -57,15 +59,7 @@ impl DirectoryReader {
         let first_name = ManifestStream::get_first_name(&object);
         let pages =
             PageReader::new(object.clone(), position.clone(), first_name, manifest.page_stream_lengths.clone(), scope);
-        Self {
-            object,
-            position,
-            manifest,
-            pages,
-            scope: scope.clone(),
-            deferred: OnceCell::new(),
-            is_deferred_lost: false.into(),
-        }
+        Self { object, position, manifest, pages, scope: scope.clone(), deferred: IndexState::Unknown.into() }
     }
 
     /// Lets a commit read its variables before it has stored the `page_streams`.
@@ -77,17 +71,22 @@ impl DirectoryReader {
         &self.manifest.directories[self.manifest.variables[variable as usize].directory as usize]
     }
 
-    pub(crate) async fn has_deferred_index(&self) -> bool {
+    /// Reads the deferred index again, and returns whether it exists.
+    pub(crate) async fn reload_deferred_index(&self) -> bool {
+        *self.deferred.lock().await = IndexState::Unknown;
         self.load_deferred_index().await.is_some()
     }
 
     /// Returns a key that variables of one shape share if the entries that are found for one also serve the others.
     pub(super) async fn resolve_directory(&self, variable: u32) -> u32 {
+        let listed = self.manifest.variables[variable as usize].directory;
         if self.get_directory(variable).pages.is_some() {
-            return self.manifest.variables[variable as usize].directory;
+            return listed;
         }
-        let directory = self.load_deferred_index().await.and_then(|(index, _)| index.variables.get(variable as usize));
-        directory.map_or(u32::MAX, |directory| directory.saturating_add(self.manifest.directories.len() as u32))
+        let directory =
+            self.load_deferred_index().await.and_then(|loaded| loaded.0.variables.get(variable as usize).copied());
+        // Variables without an index share no key, because the index may appear before their entries are found.
+        directory.map_or(listed, |directory| directory.saturating_add(self.manifest.directories.len() as u32))
     }
 
     /// Returns the entries of `variable` whose hulls, and those of their pages, `is_match` accepts. A deferred directory
@@ -159,31 +158,40 @@ impl DirectoryReader {
     }
 
     async fn find_deferred_leaves(&self, variable: u32, is_match: impl Fn(&Hull) -> bool) -> Option<Vec<Arc<Leaf>>> {
-        let (index, pages) = self.load_deferred_index().await?;
+        let (index, pages) = &*self.load_deferred_index().await?;
         let directory = index.directories.get(*index.variables.get(variable as usize)? as usize)?;
         let result = pages.find_leaves(directory, is_match).await;
-        self.is_deferred_lost.fetch_or(result.is_err(), Ordering::Relaxed);
+        if result.as_ref().is_err_and(|error| !matches!(error, Error::Unavailable(_))) {
+            *self.deferred.lock().await = IndexState::Absent;
+        }
         result.ok()
     }
 
-    /// Reads the copy in a random group. The index only saves time, so any failure counts as its absence.
-    async fn load_deferred_index(&self) -> Option<&(DeferredIndex, PageReader)> {
-        let load = async {
-            let object = open_index_object(self.object.get_container());
-            let dkey = ManifestStream::Attributes
-                .open_at(&object, draw_random_id().ok()?)
-                .find_colocated_dkey(INDEX_DKEY_PREFIX);
-            let stored = object.get(&dkey, &get_index_akey(&self.object), &ReadPosition::Latest).await.ok()?.value?;
-            let mut index = decompress_record::<DeferredIndex>(&stored.value).ok()?;
-            let lengths = std::mem::take(&mut index.page_stream_lengths);
-            let pages = PageReader::new(object, ReadPosition::Latest, index.first_name, lengths, &self.scope);
-            Some((index, pages))
+    /// The index only saves time, so a failure counts as its absence. After `Unavailable`, the next call tries again.
+    async fn load_deferred_index(&self) -> Option<Arc<(DeferredIndex, PageReader)>> {
+        let mut state = self.deferred.lock().await;
+        if let IndexState::Unknown = *state {
+            match Box::pin(self.read_index_copy()).await {
+                Ok(Some(loaded)) => *state = IndexState::Loaded(loaded.into()),
+                Err(Error::Unavailable(_)) => {}
+                Ok(None) | Err(_) => *state = IndexState::Absent,
+            }
+        }
+        if let IndexState::Loaded(loaded) = &*state { Some(loaded.clone()) } else { None }
+    }
+
+    /// Reads the deferred index from a random group.
+    async fn read_index_copy(&self) -> Result<Option<(DeferredIndex, PageReader)>> {
+        let object = open_index_object(self.object.get_container());
+        let dkey =
+            ManifestStream::Attributes.open_at(&object, draw_random_id()?).find_colocated_dkey(INDEX_DKEY_PREFIX);
+        let Some(stored) = object.get(&dkey, &get_index_akey(&self.object), &ReadPosition::Latest).await?.value else {
+            return Ok(None);
         };
-        self.deferred
-            .get_or_init(|| Box::pin(load))
-            .await
-            .as_ref()
-            .filter(|_| !self.is_deferred_lost.load(Ordering::Relaxed))
+        let mut index = decompress_record::<DeferredIndex>(&stored.value)?;
+        let lengths = std::mem::take(&mut index.page_stream_lengths);
+        let pages = PageReader::new(object, ReadPosition::Latest, index.first_name, lengths, &self.scope);
+        Ok(Some((index, pages)))
     }
 }
 

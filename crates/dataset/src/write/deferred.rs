@@ -3,6 +3,7 @@
 //! Without them a reader asks every stream. They are a cache in the run's latest state, which the next commit removes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_client::{Container, Error, ReadPosition, Result};
@@ -24,16 +25,19 @@ use crate::read::DirectoryReader;
 const PASS_BYTES_MAX: Threshold<u64> = define_threshold!(128 << 20, 20..=400);
 /// The dkey of the markers that precede the first page of each index.
 const MARKER_DKEY: &[u8] = b"started";
+/// A restart does not wait longer than this for a pool that refuses writes.
+const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Does nothing if the checkpoint has no deferred directory, or their index exists.
 pub(crate) async fn store_deferred_index(reader: &DirectoryReader) -> Result<()> {
     let manifest = &reader.manifest;
-    if manifest.directories.iter().all(|directory| directory.pages.is_some()) || reader.has_deferred_index().await {
+    if manifest.directories.iter().all(|directory| directory.pages.is_some()) || reader.reload_deferred_index().await {
         return Ok(());
     }
     let (object, akey) = (open_index_object(reader.object.get_container()), get_index_akey(&reader.object));
     // This also spares a process without the right to write all further work.
-    object.put(MARKER_DKEY, &akey, vec![0]).await?;
+    let result = tokio::time::timeout(MARKER_TIMEOUT, object.put(MARKER_DKEY, &akey, vec![0])).await;
+    result.map_err(|_| Error::Unavailable(format!("the pool accepted no write within {MARKER_TIMEOUT:?}")))??;
     let set = Arc::new(load_streams(reader).await?);
     let is_deferred =
         |variable: u32| manifest.directories[manifest.variables[variable as usize].directory as usize].pages.is_none();
@@ -68,7 +72,9 @@ pub(crate) async fn store_deferred_index(reader: &DirectoryReader) -> Result<()>
         variables,
         directories,
     }));
-    try_join_all(Vec::from_iter(dkeys.iter().map(|dkey| object.put(dkey, &akey, index.clone())))).await.map(drop)
+    try_join_all(Vec::from_iter(dkeys.iter().map(|dkey| object.put(dkey, &akey, index.clone())))).await?;
+    reader.reload_deferred_index().await;
+    Ok(())
 }
 
 /// Removes the indexes of the run, if the checkpoint of `attempt` has one.

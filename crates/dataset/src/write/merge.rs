@@ -12,7 +12,7 @@ use super::output::build_failure_error;
 use super::pages::{PageStreams, write_streams};
 use super::reclamation::{find_overwritten_units, is_search_worthwhile, remove_units};
 use super::replication::{choose_variables, read_variables};
-use super::stream_set::StreamSet;
+use super::stream_set::{EarlierManifest, StreamSet};
 use crate::VariableDefinition;
 use crate::attributes::AttributeSet;
 use crate::fill_value::FILL_VALUE_ATTRIBUTE;
@@ -88,7 +88,11 @@ async fn load_schema(object: &Object, record: &FlushRecord) -> Result<([u8; 32],
 }
 
 /// Fails with [`Error::AlreadyExists`] if two ranks gave one name different definitions or values.
-pub(crate) async fn merge_records(object: &Object, flushed: &FlushedStreams) -> Result<MergedAttempt> {
+pub(crate) async fn merge_records(
+    object: &Object,
+    flushed: &FlushedStreams,
+    earlier: EarlierManifest<'_>,
+) -> Result<MergedAttempt> {
     let schemas = load_schemas(object, &flushed.records).await?;
     let mut streams = Vec::from_iter(flushed.records.iter().map(|record| {
         (schemas.get_index_of(&record.schema_digest).expect("every record's schema was loaded") as u32, record.clone())
@@ -118,7 +122,9 @@ pub(crate) async fn merge_records(object: &Object, flushed: &FlushedStreams) -> 
         };
         let set =
             StreamSet::new((object.clone(), ReadPosition::Latest), definitions.clone(), entries.clone(), records)?;
-        for (index, (variables, directory)) in (0..).zip(Box::pin(set.merge_directories(&mut pages)).await?) {
+        for (index, (variables, directory)) in
+            (0..).zip(Box::pin(set.merge_directories(&mut pages, earlier.clone())).await?)
+        {
             variables.into_iter().for_each(|variable| manifest.variables[variable as usize].directory = index);
             manifest.directories.push(directory);
         }

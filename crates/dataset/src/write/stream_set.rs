@@ -1,7 +1,7 @@
 //! The summaries of all streams of an attempt, and the directories that are built from them.
 //!
 //! A commit builds directories within a fixed budget, cheapest first. The others are deferred, and only their sums are
-//! computed, from one fingerprint per stream. Only if that shows a gap or an overlap are each variable's sums read.
+//! computed, from one fingerprint per stream. Only after a new gap or overlap are each variable's sums read.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,14 +9,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
 use epochstore_protocol::{Threshold, define_threshold};
+use foldhash::HashMap;
+use futures::future::{BoxFuture, Shared};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::directory::{BuiltDirectory, RegionList, build_directory};
 use super::grouping::Grouping;
 use super::pages::PageStreams;
-use crate::Hyperslab;
 use crate::format::{
-    Directory, ElementSum, FIRST_FOOTPRINT, FlushRecord, Manifest, Spill, StoredRegion, StreamEntry, Summary,
+    Directory, ElementSum, FIRST_FOOTPRINT, FlushRecord, Manifest, Spill, StoredRegion, StreamEntry, Summary, Tiling,
     decompress_record, get_stored_item,
 };
 use crate::geometry::Fingerprint;
@@ -43,6 +44,9 @@ pub(super) struct StreamSet {
     pub(super) grouping: Grouping,
 }
 
+/// Loads the manifest of the run's latest checkpoint, if it is polled.
+pub(crate) type EarlierManifest<'a> = Shared<BoxFuture<'a, Option<Arc<Manifest>>>>;
+
 /// The spilled variables of a stream, each with its index in the schema.
 type SpilledSums = Vec<(u32, ElementSum)>;
 
@@ -60,7 +64,11 @@ impl StreamSet {
     }
 
     /// Returns the directories of a commit, each with its variables.
-    pub(super) async fn merge_directories(mut self, pages: &mut PageStreams) -> Result<Vec<(Vec<u32>, Directory)>> {
+    pub(super) async fn merge_directories(
+        mut self,
+        pages: &mut PageStreams,
+        earlier: EarlierManifest<'_>,
+    ) -> Result<Vec<(Vec<u32>, Directory)>> {
         let (record_grouping, loaded_sums) = self.load_spills(self.choose_spills()).await?;
         let (mut candidates, mut deferred) = (Vec::new(), Vec::new());
         for class in &self.grouping.classes {
@@ -89,14 +97,12 @@ impl StreamSet {
         }
         if !deferred.is_empty() {
             let sums =
-                set.sum_variables(record_grouping.as_ref().unwrap_or(&set.grouping), loaded_sums, &deferred).await?;
+                set.add_record_sums(record_grouping.as_ref().unwrap_or(&set.grouping), loaded_sums, &deferred)?;
+            let tilings = set.classify_variables(sums, &deferred, earlier).await?;
             for class in deferred {
-                let sum = sums[class[0] as usize];
-                let tiling = sum.classify_tiling(set.get_shape(class[0]));
-                directories.push((
-                    class,
-                    Directory { tiling, fingerprint: Some(sum.fingerprint), region_count: 0, pages: None },
-                ));
+                let (fingerprint, tiling) = tilings[class[0] as usize];
+                directories
+                    .push((class, Directory { tiling, fingerprint: Some(fingerprint), region_count: 0, pages: None }));
             }
         }
         Ok(directories)
@@ -193,8 +199,8 @@ impl StreamSet {
         streams
     }
 
-    /// Completes `sums` for the first variable of each of `classes`. `record_grouping` is that of the flush records.
-    async fn sum_variables(
+    /// Adds the footprints of the flush records to `sums`, for the first variable of each of `classes`.
+    fn add_record_sums(
         &self,
         record_grouping: &Grouping,
         mut sums: Vec<ElementSum>,
@@ -214,34 +220,68 @@ impl StreamSet {
                 equal.iter().for_each(|&(_, variable)| sums[variable as usize] = sums[variable as usize] + sum);
             }
         }
-        // If the weighted fingerprints of the spilled variables add up to those of their shapes, each variable's does.
+        Ok(sums)
+    }
+
+    /// Returns each variable's fingerprint and tiling, which are valid for the first of each of `classes`. `sums` lack
+    /// only the unread spills.
+    async fn classify_variables(
+        &self,
+        mut sums: Vec<ElementSum>,
+        classes: &[Vec<u32>],
+        earlier: EarlierManifest<'_>,
+    ) -> Result<Vec<(Fingerprint, Tiling)>> {
+        let classify_sums = |sums: &[ElementSum]| {
+            Vec::from_iter(
+                (0..).zip(sums).map(|(variable, sum)| (sum.fingerprint, sum.classify_tiling(self.get_shape(variable)))),
+            )
+        };
         let spilled = Vec::from_iter(
             classes
                 .iter()
                 .map(|class| class[0])
                 .filter(|&variable| self.grouping.iter_spilling_profiles(variable).next().is_some()),
         );
-        let compute_missing = |&variable: &u32| {
-            let weight = Fingerprint::compute_weight(&self.manifest.variables[variable as usize].name);
-            (Fingerprint::compute_whole(self.get_shape(variable)) - sums[variable as usize].fingerprint) * weight
-        };
         let unread = self.list_unread_spills();
         let unread_fingerprint: Fingerprint =
             unread.iter().flat_map(|&stream| &self.records[stream].spill).map(|spill| spill.fingerprint).sum();
-        if unread_fingerprint == spilled.iter().map(compute_missing).sum() {
-            for variable in spilled {
-                let shape = self.get_shape(variable);
-                let element_count = Hyperslab::select_all(shape).get_element_count();
-                sums[variable as usize] = ElementSum { fingerprint: Fingerprint::compute_whole(shape), element_count };
+        // If the weighted sum of the spilled variables' fingerprints is as assumed, so is each of them.
+        let is_confirmed = |tilings: &[(Fingerprint, Tiling)]| {
+            let compute_missing = |variable: usize| {
+                (tilings[variable].0 - sums[variable].fingerprint)
+                    * Fingerprint::compute_weight(&self.manifest.variables[variable].name)
+            };
+            unread_fingerprint == spilled.iter().map(|&variable| compute_missing(variable as usize)).sum()
+        };
+        let mut tilings = classify_sums(&sums);
+        for &variable in &spilled {
+            tilings[variable as usize] = (Fingerprint::compute_whole(self.get_shape(variable)), Tiling::Disjoint);
+        }
+        // Land masks and halos stay the same from one checkpoint to the next.
+        if !is_confirmed(&tilings)
+            && let Some(earlier) = earlier.await
+        {
+            let variables = earlier.variables.iter();
+            let directories = HashMap::from_iter(
+                variables.map(|variable| ((&variable.name, &variable.definition.shape[..]), variable.directory)),
+            );
+            for &variable in &spilled {
+                let key = (&self.manifest.variables[variable as usize].name, self.get_shape(variable));
+                let directory = directories.get(&key).and_then(|&index| earlier.directories.get(index as usize));
+                if let Some(&Directory { fingerprint: Some(fingerprint), tiling, .. }) = directory {
+                    tilings[variable as usize] = (fingerprint, tiling);
+                }
             }
-            return Ok(sums);
+        }
+        if is_confirmed(&tilings) {
+            return Ok(tilings);
         }
         let mut loads =
             stream::iter(unread).map(|stream| self.load_sums(stream)).buffer_unordered(CONCURRENT_READ_COUNT);
         while let Some((stream, spilled_sums)) = loads.try_next().await? {
             self.add_sums(&mut sums, stream, spilled_sums)?;
         }
-        Ok(sums)
+        Ok(classify_sums(&sums))
     }
 
     fn sum_record_footprints(&self, streams: &[u32], footprint: u32, shape: &[u64]) -> Result<ElementSum> {
