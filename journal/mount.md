@@ -99,6 +99,8 @@ read-ahead budget. The runs do not confirm it, so the budget stays at 256 MiB.
 | a file per rank | 0.49, 1.15, 1.25 | 1.48, 1.18, 1.08 |
 | one file, one run | 0.73 | 0.93 |
 
-With one file, the slowest `open` lasts almost the whole phase, 4.2 to 4.7 s. Each open drops the file's pages, waits for
-those being read, and discards every descriptor's read-ahead. One run without that discarding reached 1.28 GiB/s, but an
-open could then get old bytes. Keeping both when the file's data is unchanged is untried; it needs the epoch of the last write.
+With one file, the slowest `open` lasted almost the whole phase, 4.2 to 4.7 s. Each open dropped the file's pages, waited for
+those being read, and discarded every descriptor's read-ahead. With direct I/O, only a read of pages after an open discards it.
+The slowest `open` then took 0.2 to 0.4 s, but the rate did not clearly change: 0.64, 0.86 and 0.78 GiB/s with one file, and 1.26
+with a file per rank, at load averages of 137 to 199. The servers and the mount used 6.2 to 8.5 CPU seconds per GiB, and no
+function of theirs had over 4% of a profile. So 1.5 GiB/s needs 9 to 13 free cores. An idle host is unmeasured.

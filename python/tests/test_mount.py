@@ -301,6 +301,16 @@ def test_writable_shared_mapping_fails_and_changes_nothing(first: Path, second: 
     source = "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4)[0] = 1"
     assert subprocess.run([sys.executable, "-c", source, path], check=False).returncode == -signal.SIGBUS
     assert "MAP_SHARED" in first.with_suffix(".log").read_text()
+    source = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4)
+other_mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 4, access=mmap.ACCESS_READ)
+mapping[0] = other_mapping[1]
+mapping.flush()
+"""
+    result = subprocess.run([sys.executable, "-c", source, path], capture_output=True, check=False)
+    # The page may expire between the two accesses.
+    assert b"OSError" in result.stderr or result.returncode == -signal.SIGBUS
     assert (second / "file").read_bytes() == b"data"
 
 

@@ -93,7 +93,11 @@ impl Inode {
 
     /// Precedes every reply with `attributes`.
     pub(crate) async fn announce_attributes(&self, read_time: Instant, attributes: FileAttr) -> Result<()> {
-        let previous = self.attributes.lock().replace((read_time, attributes));
+        let previous = match &mut *self.attributes.lock() {
+            // Of two concurrent reads, the earlier may end last.
+            Some(later) if later.0 > read_time => Some(*later),
+            latest => latest.replace((read_time, attributes)),
+        };
         let Some(page_cache) = &self.page_cache else { return Ok(()) };
         if previous.is_none_or(|(_, previous)| previous != attributes) {
             self.invalidate_readers();
