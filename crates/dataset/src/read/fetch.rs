@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use epochstore_client::{Coordinates, Result};
 use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
-use futures::future::{RemoteHandle, try_join_all};
+use futures::future::{BoxFuture, RemoteHandle, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use smallvec::SmallVec;
 
@@ -16,7 +16,11 @@ use crate::geometry::{ByteCursor, Strides};
 pub(super) const BATCH_BYTES_MAX: Threshold<u64> = define_threshold!(8 << 20, 64..=2048);
 pub(super) const BATCH_STEP_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=4);
 /// Each stream in flight has requests and futures of its own, which take more memory than a small piece.
-const BATCH_STREAM_COUNT_MAX: Threshold<usize> = define_threshold!(128, 1..=2);
+const BATCH_STREAM_COUNT_MAX: Threshold<usize> = define_threshold!(512, 1..=2);
+/// Steps are scattered if they have more streams than one batch, and on average fewer bytes of each than this.
+const SCATTERED_STREAM_BYTES_MAX: Threshold<u64> = define_threshold!(512 << 10, 16..=256);
+/// Scattered batches have hundreds of requests each, so this many keep the servers busy.
+const SCATTERED_BATCH_COUNT_MAX: usize = 4;
 
 /// The fetched bytes of one step.
 pub(super) type StepData = SmallVec<[Bytes; 2]>;
@@ -55,6 +59,7 @@ impl Destination<'_> {
 
     /// The runtime receives while the caller's thread copies.
     async fn run_steps(&mut self, steps: Vec<Step>, limit_bytes: u64) -> Result<()> {
+        let is_scattered = are_steps_scattered(&steps);
         let mut steps = steps.into_iter().peekable();
         let batches = std::iter::from_fn(move || {
             let (mut batch, mut byte_count, mut stream_count) = (Vec::<Step>::new(), 0, 0);
@@ -67,14 +72,38 @@ impl Destination<'_> {
                 stream_count += usize::from(batch.last().is_none_or(|last| last.table.id != step.table.id));
                 batch.push(step);
             }
-            (!batch.is_empty()).then(|| spawn_task(fetch_batch(batch)))
+            (!batch.is_empty()).then(|| start_batch(batch, is_scattered))
         });
-        let mut results = stream::iter(batches).buffered(limit_bytes.div_ceil(BATCH_BYTES_MAX.get_value()) as usize);
+        let batch_count = limit_bytes.div_ceil(BATCH_BYTES_MAX.get_value()) as usize;
+        let batch_count = if is_scattered { batch_count.min(SCATTERED_BATCH_COUNT_MAX) } else { batch_count };
+        let mut results = stream::iter(batches).buffered(batch_count);
         while let Some(result) = results.next().await {
             let (steps, data) = result?;
             self.deliver_steps(&steps, &data);
         }
         Ok(())
+    }
+}
+
+fn are_steps_scattered(steps: &[Step]) -> bool {
+    let stream_count = steps.chunk_by(|left, right| left.table.id == right.table.id).count();
+    let byte_count: u64 = steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum();
+    BATCH_STREAM_COUNT_MAX.is_exceeded_by(stream_count)
+        && !SCATTERED_STREAM_BYTES_MAX.is_reached_by(byte_count / stream_count as u64)
+}
+
+/// The time of scattered steps is that of their requests, not of their bytes. See `journal/analyst-reads.md`.
+fn start_batch(steps: Vec<Step>, is_scattered: bool) -> BoxFuture<'static, Result<(Vec<Step>, Vec<StepData>)>> {
+    if !is_scattered {
+        return spawn_task(fetch_batch(steps)).boxed();
+    }
+    // tokio's budget would interrupt the batch after a few requests, and each connection would send them one by one.
+    let fetch = tokio::task::unconstrained(fetch_batch(steps));
+    // The sockets alone occupy a single worker, while the caller's thread has little to copy.
+    if tokio::runtime::Handle::current().metrics().num_workers() == 1 {
+        fetch.boxed()
+    } else {
+        spawn_task(fetch).boxed()
     }
 }
 
