@@ -55,6 +55,11 @@ impl DataConnections {
         self.main.get_silence(address).max(self.bypass.get_silence(address))
     }
 
+    /// See [`Connector::take_progress_report`].
+    pub fn take_progress_report(&self) -> bool {
+        self.main.take_progress_report() | self.bypass.take_progress_report()
+    }
+
     pub fn close_connections(&self, address: &str) {
         self.main.close_connection(address);
         self.bypass.close_connection(address);

@@ -29,7 +29,7 @@ pub(crate) const LAGGING_SILENCE: Duration = Duration::from_millis(150);
 pub(crate) const SUSPECT_SILENCE: Duration = Duration::from_secs(1);
 /// A suspect is reported after this long, which exceeds the interval of a busy server's progress frames. The servers'
 /// probes find a silent server sooner, so the report matters only for one that answers probes and nothing else.
-const REPORT_SILENCE: Duration = Duration::from_millis(2500);
+const REPORT_SILENCE: Duration = Duration::from_secs(10);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
 
@@ -114,7 +114,7 @@ impl Session {
             if watchdog.try_stop() {
                 return;
             }
-            if self.shared.data_connections.main.take_progress_report() {
+            if self.shared.data_connections.take_progress_report() {
                 watchdog.record_progress();
             }
             self.check_connections();

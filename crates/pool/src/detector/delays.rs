@@ -20,7 +20,7 @@ const SCHEDULING_DELAY_FACTOR: u32 = 4;
 /// A longer scheduling delay means that this process was paused, which says nothing about its peers.
 const SCHEDULING_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Bounds for how long the highest timeout outlasts the congestion.
-const ANSWER_DELAY_MAX: Duration = Duration::from_secs(4);
+pub(super) const ANSWER_DELAY_MAX: Duration = Duration::from_secs(4);
 const HALF_LIFE: Duration = Duration::from_secs(4);
 /// Once this many servers are late, the timeouts of all servers grow. Fewer raise only their own.
 const SAMPLE_COUNT_MAX: usize = 3;

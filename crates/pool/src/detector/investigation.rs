@@ -4,15 +4,16 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Backoff, ServerId, draw_random_id};
+use epochstore_protocol::{Backoff, ServerId, ServerInstance, draw_random_id};
 use epochstore_transport::resolve_address;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::delays::SILENCE_TIMEOUT_MIN;
+use super::delays::{ANSWER_DELAY_MAX, SILENCE_TIMEOUT_MIN};
 use super::{Finding, choose_peers};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
@@ -66,18 +67,41 @@ pub(super) fn record_answer(node: &Node, server: ServerId, silence: Duration) {
     node.detector.delays.record_answer_delay(Instant::now(), server, silence);
 }
 
-/// Tests a server that has left a ping unanswered for `prior_silence`. Returns `None` as soon as it answers directly.
-pub(super) async fn examine_server(
+/// Tests a server that has left a ping unanswered for `prior_silence`, and sends the finding. It then still listens for
+/// answers, because a delay above the timeout would otherwise never be measured.
+pub(super) async fn investigate_server(
+    node: Arc<Node>,
+    suspect: ServerInstance,
+    address: String,
+    prior_silence: Duration,
+    finding_sender: oneshot::Sender<Option<Finding>>,
+) {
+    let (direct, start_time) = (Probe::new(&node), Instant::now());
+    // The receiver is gone only while the node stops.
+    let _ = finding_sender.send(examine_server(&node, suspect.server, &address, prior_silence, &direct).await);
+    if direct.get_acknowledgment_count() == 0
+        && timeout(ANSWER_DELAY_MAX, direct.wait_for_acknowledgment()).await.is_ok()
+        // A later answer, or one from an excluded server, is the end of a pause.
+        && start_time.elapsed() <= ANSWER_DELAY_MAX
+        && node.view.get_reachable_address(suspect).is_some()
+    {
+        record_answer(&node, suspect.server, start_time.elapsed());
+    }
+}
+
+/// Returns `None` as soon as the server answers a ping of `direct`.
+async fn examine_server(
     node: &Arc<Node>,
     server: ServerId,
     address: &str,
     prior_silence: Duration,
+    direct: &Probe<'_>,
 ) -> Option<Finding> {
     let mut relays = choose_peers(node, RELAY_COUNT + 1);
     relays.retain(|relay| relay != address);
     relays.truncate(RELAY_COUNT);
-    let [direct, indirect, control] = std::array::from_fn(|_| Probe::new(node));
-    let answer = ping_until_answered(node, Some(server), &direct, |interval_index| {
+    let [indirect, control] = std::array::from_fn(|_| Probe::new(node));
+    let answer = ping_until_answered(node, Some(server), direct, |interval_index| {
         direct.send_ping(address);
         if (interval_index + 1).is_multiple_of(PING_COUNT_PER_RELAY_ROUND) {
             relays.iter().for_each(|relay| indirect.send_indirect_ping(relay, address));
@@ -91,13 +115,21 @@ pub(super) async fn examine_server(
         }
         wait_for_refusal(address).await;
     };
+    let deadline = async {
+        let delays = &node.detector.delays;
+        delays.wait_for_timeout(Some(server), |timeout| timeout.saturating_sub(prior_silence)).await;
+        // The server is alive, and the direct path may only be congested.
+        if indirect.get_acknowledgment_count() > 0 {
+            delays.wait_for_timeout(Some(server), |timeout| timeout * 3 / 2).await;
+        }
+    };
     tokio::select! {
         biased;
         silence = answer => {
             record_answer(node, server, prior_silence + silence);
             return None;
         }
-        () = node.detector.delays.wait_for_timeout(Some(server), |timeout| timeout.saturating_sub(prior_silence)) => {}
+        () = deadline => {}
         () = refusal => return Some(Finding::Crashed),
     }
     match indirect.get_acknowledgment_count() {

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use delays::DelaySamples;
 use delays::Delays;
 pub(crate) use disk::measure_disk;
-use investigation::examine_server;
+use investigation::investigate_server;
 pub(crate) use investigation::{examine_link, is_answering_pings, is_reachable_through, is_serving_requests};
 pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_report};
 use timer::KernelTimer;
@@ -192,7 +192,9 @@ pub(crate) fn suspect_address(node: &Arc<Node>, address: &str) {
 
 fn start_investigation(node: &Arc<Node>, suspect: ServerInstance, prior_silence: Duration) {
     start_check(node, Check::Liveness, suspect, move |node, address| async move {
-        examine_server(&node, suspect.server, &address, prior_silence).await
+        let (sender, finding) = tokio::sync::oneshot::channel();
+        tokio::spawn(investigate_server(node, suspect, address, prior_silence, sender));
+        finding.await.ok().flatten()
     });
 }
 
