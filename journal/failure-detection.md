@@ -2,6 +2,7 @@
 
 Writes must resume within 0.5 s of a crash and 3 s of a pause, an idle server has 0.2% of a core, and 1,000 busy
 processes on 32 cores must exclude nobody. All figures are from a shared 32-core host at a load average of 50 to 300.
+The timeouts below are the first ones; [overload.md](overload.md#measured-delay-replaces-the-load-factor) has their successors.
 
 ## Own probes instead of a SWIM library
 
