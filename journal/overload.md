@@ -109,3 +109,5 @@ The run with 720,000 connections was not repeated for this section.
   answered. Three further runs had no report.
 - **A new leader confirmed its predecessor's silence again**, which took 0.4 to 0.5 s. It now reuses the confirmation that it
   made as a voter.
+- **Both ends of one broken link were excluded**, because the longer link tests of their two reports overlapped. Each was the
+  other's witness, so both returned at once. The test passed; its longest call of 11 s showed it. Only the first verdict counts now.

@@ -83,6 +83,22 @@ impl SuspectTable {
         (link_count > 1 || now.duration_since(first_time) >= LINK_TIMEOUT).then_some(end)
     }
 
+    /// Returns the end to exclude for a link that was reported at `report_time` and is confirmed as broken. The reports of
+    /// both ends are confirmed concurrently, and only the first may exclude one.
+    fn choose_link_end(
+        &mut self,
+        now: Instant,
+        report_time: Instant,
+        ends: [ServerInstance; 2],
+        default_end: Option<ServerInstance>,
+    ) -> Option<ServerInstance> {
+        let mut exclusions = ends.iter().filter_map(|end| self.exclusions.get(&end.server));
+        if exclusions.any(|exclusion| ends.contains(&exclusion.instance) && exclusion.readmission_time > report_time) {
+            return None;
+        }
+        self.record_broken_link(now, ends[0], ends[1]).or(default_end)
+    }
+
     /// A new incarnation starts with the minimum delay.
     fn record_exclusion(&mut self, now: Instant, instance: ServerInstance) {
         let previous = self.exclusions.get(&instance.server).filter(|exclusion| exclusion.instance == instance);
@@ -148,7 +164,9 @@ impl Leader {
         if !self.is_exclusion_allowed() {
             return None;
         }
-        let record_link = || self.suspects.lock().record_broken_link(Instant::now(), reporter, suspect);
+        let choose_end = |default_end| {
+            self.suspects.lock().choose_link_end(Instant::now(), arrival_time, [reporter, suspect], default_end)
+        };
         match finding {
             Finding::Crashed | Finding::Silent => {
                 let silence =
@@ -156,10 +174,10 @@ impl Leader {
                 confirm_failure(node, suspect, &address, silence).await.then_some(suspect)
             }
             // The reporter's test was on new connections, so a success elsewhere means a broken link.
-            Finding::NotServing if is_serving_requests(node, &address).await => record_link(),
+            Finding::NotServing if is_serving_requests(node, &address).await => choose_end(None),
             Finding::Unreachable => {
                 let weaker_index = examine_link(node, [&reporter_address, &address]).await?;
-                record_link().or(Some([reporter, suspect][weaker_index]))
+                choose_end(Some([reporter, suspect][weaker_index]))
             }
             Finding::NotServing | Finding::DiskHung => Some(suspect),
         }
@@ -235,6 +253,18 @@ mod tests {
         assert_eq!(table.record_broken_link(now, second, first), None);
         assert_eq!(table.record_broken_link(now + LINK_LIFETIME, first, second), None);
         assert_eq!(table.record_broken_link(now + LINK_LIFETIME + LINK_TIMEOUT, first, second), Some(second));
+    }
+
+    #[test]
+    fn concurrent_reports_of_one_link_exclude_only_one_end() {
+        let (mut table, report_time) = (SuspectTable::default(), Instant::now());
+        let ([first, second], now) = ([0, 1].map(make_instance), report_time + LINK_TIMEOUT);
+        assert_eq!(table.choose_link_end(now, report_time, [first, second], Some(second)), Some(second));
+        table.record_exclusion(now, second);
+        assert_eq!(table.choose_link_end(now, report_time, [second, first], Some(first)), None);
+        let later = now + READMISSION_DELAY_MIN;
+        table.record_readmission(later, second);
+        assert_eq!(table.choose_link_end(later, later, [second, first], Some(first)), Some(first));
     }
 
     #[test]
