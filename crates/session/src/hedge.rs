@@ -55,6 +55,19 @@ impl History {
         self.latency = Some(self.latency.map_or(sample, |latency| sample.max((latency * 7 + sample) / 8)));
     }
 
+    fn record_read(&mut self, byte_count: u32) {
+        self.add_budget(i64::from(byte_count) / BUDGET_DIVISOR);
+    }
+
+    /// Returns whether a hedge may start, and if so charges its bytes.
+    fn try_charge_hedge(&mut self, byte_count: u32, is_exempt: bool) -> bool {
+        let is_allowed = is_exempt || self.budget_bytes >= 0;
+        if is_allowed {
+            self.add_budget(-i64::from(byte_count));
+        }
+        is_allowed
+    }
+
     fn add_budget(&mut self, byte_count: i64) {
         self.budget_bytes = (self.budget_bytes + byte_count).clamp(-BUDGET_BYTES_MAX, BUDGET_BYTES_MAX);
     }
@@ -204,7 +217,7 @@ impl<'a> HolderMonitor<'a> {
     pub fn record_completion(&self, pending_indexes: u32) {
         let history = &mut *self.session.shared.hedge_history.0.lock();
         self.round.typical_latency.into_iter().for_each(|latency| history.record_latency(latency));
-        history.add_budget(i64::from(self.cost.required_bytes) / BUDGET_DIVISOR);
+        history.record_read(self.cost.required_bytes);
         let overtaken_indexes = self.late_indexes & pending_indexes;
         if overtaken_indexes != 0 && self.round.last_latency * SLOW_LATENCY_FACTOR <= self.start_time.elapsed() {
             history.add_budget(self.charged_bytes);
@@ -258,12 +271,11 @@ impl<'a> HolderMonitor<'a> {
             return wait_duration / 4;
         }
         let is_unresponsive = awaited_indexes & !self.find_silent_indexes(UNRESPONSIVE_SILENCE) == 0;
-        let mut history = shared.hedge_history.0.lock();
         // A read's first hedge would be wasted if it had to wait for a late source.
-        if history.budget_bytes < 0 && !is_unresponsive && self.late_indexes == 0 {
+        let is_exempt = is_unresponsive || self.late_indexes != 0;
+        if !shared.hedge_history.0.lock().try_charge_hedge(self.cost.hedge_bytes, is_exempt) {
             return wait_duration / 4;
         }
-        history.add_budget(-i64::from(self.cost.hedge_bytes));
         self.charged_bytes += i64::from(self.cost.hedge_bytes);
         self.late_indexes |= awaited_indexes;
         self.bypassed_indexes |= awaited_indexes;
@@ -291,4 +303,30 @@ pub(crate) fn iter_indexes(mask: u32) -> impl Iterator<Item = u8> {
 
 fn select_indexes(location: &StripeLocation, is_selected: impl Fn(ServerId) -> bool) -> u32 {
     location.holders.iter().rev().fold(0, |mask, &holder| mask << 1 | u32::from(is_selected(holder)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_stay_within_five_percent_if_every_read_is_late() {
+        let (mut history, mut hedge_count) = (History::default(), 0);
+        for _ in 0..3300 {
+            hedge_count += usize::from(history.try_charge_hedge(16 * 20_000, false));
+            history.record_read(20_000);
+        }
+        assert_eq!(hedge_count, 1 + 3300 / 20 / 16);
+        assert!(!history.try_charge_hedge(1, false) && history.try_charge_hedge(1, true));
+    }
+
+    #[test]
+    fn the_latency_estimate_rises_at_once_and_falls_gradually() {
+        let mut history = History::default();
+        let estimates = [2, 800, 0].map(|milliseconds| {
+            history.record_latency(Duration::from_millis(milliseconds));
+            history.latency.unwrap().as_millis()
+        });
+        assert_eq!(estimates, [2, 800, 700]);
+    }
 }
