@@ -41,6 +41,13 @@ pub struct Link {
     next_flow_id: AtomicU64,
 }
 
+/// A connection's share of each direction of a saturated link is proportional to its weight.
+#[derive(Clone, Copy)]
+pub(crate) struct LinkWeights {
+    pub(crate) ingress: u64,
+    pub(crate) egress: u64,
+}
+
 pub(crate) struct Direction {
     schedule: Mutex<LinkSchedule<Waiter>>,
     start_time: Instant,
@@ -54,11 +61,10 @@ pub(crate) struct Waiter {
 }
 
 impl Link {
-    pub(crate) fn add_flow(&self, ingress_weight: u64) -> u64 {
+    pub(crate) fn add_flow(&self, weights: LinkWeights) -> u64 {
         let flow_id = self.next_flow_id.fetch_add(1, Ordering::Relaxed);
-        self.ingress.schedule.lock().add_flow(flow_id, ingress_weight);
-        // Rebuild reads 16 bytes for each that it stores, so a higher weight here would delay a restart.
-        self.egress.schedule.lock().add_flow(flow_id, 1);
+        self.ingress.schedule.lock().add_flow(flow_id, weights.ingress);
+        self.egress.schedule.lock().add_flow(flow_id, weights.egress);
         flow_id
     }
 

@@ -17,7 +17,9 @@ use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 use crate::authorization::authorize_response;
 use crate::budget::Budget;
 use crate::frame::{EncodedFrame, FrameKind, Payload};
-use crate::link::{Link, PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX, TransferId, UNSCHEDULED_BYTES_MAX, Waiter};
+use crate::link::{
+    Link, LinkWeights, PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX, TransferId, UNSCHEDULED_BYTES_MAX, Waiter,
+};
 use crate::outbox::Outbox;
 
 /// A connection reads no further request while its unanswered requests and unsent replies are charged this much.
@@ -57,9 +59,14 @@ pub(crate) struct Charge {
 }
 
 impl ReplyChannel {
-    pub(crate) fn new(claims: Claims, reply_budget: Arc<Budget>, link: Arc<Link>, link_weight: u64) -> Arc<Self> {
+    pub(crate) fn new(
+        claims: Claims,
+        reply_budget: Arc<Budget>,
+        link: Arc<Link>,
+        link_weights: LinkWeights,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            flow_id: link.add_flow(link_weight),
+            flow_id: link.add_flow(link_weights),
             link,
             claims,
             cancelled_ids: <_>::default(),

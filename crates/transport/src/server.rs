@@ -30,7 +30,7 @@ use crate::credential::{Credential, Identity};
 use crate::descriptors::{OPEN_SOCKETS, SocketPermit, get_open_file_limit};
 use crate::frame::FrameKind;
 use crate::handshake::{Endpoint, HANDSHAKE_TIMEOUT, authenticate_client};
-use crate::link::Link;
+use crate::link::{Link, LinkWeights};
 use crate::reader::FrameReader;
 use crate::responder::ReplyChannel;
 
@@ -38,7 +38,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
 const REFUSAL_LINGER_DURATION: Duration = Duration::from_millis(500);
 /// A peer server gets this many times a client's share of the incoming link. Rebuild bounds its own bytes in flight.
-const SERVER_LINK_WEIGHT: u64 = 16;
+/// But rebuild reads 16 bytes for each that it stores, so its replies yield to those of a restart.
+const SERVER_LINK_WEIGHTS: LinkWeights = LinkWeights { ingress: 16, egress: 1 };
+const CLIENT_LINK_WEIGHTS: LinkWeights = LinkWeights { ingress: 1, egress: 4 };
 
 /// Serves a `listener` from [`bind_listener`](crate::bind_listener) with the pool's server credential. It never returns;
 /// dropping the future closes every connection.
@@ -52,8 +54,8 @@ pub async fn serve<S: Service>(listener: TcpListener, credential: Credential, se
         handshakes: Budget::new("budget for handshakes", open_file_limit / 2),
         // A sixteenth of the descriptors is reserved for files, and another for peers, handshakes and refusals.
         socket_count_max: open_file_limit - open_file_limit / 16,
-        clients: PeerClass::new(open_file_limit - open_file_limit / 8, 1),
-        servers: PeerClass::new(open_file_limit, SERVER_LINK_WEIGHT),
+        clients: PeerClass::new(open_file_limit - open_file_limit / 8, CLIENT_LINK_WEIGHTS),
+        servers: PeerClass::new(open_file_limit, SERVER_LINK_WEIGHTS),
         link: Arc::default(),
     });
     server.service.attach_link(server.link.clone());
@@ -152,7 +154,7 @@ impl<S: Service> Server<S> {
             identity.claims,
             class.reply_budget.clone(),
             self.link.clone(),
-            class.link_weight,
+            class.link_weights,
         ));
         let (channel, outbox) = (&guard.0, &guard.0.outbox);
         let (read_half, write_half) = stream.split();

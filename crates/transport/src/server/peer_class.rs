@@ -8,6 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::budget::Budget;
 use crate::descriptors::{LASTING_SOCKETS, SocketPermit};
+use crate::link::LinkWeights;
 
 /// Bound of the receive buffers, and twice that of the stalled payloads in the kernel.
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
@@ -22,7 +23,7 @@ pub(super) struct PeerClass {
     connection_count_max: usize,
     connections: Semaphore,
     /// The weight of each connection in the schedule of the link.
-    pub link_weight: u64,
+    pub link_weights: LinkWeights,
     pub receive_budget: Budget,
     pub partial_payloads: Budget,
     pub reply_budget: Arc<Budget>,
@@ -30,11 +31,11 @@ pub(super) struct PeerClass {
 }
 
 impl PeerClass {
-    pub fn new(connection_count_max: usize, link_weight: u64) -> Self {
+    pub fn new(connection_count_max: usize, link_weights: LinkWeights) -> Self {
         Self {
             connection_count_max,
             connections: Semaphore::new(connection_count_max),
-            link_weight,
+            link_weights,
             receive_budget: Budget::new("memory for partial frames", RECEIVE_BUDGET_BYTES),
             partial_payloads: Budget::new("kernel memory for partial payloads", RECEIVE_BUDGET_BYTES),
             reply_budget: Arc::new(Budget::new("memory for unsent replies", REPLY_BUDGET_BYTES)),
