@@ -1,4 +1,4 @@
-//! Bounds a batch's fragments by time, so that reads and replica records do not wait long behind them.
+//! Bounds a batch's fragments by time while the device is also read, so that reads do not wait long behind them.
 //!
 //! Shorter batches help only where a batch's duration follows its size. On a device with few operations per second, or one
 //! that many targets share, they take as long and write less. So the writer measures its rate with both sizes, and uses
@@ -11,9 +11,8 @@ use crate::format::STORED_FRAGMENT_BYTES_MAX;
 const SHORT_BATCH_DURATION: Duration = Duration::from_millis(40);
 /// Has room for any fragment with its padding.
 const SHORT_BATCH_BYTES_MIN: usize = STORED_FRAGMENT_BYTES_MAX + (64 << 10);
-/// The fraction of the long batches' rate that short ones must reach, without and with recent reads.
-const RATE_FRACTION_MIN: f64 = 0.97;
-const RATE_FRACTION_MIN_WITH_READS: f64 = 0.75;
+/// The fraction of the long batches' rate that short ones must reach.
+const RATE_FRACTION_MIN: f64 = 0.75;
 /// The size that is not in use is measured again after this many batches.
 const PROBE_INTERVAL: u32 = 64;
 /// The weight of the earlier samples of a rate, against a new one.
@@ -54,10 +53,9 @@ pub struct BatchSample {
 impl BatchLimit {
     /// Returns the upper bound of the next batch's fragment bytes, if it is to be short.
     pub fn choose_limit(&self, has_recent_reads: bool) -> Option<usize> {
-        let long_rate = self.long_rate.get_bytes_per_second()?;
-        let fraction_min = if has_recent_reads { RATE_FRACTION_MIN_WITH_READS } else { RATE_FRACTION_MIN };
+        let long_rate = self.long_rate.get_bytes_per_second().filter(|_| has_recent_reads)?;
         let is_short_efficient =
-            self.short_rate.get_bytes_per_second().is_none_or(|rate| rate >= long_rate * fraction_min);
+            self.short_rate.get_bytes_per_second().is_none_or(|rate| rate >= long_rate * RATE_FRACTION_MIN);
         let is_short = if self.run_length >= PROBE_INTERVAL { !self.is_last_short } else { is_short_efficient };
         is_short.then(|| self.compute_short_bytes())
     }
@@ -103,12 +101,12 @@ mod tests {
     }
 
     #[test]
-    fn batches_are_short_only_on_a_slow_device_where_that_loses_little() {
+    fn batches_are_short_only_beside_reads_of_a_slow_device_where_that_loses_little() {
         let mut limit = BatchLimit::default();
         for (mib_per_second, fixed_seconds, has_reads, expected) in [
-            (20.0, 0.001, false, 560..=640),
+            (20.0, 0.001, true, 560..=640),
             (1000.0, 0.6, true, 0..=80),
-            (20.0, 0.01, false, 0..=80),
+            (20.0, 0.01, false, 0..=0),
             (20.0, 0.01, true, 560..=640),
             (2000.0, 0.001, true, 0..=80),
         ] {
