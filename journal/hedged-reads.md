@@ -6,9 +6,9 @@ A paused holder is marked down only after about 2 s, and until then every read o
 it avoids the wait, but fetches up to 16 times the bytes. If reads hedged whenever they were slow, a saturated pool would
 receive more load at the worst moment.
 
-## Rule
+## The first rule
 
-A read decodes around a holder if all of these are true:
+[Slow holders and the budget](#slow-holders-and-the-budget) replaced it. A read decodes around a holder if all of these are true:
 
 - The holder's connection has been *silent*, for every request and not only this one, for `hedge_delay` (50 ms). A holder
   with a long queue keeps answering other requests, so it does not qualify.
@@ -56,3 +56,39 @@ reads now take a second connection. Using one always would double the connection
 Both targets are met: a p99 under 0.5 s, and a loss to the writers of at most 15% beyond the readers' share. Hedging makes no
 difference in a healthy pool, and the disk reads the same 0.78 bytes per byte either way; it is under one because queued reads of
 the same popular range merge.
+
+## Slow holders and the budget
+
+On limited links the first rule failed in both directions. A new reader took a queue for silence, and a restart fetched 2.6 to
+4.9 bytes per byte. A holder with a slow or lossy link is never silent, so restarts took 2.0 and 2.9 times as long.
+
+- **Late means later than the others.** A read hedges once at most two holders are outstanding, after three times the latency
+  of the other holders. The session's estimate rises at once and falls gradually, because a restart begins with small, quick reads.
+- **Hedges have a budget** of 5% of the bytes, plus one hedge. That alone would stop an analyst, whose hedge costs 16 times its
+  read. So a hedge that is 8 times as fast as its holder is refunded, which overload rarely allows, and the holder counts as slow for 3 s.
+- **A slow holder is asked, and cancelled once the others have replied.** It stays busy with requests that are still needed, and
+  no rate is estimated. Not built: a race from the start, which wastes the decoding, and a refusal by a holder with a long
+  queue, which would leave it idle between a restart's bursts.
+- **A decoding omits what the read gathers anyway.** The union of two strided selections has no short description, but their
+  difference has, so each source gets a second request for the difference. The stripe's id chooses between P and Q.
+- **A gather is planned again** after a failure or a new map. Only a checksum mismatch or a third bypassed holder reads whole blocks.
+
+36 servers with limited links, 125 to 90 ranks, 1.5 GiB, 100 Mbit/s. Single runs on a host with a load average of about 160. The
+readers were told which holder was slow, so the time for its detection is missing.
+
+| restart | seconds | sent bytes per byte: mean; busiest link; faulty link |
+|---|---|---|
+| healthy | 4.84 | 1.01; 1.25 |
+| one link at a quarter of the rate | 5.84 | 1.24; 1.54; 0.39 |
+| 15% packet loss on one link | 5.41 | 1.16; 1.41; 1.12 |
+| directly after a server went silent | 8.02 | 1.73; 2.22 |
+
+Paced replies alone had already ended the needless hedges at this size: 125 to 64 ranks sent 1.02 bytes per byte with either rule.
+The busiest link limits the healthy restart.
+
+I expected decoding to dominate the last row. But the whole rebuild, which reads half a byte per byte, ran inside the restart: it
+starts while the pool is idle, and queues all its reads. A peer server's share of the outgoing link was 16 times a client's, and
+equal shares changed nothing at this size (1.66 to 1.72 against 1.73). It is now a quarter.
+
+With that, and with the pool's own detection of slow servers, the same four restarts took 4.85, 6.15, 5.26 and 6.61 s, and sent 1.02,
+1.20, 1.12 and 1.52 bytes per byte.

@@ -17,6 +17,8 @@ the devices read 1.65 to 1.98 bytes per byte. The queue also worked in rounds, s
   fetches too, and share only the reads that are queued together.
 - **Fair queuing by connection** replaces the rounds, and a target keeps only about 12 ms of reads in the device's queue.
 
+`slow-disks.md` has the cache's growth for readers that come seconds apart.
+
 ## Each change
 
 `rank_checkpoint.c`, 64 to 27 ranks, 1.9 GiB, 18 restarted servers. Single runs at a load average of 80 to 110.
