@@ -92,3 +92,5 @@ equal shares changed nothing at this size (1.66 to 1.72 against 1.73). It is now
 
 With that, and with the pool's own detection of slow servers, the same four restarts took 4.85, 6.15, 5.26 and 6.61 s, and sent 1.02,
 1.20, 1.12 and 1.52 bytes per byte.
+After a checkpoint with the slow link, the restart took 4.96 s. With the lossy link it took 6.29 s, of which opening took 1.1 s; that
+link sent almost nothing, and the cause was not found.

@@ -7,7 +7,7 @@ the p99 of a get during a checkpoint was 6 s. The holder's cache kept one second
 But a slower disk puts a fragment's readers further apart. A read also waited behind a batch of 4 MiB, or 200 ms.
 
 `--device-limits` gives each server of one host a modelled disk: one queue for reads and writes, with limited bytes and
-operations per second. All figures are single runs with 18 such servers at 20 MiB/s, at a load average of 50 to 330. Nothing
+operations per second. Unless stated, figures are single runs with 18 such servers at 20 MiB/s, at a load average of 50 to 330. Nothing
 here was measured on separate machines.
 
 ## The cache grows for expected readers
@@ -53,3 +53,12 @@ Sixteen ranks that read a quarter of the previous checkpoint have a p99 of 0.89 
 read-ahead, and the devices read 1.6 bytes per byte, probably because read-ahead passes the last variable that is needed.
 
 A read can wait longer than a client's timeout in such a disk's queue, so clients with queued reads get a progress frame every 2 s.
+
+## One slow disk, and one shared disk
+
+With 36 modelled disks and 125 to 90 ranks, a restart took 3.56 s (79%; the busiest disk has 1.19 times the mean). It took 4.96 s
+with one disk at a quarter of the rate, and 4.88 s with one at 15 operations per second.
+
+On one shared disk, 8 to 12 full-size ranks restarted in 2.47, 2.07 and 2.08 s with the cache's growth, and in 2.47, 2.20 and
+2.13 s without, alternately. One pair with 125 to 90 ranks
+took 2.6 s with it and 1.5 s without, at a load average of 330 and with equal device bytes; that was not repeated.

@@ -64,11 +64,8 @@ impl BatchLimit {
         if !is_short && written_bytes < 2 * SHORT_BATCH_BYTES_MIN {
             return;
         }
-        let decay = if self.run_length >= PROBE_INTERVAL && is_short != self.is_last_short {
-            RATE_DECAY / 4.0
-        } else {
-            RATE_DECAY
-        };
+        // A probe replaces the earlier samples, which are old.
+        let decay = if self.run_length >= PROBE_INTERVAL && is_short != self.is_last_short { 0.0 } else { RATE_DECAY };
         let rate = if is_short { &mut self.short_rate } else { &mut self.long_rate };
         rate.bytes = rate.bytes * decay + (written_bytes + read_bytes) as f64;
         rate.seconds = rate.seconds * decay + duration.as_secs_f64();
