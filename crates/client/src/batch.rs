@@ -157,8 +157,11 @@ impl Batch<'_> {
     /// Like [`Self::commit`]. The data is sent at once, but takes effect only after `predecessor` has succeeded.
     pub async fn commit_after(self, predecessor: Option<Predecessor>) -> Result<Epoch> {
         let pool = self.container.get_pool();
-        let gather_bytes = self.iter_array_writes().map(ArrayWrite::get_gather_bytes).sum();
-        let _permit = pool.reserve_gather_bytes(gather_bytes).await;
+        let gather_bytes: u64 = self.iter_array_writes().map(ArrayWrite::get_gather_bytes).sum();
+        let _reservation = match gather_bytes {
+            0 => None,
+            _ => Some(pool.shared.gather_budget.reserve_bytes(gather_bytes as usize).await),
+        };
         let mut timer = pool.start_retry_timer();
         loop {
             match self.container.commit_after(self.build_operations(), predecessor.clone()).await {

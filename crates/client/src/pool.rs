@@ -12,7 +12,7 @@ use epochstore_protocol::{
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::PoolFile;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::STREAM_UNIT_BYTES;
 use crate::array::SharedFetches;
@@ -20,13 +20,13 @@ use crate::coalescer::Coalescer;
 use crate::directory::DirectoryLookups;
 use crate::host::check_setting;
 use crate::support::{RetryTimer, reject_reply, run_requests, validate_name};
-use crate::{Container, ContainerHandle};
+use crate::{Container, ContainerHandle, WriteBudget};
 
 /// Upper bound of the buffer limits in [`SessionOptions`].
 const BUFFER_BYTES_MAX: usize = 1 << 40;
 
 /// Upper bound of the bytes that a process holds in copies of non-contiguous write data.
-const GATHER_BYTES_MAX: u32 = 256 << 20;
+const GATHER_BYTES_MAX: usize = 256 << 20;
 
 /// A connection to a pool. Clones share it. One per process is enough for any number of ranks.
 #[derive(Clone)]
@@ -39,12 +39,15 @@ pub(crate) struct SharedPool {
     pub(crate) group_count: u16,
     pub(crate) directory_lookups: DirectoryLookups,
     pub(crate) fetches: SharedFetches,
-    /// Where this connection's streams start, and their total length so far.
+    /// Consecutive among the pool's connections. Nothing waits for the task that sets it.
+    pub(crate) client_index: Arc<OnceLock<u32>>,
+    index_draw: OnceLock<AbortOnDropHandle<()>>,
+    /// Where this connection's streams start until it has its index, and their total length so far.
     pub(crate) first_stream_group: OnceLock<u16>,
     pub(crate) stream_bytes: AtomicU64,
     container_lookups: Coalescer<ContainerKey, Arc<ContainerRecord>>,
-    gather_budget: Semaphore,
     extensions: parking_lot::Mutex<Vec<Arc<dyn Any + Send + Sync>>>,
+    pub(crate) gather_budget: Arc<WriteBudget>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -63,7 +66,11 @@ impl Pool {
     pub async fn connect_with(pool_file: PoolFile, options: SessionOptions) -> Result<Self> {
         check_setting("put_buffer_bytes", options.put_buffer_bytes, 2 * STREAM_UNIT_BYTES..=BUFFER_BYTES_MAX)?;
         check_setting("get_buffer_bytes", options.get_buffer_bytes, 1..=BUFFER_BYTES_MAX)?;
-        Ok(Self::from_session(Session::connect(pool_file, options).await?))
+        let pool = Self::from_session(Session::connect(pool_file, options).await?);
+        if !pool.is_read_only() {
+            pool.start_index_draw();
+        }
+        Ok(pool)
     }
 
     /// Uses a session that already has the pool map, such as a server's.
@@ -74,13 +81,25 @@ impl Pool {
             group_count,
             directory_lookups: DirectoryLookups::default(),
             fetches: SharedFetches::default(),
+            client_index: Arc::default(),
+            index_draw: OnceLock::new(),
             first_stream_group: OnceLock::new(),
             stream_bytes: AtomicU64::new(0),
             container_lookups: Coalescer::default(),
-            gather_budget: Semaphore::new(GATHER_BYTES_MAX as usize),
             extensions: Default::default(),
+            gather_budget: WriteBudget::new(GATHER_BYTES_MAX),
         };
         Self { shared: Arc::new(shared) }
+    }
+
+    fn start_index_draw(&self) {
+        let (session, client_index) = (self.get_session().clone(), self.shared.client_index.clone());
+        let draw = async move {
+            if let Ok(PoolReply::ClientIndex(index)) = session.call_pool(PoolRequest::DrawClientIndexes(1)).await {
+                let _ = client_index.set(index);
+            }
+        };
+        self.shared.index_draw.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(draw)));
     }
 
     /// Returns the pool's id.
@@ -203,14 +222,6 @@ impl Pool {
 
     pub(crate) fn start_retry_timer(&self) -> RetryTimer {
         RetryTimer::new(self.get_session().get_options().timeout)
-    }
-
-    /// Waits until `byte_count` bytes may be copied. A larger write than the budget takes all of it.
-    pub(crate) async fn reserve_gather_bytes(&self, byte_count: u64) -> Option<SemaphorePermit<'_>> {
-        match byte_count.min(GATHER_BYTES_MAX.into()) as u32 {
-            0 => None,
-            permit_count => self.shared.gather_budget.acquire_many(permit_count).await.ok(),
-        }
     }
 }
 

@@ -86,10 +86,14 @@ enum Unit {
 
 impl Pool {
     /// Returns a new random id. The streams of one connection continue each other's cycle, so that many short ones use
-    /// as few servers as a long one, and load them as evenly.
+    /// as few servers as a long one, and load them as evenly. Consecutive connections start in consecutive groups; see
+    /// `journal/first-groups.md`.
     pub fn allocate_stream_id(&self) -> Result<StreamId> {
         let name = draw_random_id()?;
-        let first_group = *self.shared.first_stream_group.get_or_init(|| self.place_stream(name).first_group);
+        let first_group = match self.shared.client_index.get() {
+            Some(&index) => self.place_stream(index.into()).first_group,
+            None => *self.shared.first_stream_group.get_or_init(|| self.place_stream(name).first_group),
+        };
         let unit_count = self.shared.stream_bytes.load(Ordering::Relaxed) / Stream::UNIT_BYTES.get_value() as u64;
         Ok(StreamId { name, first_group, phase: (unit_count / BATCH_UNIT_COUNT.get_value() % CYCLE_GROUP_COUNT) as u8 })
     }

@@ -52,13 +52,16 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
             advance_horizon(node, container, limit, is_urgent).await
         }
         PoolRequest::DrawTicket => {
-            run_merged(node, MergeableRequest::DrawTicket).await.map(|()| PoolReply::Ticket(node.relay.get_ticket()))
+            run_merged(node, MergeableRequest::DrawTicket).await.map(|_| PoolReply::Ticket(node.relay.get_ticket()))
+        }
+        PoolRequest::DrawClientIndexes(count) => {
+            run_merged(node, MergeableRequest::DrawClientIndexes(count)).await.map(PoolReply::ClientIndex)
         }
         request => call_leader(node, LeaderRequest::Execute(caller, request)).await,
     }
 }
 
-async fn run_merged(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
+async fn run_merged(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
     let round = merge_request(node, request);
     // The margin lets a round's more specific error arrive first.
     run_with_timeout(PARENT_TIMEOUT + REQUEST_TIMEOUT + RETRY_DELAY_MAX, round).await

@@ -35,7 +35,7 @@ pub(crate) enum PeerRequest {
     Voter(VoterId, VoterRequest),
     /// Refused unless the server leads the pool service. Answered by `LeaderResponse`.
     Leader { known: Versions, request: LeaderRequest },
-    /// Asks the sender's parent to merge the request with others. Answered by `(Update, Ticket)`.
+    /// Asks the sender's parent to merge the request with others. Answered by `(Update, Ticket, u32)`.
     Relay { child: ServerId, known: Versions, request: MergeableRequest },
     /// Answered by `Survey`.
     Survey,

@@ -11,8 +11,10 @@ use std::time::Duration;
 use epochstore_protocol::{
     Error, PoolMap, PoolReply, PoolRequest, Result, ServerId, Threshold, Ticket, define_threshold,
 };
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Caller;
@@ -31,22 +33,27 @@ const HORIZON_PARENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// While several children are active, a relay passes their requests on once per this interval.
 const MERGE_INTERVAL: Duration = Duration::from_millis(40);
 
-/// In a pool of up to this many servers, each asks the leader for tickets directly: a small job's flush waits for one.
+/// In a pool of up to this many servers, each asks the leader for draws directly: a small job's flush waits for one.
 const DIRECT_TICKET_SERVER_COUNT_MAX: Threshold<usize> = define_threshold!(40, 0..=4);
 
-/// A request whose only result is a current view, or a new ticket.
+/// A request whose only result is a current view, a new ticket or a range of client indexes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MergeableRequest {
     Synchronize,
     AdvanceHorizons(HorizonLimits),
     DrawTicket,
+    DrawClientIndexes(u32),
 }
+
+/// A count of client indexes, and the receiver of the first.
+type IndexDraw = (u32, oneshot::Sender<u32>);
 
 #[derive(Default)]
 pub(crate) struct Relay {
     synchronization: Coalescer,
     horizon_advances: Coalescer<HorizonLimits>,
     ticket_draws: Coalescer,
+    index_draws: Coalescer<Vec<IndexDraw>>,
     highest_ticket: Mutex<Ticket>,
     /// The sender of the last relayed request, and the time at which it is or was passed on.
     last_release: Mutex<Option<(ServerId, Instant)>>,
@@ -63,6 +70,30 @@ impl Relay {
         *highest_ticket = ticket.max(*highest_ticket);
     }
 
+    /// Returns the first of `count` indexes. Concurrent callers divide the range that one call of `draw_total` returns.
+    async fn draw_client_indexes<F: Future<Output = Result<u32>>>(
+        &self,
+        count: u32,
+        draw_total: impl Fn(u32) -> F,
+    ) -> Result<u32> {
+        let run_round = |draws: Vec<IndexDraw>| {
+            draw_total(draws.iter().map(|draw| draw.0).fold(0, u32::wrapping_add)).map_ok(|mut index| {
+                for (count, sender) in draws {
+                    let _ = sender.send(index);
+                    index = index.wrapping_add(count);
+                }
+            })
+        };
+        loop {
+            let (sender, mut receiver) = oneshot::channel();
+            self.index_draws.join_round(|draws| draws.push((count, sender)), run_round).await?;
+            // The draw is lost if it was in another caller's round that failed.
+            if let Ok(index) = receiver.try_recv() {
+                return Ok(index);
+            }
+        }
+    }
+
     /// Returns when to pass on a request. A child that is the only active one is not delayed.
     fn schedule_release(&self, now: Instant, child: ServerId) -> Instant {
         let mut last_release = self.last_release.lock();
@@ -77,20 +108,22 @@ impl Relay {
 }
 
 /// Returns once the leader has executed `request` in a round that started after this call, and the view has its update.
-pub(crate) async fn merge_request(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
+/// The result is the first of the client indexes that `request` draws, or 0.
+pub(crate) async fn merge_request(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
+    let (relay, send_request) = (&node.relay, |request| send_to_parent(node, request).map_ok(drop));
     match request {
-        MergeableRequest::Synchronize => {
-            let run_round = |()| send_to_parent(node, MergeableRequest::Synchronize);
-            node.relay.synchronization.join_round(|()| (), run_round).await
-        }
-        MergeableRequest::DrawTicket => {
-            node.relay.ticket_draws.join_round(|()| (), |()| send_to_parent(node, MergeableRequest::DrawTicket)).await
-        }
+        MergeableRequest::Synchronize => relay.synchronization.join_round(|()| (), |()| send_request(request)).await?,
+        MergeableRequest::DrawTicket => relay.ticket_draws.join_round(|()| (), |()| send_request(request)).await?,
         MergeableRequest::AdvanceHorizons(limits) => {
-            let run_round = |batch| send_to_parent(node, MergeableRequest::AdvanceHorizons(batch));
-            node.relay.horizon_advances.join_round(|batch| batch.add_limits(&limits), run_round).await
+            let run_round = |batch| send_request(MergeableRequest::AdvanceHorizons(batch));
+            relay.horizon_advances.join_round(|batch| batch.add_limits(&limits), run_round).await?
+        }
+        MergeableRequest::DrawClientIndexes(count) => {
+            let draw_total = |total_count| send_to_parent(node, MergeableRequest::DrawClientIndexes(total_count));
+            return relay.draw_client_indexes(count, draw_total).await;
         }
     }
+    Ok(0)
 }
 
 /// Answers `PeerRequest::Relay`.
@@ -99,7 +132,7 @@ pub(crate) async fn relay_request(
     child: ServerId,
     known: Versions,
     request: MergeableRequest,
-) -> Result<(Update, Ticket)> {
+) -> Result<(Update, Ticket, u32)> {
     if node.view.get_instance().is_none() {
         return Err(Error::Unavailable(format!("server {} is not registered in a pool yet", node.get_address())));
     }
@@ -108,16 +141,16 @@ pub(crate) async fn relay_request(
     if release_time > now {
         sleep_until(release_time).await;
     }
-    merge_request(node, request).await?;
-    Ok((node.view.get_state().publication.compute_update(known), node.relay.get_ticket()))
+    let client_index = merge_request(node, request).await?;
+    Ok((node.view.get_state().publication.compute_update(known), node.relay.get_ticket(), client_index))
 }
 
-async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<()> {
+async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
     if let Some((child, parent)) = find_relay(node, &request) {
         let relayed = PeerRequest::Relay { child, known: node.view.get_versions(), request: request.clone() };
         let timeout = match request {
-            MergeableRequest::Synchronize | MergeableRequest::DrawTicket => PARENT_TIMEOUT,
             MergeableRequest::AdvanceHorizons(_) => HORIZON_PARENT_TIMEOUT,
+            _ => PARENT_TIMEOUT,
         };
         // A new map or leader means that the parent, or a server above it, may have failed.
         let tree_change = node.view.wait_for_state({
@@ -128,27 +161,30 @@ async fn send_to_parent(node: &Arc<Node>, request: MergeableRequest) -> Result<(
             result = node.call_server(&parent, relayed, timeout) => result,
             () = tree_change => Err(Error::Unavailable("the map or the leader has changed".into())),
         };
-        let apply_reply = |(update, ticket)| {
+        let apply_reply = |(update, ticket, client_index)| {
             node.relay.record_ticket(ticket);
-            node.view.apply_update(update)
+            node.view.apply_update(update).map(|()| client_index)
         };
         match result.and_then(apply_reply) {
-            Ok(()) => return Ok(()),
+            Ok(client_index) => return Ok(client_index),
             Err(error) => tracing::debug!(parent, %error, "bypassing a relay"),
         }
     }
-    match request {
-        MergeableRequest::DrawTicket => {
-            match call_leader(node, LeaderRequest::Execute(Caller::SERVER, PoolRequest::DrawTicket)).await? {
-                PoolReply::Ticket(ticket) => {
-                    node.relay.record_ticket(ticket);
-                    Ok(())
-                }
-                reply => Err(Error::Malformed(format!("the leader answered a request for a ticket with {reply:?}"))),
-            }
+    let request = match request {
+        MergeableRequest::DrawTicket => PoolRequest::DrawTicket,
+        MergeableRequest::DrawClientIndexes(count) => PoolRequest::DrawClientIndexes(count),
+        MergeableRequest::Synchronize => return call_leader(node, LeaderRequest::Synchronize).await.map(|()| 0),
+        MergeableRequest::AdvanceHorizons(limits) => {
+            return call_leader(node, LeaderRequest::AdvanceHorizons(limits)).await.map(|()| 0);
         }
-        MergeableRequest::Synchronize => call_leader(node, LeaderRequest::Synchronize).await,
-        MergeableRequest::AdvanceHorizons(limits) => call_leader(node, LeaderRequest::AdvanceHorizons(limits)).await,
+    };
+    match call_leader(node, LeaderRequest::Execute(Caller::SERVER, request)).await? {
+        PoolReply::Ticket(ticket) => {
+            node.relay.record_ticket(ticket);
+            Ok(0)
+        }
+        PoolReply::ClientIndex(index) => Ok(index),
+        reply => Err(Error::Malformed(format!("the leader answered a draw with {reply:?}"))),
     }
 }
 
@@ -159,7 +195,7 @@ fn get_tree_version(state: &ViewState) -> impl PartialEq + use<> {
 /// Returns this server's id and its parent's address, unless the parent is the leader.
 fn find_relay(node: &Node, request: &MergeableRequest) -> Option<(ServerId, String)> {
     let (map, server) = (node.view.get_map()?, node.view.get_instance()?.server);
-    if matches!(request, MergeableRequest::DrawTicket)
+    if matches!(request, MergeableRequest::DrawTicket | MergeableRequest::DrawClientIndexes(_))
         && !DIRECT_TICKET_SERVER_COUNT_MAX.is_exceeded_by(map.servers.len())
     {
         return None;
@@ -207,6 +243,23 @@ mod tests {
             path.get(1).into_iter().for_each(|parent| child_counts[parent.0 as usize] += 1);
         }
         assert_eq!(child_counts.into_iter().max(), Some(CHILD_COUNT_MAX.get_value()));
+    }
+
+    #[tokio::test]
+    async fn concurrent_draws_get_consecutive_ranges_and_survive_a_failed_round() {
+        let (relay, leader) = (Relay::default(), &Mutex::new((0, u32::MAX - 1)));
+        let draw_total = |count| async move {
+            tokio::task::yield_now().await;
+            let (round_count, next_index) = &mut *leader.lock();
+            *round_count += 1;
+            if *round_count == 2 {
+                return Err(Error::Aborted);
+            }
+            Ok(std::mem::replace(next_index, next_index.wrapping_add(count)))
+        };
+        let draws = [1, 2, 3, 4, 5].map(|count| relay.draw_client_indexes(count, draw_total));
+        let indexes = futures::future::join_all(draws).await;
+        assert_eq!(indexes, [Ok(u32::MAX - 1), Err(Error::Aborted), Ok(u32::MAX), Ok(2), Ok(6)]);
     }
 
     #[test]

@@ -211,6 +211,9 @@ pub enum PoolRequest {
         /// The candidate's epoch, which is now closed in every group.
         epoch: Epoch,
     },
+    /// Takes this many consecutive client indexes, which balance placement. They repeat after a change of the leader.
+    /// Answered by `ClientIndex` with the first. Servers merge concurrent requests along a tree.
+    DrawClientIndexes(u32),
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.
@@ -265,4 +268,6 @@ pub enum PoolReply {
     Ticket(Ticket),
     /// All known credentials.
     Credentials(CredentialListing),
+    /// A client index. Sums of them wrap around.
+    ClientIndex(u32),
 }

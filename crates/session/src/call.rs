@@ -340,6 +340,7 @@ fn is_update(request: &PoolRequest) -> bool {
             | PoolRequest::ListContainers
             | PoolRequest::ListCredentials
             | PoolRequest::DrawTicket
+            | PoolRequest::DrawClientIndexes(_)
             | PoolRequest::BeginSnapshot { .. }
             | PoolRequest::GetConfigurations(_)
     )

@@ -120,6 +120,7 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         PoolRequest::CreateContainer { .. } => ("creating a container", Right::Administer),
         PoolRequest::OpenContainer(_) => ("opening a container", Right::Connect),
         PoolRequest::GetContainer(container) => ("opening a container", Right::Read(container)),
+        PoolRequest::DrawClientIndexes(_) => ("drawing a client index", Right::Connect),
         PoolRequest::DrawTicket => ("drawing a ticket", Right::Connect),
         PoolRequest::ListContainers => ("listing containers", Right::Administer),
         PoolRequest::DeleteContainer(_) => ("deleting a container", Right::Administer),

@@ -1,12 +1,16 @@
 //! Checkpoints that several connections write, compared with a model.
 
-use epochstore_client::{Error, Pool, Selection};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochstore_client::{Bytes, Error, Pool, PoolFile, Selection, SessionOptions};
 use epochstore_dataset::{
     Attribute, AttributeValue, CheckpointSelector, CheckpointWriter, DataType, Hyperslab, MemoryLayout, Run,
     VariableDefinition,
 };
 use epochstore_local_cluster::{ClusterOptions, TemporaryCluster};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -203,4 +207,49 @@ async fn declarations_of_different_ranks_merge_at_the_commit() {
     let owner = run.begin_checkpoint(3, LATEST).await.unwrap();
     attach_rank(&pool, &owner).set_attributes(&build_units("K")).await.unwrap();
     assert!(matches!(owner.commit().await, Err(Error::ConditionFailed(_))), "an unflushed attribute was dropped");
+}
+
+/// The runtime has one thread, so nothing is sent during the puts.
+#[tokio::test]
+async fn zero_copy_puts_with_halos_exceed_the_buffer_limit_without_waiting() {
+    let cluster = start_cluster(5);
+    let options = SessionOptions { put_buffer_bytes: 8 << 20, ..Default::default() };
+    let pool = Pool::connect_with(PoolFile::load(&cluster.get_pool_path()).unwrap(), options).await.unwrap();
+    let (run, shape, memory_shape) = (create_run(&pool, "halos").await, [20, 500, 500], vec![20, 506, 506]);
+    let memory = Bytes::from(encode_words(0..20 * 506 * 506));
+    let interior = list_flat_indexes(&Selection::new(&[0, 3, 3], &shape).into(), &memory_shape);
+    let expected = encode_words(interior.into_iter().map(|index| index as u32));
+    let layout = MemoryLayout::Interior { shape: memory_shape, start: vec![0, 3, 3] };
+    let (writer, slab) = (run.begin_checkpoint(1, LATEST).await.unwrap(), Selection::new(&[0; 3], &shape).into());
+    for (name, is_incremental) in [("streamed", false), ("incremental", true)] {
+        let definition = VariableDefinition { is_incremental, ..define_words(&shape) };
+        let variable = writer.define_variable(name, definition).await.unwrap();
+        let put = tokio::task::unconstrained(variable.put_zero_copy(&slab, memory.clone(), &layout));
+        assert_eq!(put.now_or_never(), Some(Ok(())), "the put of {name:?} waited");
+    }
+    writer.commit().await.unwrap();
+    assert!(memory.is_unique(), "the commit returned before the buffer was released");
+    for variable in run.open_checkpoint(LATEST).await.unwrap().list_variables().await.unwrap() {
+        let mut actual = vec![0; expected.len()];
+        variable.get(&slab, &mut actual, DENSE).await.unwrap();
+        assert!(actual == expected, "{:?} differs", variable.get_name());
+    }
+}
+
+#[tokio::test]
+async fn the_streams_of_concurrent_connections_start_in_distinct_groups() {
+    const GROUP_COUNT: u16 = 40;
+    let options = ClusterOptions { group_count: Some(GROUP_COUNT), ..common::build_cluster_options(5) };
+    let cluster = common::start_cluster(&options);
+    let object =
+        connect(&cluster).await.create_container("groups", Default::default()).await.unwrap().open_file_tree_object();
+    let pools = join_all((0..GROUP_COUNT).map(|_| connect(&cluster))).await;
+    let find_first_dkey =
+        |pool: &Pool| object.open_stream(pool.allocate_stream_id().unwrap()).find_colocated_dkey(b"").to_vec();
+    let wait_for_indexes = async {
+        while BTreeSet::from_iter(pools.iter().map(find_first_dkey)).len() < pools.len() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_indexes).await.expect("two connections share a first group");
 }

@@ -56,6 +56,7 @@ pub(crate) struct Leader {
     /// Signalled after a request that can create a pin with an earlier expiry time.
     pin_created: Notify,
     ticket_count: AtomicU64,
+    client_count: AtomicU64,
 }
 
 impl Leader {
@@ -83,6 +84,7 @@ impl Leader {
             horizons: horizons::HorizonQueue::default(),
             pin_created: Notify::new(),
             ticket_count: AtomicU64::new(0),
+            client_count: AtomicU64::new(0),
         };
         (Arc::new(leader), receiver)
     }
@@ -135,6 +137,9 @@ impl Leader {
                 let voters = list_voter_servers(&membership, |id| self.is_established_voter(id));
                 let catalog_usage = self.list_catalog_usage();
                 Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage }))
+            }
+            PoolRequest::DrawClientIndexes(count) => {
+                Ok(PoolReply::ClientIndex(self.client_count.fetch_add(count.into(), Ordering::Relaxed) as u32))
             }
             PoolRequest::DrawTicket => {
                 // No successor had issued a ticket when the request arrived, or a quorum would not confirm this leader.

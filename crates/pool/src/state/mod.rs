@@ -202,7 +202,10 @@ impl PoolState {
             PoolRequest::Drain(servers) => self.get_servers_mut()?.drain_servers(servers)?,
             PoolRequest::Exclude(servers) => self.get_servers_mut()?.exclude_servers(servers)?,
             PoolRequest::Reintegrate(servers) => self.get_servers_mut()?.reintegrate_servers(servers)?,
-            PoolRequest::GetServiceStatus | PoolRequest::DrawTicket | PoolRequest::Recover { .. } => {
+            PoolRequest::GetServiceStatus
+            | PoolRequest::DrawTicket
+            | PoolRequest::DrawClientIndexes(_)
+            | PoolRequest::Recover { .. } => {
                 return Err(Error::InvalidArgument(format!("{request:?} needs running servers")));
             }
             PoolRequest::ReportUnreachable { .. } => {}

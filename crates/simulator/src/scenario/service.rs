@@ -80,6 +80,7 @@ fn call_pool(world: &World, server: ServerId, request: &PoolRequest) -> Result<P
         PoolRequest::DrawTicket => {
             Ok(PoolReply::Ticket(Ticket { leadership: (1, 1), sequence: cluster.create_token() }))
         }
+        PoolRequest::DrawClientIndexes(_) => Ok(PoolReply::ClientIndex(cluster.create_token() as u32)),
         request => cluster.call_pool(request),
     }
 }
