@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochstore_client::{Error, Pool, Selection};
-use epochstore_dataset::{CheckpointSelector, DataType, MemoryLayout, Run, VariableDefinition};
+use epochstore_dataset::{CheckpointSelector, DataType, Hyperslab, MemoryLayout, Run, VariableDefinition};
 use epochstore_local_cluster::ClusterOptions;
 use epochstore_protocol::{PoolReply, PoolRequest};
 
@@ -124,4 +124,22 @@ async fn new_job_waits_for_a_slow_reclamation_of_flushed_data() {
         assert!(matches!(result, Ok(_) | Err(Error::EpochReclaimed { .. })), "{result:?}");
     };
     tokio::join!(flush_as_new_job(), finish_snapshot).0.unwrap().commit().await.unwrap();
+}
+
+/// The put becomes 200 writes that run one at a time, and each would retry for seconds.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flush_reports_exhausted_index_memory_without_waiting_for_its_other_writes() {
+    let cluster = create_cluster(&build_cluster_options(5));
+    let mut start = Shell(cluster.get_directory()).build_command("cluster start --dir .");
+    assert!(start.env("EPOCHSTORE_INDEX_MEMORY", "2MiB").output().unwrap().status.success());
+    let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
+    let run = Run::new(pool.create_container("storm", Default::default()).await.unwrap());
+    let writer = run.begin_checkpoint(1, CheckpointSelector::Latest).await.unwrap();
+    let definition =
+        VariableDefinition { is_incremental: true, ..VariableDefinition::new(DataType::UInt8, &[400_000]) };
+    let variable = writer.define_variable("scattered", definition).await.unwrap();
+    let slab = Hyperslab { step: [2][..].into(), ..Selection::new(&[0], &[200_000]).into() };
+    let put_result = variable.put(&slab, &vec![1; 200_000], &MemoryLayout::Dense).await;
+    let result = put_result.and(tokio::time::timeout(Duration::from_secs(90), writer.flush()).await.unwrap());
+    assert!(matches!(result, Err(Error::NoSpace(_))), "{result:?}");
 }
