@@ -17,8 +17,6 @@ use foldhash::{HashMap, HashSet};
 /// The window starts at this size, and grows by this factor with each get that it has served.
 const FIRST_WINDOW_BYTES: Threshold<u64> = define_threshold!(512 << 10, 0..=30_000);
 const WINDOW_GROWTH: u64 = 32;
-/// Beyond this size, the window is at most half of what it has served, so that its memory is used more than once.
-const SHORT_WINDOW_BYTES_MAX: u64 = 16 << 20;
 /// The window is refilled once half of it, or this much, is free. Gets that are fetched together share requests.
 const REFILL_BYTES: u64 = 8 << 20;
 /// Each get counts as at least this much, since it may cost a device read.
@@ -91,7 +89,6 @@ pub(super) struct Predictor<K> {
     expected_bytes: u64,
     skipped_bytes: u64,
     window_bytes: u64,
-    served_bytes: u64,
     evictable_bytes: u64,
 }
 
@@ -163,7 +160,6 @@ impl<K: TrackKey> Predictor<K> {
             expected_bytes: 0,
             skipped_bytes: 0,
             window_bytes: 0,
-            served_bytes: 0,
             evictable_bytes: bytes_max / 4,
         }
     }
@@ -181,9 +177,7 @@ impl<K: TrackKey> Predictor<K> {
 
         let mut may_evict = false;
         if is_served {
-            self.served_bytes += get_bytes;
-            let window_bytes_max = SHORT_WINDOW_BYTES_MAX.max(self.served_bytes / 2);
-            self.window_bytes = window_bytes_max.min(self.get_window_bytes().max(get_bytes) * WINDOW_GROWTH);
+            self.window_bytes = self.bytes_max.min(self.get_window_bytes().max(get_bytes) * WINDOW_GROWTH);
             self.continue_track(current);
         } else if self.get_track(id).visited.insert(variable) {
             may_evict = self.restart_track(current, get_bytes);
