@@ -389,8 +389,8 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         Masked elements are stored as the fill value. Floats are rounded to the variable's dtype, and any other change
         of a value raises `InvalidArgumentError` before anything is written.
 
-        With `zero_copy`, `values` must stay unchanged until the next flush or commit returns. The copy is then avoided
-        if `values` is a C-contiguous array of the variable's dtype, and `key` is a box without steps.
+        With `zero_copy`, `values` must stay unchanged until the next flush or commit returns. The put makes no copy
+        if `values` is an array of the variable's dtype, with any strides, and `key` has no index array.
         """
         self.checkpoint._get_native().run_put(lambda: self._write_selection(key, values, zero_copy))
 
