@@ -46,7 +46,7 @@ class RunVariable(xarray.Variable):
     def values(self) -> NDArray[Any]:
         # One get fills the result. Dask would hold every chunk in memory, and then copy them all on one thread.
         source = None if self.chunks is None else self._find_lazy_source()
-        return super().values if source is None else source.values
+        return super().values if source is None or _has_stored_values(source._data) else source.values
 
     @values.setter
     def values(self, values: Any) -> None:
@@ -59,3 +59,10 @@ class RunVariable(xarray.Variable):
         if isinstance(adapter, indexing.ImplicitToExplicitIndexingAdapter) and len(set(self.dims)) == self.ndim:
             return xarray.Variable(self.dims, adapter.array)
         return None
+
+
+def _has_stored_values(array: object) -> bool:
+    """Return whether a wrapper in `array` returns memory that it keeps, which the caller could then modify."""
+    if isinstance(array, indexing.MemoryCachedArray | indexing.NumpyIndexingAdapter):
+        return True
+    return hasattr(array, "array") and _has_stored_values(array.array)

@@ -92,6 +92,21 @@ def test_dask_selections_match_numpy(run: epochstore.Run) -> None:
     assert field[0, 0, 0, 0] == field.values[0, 0, 0, 0] == -1
 
 
+@pytest.mark.parametrize("has_cache", [False, True])
+def test_dask_values_share_no_memory_with_their_source(run: epochstore.Run, has_cache: bool) -> None:
+    write_field(run, 0)
+    source = xarray.open_dataset(run, cache=has_cache)["temperature"]
+    expected = xarray.load_dataset(run)["temperature"]
+    if not has_cache:
+        # The assignment loads a copy of the whole variable.
+        source[0, 0] = expected[0, 0] = 7
+    chunked = source.chunk()
+    for field in [chunked, chunked[0, 1:]]:
+        field.values[...] = -1
+    for field in [chunked, chunked.compute(), source]:
+        np.testing.assert_array_equal(field.values, expected)
+
+
 def test_steps_may_differ_in_variables_shapes_and_attributes(run: epochstore.Run, tmp_path: Path) -> None:
     for step in [1, 2]:
         with run.begin_checkpoint(step) as checkpoint:
