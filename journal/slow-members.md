@@ -1,10 +1,77 @@
-# Writing around a slow member, or waiting for it
+# The pool decides that a server is slow
+
+A stripe needs all its receipts, so one bad server sets the time of a checkpoint. On 36 servers with their own links, one link
+at a quarter of the rate cost a factor of 2.6, and 15% packet loss 3.0 to 3.5. The [first design](#the-first-design-each-client-avoids-a-member),
+in which each client avoided a member, did not help there: a rank sees a few stripes, and commits still waited for the server.
+
+## Options
+
+| option | outcome |
+|---|---|
+| each client avoids a member | Built first, and removed. It needed a factor of 8, and resent whole stripes. |
+| redirection: a writer sends a late unit to another group | Not built; rejected by arithmetic. Of 36 servers, one is in half of all groups, so the other half would take all units. A server that shares no group with it is in all of those, and gets twice its load. Each late unit is also sent twice, 18 fragments instead of 1, and the commit still closes the 8 groups whose index is on the slow server. |
+| mark it down | Its fragments are rebuilt during the checkpoint, and stripes lose a parity. |
+| a state in the map | Chosen. One fragment of each waiting stripe is sent again, and readers know whom to decode around. |
+
+**Substitutes.** One spare per group gives some servers several slots more. So a group gains up to 18, which rotate per stripe; a
+test bounds the busiest server's excess by 3/N from 19 servers on. They remain members in the state `Recovered`, because rebuild
+would otherwise copy their fragments back.
+
+**Index roles** reuse the linked failover, whose witness is backfilled while the group serves. On leaving, the copy therefore
+follows the handover: copying first would keep the slow replica in every commit. On return it precedes it, in the state `SlowBackup`.
+
+## Detection
+
+Each server judges itself, from summaries that random peers return with UDP probes. A central judge would need ten reports per
+second from each of 512 servers. Latency and replication lag are not evidence of a low rate, because the queue of a healthy pool
+collects at its busiest server too. The evidence is the rate under backlog, against the peers' last saturated or peak rate.
+
+All runs had 36 servers, 216 ranks and links of 100 Mbit/s behind 2 MiB queues, on 32 cores with a load average of 130 to 270
+from other work. They are single runs, and the transport changed between them, so only the counts are comparable.
+
+| rule for links | healthy servers called slow, by run |
+|---|---|
+| the rate under backlog of the last 0.3 s | at least 2; 0; 0; 9; 1; 1; at least 3; 1 |
+| the upper quartile of 2 s, and a probing load from 8 peers | 0 in 5 runs |
+
+I had assumed that a backlog means a full link. But healthy links fell to 3% of their rate for up to a second while transfers waited.
+A probing load separates the cases well: it measured 12.1 and 12.2 MB/s on wrongly accused servers, and 3.1 MB/s three times on the
+slow one. The two changes were not measured apart. Devices got the quartile too, after the host's real disk stalled under modelled
+ones, and at least three healthy servers were called slow in one of two runs.
+
+Loss is measured with trains of probes, of which only the answered ones count. Trains of one probe were a mistake: they can show no
+loss, so in a model of general congestion the peers looked clean, and three of 20 servers accused themselves.
+
+| condition | from the load to the verdict | checkpoint; restart, s | healthy run beside it |
+|---|---|---|---|
+| 15% loss | 0.6 s from the fault, before the load | 12.0; 9.7 | 12.4; 9.5, with false verdicts |
+| link at a quarter; first with the probing load requested over TCP | 2.6 s | 12.8; 9.4 | 10.9; 8.8 |
+| the same, requested by datagram at the first doubt | 2.4 s, including the job's start | 11.2; 10.1 | 11.8; 8.6 |
+| modelled disks of 20 MiB/s, one of 5 | 2.1 s | 9.3; 7.5 | 9.0; 8.0 |
+| the same, one of 15 IOPS | 2.2 s, including the job's start | 9.9; 7.9 | 9.0; 8.0 |
+
+The disk rows precede the quartile for devices. In the model without noise, a verdict on a rate takes at most 1 s.
+
+## A hung device
+
+A server restarts without a device whose write hangs for about 5 s while another works. At first that was permanent. A
+model-labelled review pointed out that a trim on all servers at once would then remove more than two fragments of a stripe, so the
+device now returns after 10 s of prompt writes. `execve` waits for a thread in uninterruptible sleep; such a server is down until
+the kernel ends the write.
+
+## Limits
+
+- One slow device of several keeps its index replicas, because the devices of groups are fixed for an incarnation.
+- Servers on one file system need 4 s of evidence, because their shares of it vary.
+- A rate that drops in the middle of a load is found about 1.5 s later than one that is low from the start.
+
+## The first design: each client avoids a member
 
 A stripe needs all its receipts, and on 20 servers 90% of the stripes include any one server. With every disk limited to
 50 MiB/s and one to 5 MiB/s, a 10 GiB checkpoint took 117 s instead of 12. Figures are from separate virtual machines:
 20 servers, 10 client machines, 1,560 ranks at queue depth 1.
 
-## Telling a slow server from a busy pool
+### Telling a slow server from a busy pool
 
 The first idea was to compare receipt latencies. It fails on paper: ranks wait for their writes, so the whole queue collects
 at the slowest server even if that is only 10% slower, and its latency is then many times its peers'. Comparing current
@@ -21,7 +88,7 @@ socket buffers would delay the commits of the groups that it leads. The slow ser
 have to move those too, but without fragments its disk has little to do: its commit latency was 0.6 ms. That holds for a
 limit on bandwidth. A disk with a high latency per operation was not measured, and would delay 4 of every 20 groups' commits.
 
-## Results
+### Results
 
 | | first checkpoint, s | second, s | stored / live |
 |---|---|---|---|
@@ -36,7 +103,7 @@ the waiting stripes again, and writes 1.29 device bytes per byte instead of 1.14
 in other changes to the write path, so the divisor does not explain their difference. After `wait`, aggregation had
 rewritten nothing more: 15+2 wastes 0.7%, and avoidance is refused where it would waste over 1/32, that is below 10 servers.
 
-## The first threshold was too low
+### The first threshold was too low
 
 With "below a quarter of the peak", nothing triggered on equal machines. Another set had two machines with a third of the
 others' TCP rate, and there it did, because a single tick overstates the peak.
@@ -50,7 +117,7 @@ A gain at 20 and a loss at 64 do not justify narrower stripes on a pool with not
 machines, stored / live was then 1.1250 at 20 servers, and at most 1.1252 at 64 and 256. The unequal set was not available
 for a repeat.
 
-## Limits
+### Limits
 
 Each client process learns for itself, and again after 60 s of activity, so a job's first checkpoint always pays. A process
 with one rank has only its own stripe as evidence; that case was not measured. A flag in the pool map, set from the servers'

@@ -5,29 +5,25 @@
 //! device needs no further message: the pool rebuilds exactly what it lacks.
 
 mod drain;
+mod hang;
 mod pool_directory;
 mod replicas;
 mod restart;
 mod selection;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use epochstore_pool::PoolNodeOptions;
-use epochstore_protocol::{
-    DeviceState, DeviceStatus, Error, PoolId, RecoveredReplica, Result, SlowCause, StorageStatus,
-};
+use epochstore_protocol::{DeviceState, DeviceStatus, Error, PoolId, RecoveredReplica, Result, StorageStatus};
 use epochstore_storage::{Target, TargetOptions};
 use futures::future::select_all;
 
 pub(crate) use self::drain::Drain;
-pub(crate) use self::restart::{read_failed_devices, restart_without_device, restore_process_name};
+pub(crate) use self::restart::{
+    read_failed_devices, restart_with_device, restart_without_device, restore_process_name,
+};
 pub(crate) use self::selection::TargetSelector;
 use crate::ServerConfig;
-
-/// A device fails if a write has made no progress for this many checks, in which another device completes one.
-const HANG_CHECK_COUNT: u32 = 4;
-const HANG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An open data directory.
 #[derive(Clone)]
@@ -147,27 +143,6 @@ impl Devices {
             })
         };
         select_all(self.iter_open().map(|device| Box::pin(wait(device)))).await.0
-    }
-
-    /// Counts checks instead of time, so that neither a pause of the process nor a stall of all devices fails one.
-    async fn wait_for_hang(&self, device: &Device) -> Error {
-        let mut check_count = 0;
-        while check_count < HANG_CHECK_COUNT {
-            tokio::time::sleep(HANG_CHECK_INTERVAL).await;
-            let is_stalled = device.target.get_stall_duration() >= HANG_CHECK_INTERVAL * (check_count + 1);
-            check_count = if is_stalled && self.has_working_device().await { check_count + 1 } else { 0 };
-        }
-        Error::Io(format!("a write has made no progress for {:.0?}", device.target.get_stall_duration()))
-    }
-
-    /// Returns whether an active device completes a durable write promptly. An idle one has no stall to show that.
-    async fn has_working_device(&self) -> bool {
-        let is_working = |device: &&Device| device.target.get_stall_duration() < HANG_CHECK_INTERVAL;
-        let Some(Device { target, .. }) = self.active.iter().find(is_working).cloned() else { return false };
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        let write = move || sender.send(target.run_probing_load(SlowCause::CommitLatency, &mut |_| false));
-        let _ = std::thread::Builder::new().name("probing-load".into()).spawn(write);
-        matches!(tokio::time::timeout(HANG_CHECK_INTERVAL / 4, receiver).await, Ok(Ok(Ok(()))))
     }
 }
 

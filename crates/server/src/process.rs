@@ -15,7 +15,8 @@ use crate::ServerConfig;
 use crate::coalescing::coalesce_wakeups;
 use crate::data_plane::DataPlane;
 use crate::devices::{
-    Device, Devices, Failure, RecoveredDevices, read_failed_devices, restart_without_device, restore_process_name,
+    Device, Devices, Failure, RecoveredDevices, read_failed_devices, restart_with_device, restart_without_device,
+    restore_process_name,
 };
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
@@ -139,6 +140,7 @@ async fn serve_until_exit(config: ServerConfig, key: PoolFile, recovered: Recove
     tokio::select! {
         Err(error) = start_data_plane => Err(error),
         failure = devices.wait_for_failure() => Err(handle_failure(failure)),
+        device = devices.wait_for_returning_device() => Err(restart_with_device(&devices.failed, device)),
         error = node.wait_for_failure() => Err(handle_node_failure(error)),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),

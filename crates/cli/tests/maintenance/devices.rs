@@ -148,6 +148,12 @@ async fn a_slow_device_is_avoided_and_a_hung_one_fails_alone() {
     write_until(&test, |status| is_failed(status, &directory)).await;
     let status = test.settle_and_audit().await;
     assert_eq!((status.down_servers, test.cluster.find_pid(0).unwrap()), (Vec::<ServerId>::new(), pid));
+
+    for fault in [DeviceFault::Slow, DeviceFault::Hung] {
+        set_device_fault(&test.cluster, 0, fault, None).unwrap();
+    }
+    test.wait_for_status(|status| status.health == Health::Healthy).await;
+    test.settle_and_audit().await;
 }
 
 #[tokio::test]

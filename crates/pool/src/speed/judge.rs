@@ -124,10 +124,10 @@ impl Judge {
         let commits = self.devices.iter().filter_map(|device| Some(device.commit?.microseconds));
         let loss = self.trains.compute_reference_loss(now);
         self.summary = Summary {
-            receive: self.receive.compute_rate(),
-            send: self.send.compute_rate(),
-            write: find_median_rate(|device| device.writes.rate),
-            read: find_median_rate(|device| device.reads.rate),
+            receive: self.receive.transfers.compute_rate(),
+            send: self.send.transfers.compute_rate(),
+            write: find_median_rate(|device| device.writes.compute_rate()),
+            read: find_median_rate(|device| device.reads.compute_rate()),
             commit_microseconds: compute_quartiles(commits, 1).map(|[_, median, _]| median),
             delay_microseconds: compute_quartiles(self.delays.iter().copied(), 3).map(|[_, median, _]| median),
             loss_percentage: (loss.probe_count > 0).then_some(loss.percentage),
@@ -145,7 +145,7 @@ impl Judge {
             (None, self.examine_link(SlowCause::SendRate, send, receive, |peer| peer.send)),
         ];
         for (index, device) in self.devices.iter().enumerate() {
-            let (write, read) = (device.writes.rate, device.reads.rate);
+            let (write, read) = (device.writes.compute_rate(), device.reads.compute_rate());
             suspicions.extend([
                 (Some(index), self.examine_device(SlowCause::WriteRate, write, read, |peer| peer.write)),
                 (Some(index), self.examine_device(SlowCause::ReadRate, read, write, |peer| peer.read)),
@@ -271,7 +271,7 @@ impl Judge {
             return None;
         }
         // Traffic in the reverse direction delays the grants and acknowledgments of this one.
-        let rate = own.compute_rate().capacity.max(reverse.transfers.rate.current);
+        let rate = own.transfers.compute_rate().capacity.max(reverse.transfers.rate.current);
         let suspicion = self.compare_rate(cause, rate, get_rate, LINK_DURATION)?;
         Some(Suspicion { progress_count_min: if own.has_probing_load() { 0 } else { u64::MAX }, ..suspicion })
     }
@@ -283,7 +283,7 @@ impl Judge {
         reverse: Rate,
         get_rate: fn(&Summary) -> Rate,
     ) -> Option<Suspicion> {
-        let rate = own.is_saturated.then_some(own.current.saturating_add(reverse.current))?;
+        let rate = own.is_saturated.then_some(own.capacity.saturating_add(reverse.current))?;
         let suspicion = self.compare_rate(cause, rate, get_rate, DEVICE_DURATION)?;
         if !self.is_device_shared() {
             return Some(suspicion);

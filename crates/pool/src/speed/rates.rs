@@ -32,11 +32,29 @@ pub(crate) struct Rate {
 #[derive(Default)]
 pub(super) struct RateHistory {
     samples: VecDeque<(Duration, TransferCounters)>,
+    /// The nonzero values of `rate.current` within `PEAK_LIFETIME`.
+    recent_rates: VecDeque<(Duration, u64)>,
     pub rate: Rate,
 }
 
 impl RateHistory {
     pub fn add_sample(&mut self, now: Duration, counters: TransferCounters) {
+        self.update_rate(now, counters);
+        while self.recent_rates.pop_front_if(|(time, _)| *time + PEAK_LIFETIME < now).is_some() {}
+        self.recent_rates.extend((self.rate.current > 0).then_some((now, self.rate.current)));
+    }
+
+    /// The capacity is at least the upper quartile of the recent rates, because retransmission timeouts, late clients
+    /// and stalls of a file system lower a healthy resource's rate for up to a second.
+    pub fn compute_rate(&self) -> Rate {
+        let rates = self.recent_rates.iter().map(|(_, rate)| *rate);
+        Rate {
+            capacity: compute_quartiles(rates, 1).map_or(0, |[.., upper]| upper).max(self.rate.capacity),
+            ..self.rate
+        }
+    }
+
+    fn update_rate(&mut self, now: Duration, counters: TransferCounters) {
         while self.samples.pop_front_if(|(time, _)| *time + HISTORY_DURATION < now).is_some() {}
         self.samples.push_back((now, counters));
         let mut earlier = self.samples.iter().rev().filter(|(time, _)| *time + RATE_WINDOW <= now);
@@ -73,8 +91,8 @@ pub(super) struct LinkHistory {
     pub transfers: RateHistory,
     /// The bytes of probing loads, which the link's counters omit.
     pub probing_bytes: u64,
-    /// The time, the rate and `probing_bytes` of each recent sample.
-    recent_samples: VecDeque<(Duration, u64, u64)>,
+    /// The time and `probing_bytes` of each recent sample.
+    recent_samples: VecDeque<(Duration, u64)>,
 }
 
 impl LinkHistory {
@@ -82,21 +100,13 @@ impl LinkHistory {
         counters.byte_count += self.probing_bytes;
         self.transfers.add_sample(now, counters);
         while self.recent_samples.pop_front_if(|(time, ..)| *time + PEAK_LIFETIME < now).is_some() {}
-        self.recent_samples.push_back((now, self.transfers.rate.current, self.probing_bytes));
-    }
-
-    /// The capacity is at least the upper quartile of the recent rates, because retransmission timeouts and late clients
-    /// lower a healthy link's rate for up to a second.
-    pub fn compute_rate(&self) -> Rate {
-        let rates = self.recent_samples.iter().map(|(_, rate, _)| *rate).filter(|&rate| rate > 0);
-        let capacity = compute_quartiles(rates, 1).map_or(0, |[.., upper]| upper).max(self.transfers.rate.capacity);
-        Rate { capacity, ..self.transfers.rate }
+        self.recent_samples.push_back((now, self.probing_bytes));
     }
 
     /// Returns whether the current rate covers a whole window of a probing load.
     pub fn has_probing_load(&self) -> bool {
-        let Some(&(now, _, total_bytes)) = self.recent_samples.back() else { return false };
-        let find_bytes = |age| self.recent_samples.iter().rfind(|(time, ..)| *time + age <= now).map(|sample| sample.2);
+        let Some(&(now, total_bytes)) = self.recent_samples.back() else { return false };
+        let find_bytes = |age| self.recent_samples.iter().rfind(|(time, ..)| *time + age <= now).map(|sample| sample.1);
         let [start_bytes, middle_bytes] = [RATE_WINDOW, RATE_WINDOW / 2].map(find_bytes);
         start_bytes.is_some() && start_bytes < middle_bytes && middle_bytes < Some(total_bytes)
     }

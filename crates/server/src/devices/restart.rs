@@ -1,8 +1,8 @@
 //! Starts a new incarnation without a failed device, by executing the program again in the same process.
 //!
 //! `execve` ends every thread and closes every descriptor, so to the pool it is a crash and an immediate restart. The
-//! process id stays, so it needs no supervisor. The list of failed devices is passed in the environment: it only grows,
-//! which bounds the restarts, and a start by the operator tries every device again.
+//! process id stays, so it needs no supervisor. The list of failed devices is passed in the environment: only a hung
+//! device leaves it, which bounds the restarts, and a start by the operator tries every device again.
 
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
@@ -44,6 +44,17 @@ pub(crate) fn restart_without_device(config: &ServerConfig, failed: &[DeviceStat
         return error;
     }
     tracing::error!(directory = %directory.display(), %error, "a device has failed; restarting without it");
+    Error::Io(format!("{} after a device failed: {error}", execute_program(failed)))
+}
+
+/// Returns only if the program cannot be executed.
+pub(crate) fn restart_with_device(failed: &[DeviceStatus], device: &DeviceStatus) -> Error {
+    tracing::warn!(directory = device.directory, "a hung device works again; restarting with it");
+    Error::Io(execute_program(failed.iter().filter(|&other| other != device).cloned().collect()))
+}
+
+/// Returns the description of its failure.
+fn execute_program(failed: Vec<DeviceStatus>) -> String {
     let causes = failed.into_iter().filter_map(|status| match status.state {
         DeviceState::Failed { cause } => Some((status.directory, cause.into())),
         _ => None,
@@ -52,5 +63,5 @@ pub(crate) fn restart_without_device(config: &ServerConfig, failed: &[DeviceStat
     let mut command = Command::new(EXECUTABLE_PATH);
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
     let exec_error = command.env(FAILED_DEVICES_VARIABLE, causes.collect::<toml::Table>().to_string()).exec();
-    Error::Io(format!("cannot execute {EXECUTABLE_PATH} ({exec_error}) after a device failed: {error}"))
+    format!("cannot execute {EXECUTABLE_PATH} ({exec_error})")
 }
