@@ -49,8 +49,11 @@ loss, so in a model of general congestion the peers looked clean, and three of 2
 | the same, requested by datagram at the first doubt | 2.4 s, including the job's start | 11.2; 10.1 | 11.8; 8.6 |
 | modelled disks of 20 MiB/s, one of 5 | 2.1 s | 9.3; 7.5 | 9.0; 8.0 |
 | the same, one of 15 IOPS | 2.2 s, including the job's start | 9.9; 7.9 | 9.0; 8.0 |
+| one of 5 MiB/s, with the quartile for devices | 4.8 s, including the job's start | 9.6; 7.8 | 10.4; 7.7 |
+| 15% loss from the commit on | 0.8 s from the fault | restart 11.4 | 8.6, earlier |
+| link at a quarter from the commit on | 3.7 s from the fault, including the restart's start | restart 11.8 | 8.6, earlier |
 
-The disk rows precede the quartile for devices. In the model without noise, a verdict on a rate takes at most 1 s.
+Foreign TCP flows, two lossy servers and a disk that slows down only for the restart were tested in the unit tests' model alone. In the model without noise, a verdict on a rate takes at most 1 s.
 
 ## A hung device
 
