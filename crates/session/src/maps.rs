@@ -29,12 +29,15 @@ use crate::session::Shared;
 /// Polls start at least a quarter of the time for which the poller has been running apart, within these bounds.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
+/// In a congested network, polls are also this many times the latency apart, up to the maximum.
+const POLL_LATENCY_FACTOR: u32 = 16;
+const CONGESTED_POLL_INTERVAL_MAX: Duration = Duration::from_secs(4);
 /// A fetch asks one more server after each interval of silence. The first interval is the last fetch's latency times
-/// the factor, and each further one is longer by the factor, within these bounds.
+/// the factor, and each further one is longer by the factor, within these bounds. A long latency raises the upper one.
 const STAGGER_INTERVAL_MIN: Duration = Duration::from_millis(80);
 const STAGGER_INTERVAL_MAX: Duration = Duration::from_millis(1500);
 const STAGGER_FACTOR: u32 = 3;
-/// An older latency says nothing about the network's present load.
+/// A latency says nothing about the network's load this long after the poll interval that it causes.
 const LATENCY_LIFETIME: Duration = Duration::from_secs(2);
 /// A fetch fails if no server answers for this long, or for the session's timeout if that is shorter.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -105,8 +108,16 @@ impl MapCache {
         self.seeds.is_empty()
     }
 
-    fn get_recent_latency(&self, lifetime: Duration) -> Option<Duration> {
-        self.last_latency.lock().filter(|(_, end_time)| end_time.elapsed() < lifetime).map(|(latency, _)| latency)
+    /// Returns zero if no fetch is recent.
+    fn get_recent_latency(&self) -> Duration {
+        let is_recent = |&(latency, end_time): &(Duration, Instant)| {
+            end_time.elapsed() < LATENCY_LIFETIME + 2 * compute_poll_delay(latency)
+        };
+        self.last_latency.lock().filter(is_recent).map_or(Duration::ZERO, |(latency, _)| latency)
+    }
+
+    fn has_contact_just_answered(&self) -> bool {
+        self.last_latency.lock().is_some_and(|(_, end_time)| end_time.elapsed() < MAP_WAIT_TIMEOUT)
     }
 
     /// Returns the contact's address. If there is none, or it is `excluded_address`, another server becomes the contact.
@@ -131,6 +142,10 @@ impl MapCache {
         let mapped = reachable.map(|entry| &entry.address).take(MAPPED_CANDIDATE_COUNT_MAX);
         mapped.chain(iter_shuffled(&self.seeds)).map(String::as_str)
     }
+}
+
+fn compute_poll_delay(latency: Duration) -> Duration {
+    CONGESTED_POLL_INTERVAL_MAX.min(latency.saturating_mul(POLL_LATENCY_FACTOR))
 }
 
 /// Visits each item once, from a random start. The stride separates neighbours, which often share a fault domain.
@@ -238,9 +253,9 @@ impl Session {
                 poller.minimum_version
             };
             let interval = (start_time.elapsed() / 4).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX);
-            let next_poll_time = Instant::now() + add_jitter(interval, draw_random_number());
+            let poll_time = Instant::now();
             // A held request would hide for its duration that the contact has failed while this session was idle.
-            let is_held = minimum_version <= maps.get_version() && maps.get_recent_latency(MAP_WAIT_TIMEOUT).is_some();
+            let is_held = minimum_version <= maps.get_version() && maps.has_contact_just_answered();
             // After an error, the operations that still wait request another poll.
             if !is_held {
                 let _ = self.fetch_map().await;
@@ -249,7 +264,8 @@ impl Session {
                 if is_held {
                     let _ = self.race_map_requests(FetchMode::Held).await;
                 }
-                sleep_until(next_poll_time).await;
+                let interval = interval.max(compute_poll_delay(maps.get_recent_latency()));
+                sleep_until(poll_time + add_jitter(interval, draw_random_number())).await;
             };
             tokio::select! {
                 biased;
@@ -290,7 +306,8 @@ impl Session {
         let mut last_error = Error::Unavailable("this server has no pool map yet".into());
         // A sum of intervals rather than a deadline, so that suspending the process does not expire it.
         let mut silence = Duration::ZERO;
-        let mut interval = maps.get_recent_latency(LATENCY_LIFETIME).unwrap_or_default();
+        let mut interval = maps.get_recent_latency();
+        let interval_max = (interval * STAGGER_FACTOR).clamp(STAGGER_INTERVAL_MAX, FETCH_TIMEOUT / 2);
         if mode == FetchMode::Held {
             // Every session of a busy pool waits like this, so a small delay must not make all of them dial.
             interval = interval.max(STAGGER_INTERVAL_MIN);
@@ -307,7 +324,7 @@ impl Session {
                 let due_time = Instant::now() + hold_duration;
                 replies.push(async move { (address, reply.await, due_time.elapsed()) });
             }
-            let next_interval = (interval * STAGGER_FACTOR).clamp(STAGGER_INTERVAL_MIN, STAGGER_INTERVAL_MAX);
+            let next_interval = (interval * STAGGER_FACTOR).clamp(STAGGER_INTERVAL_MIN, interval_max);
             let (address, reply, latency) = tokio::select! {
                 biased;
                 next = replies.next() => match next {

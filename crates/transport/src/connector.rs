@@ -37,7 +37,7 @@ use crate::link::UNSCHEDULED_BYTES_MAX;
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
 use crate::resolver::{refresh_address, resolve_address};
-use crate::socket::{acknowledge_received_bytes, convert_io_error};
+use crate::socket::{acknowledge_received_bytes, bound_retransmission_timeout, convert_io_error};
 
 /// A new attempt notices the end of a partition sooner than the kernel's exponential backoff does.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -370,6 +370,7 @@ impl ConnectionTask {
             authenticate_server(&mut stream, &self.dialer.credential, &self.connection.address, connect_time);
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await;
         handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
+        bound_retransmission_timeout(&stream, connect_time.elapsed());
         self.dialer.is_credential_verified.store(true, Ordering::Relaxed);
         Ok(stream)
     }

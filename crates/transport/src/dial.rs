@@ -8,6 +8,7 @@ use std::time::Duration;
 use epochstore_protocol::Role;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::socket::set_options;
@@ -20,9 +21,12 @@ const ATTEMPT_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// Notifications have no replies, so nothing else would notice.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// How many of the process's connects may make further attempts at once. If more are late, the cause is congestion.
+static RACE_BUDGET: Semaphore = Semaphore::const_new(2);
+
 /// Connects on behalf of a process whose credential has `role`.
 pub(crate) async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpStream> {
-    let stream = race_attempts(|| connect_first_address(addresses)).await?;
+    let stream = race_attempts(&RACE_BUDGET, || connect_first_address(addresses)).await?;
     if role == Role::Server
         && let Err(error) = SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))
     {
@@ -49,11 +53,12 @@ async fn connect_first_address(addresses: &[SocketAddr]) -> io::Result<TcpStream
 }
 
 /// Returns the first result of any attempt. The first attempt is never abandoned, since it may be in a long queue.
-async fn race_attempts<Attempt: Future>(start_attempt: impl Fn() -> Attempt) -> Attempt::Output {
+async fn race_attempts<Attempt: Future>(budget: &Semaphore, start_attempt: impl Fn() -> Attempt) -> Attempt::Output {
     let first_attempt = pin!(start_attempt());
     let further_attempts = async {
         let mut interval = ATTEMPT_INTERVAL_MIN;
         sleep(interval).await;
+        let _permit = budget.acquire().await;
         loop {
             match timeout(interval, start_attempt()).await {
                 Ok(result) => return result,
@@ -77,12 +82,24 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn many_late_connects_share_one_budget_of_further_attempts() {
+        let (attempt_count, budget) = (Cell::new(0), Semaphore::new(2));
+        let start_attempt = || {
+            attempt_count.set(attempt_count.get() + 1);
+            std::future::pending::<()>()
+        };
+        let connects = futures::future::join_all((0..18).map(|_| race_attempts(&budget, start_attempt)));
+        timeout(Duration::from_millis(3500), connects).await.unwrap_err();
+        assert_eq!(attempt_count.get(), 18 + 2 * 5);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn lost_attempts_are_replaced_and_a_slow_first_attempt_is_kept() {
         for (successful_index, latency, expected_duration, expected_count) in
             [(0, 10, 10, 1), (1, 10, 260, 2), (4, 10, 2010, 5), (0, 3500, 3500, 6)]
         {
             let (attempt_count, start_time) = (Cell::new(0), Instant::now());
-            race_attempts(|| {
+            race_attempts(&Semaphore::new(1), || {
                 let is_successful = attempt_count.replace(attempt_count.get() + 1) == successful_index;
                 sleep(Duration::from_millis(if is_successful { latency } else { 60_000 }))
             })

@@ -33,6 +33,7 @@ use crate::handshake::{Endpoint, HANDSHAKE_TIMEOUT, authenticate_client};
 use crate::link::{Link, LinkWeights};
 use crate::reader::FrameReader;
 use crate::responder::ReplyChannel;
+use crate::socket::bound_retransmission_timeout;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a refused connection stays open so that its peer can read the reason.
@@ -130,9 +131,13 @@ impl<S: Service> Server<S> {
         permit: OwnedSemaphorePermit,
         _socket: SocketPermit,
     ) {
+        let accept_time = Instant::now();
         // Boxed, so that an idle connection does not keep the handshake's state.
         let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
-            Ok(identity) => self.serve_connection(&mut stream, identity).await,
+            Ok(identity) => {
+                bound_retransmission_timeout(&stream, accept_time.elapsed());
+                self.serve_connection(&mut stream, identity).await
+            }
             Err(error) => Err(error),
         };
         match result {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -19,10 +20,13 @@ const INITIAL_RECEIVE_BYTES: usize = 512 << 10;
 /// Keepalive probes free the connections of hosts that lost power.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
-/// Bounds of TCP's retransmission timeout, instead of 200 ms and 120 s. The minimum exceeds a delayed acknowledgment. The
+/// The ranges of the bounds of TCP's retransmission timeout. The lowest minimum exceeds a delayed acknowledgment. The lowest
 /// maximum keeps a connection from sleeping long after a partition has healed.
-const RETRANSMISSION_TIMEOUT_MIN: Duration = Duration::from_millis(50);
-const RETRANSMISSION_TIMEOUT_MAX: Duration = Duration::from_secs(1);
+const TIMEOUT_MIN_RANGE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(200);
+const TIMEOUT_MAX_RANGE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(30);
+/// Those bounds are these multiples of the handshake's duration.
+const TIMEOUT_MIN_FACTOR: u32 = 4;
+const TIMEOUT_MAX_FACTOR: u32 = 40;
 /// Options of Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
@@ -61,14 +65,25 @@ pub(crate) fn set_options(socket: SockRef<'_>) -> io::Result<()> {
         socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX),
         socket.set_tcp_keepalive(&keepalive),
         replace_bbr(&socket),
-        set_option(&*socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, RETRANSMISSION_TIMEOUT_MIN.as_micros() as _),
-        set_option(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, RETRANSMISSION_TIMEOUT_MAX.as_millis() as _),
     ] {
         if let Err(error) = result {
             tracing::debug!(%error, "cannot set a TCP option");
         }
     }
     Ok(())
+}
+
+/// Makes a connection retransmit sooner than the kernel would, unless its handshake showed a congested network. There,
+/// retransmissions that do not back off would multiply the load.
+pub(crate) fn bound_retransmission_timeout(stream: &TcpStream, handshake_duration: Duration) {
+    let scale =
+        |factor, range: Range<Duration>| handshake_duration.saturating_mul(factor).clamp(range.start, range.end);
+    let minimum = (TCP_RTO_MIN_US, scale(TIMEOUT_MIN_FACTOR, TIMEOUT_MIN_RANGE).as_micros());
+    let maximum = (TCP_RTO_MAX_MS, scale(TIMEOUT_MAX_FACTOR, TIMEOUT_MAX_RANGE).as_millis());
+    for (name, value) in [minimum, maximum] {
+        // An older kernel keeps its defaults.
+        let _ = set_option(stream, libc::IPPROTO_TCP, name, value as libc::c_int);
+    }
 }
 
 /// After a burst of losses, BBR can mistake a connection that pauses between grants for one behind a policer, and then holds

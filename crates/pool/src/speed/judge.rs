@@ -175,7 +175,10 @@ impl Judge {
         let is_doubtful = |index: usize| {
             let (own, get_threshold) =
                 (self.summary.list_rates()[index], |peer: Rate| peer.capacity / 100 * SLOW_RATE_PERCENTAGES[1]);
-            own.is_saturated && self.count_peers(|peer| own.capacity < get_threshold(peer.list_rates()[index])) > 0
+            let faster_count = self.count_peers(|peer| own.capacity < get_threshold(peer.list_rates()[index]));
+            // In a saturated pool some peer is always faster, and probing loads would add to the congestion.
+            let is_pool_saturated = self.are_most_peers_saturated(|peer| peer.list_rates()[index]);
+            own.is_saturated && faster_count > if is_pool_saturated { self.peers.len() * 3 / 4 } else { 0 }
         };
         let first_index = if self.trains.has_queue() { 0 } else { 2 };
         (first_index..RATE_CAUSES.len()).find(|&index| is_doubtful(index)).map(|index| RATE_CAUSES[index])
@@ -208,6 +211,10 @@ impl Judge {
 
     fn count_peers(&self, is_counted: impl Fn(&Summary) -> bool) -> usize {
         self.peers.values().filter(|(_, peer)| is_counted(peer)).count()
+    }
+
+    fn are_most_peers_saturated(&self, get_rate: impl Fn(&Summary) -> Rate) -> bool {
+        2 * self.count_peers(|peer| get_rate(peer).is_measured) > self.peers.len()
     }
 
     fn is_device_shared(&self) -> bool {
@@ -272,7 +279,9 @@ impl Judge {
         }
         // Traffic in the reverse direction delays the grants and acknowledgments of this one.
         let rate = own.transfers.compute_rate().capacity.max(reverse.transfers.rate.current);
-        let suspicion = self.compare_rate(cause, rate, get_rate, LINK_DURATION)?;
+        // Saturated links that disagree with each other show a congested network, in which rates vary for seconds.
+        let duration_min = if self.are_most_peers_saturated(get_rate) { LONG_DURATION } else { LINK_DURATION };
+        let suspicion = self.compare_rate(cause, rate, get_rate, duration_min)?;
         Some(Suspicion { progress_count_min: if own.has_probing_load() { 0 } else { u64::MAX }, ..suspicion })
     }
 
@@ -305,8 +314,7 @@ impl Judge {
         duration_min: Duration,
     ) -> Option<Suspicion> {
         let [lower, peer_value, upper] = self.compare_peers(|peer| Some(get_rate(peer).capacity))?;
-        let do_peers_agree = lower >= upper / 100 * AGREEMENT_PERCENTAGE
-            && 2 * self.count_peers(|peer| get_rate(peer).is_measured) > self.peers.len();
+        let do_peers_agree = lower >= upper / 100 * AGREEMENT_PERCENTAGE && self.are_most_peers_saturated(get_rate);
         if value >= lower / 100 * SLOW_RATE_PERCENTAGES[usize::from(do_peers_agree)] {
             return None;
         }
