@@ -11,6 +11,7 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import patch
 
 from ranks_hosts import HostGroup
 from ranks_job import build_program
@@ -55,6 +56,8 @@ def start_model_pool(options: argparse.Namespace) -> Iterator[ModelPool]:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated by SIGTERM"))
     with tempfile.TemporaryDirectory(prefix="models-", dir=options.directory) as name:
         directory = Path(name).resolve()
-        with start_pool(options.binary, directory, "--servers", options.servers) as pool:
-            os.environ.update(pool.environment)
+        with (
+            start_pool(options.binary, directory, "--servers", options.servers) as pool,
+            patch.dict(os.environ, pool.environment),
+        ):
             yield ModelPool(Servers(options, HostGroup(0, 1, "", options.timeout), pool), directory)
