@@ -17,6 +17,8 @@ const FAILOVER_DELAY_MAX: Duration = Duration::from_millis(100);
 /// In a longer outage, the mean delay is the time since the first failure or the last new map, divided by this.
 const OUTAGE_DELAY_DIVISOR: u32 = 16;
 const OUTAGE_DELAY_MAX: Duration = Duration::from_secs(2);
+/// A new map restarts the timeout of an operation, during this many timeouts after its last progress.
+const MAP_RESTART_TIMEOUT_COUNT: u32 = 4;
 /// Aggregation may be freeing space, so `NoSpace` is retried for this long.
 const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each retry after `NoSpace` sends the data again, so it waits longer than others.
@@ -101,6 +103,8 @@ pub(crate) struct Retrier<'a> {
     /// The start of the operation, or its last progress.
     start_time: Duration,
     last_error: Option<Error>,
+    /// The highest version that was known at a failure.
+    map_version: MapVersion,
     /// When the last repetition of the attempt began.
     retry_time: Option<Instant>,
     _activity: Activity<'a>,
@@ -111,7 +115,15 @@ impl<'a> Retrier<'a> {
     pub fn new(session: &'a Session, operation: &'static str) -> Self {
         let schedule = RetrySchedule::new(operation, session.shared.options.timeout);
         let start_time = session.shared.watchdog.get_active_time();
-        Self { session, schedule, start_time, last_error: None, retry_time: None, _activity: session.begin_activity() }
+        Self {
+            session,
+            schedule,
+            start_time,
+            last_error: None,
+            map_version: MapVersion(0),
+            retry_time: None,
+            _activity: session.begin_activity(),
+        }
     }
 
     /// Restarts the timeout and the backoff.
@@ -152,6 +164,13 @@ impl<'a> Retrier<'a> {
     pub async fn back_off(&mut self, attempt_version: MapVersion, error: Error) -> Result<()> {
         let shared = &*self.session.shared;
         let required_version = if let Error::StaleMap { current } = error { current } else { MapVersion(0) };
+        // The failures under an older map say nothing about this one, and the attempts since may have waited in queues that
+        // advanced. `check_stall` still ends the operation if the pool serves nothing.
+        let version = required_version.max(shared.maps.get_version());
+        let duration = shared.watchdog.get_active_time().saturating_sub(self.start_time);
+        if version > self.map_version && duration / MAP_RESTART_TIMEOUT_COUNT < self.schedule.timeout {
+            (self.map_version, self.schedule.first_failure_time) = (version, None);
+        }
         loop {
             let now = shared.watchdog.get_active_time();
             let mut delay = self.schedule.handle_failure(now, &error, draw_random_number())?;

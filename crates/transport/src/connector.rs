@@ -39,8 +39,8 @@ use crate::reader::FrameReader;
 use crate::resolver::{refresh_address, resolve_address};
 use crate::socket::{acknowledge_received_bytes, bound_retransmission_timeout, convert_io_error};
 
-/// A new attempt notices the end of a partition sooner than the kernel's exponential backoff does.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Long enough for the kernel to back off. Redialling sooner keeps a congested link full of SYNs whose answers come too late.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Further requests on a connection fail with `Error::Unavailable`.
 const OUTSTANDING_REQUEST_COUNT_MAX: usize = 1 << 20;
 /// A notification is discarded while this many bytes of frames without payload are queued.
@@ -370,6 +370,7 @@ impl ConnectionTask {
             authenticate_server(&mut stream, &self.dialer.credential, &self.connection.address, connect_time);
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await;
         handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
+        crate::dial::record_handshake(connect_time.elapsed());
         bound_retransmission_timeout(&stream, connect_time.elapsed());
         self.dialer.is_credential_verified.store(true, Ordering::Relaxed);
         Ok(stream)

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::Role;
@@ -24,9 +25,22 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(6);
 /// How many of the process's connects may make further attempts at once. If more are late, the cause is congestion.
 static RACE_BUDGET: Semaphore = Semaphore::const_new(2);
 
+/// The intervals are multiplied by the duration of the process's last handshake divided by this, if that is longer.
+const CALM_HANDSHAKE_MILLISECONDS: u64 = 50;
+static LAST_HANDSHAKE_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
+
+/// Records how long it took to connect and authenticate.
+pub(crate) fn record_handshake(duration: Duration) {
+    LAST_HANDSHAKE_MILLISECONDS.store(duration.as_millis() as u64, Ordering::Relaxed);
+}
+
+fn get_congestion_factor() -> u32 {
+    (LAST_HANDSHAKE_MILLISECONDS.load(Ordering::Relaxed) / CALM_HANDSHAKE_MILLISECONDS).clamp(1, 8) as u32
+}
+
 /// Connects on behalf of a process whose credential has `role`.
 pub(crate) async fn connect_stream(addresses: &[SocketAddr], role: Role) -> io::Result<TcpStream> {
-    let stream = race_attempts(&RACE_BUDGET, || connect_first_address(addresses)).await?;
+    let stream = race_attempts(&RACE_BUDGET, get_congestion_factor, || connect_first_address(addresses)).await?;
     if role == Role::Server
         && let Err(error) = SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))
     {
@@ -53,14 +67,19 @@ async fn connect_first_address(addresses: &[SocketAddr]) -> io::Result<TcpStream
 }
 
 /// Returns the first result of any attempt. The first attempt is never abandoned, since it may be in a long queue.
-async fn race_attempts<Attempt: Future>(budget: &Semaphore, start_attempt: impl Fn() -> Attempt) -> Attempt::Output {
+async fn race_attempts<Attempt: Future>(
+    budget: &Semaphore,
+    get_factor: fn() -> u32,
+    start_attempt: impl Fn() -> Attempt,
+) -> Attempt::Output {
     let first_attempt = pin!(start_attempt());
     let further_attempts = async {
         let mut interval = ATTEMPT_INTERVAL_MIN;
         sleep(interval).await;
+        sleep(interval * (get_factor() - 1)).await;
         let _permit = budget.acquire().await;
         loop {
-            match timeout(interval, start_attempt()).await {
+            match timeout(interval * get_factor(), start_attempt()).await {
                 Ok(result) => return result,
                 Err(_) => interval = (interval * 2).min(ATTEMPT_INTERVAL_MAX),
             }
@@ -88,7 +107,7 @@ mod tests {
             attempt_count.set(attempt_count.get() + 1);
             std::future::pending::<()>()
         };
-        let connects = futures::future::join_all((0..18).map(|_| race_attempts(&budget, start_attempt)));
+        let connects = futures::future::join_all((0..18).map(|_| race_attempts(&budget, || 1, start_attempt)));
         timeout(Duration::from_millis(3500), connects).await.unwrap_err();
         assert_eq!(attempt_count.get(), 18 + 2 * 5);
     }
@@ -99,10 +118,14 @@ mod tests {
             [(0, 10, 10, 1), (1, 10, 260, 2), (4, 10, 2010, 5), (0, 3500, 3500, 6)]
         {
             let (attempt_count, start_time) = (Cell::new(0), Instant::now());
-            race_attempts(&Semaphore::new(1), || {
-                let is_successful = attempt_count.replace(attempt_count.get() + 1) == successful_index;
-                sleep(Duration::from_millis(if is_successful { latency } else { 60_000 }))
-            })
+            race_attempts(
+                &Semaphore::new(1),
+                || 1,
+                || {
+                    let is_successful = attempt_count.replace(attempt_count.get() + 1) == successful_index;
+                    sleep(Duration::from_millis(if is_successful { latency } else { 60_000 }))
+                },
+            )
             .await;
             assert_eq!((start_time.elapsed().as_millis(), attempt_count.get()), (expected_duration, expected_count));
         }
