@@ -24,6 +24,12 @@ current ones.
 - [trimmed-reads](trimmed-reads.md): selecting bytes at the holder with end-to-end checksums, also for decoding.
 - [holder-cache](holder-cache.md): sharing device reads between ranks, and fair queuing of reads.
 - [overload](overload.md): why 40,000 ranks first collapsed the pool, and five runs at that size.
+- [receiver-grants](receiver-grants.md): scheduling the payloads on a server's link, and what that costs where the processor is the limit.
+- [congestion-budgets](congestion-budgets.md): 40,000 ranks with 8 MiB each, and the reactions to delay that collapsed the slowest machines.
+- [slow-disks](slow-disks.md): the cache's growth for late readers, and short batches beside reads.
+- [first-groups](first-groups.md): dealing the groups of streams in turn.
+- [bounded-commit](bounded-commit.md): bounded flush records, deferred directories, and the commit of 40,000 ranks.
+- [analyst-reads](analyst-reads.md): piece tables by variable, shared layouts, samples of meshes, and one cache budget.
 - [rank-measurements](rank-measurements.md): every target for one process per rank, with its measured value.
 - [release-2-measurements](release-2-measurements.md): the second release on one machine.
 - [release-2-scaling](release-2-scaling.md): the second release on up to 256 server machines.
@@ -32,14 +38,16 @@ current ones.
 
 - [client-write-path](client-write-path.md): admission, packing and system calls per fragment.
 - [client-failure-handling](client-failure-handling.md): telling a failed server from overload and from a suspended client.
-- [hedged-reads](hedged-reads.md): when a read decodes around a silent holder.
-- [slow-members](slow-members.md): writing narrower stripes around a slow server, or waiting for it.
+- [hedged-reads](hedged-reads.md): when a read decodes around a late or slow holder, and the budget.
+- [slow-members](slow-members.md): how the pool decides that a server is slow; substitutes and readmission.
 - [coding-and-checksums](coding-and-checksums.md): the fragment format, and the verification of decoded bytes.
 - [transport](transport.md): batching, receive buffers and stalled peers.
 - [deep-packing](deep-packing.md): packs in flight, groups per array, and packed cross-group commits.
 - [inline-writes](inline-writes.md): tiny writes as stripes without holders, and their bounds.
 - [array-read-ahead](array-read-ahead.md): reading ahead without weakening reads of the latest state.
 - [retries-and-hosts](retries-and-hosts.md): one timeout per call, releasing zero-copy buffers, name lookups and floating-point traps.
+- [write-buffer](write-buffer.md): one write buffer, zero-copy puts in any layout, and the cost of first touches.
+- [checkpoint-read-ahead](checkpoint-read-ahead.md): one window for all selections, and what it may evict.
 
 ## Groups and the index
 
@@ -104,6 +112,16 @@ current ones.
 - [array-replacement](array-replacement.md): an atomic `put` of any size, and reclaiming a killed one.
 - [files](files.md): the namespace, sizes without a hot key, and the mount's caching.
 - [mpi-io](mpi-io.md): interception, committing writes before messages, and merging short runs.
+- [mpi-io-write-order](mpi-io-write-order.md): which MPI calls commit queued writes, and what ordered collective writes cost.
+- [file-consistency](file-consistency.md): reads at one epoch, ordered blocks, truncation and appends.
+- [mount](mount.md): committing each write, keeping the kernel's zero padding out of reads, and signals.
+- [boxes-and-runs](boxes-and-runs.md): gets and coverage without work per element or per pair of boxes.
+- [overwritten-units](overwritten-units.md): which equal streams a commit drops, and who frees overwritten units.
+- [finished-and-late-writers](finished-and-late-writers.md): flushes inside a block, the writer count, and late puts.
+- [variable-history](variable-history.md): how an incremental variable continues or is refused.
+- [commit-candidates](commit-candidates.md): commits that survive pauses, retention at a beginning, and imports.
+- [space-of-killed-jobs](space-of-killed-jobs.md): how a full pool frees a dead client's fragments for its successor.
+- [python-fork](python-fork.md): forks that copy no held lock, and the exit status after a failed commit.
 
 ## Correctness
 
@@ -113,3 +131,8 @@ current ones.
 - [file-damage](file-damage.md): damage to any file, full file systems, and fuzzing.
 - [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.
 - [simulating-production-clients](simulating-production-clients.md): one paused runtime per simulated process, and the faults that it found.
+- [tiny-thresholds](tiny-thresholds.md): seeded tiny values for the sizes that select a method, and the differential test of checkpoints.
+- [checkpoint-review](checkpoint-review.md): a model-labelled review of the fixes to checkpoints.
+- [file-review](file-review.md): the same for files, the mount and MPI-IO.
+- [grants-review](grants-review.md): the same for grants and the commit's merge.
+- [data-path-review](data-path-review.md): the same for the write buffer, the read path and the detectors.
