@@ -19,15 +19,15 @@ const CYCLIC_BYTES: u64 = 100 * RANK_COUNT;
 const BOX_COUNT: u64 = 20 * RANK_COUNT;
 const SCATTERED_BYTES: u64 = BOX_COUNT * BOX_COUNT;
 /// More than one unit of a stream.
-const LARGE_BYTES: u64 = (4 << 20) + 1000;
-const FILE_CHUNK_BYTES: u64 = 256 << 10;
+pub const LARGE_BYTES: u64 = (4 << 20) + 1000;
+pub const FILE_CHUNK_BYTES: u64 = 256 << 10;
 const FILE_TAIL_OFFSET: u64 = 2 * FILE_CHUNK_BYTES - 10_000;
 /// The pool service stores a snapshot of its state after this many log entries.
 const SERVICE_SNAPSHOT_ENTRY_COUNT: usize = 2048;
 const ONE_HOUR: Duration = Duration::from_secs(3600);
 
 /// Returns bytes in long runs, so that their parities compress well too.
-fn make_runs(indexes: impl IntoIterator<Item = u64>) -> Vec<u8> {
+pub fn make_runs(indexes: impl IntoIterator<Item = u64>) -> Vec<u8> {
     indexes.into_iter().map(|index| (1 + index / 20_011) as u8).collect()
 }
 
@@ -83,7 +83,7 @@ async fn write_files(container: &Container) {
     .unwrap();
 }
 
-async fn read_file(tree: &FileSystem, path: &[u8]) -> Vec<u8> {
+pub async fn read_file(tree: &FileSystem, path: &[u8]) -> Vec<u8> {
     let file = tree.open_path(path, OpenOptions::READ).await.unwrap();
     let mut contents = vec![0xff; file.get_size().await.unwrap() as usize];
     assert_eq!(file.read_at(0, &mut contents).await.unwrap(), contents.len());
@@ -145,7 +145,7 @@ pub async fn write_checkpoints(container: &Container) {
     }
 }
 
-async fn read_variable(checkpoint: &CheckpointReader, name: &str) -> Vec<u8> {
+pub async fn read_variable(checkpoint: &CheckpointReader, name: &str) -> Vec<u8> {
     let variable = checkpoint.open_variable(name).await.unwrap();
     let mut elements = vec![0xff; variable.get_definition().compute_size_bytes() as usize];
     variable.get(&variable.get_definition().select_all().into(), &mut elements, &Dense).await.unwrap();

@@ -1,12 +1,14 @@
 //! Opens pools that releases have stored. A fixture is never written again: a new format version adds another.
 
 mod format_3;
+mod format_4;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use epochstore_checker::FaultLibrary;
 use epochstore_client::{ObjectId, Pool, ReadPosition, Selection};
 use epochstore_dataset::CheckpointSelector::Latest;
 use epochstore_dataset::MemoryLayout::Dense;
@@ -96,16 +98,20 @@ async fn write_fixture() {
     shell.get_text("snapshot create storm first");
     let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
     format_3::write_container(&pool, "in-images").await;
+    format_4::write_truncated_file(&pool, "in-images").await;
+    format_4::write_checkpoints(&pool.create_container("patched", Default::default()).await.unwrap()).await;
     format_3::write_checkpoints(&pool.create_container("streamed", Default::default()).await.unwrap()).await;
     format_3::force_service_snapshot(&pool.open_container("storm").await.unwrap()).await;
     // A restart moves the writes so far into index checkpoints. The later ones stay in the logs.
     shell.get_text("cluster stop --dir .");
-    shell.get_text("cluster start --dir .");
+    let _library = FaultLibrary::install(&cluster).unwrap();
+    cluster.start(&Default::default()).unwrap();
     shell.put_bytes("storm/log --offset 100", b"overwritten");
     shell.put_bytes(&format!("storm/log --offset {}", CHUNK_BOUNDARY - 5000), &make_pattern(2, 10_000));
     shell.get_text("array delete storm/deleted");
 
     format_3::write_container(&pool, "in-logs").await;
+    format_4::write_truncated_file(&pool, "in-logs").await;
     let container = pool.open_container("storm").await.unwrap();
     let object = container.open_object(ObjectId(1)).unwrap();
     object.put(b"dkey", b"inline", "small").await.unwrap();
@@ -119,6 +125,7 @@ async fn write_fixture() {
     checkpoint.commit().await.unwrap();
 
     write_rollback(&shell);
+    format_4::write_with_slow_server(&cluster, &pool).await;
     write_linked_replicas(&cluster).await;
     let members = ["--hole-detection=raw", "--exclude=log", "--exclude=pid", "--owner=0", "--group=0", "."];
     run_tar(cluster.get_directory(), "-cSaf", &archive, &members);
@@ -171,6 +178,11 @@ async fn pool_of_format_3_opens_whole() {
     verify_fixture(3).await;
 }
 
+#[tokio::test]
+async fn pool_of_format_4_opens_whole() {
+    verify_fixture(4).await;
+}
+
 async fn verify_fixture(version: u16) {
     let (_lock, directory) = (lock_ports(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     run_tar(directory.path(), "-xf", &get_fixture_path(version), &[]);
@@ -197,6 +209,13 @@ async fn verify_fixture(version: u16) {
             format_3::verify_container(&pool, "in-images").await;
             format_3::verify_container(&pool, "in-logs").await;
             format_3::verify_checkpoints(&pool.open_container("streamed").await.unwrap()).await;
+        }
+        if version >= 4 {
+            let pool = Pool::connect(directory.path().join("pool.toml")).await.unwrap();
+            format_4::verify_truncated_file(&pool, "in-images").await;
+            format_4::verify_truncated_file(&pool, "in-logs").await;
+            format_4::verify_checkpoints(&pool.open_container("patched").await.unwrap()).await;
+            format_4::verify_substituted_array(&pool).await;
         }
     }
     shell.put_bytes("storm/new", b"still writable");
