@@ -37,7 +37,10 @@ def parse_arguments() -> argparse.Namespace:
         "and a failover just before each server fault, so that the fault meets witnesses",
     )
     record.add_argument(
-        "--faults", nargs="*", choices=CLIENT_FAULTS + SERVER_FAULTS, help="default: all; partitions need root and nft"
+        "--faults",
+        nargs="*",
+        choices=CLIENT_FAULTS + SERVER_FAULTS,
+        help="default: all; network faults need root, nft and tc",
     )
     check = commands.add_parser("check", help="check a recorded run")
     check.add_argument("directory", type=Path)

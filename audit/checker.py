@@ -42,5 +42,6 @@ def summarize_history(calls: list[Call]) -> dict[str, Any]:
         "acknowledged": Counter(call.kind for call in client_calls if call.is_acknowledged),
         "errors": Counter(f"{call.kind} {call.error}" for call in client_calls if call.error),
         "faults": Counter(call.arguments["name"] for call in select_calls(calls, "fault")),
+        "slow_state_count": len(select_calls(calls, "slow_state")),
         "server_events": next((call.arguments["counts"] for call in select_calls(calls, "server_events")), {}),
     }

@@ -13,6 +13,8 @@ from audit.servers import PARTITION_KINDS, LocalServers
 
 CLIENT_FAULTS = ("kill-client", "pause-client", "kill-job", "replace-job")
 DISK_FAULTS = ("empty-disk", "old-disk", "corrupt-disk")
+SLOW_FAULTS = ("slow-process", "slow-link", "lossy-link")
+NETWORK_FAULTS = (*PARTITION_KINDS, "slow-link", "lossy-link", "congestion", "flap")
 SERVER_FAULTS = (
     "kill",
     "pause",
@@ -24,9 +26,21 @@ SERVER_FAULTS = (
     "kill-all",
     "kill-many",
     *DISK_FAULTS,
-    *PARTITION_KINDS,
+    "slow-process",
+    *NETWORK_FAULTS,
 )
 CLIENT_PAUSE_SECONDS = 6.0
+_LINK_MBIT_RATE = 200
+_SLOW_LINK_MBIT_RATE = 20
+_LOSS_PERCENT = 15
+_SLOW_STATE_TIMEOUT_SECONDS = 10.0
+_FLAP_COUNT = 6
+
+
+def _disconnect_servers(
+    servers: LocalServers, kind: str, indexes: list[int]
+) -> contextlib.AbstractContextManager[None]:
+    return servers.pause_servers(indexes) if kind == "pause" else servers.partition_servers(kind, indexes)
 
 
 class FaultInjector:
@@ -101,8 +115,21 @@ class FaultInjector:
         # From below the failure detector's delay to beyond the start of rebuild.
         seconds = self._generator.choice([0.2, 1.0, 3.0, 8.0])
         if name == "pause" or name in PARTITION_KINDS:
-            with servers.pause_servers(pair) if name == "pause" else servers.partition_servers(name, pair):
+            with _disconnect_servers(servers, name, pair):
                 time.sleep(seconds + 1)
+        elif name in SLOW_FAULTS:
+            self._fail_beside_slow_server(servers, name, indexes[0], indexes[1:3], seconds)
+        elif name == "congestion":
+            # Payloads wait for grants and replies are paced, so these clients stop while they hold a share of a link.
+            with servers.limit_links(dict.fromkeys(indexes, _LINK_MBIT_RATE)):
+                for client_fault in ("pause-client", "kill-client", "replace-job"):
+                    self._inject_client_fault(client_fault)
+        elif name == "flap":
+            for _ in range(_FLAP_COUNT):
+                kind = self._generator.choice(("pause", *PARTITION_KINDS))
+                with _disconnect_servers(servers, kind, self._generator.sample(pair, self._generator.randint(1, 2))):
+                    time.sleep(self._generator.uniform(0.2, 2.5))
+                time.sleep(self._generator.uniform(0.05, 1.5))
         elif name == "drain":
             servers.run_pool_command("drain", indexes[0])
             time.sleep(seconds)
@@ -137,6 +164,23 @@ class FaultInjector:
                 servers.wait_for_recovery()
         else:
             self._restart_pair(servers, name, pair, seconds)
+
+    def _fail_beside_slow_server(
+        self, servers: LocalServers, name: str, slow_index: int, pair: list[int], seconds: float
+    ) -> None:
+        """A slow server is no failure, so `pair` loses its disks during or after the move of that server's roles."""
+        condition: contextlib.AbstractContextManager[None]
+        if name == "slow-process":
+            condition = servers.throttle_server(slow_index)
+        elif name == "lossy-link":
+            condition = servers.lose_packets(slow_index, _LOSS_PERCENT)
+        else:
+            rates = dict.fromkeys(range(servers.count), _LINK_MBIT_RATE)
+            condition = servers.limit_links(rates | {slow_index: _SLOW_LINK_MBIT_RATE})
+        with condition:
+            servers.wait_for_slow_state(slow_index, _SLOW_STATE_TIMEOUT_SECONDS)
+            time.sleep(self._generator.choice([0, 0.3, 3.0]))
+            self._restart_pair(servers, "empty-disk", pair, seconds)
 
     def _fail_in_turn(self, servers: LocalServers, pair: list[int], seconds: float) -> None:
         """Kill the second server during or just after the first one's failover. Their disks become old or empty."""

@@ -12,11 +12,11 @@ from pathlib import Path
 
 import epochstore
 from audit.clients import ClientProcesses
-from audit.faults import FaultInjector
+from audit.faults import NETWORK_FAULTS, FaultInjector
 from audit.filler import verify_filler, write_filler
 from audit.history import CallLog, load_calls, select_calls
 from audit.object_client import COLD_ARRAY_NAME, HOT_ARRAY_NAMES
-from audit.servers import PARTITION_KINDS, LocalServers, get_status, run_command, wait_for_recovery
+from audit.servers import LocalServers, get_status, run_command, wait_for_recovery
 from audit.workload import (
     GUEST_POOL_FILE_NAME,
     HISTORY_WINDOW_SECONDS,
@@ -67,7 +67,7 @@ def record_history(settings: Settings) -> None:
         contextlib.ExitStack() as stack,
     ):
         if pool_path is None:
-            has_partitions = not set(settings.faults).isdisjoint(PARTITION_KINDS)
+            has_partitions = not set(settings.faults).isdisjoint(NETWORK_FAULTS)
             directory = settings.directory / "pool"
             flags = ["--groups", settings.server_count] * settings.has_large_index
             servers = LocalServers(log, settings.binary, directory, settings.server_count, has_partitions, *flags)

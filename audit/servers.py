@@ -1,4 +1,4 @@
-"""A local pool whose servers are children of this process, and the packet filter that partitions them."""
+"""A local pool whose servers are children of this process, and the packet filters that partition or slow them."""
 
 from __future__ import annotations
 
@@ -11,6 +11,7 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import tomllib
 from collections import Counter
@@ -27,6 +28,8 @@ _FIRST_GROUP_ID = 60_000
 _RECOVERY_TIMEOUT_SECONDS = 120
 _CORRUPT_BYTES_PER_FILE = 20
 _VOTER_COUNT = 5
+_THROTTLED_PAUSE_SECONDS = 0.16
+_THROTTLED_RUN_SECONDS = 0.04
 _LOG_FILTER = "info,openraft=off,epochstore_group::context=debug"
 _RARE_EVENT_PATTERN = re.compile(r'rare event name="([^"]+)"')
 
@@ -109,13 +112,55 @@ class LocalServers:
             self._processes[index].send_signal(signal.SIGCONT)
 
     @contextlib.contextmanager
-    def partition_servers(self, kind: str, indexes: list[int]) -> Iterator[None]:
-        assert self._is_partitionable, "packet filters belong in this process's own network namespace"
+    def throttle_server(self, index: int) -> Iterator[None]:
+        """Pause the server five times per second, each time for less than the failure detector's timeout."""
+        stop_event = threading.Event()
+
+        def repeat_pauses() -> None:
+            while not stop_event.wait(_THROTTLED_RUN_SECONDS):
+                with self.pause_servers([index]):
+                    time.sleep(_THROTTLED_PAUSE_SECONDS)
+
+        thread = threading.Thread(target=repeat_pauses)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop_event.set()
+            thread.join()
+
+    @contextlib.contextmanager
+    def limit_links(self, mbit_rates: dict[int, int]) -> Iterator[None]:
+        """Limit each direction of the connections that a server accepts. `mbit_rates` maps its index to Mbit/s."""
+        assert self._is_partitionable, "rate limits belong in this process's own network namespace"
+        commands = ["qdisc add dev lo root handle 1: htb"]
+        for index, rate in mbit_rates.items():
+            for direction, field in enumerate(("dport", "sport")):
+                class_id, match = f"1:{2 * index + direction + 1:x}", f"ip {field} {self._get_port(index)} 0xffff"
+                commands += [
+                    f"class add dev lo parent 1: classid {class_id} htb rate {rate}mbit burst 256k quantum 65536",
+                    f"qdisc add dev lo parent {class_id} bfifo limit 4m",
+                    f"filter add dev lo parent 1: protocol ip prio 1 u32 match {match} flowid {class_id}",
+                ]
+        subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+        yield
+        subprocess.run(["tc", "qdisc", "delete", "dev", "lo", "root"], check=True)
+
+    def lose_packets(self, index: int, percent: int) -> contextlib.AbstractContextManager[None]:
+        condition = f"{self._get_port(index)} numgen random mod 100 <= {percent - 1}"
+        return self._drop_packets([f"th {field} {condition}" for field in ("dport", "sport")])
+
+    def partition_servers(self, kind: str, indexes: list[int]) -> contextlib.AbstractContextManager[None]:
         sets = {}
         for prefix, side in [("", indexes), ("other_", [index for index in range(self.count) if index not in indexes])]:
             sets[f"{prefix}groups"] = str({_FIRST_GROUP_ID + index for index in side})
             sets[f"{prefix}ports"] = str({self._get_port(index) for index in side})
-        rules = "".join(f"{rule.format(**sets)} meta mark set 1;" for rule in _PARTITION_RULES[kind])
+        return self._drop_packets([rule.format(**sets) for rule in _PARTITION_RULES[kind]])
+
+    @contextlib.contextmanager
+    def _drop_packets(self, matches: list[str]) -> Iterator[None]:
+        assert self._is_partitionable, "packet filters belong in this process's own network namespace"
+        rules = "".join(f"{match} meta mark set 1;" for match in matches)
         # Packets are dropped on arrival, because a drop on output is reported to the sender.
         table = f"""table inet audit {{
             chain marking {{ type filter hook output priority 0; {rules} }}
@@ -160,6 +205,15 @@ class LocalServers:
                 return
             time.sleep(0.1)
         raise TimeoutError(f"servers_down did not reach {expected_count} within {_RECOVERY_TIMEOUT_SECONDS} s")
+
+    def wait_for_slow_state(self, index: int, timeout: float) -> None:
+        """Wait until the pool marks the server slow, and log that. A lightly loaded pool may not within `timeout`."""
+        deadline = time.monotonic() + timeout
+        while time.monotonic() < deadline:
+            if index in get_status(self._binary, self.pool_path)["slow_servers"]:
+                self._log.record_event("slow_state", index=index)
+                return
+            time.sleep(0.1)
 
     def find_service_leader(self) -> int:
         """Return the index of the pool service's leader. A local server's id is its index."""
