@@ -25,6 +25,8 @@ pub enum FaultKind {
     CorruptFiles,
     /// Two added devices, write errors on one of the three, and a drain. With one victim, SIGKILL of another server too
     FailDevice,
+    /// The same with an `fdatasync` that blocks, after which the device must return without an operator
+    HangDevice,
     /// A drain of a server's device to two added ones, and back with SIGKILL during it
     DrainDevice,
     /// A device that flaps between a slow and a normal `fdatasync`. The next fault meets its server still marked slow

@@ -101,7 +101,9 @@ impl Injector<'_> {
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::CorruptFiles => {
                 return self.damage_disks(fault.kind, victims).await;
             }
-            FaultKind::FailDevice | FaultKind::DrainDevice => return self.change_devices(fault.kind, victims).await,
+            FaultKind::FailDevice | FaultKind::HangDevice | FaultKind::DrainDevice => {
+                return self.change_devices(fault.kind, victims).await;
+            }
             FaultKind::SlowDevice => self.slow_down_devices(victims).await?,
             FaultKind::StaleClients => {
                 // Their pending writes lose more fragments than a stripe tolerates, and must store them again.

@@ -26,8 +26,10 @@ impl Injector<'_> {
         }
         self.restart_servers(victims).await?;
         self.sleep_up_to(DISK_AGE_MAX).await;
-        if kind == FaultKind::FailDevice {
-            self.fail_devices(victims).await?;
+        match kind {
+            FaultKind::FailDevice => self.fail_devices(victims, DeviceFault::Failed).await?,
+            FaultKind::HangDevice => self.fail_devices(victims, DeviceFault::Hung).await?,
+            _ => {}
         }
         self.remove_added_devices(victims).await
     }
@@ -57,9 +59,9 @@ impl Injector<'_> {
         [original.clone(), original.with_file_name("added-1"), original.with_file_name("added-2")]
     }
 
-    /// Fails one device of each victim, and kills another server too if the pool tolerates that. Each device returns
-    /// at the next start, empty or with its old contents.
-    async fn fail_devices(&mut self, victims: &[usize]) -> Result<()> {
+    /// Fails one device of each victim, and kills another server too if the pool tolerates that. A hung device
+    /// returns by itself, and a failed one at the next start, empty or with its old contents.
+    async fn fail_devices(&mut self, victims: &[usize], fault: DeviceFault) -> Result<()> {
         let cluster = self.cluster;
         self.wait_for_full_redundancy(&[]).await?;
         let mut failed_directories = Vec::new();
@@ -67,7 +69,7 @@ impl Injector<'_> {
             cluster.find_pid(victim)?.map(verify_library_loaded).transpose()?;
             let directories = self.list_directories(victim);
             let directory = &directories[self.rng.random_range(0..directories.len())];
-            set_device_fault(cluster, victim, DeviceFault::Failed, Some(directory))?;
+            set_device_fault(cluster, victim, fault, Some(directory))?;
             failed_directories.push(directory.clone());
         }
         if victims.len() < PARITY_FRAGMENT_COUNT {
@@ -81,11 +83,19 @@ impl Injector<'_> {
             |status: &PoolStatus| victims.iter().all(|&victim| status.servers[victim].devices.iter().any(is_failed));
         self.wait_for_status("the failed devices are reported", is_reported).await?;
         self.wait_for_full_redundancy(&[]).await?;
+        let is_hung = matches!(fault, DeviceFault::Hung);
         for (&victim, directory) in victims.iter().zip(failed_directories) {
-            set_device_fault(cluster, victim, DeviceFault::Failed, None)?;
-            if self.rng.random() {
+            set_device_fault(cluster, victim, fault, None)?;
+            if !is_hung && self.rng.random() {
                 std::fs::remove_dir_all(directory)?;
             }
+        }
+        if is_hung {
+            let have_returned = |status: &PoolStatus| {
+                let mut device_lists = victims.iter().map(|&victim| &status.servers[victim].devices);
+                device_lists.all(|devices| !devices.is_empty() && !devices.iter().any(is_failed))
+            };
+            self.wait_for_status("the hung devices have returned", have_returned).await?;
         }
         Ok(())
     }
