@@ -11,7 +11,7 @@ from audit.clients import ClientProcesses
 from audit.history import CallLog
 from audit.servers import PARTITION_KINDS, LocalServers
 
-CLIENT_FAULTS = ("kill-client", "pause-client", "kill-job", "replace-job")
+CLIENT_FAULTS = ("kill-client", "pause-client", "kill-job", "pause-job", "replace-job")
 DISK_FAULTS = ("empty-disk", "old-disk", "corrupt-disk")
 SLOW_FAULTS = ("slow-process", "slow-link", "lossy-link")
 NETWORK_FAULTS = (*PARTITION_KINDS, "slow-link", "lossy-link", "congestion", "flap")
