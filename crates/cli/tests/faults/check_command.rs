@@ -38,6 +38,11 @@ async fn history_is_correct_when_a_device_fails() {
 }
 
 #[tokio::test]
+async fn history_is_correct_when_a_device_hangs() {
+    check_temporary_pool_for(2, "hang-device").await;
+}
+
+#[tokio::test]
 async fn history_is_correct_while_devices_are_drained() {
     check_temporary_pool_for(2, "drain-device").await;
 }
