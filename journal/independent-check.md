@@ -288,6 +288,50 @@ logged a damaged end in 21 total power losses.
 - A device that fails while its server runs, which `epochstore check` injects.
 - Files through a mount, C or MPI-IO; several writers of one file; truncation, removal and rollback of files; a killed file client.
 
+## Grants, slow servers and hung devices
+
+The audit had no limited link and no slow server, and neither checker had a hung device. They got these faults. No check changed.
+
+| fault | what it does |
+|---|---|
+| `slow-process`, `lossy-link`, `slow-link` | One server runs a fifth of the time, loses 15% of its packets, or has a tenth of the others' rate. Two others then lose their disks. |
+| `congestion` | Every link has 200 Mbit/s, while clients and a job are paused and killed. |
+| `flap` | Two servers are paused or cut off six times, for 0.2 to 2.5 s each. |
+| `pause-job` | A job is paused for three history windows, and continues. |
+| `hang-device`, in `epochstore check` | One of three devices blocks in `fdatasync`, is rebuilt, and must return by itself. |
+
+### Runs
+
+The release profile ran on a shared host, at load averages of 25 to 120. All but the first two rows have the product of `d86d5e6`.
+
+| check | servers | faults | calls | bytes compared | violations |
+|---|---|---|---|---|---|
+| audit, seed 501, on a shared disk | 10 | the five new ones of servers | 21,259 | 1.9 GB | 1, of P6 |
+| the same on a memory file system | 10 | the same | 33,959 | 3.2 GB | 0 |
+| audit, seed 503 | 10 | all 25 | 276,756 | 24.1 GB | 0 |
+| audit, seed 504 | 6 | 14 of `pause-job` | 53,362 | 5.7 GB | 0 |
+| `epochstore check`, seed 511 | 8 | two each of hung and slow devices, kills and pauses; 19 of clients | 29,900 | | 0 |
+| simulator: 250 seeds from 700,000, and 100 from 710,000 | | | | | 2 |
+| with limited links: 250 from 500,700,000, and 125 from 500,710,000 | | | | | 0 |
+| with files: 300 from 1,000,700,000 | | | | | 0 |
+
+### Findings
+
+| finding | cause |
+|---|---|
+| In seeds 700,143 and 710,053, a read of intact data failed with `DataUnreadable`. | A client whose selection exceeds a gather's span limit requests whole blocks, and the holder applied the limit to those too. That takes the limit's tiny value, because a fragment has far fewer blocks than the default of 8,192. |
+| P6: a `begin` took 10.6 s under `congestion`, across another client's pause. | Judged to be the host, without proof. It ended 5.9 s after the resumption. The median of small calls was 0.1 to 0.7 s then, and up to 0.4 s with no fault. On the memory file system it fell to 0.01 s during a pause. The limit stays at 4 s. |
+| A test filled a pool of six servers through a mount, which once accepted 16 MiB after `ENOSPC`. | Probably a server was down or slow. 22 undisturbed fills all ended at 189 MiB, and accepted nothing more. Twelve with a paused or throttled server ended at 148 to 174 MiB, with five servers full. Five of those then accepted 1 to 11 MiB, as narrow stripes were rewritten. The full 16 MiB was not reproduced. |
+| A requested scrub took 199 s under load, although the manual said "at full speed". | It yields to clients by design, which the manual now says. |
+
+### Not covered
+
+- `slow-process` and `lossy-link` made their server slow in all three runs. `slow-link` never did within its 10 s at this light load.
+- The three commits that a pause interrupted in seed 504 were all refused, for causes that the model accepts. So that run shows no
+  commit that succeeds after a pause.
+- No counter shows how many grants expired, or how many replies were cancelled.
+- Pools with 16+2 stripes, and power loss on separate machines.
+
 ## Limits of the audit
 
 - The load is light: about 300 calls per second, and at most five ranks per attempt. It looks for wrong orderings, not
