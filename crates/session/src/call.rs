@@ -21,7 +21,7 @@ use crate::watchdog::LAGGING_SILENCE;
 const HELD_REQUEST_TIMEOUT_COUNT: u32 = 4;
 /// A connection to a holder or leader that has been silent for this long is replaced. They answer or report progress
 /// sooner, so the cause is a lost reset, or TCP's backoff, which outlasts a partition by up to its whole duration.
-const RECONNECT_SILENCE: Duration = Duration::from_secs(12);
+pub(crate) const RECONNECT_SILENCE: Duration = Duration::from_secs(12);
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);

@@ -56,11 +56,21 @@ impl<'a> StripeRead<'a> {
 
     /// Does not ask the holders that have failed already. The caller keeps the watchdog ticking.
     pub async fn read_ranges(&mut self, ranges: &[Span]) -> Result<Vec<Vec<Bytes>>> {
+        let watchdog = &self.session.shared.watchdog;
+        let (start_time, was_recoverable) = (watchdog.get_active_time(), self.is_recoverable());
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
+        // The caller repeats a read that fails soon. One that has waited in queues has used up that time.
+        let has_waited =
+            || was_recoverable && watchdog.get_active_time() >= start_time + crate::call::RECONNECT_SILENCE;
         // In a saturated network, connects to healthy holders time out.
         for _ in 0..RECONNECT_COUNT_MAX {
-            let is_recoverable = can_decode_without(find_down_indexes(self.session, self.location));
-            if !matches!(result, Err(Error::DataUnreadable(_))) || !is_recoverable || !self.forget_disconnections() {
+            if !matches!(result, Err(Error::DataUnreadable(_))) {
+                break;
+            }
+            if has_waited() {
+                Box::pin(self.wait_for_readmission()).await;
+            }
+            if !self.is_recoverable() || !(self.forget_disconnections() || has_waited()) {
                 break;
             }
             result = Box::pin(self.run_pass(ranges, DownHolders::Skip)).await;
@@ -69,6 +79,20 @@ impl<'a> StripeRead<'a> {
             result = self.run_pass(ranges, DownHolders::Try).await;
         }
         result.map_err(|error| self.add_failures(error))
+    }
+
+    fn is_recoverable(&self) -> bool {
+        can_decode_without(find_down_indexes(self.session, self.location))
+    }
+
+    /// Waits, for up to the session's timeout, until enough holders are up. Congestion may have marked them down.
+    async fn wait_for_readmission(&self) {
+        let shared = &*self.session.shared;
+        let start_time = shared.watchdog.get_active_time();
+        while !self.is_recoverable() && shared.watchdog.get_active_time() - start_time < shared.options.timeout {
+            self.session.request_map(epochstore_protocol::MapVersion(0));
+            shared.events.notified().await;
+        }
     }
 
     /// Removes the failures of connections, and returns whether there were any.

@@ -32,8 +32,6 @@ const CONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
 const CONNECT_DELAY_MAX: Duration = Duration::from_secs(1);
 /// A service check starts this many requests, each on a new connection, so that a few lost packets cannot fail it.
 const SERVICE_ATTEMPT_COUNT: u32 = 4;
-/// Upper bound of the time between those requests, which is two silence timeouts.
-const SERVICE_ATTEMPT_INTERVAL_MAX: Duration = Duration::from_secs(3);
 /// The count of servers that both ends of a broken link are asked to ping.
 const LINK_PEER_COUNT: usize = 16;
 
@@ -159,11 +157,10 @@ pub(crate) async fn is_serving_requests(node: &Node, address: &str) -> bool {
     let mut attempts = FuturesUnordered::new();
     for _ in 0..SERVICE_ATTEMPT_COUNT {
         attempts.push(send_request());
-        let compute_interval = |timeout: Duration| (timeout * 2).min(SERVICE_ATTEMPT_INTERVAL_MAX);
         tokio::select! {
             biased;
             true = attempts.by_ref().any(|result| std::future::ready(result.is_ok())) => return true,
-            () = node.detector.delays.wait_for_timeout(None, compute_interval) => {}
+            () = node.detector.delays.wait_for_timeout(None, |timeout| timeout * 2) => {}
         }
     }
     false

@@ -174,7 +174,9 @@ impl Leader {
                 confirm_failure(node, suspect, &address, silence).await.then_some(suspect)
             }
             // The reporter's test was on new connections, so a success elsewhere means a broken link.
-            Finding::NotServing if is_serving_requests(node, &address).await => choose_end(None),
+            Finding::NotServing if is_serving_requests(node, &address).await => {
+                (reporter != suspect).then(|| choose_end(None))?
+            }
             Finding::Unreachable => {
                 let weaker_index = examine_link(node, [&reporter_address, &address]).await?;
                 choose_end(Some([reporter, suspect][weaker_index]))

@@ -279,9 +279,7 @@ impl Judge {
         }
         // Traffic in the reverse direction delays the grants and acknowledgments of this one.
         let rate = own.transfers.compute_rate().capacity.max(reverse.transfers.rate.current);
-        // Saturated links that disagree with each other show a congested network, in which rates vary for seconds.
-        let duration_min = if self.are_most_peers_saturated(get_rate) { LONG_DURATION } else { LINK_DURATION };
-        let suspicion = self.compare_rate(cause, rate, get_rate, duration_min)?;
+        let suspicion = self.compare_rate(cause, rate, get_rate, LINK_DURATION)?;
         Some(Suspicion { progress_count_min: if own.has_probing_load() { 0 } else { u64::MAX }, ..suspicion })
     }
 
@@ -318,8 +316,14 @@ impl Judge {
         if value >= lower / 100 * SLOW_RATE_PERCENTAGES[usize::from(do_peers_agree)] {
             return None;
         }
-        let (duration_min, progress_count_min) =
-            if do_peers_agree { (SHORT_DURATION, 0) } else { (duration_min, PROGRESS_COUNT_MIN) };
+        let (duration_min, progress_count_min) = if do_peers_agree {
+            (SHORT_DURATION, 0)
+        } else if self.are_most_peers_saturated(get_rate) {
+            // Saturated peers that disagree with each other show a congested pool, in which rates vary for seconds.
+            (LONG_DURATION, PROGRESS_COUNT_MIN)
+        } else {
+            (duration_min, PROGRESS_COUNT_MIN)
+        };
         let transfer_duration = Duration::from_secs_f64(OBSERVED_BYTES_MIN / lower as f64);
         let duration_min = duration_min.max(transfer_duration.saturating_sub(RATE_WINDOW));
         Some(Suspicion { evidence: SlowEvidence { cause, value, peer_value }, duration_min, progress_count_min })
