@@ -97,6 +97,11 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
+    /// Returns the silence timeout of any server, which grows with the delays in the whole pool.
+    pub fn get_silence_timeout(&self) -> Duration {
+        self.delays.get_silence_timeout(Instant::now(), None)
+    }
+
     pub fn set_contact(&self, address: String) {
         *self.contact.lock() = Some(address);
     }
