@@ -90,8 +90,17 @@ impl Delays {
 
     /// Returns for how long `server` may be silent. `None` stands for the server with the longest timeout.
     pub(super) fn get_silence_timeout(&self, now: Instant, server: Option<ServerId>) -> Duration {
+        self.compute_silence_timeout(now, |id| server.is_none_or(|server| server == id))
+    }
+
+    /// Returns the timeout of a server that is not itself among the latest.
+    pub fn get_common_silence_timeout(&self, now: Instant) -> Duration {
+        self.compute_silence_timeout(now, |_| false)
+    }
+
+    fn compute_silence_timeout(&self, now: Instant, is_selected: impl Fn(ServerId) -> bool) -> Duration {
         let peaks = self.answer_delays.lock();
-        let own_peak = peaks.iter().find(|(id, _)| server.is_none_or(|server| server == *id));
+        let own_peak = peaks.iter().find(|(id, _)| is_selected(*id));
         let answer_delay = own_peak.or(peaks.get(SAMPLE_COUNT_MAX - 1)).map(|(_, peak)| peak.get_value(now));
         let timeout = SILENCE_TIMEOUT_MIN + self.get_scheduling_delay(now) * SCHEDULING_DELAY_FACTOR;
         timeout.max(answer_delay.unwrap_or_default() * ANSWER_DELAY_FACTOR).min(SILENCE_TIMEOUT_MAX)
@@ -152,8 +161,10 @@ mod tests {
             delays.record_answer_delay(now, ServerId(server), delay);
         }
         assert_eq!(get_timeouts(), [SECOND * 3, SILENCE_TIMEOUT_MAX, SILENCE_TIMEOUT_MIN]);
+        assert_eq!(delays.get_common_silence_timeout(now), SILENCE_TIMEOUT_MIN);
         delays.record_answer_delay(now, ServerId(2), SECOND / 2);
         assert_eq!(get_timeouts(), [SECOND * 3, SILENCE_TIMEOUT_MAX, SECOND * 3 / 2]);
+        assert_eq!(delays.get_common_silence_timeout(now), SECOND * 3 / 2);
     }
 
     #[test]

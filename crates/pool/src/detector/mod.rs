@@ -97,9 +97,9 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
-    /// Returns the silence timeout of any server, which grows with the delays in the whole pool.
-    pub fn get_silence_timeout(&self) -> Duration {
-        self.delays.get_silence_timeout(Instant::now(), None)
+    /// Returns the silence timeout that grows with the delays of the whole pool, but not with those of single servers.
+    pub fn get_common_silence_timeout(&self) -> Duration {
+        self.delays.get_common_silence_timeout(Instant::now())
     }
 
     pub fn set_contact(&self, address: String) {

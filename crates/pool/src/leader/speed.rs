@@ -41,7 +41,7 @@ impl Leader {
         changed_version: MapVersion,
         is_slow: bool,
     ) {
-        if node.detector.get_silence_timeout() > SILENCE_TIMEOUT_MAX {
+        if node.detector.get_common_silence_timeout() > SILENCE_TIMEOUT_MAX {
             return;
         }
         let Ok(_exclusive) = self.speed_lock.try_lock() else { return };
