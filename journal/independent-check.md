@@ -319,7 +319,7 @@ The release profile ran on a shared host, at load averages of 25 to 120. All but
 
 | finding | cause |
 |---|---|
-| In seeds 700,143 and 710,053, a read of intact data failed with `DataUnreadable`. | A client whose selection exceeds a gather's span limit requests whole blocks, and the holder applied the limit to those too. That takes the limit's tiny value, because a fragment has far fewer blocks than the default of 8,192. |
+| In seeds 700,143 and 710,053, a read of intact data failed with `DataUnreadable`. | A client whose selection exceeds a gather's span limit requests whole blocks, and the holder applied the limit to those too. That takes the limit's tiny value, because a fragment has far fewer blocks than the default of 8,192. Holders now always serve whole blocks. |
 | P6: a `begin` took 10.6 s under `congestion`, across another client's pause. | Judged to be the host, without proof. It ended 5.9 s after the resumption. The median of small calls was 0.1 to 0.7 s then, and up to 0.4 s with no fault. On the memory file system it fell to 0.01 s during a pause. The limit stays at 4 s. |
 | A test filled a pool of six servers through a mount, which once accepted 16 MiB after `ENOSPC`. | Probably a server was down or slow. 22 undisturbed fills all ended at 189 MiB, and accepted nothing more. Twelve with a paused or throttled server ended at 148 to 174 MiB, with five servers full. Five of those then accepted 1 to 11 MiB, as narrow stripes were rewritten. The full 16 MiB was not reproduced. |
 | A requested scrub took 199 s under load, although the manual said "at full speed". | It yields to clients by design, which the manual now says. |

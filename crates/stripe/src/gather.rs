@@ -53,7 +53,10 @@ impl HolderGather {
         let GatherRequest { fragment, shape, spans, .. } = &request;
         shape.validate()?;
         validate_spans(spans, shape.get_fragment_bytes().into())?;
-        if usize::from(fragment.index) >= shape.get_width() || spans.is_empty() || !is_within_limits(spans) {
+        let (geometry, blocks) = (Geometry::new(*shape), find_touched_blocks(spans));
+        // A client whose selection exceeds the limits requests whole blocks instead, so those are always served.
+        let is_bounded = is_within_limits(spans) || *spans == list_block_spans(geometry, blocks);
+        if usize::from(fragment.index) >= shape.get_width() || spans.is_empty() || !is_bounded {
             return Err(Error::InvalidArgument(format!(
                 "a gather needs a fragment of {shape:?} and 1 to {} spans with up to {} runs, \
                  got fragment {} and {} spans with {} runs",
@@ -64,7 +67,7 @@ impl HolderGather {
                 count_runs(spans)
             )));
         }
-        Ok(Self { geometry: Geometry::new(*shape), blocks: find_touched_blocks(spans), request })
+        Ok(Self { geometry, blocks, request })
     }
 
     /// Returns the range of the stored fragment that [`Self::build_reply`] needs.

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use epochstore_fuzzing::{damage_bytes, get_iteration_count};
 use epochstore_protocol::{
-    Error, FragmentId, GatherRequest, Generation, Result, Span, StridedSpan, StripeId, StripeShape, compute_crc32c,
+    Error, FragmentId, GatherRequest, Generation, Result, Span, StridedSpan, StripeId, StripeShape, TinyThresholds,
+    compute_crc32c, set_thread_thresholds,
 };
 use epochstore_stripe::{
     BLOCK_BYTES, FetchPlan, FragmentGather, GatherDecoding, HolderGather, StripeReader, choose_shape, encode_stripe,
@@ -399,4 +400,18 @@ fn a_holder_refuses_invalid_and_excessive_gathers() {
     }
     assert!(check_request(4, shape, &[[0, 1, 1, 1]]).is_err());
     assert!(check_request(0, StripeShape { data_count: 0, ..shape }, &[[0, 1, 1, 1]]).is_err());
+}
+
+#[test]
+fn a_holder_accepts_whole_blocks_under_any_span_limit() {
+    let shape = StripeShape { payload_bytes: 8 * BLOCK_BYTES as u32, data_count: 1 };
+    let spans = [(0, 1), (2, 2), (5, 3)].map(|(first_block, block_count)| {
+        StridedSpan::new_contiguous(first_block * BLOCK_BYTES as u64, block_count * BLOCK_BYTES as u64)
+    });
+    for seed in 0..16 {
+        set_thread_thresholds(Some(TinyThresholds::new(seed)));
+        let request = FragmentGather::split_spans(ID, shape, &spans).unwrap()[0].create_request();
+        assert_eq!(HolderGather::new(request).map(drop), Ok(()), "seed {seed}");
+    }
+    set_thread_thresholds(None);
 }
