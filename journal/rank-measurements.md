@@ -1,6 +1,6 @@
 # Checkpoint and restart targets against measurements
 
-[docs/performance.md](../docs/performance.md) has the method and the hardware. Values are the median (range). Sources:
+[release-3-measurements.md](release-3-measurements.md) has the method and the hardware. Values are the median (range). Sources:
 
 - **A**: commit `8e4b5c0`, default release profile, with a rank program and an E3SM replay from outside this repository. Adjacent
   cases shared one fio measurement. fio's rate on new files fell from 3.1-4.7 GiB/s in the first round to 2.0-2.7 in the others.
