@@ -31,6 +31,8 @@ current ones.
 - [bounded-commit](bounded-commit.md): bounded flush records, deferred directories, and the commit of 40,000 ranks.
 - [analyst-reads](analyst-reads.md): piece tables by variable, shared layouts, samples of meshes, and one cache budget.
 - [rank-measurements](rank-measurements.md): every target for one process per rank, with its measured value.
+- [release-4-measurements](release-4-measurements.md): the fourth release on limited links, one disk and models' shapes, against its targets.
+- [release-3-measurements](release-3-measurements.md): the third release on one machine.
 - [release-2-measurements](release-2-measurements.md): the second release on one machine.
 - [release-2-scaling](release-2-scaling.md): the second release on up to 256 server machines.
 
