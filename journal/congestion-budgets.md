@@ -41,9 +41,21 @@ A fourth attempt had a timeout of 300 s. I stopped it after three minutes of rea
 Afterwards I erased all disks and reused the pool's id. Every new server took the same server for the leader, and `pool format`
 did not finish until all were restarted. A delayed datagram of the old pool is the likely source of that hint. This is not fixed.
 
+### At the third release's size
+
+Checkpoints of 26 GiB then passed on the same machines. The third was lost to my setup: `--kill-at` needs reachable metrics ports.
+**Both restarts failed**, each with one machine's servers down. In each, another machine became silent or unreachable within a
+minute. The sampled machine had 89,000 sockets and almost no queued bytes, and servers closed 6,215 connections for lack of a
+handshake within 20 s. So at this size connections are the suspect, not payloads.
+
+The third release passed this restart in two runs ([overload](overload.md#runs)), on other machines. It was not run on these,
+so **a regression is not ruled out**. The next step is that comparison. The candidates are the read-ahead, which connects to more
+servers at once, the shorter retransmission timeout, and the connect timeout of 20 s, which now exceeds the 12 s after which a
+client replaces a silent connection. Most of the errors name that replacement.
+
 ## Not built
 
 - **A window per client host.** Each of a machine's 422 ranks reads all its 12 MiB ahead at once, from about 120 servers. A server
-  paces its own link, but nothing bounds what 504 servers send to one machine. This is the likely cause; it was not isolated.
+  paces its own link, but nothing bounds what 504 servers send to one machine. This is one suspected cause at the larger size; it was not isolated.
 - **A budget for reconnects.** A client replaces a connection after 12 s of silence, and repeats its requests, whatever the delay.
 - **Shared connections for the ranks of a host**, which would divide the sockets and handshakes by the ranks per host.

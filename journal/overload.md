@@ -35,6 +35,18 @@ time a single change.
 One further run ended with a wrong attribute. That was the benchmark: its expected value depended on the variable count,
 which is lower for readers.
 
+The run that passed, with 25.75 GiB per checkpoint:
+
+| phase | seconds | begin; define; put and flush; commit | plain TCP, s | busiest server: bytes / mean | requests / median |
+|---|---|---|---|---|---|
+| first checkpoint, which opens 720,000 connections | 35.0 | 0.4; 2.2; 30.9; 1.6 | 28.7 | 1.13 | 5.3 |
+| second, while 512 ranks read 6.4 GiB of the first | 19.9 | 0.6; 1.8; 15.9; 1.6 | 24.0 | 1.19 | 1.3 |
+| third, with such readers, and one machine's 8 servers killed at 51% | 25.3 | 0.6; 1.3; 22.1; 1.3 | 24.0 | 1.29 | 1.3 |
+| restart on 27,000 ranks, with those servers still down | 45.2 | | | 1.44 | 1.2 |
+
+Checkpoints write 1.4 to 1.5 device bytes per byte, because each rank has a single short stripe. The restart reads 4.1,
+including the concurrent rebuild, and a restarting rank holds up to 197 sockets and 15 MiB.
+
 ## Against the targets
 
 | target | measured | result |
