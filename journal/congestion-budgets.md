@@ -53,6 +53,16 @@ so **a regression is not ruled out**. The next step is that comparison. The cand
 servers at once, the shorter retransmission timeout, and the connect timeout of 20 s, which now exceeds the 12 s after which a
 client replaces a silent connection. Most of the errors name that replacement.
 
+## Costs
+
+A model-labelled review found these by reading the code. None was reproduced or changed.
+
+- A read with three silent holders can take two timeouts, because the wait for readmission starts its own. Changing maps can
+  extend any call to five.
+- One lost SYN raises a connection's maximum retransmission timeout from 1 s to about 10 s, for its whole life.
+- An overloaded leader stops all changes of speed, including its own.
+- One unrelated late server can extend the exclusion of a server that answers only probes to 96 s.
+
 ## Not built
 
 - **A window per client host.** Each of a machine's 422 ranks reads all its 12 MiB ahead at once, from about 120 servers. A server
