@@ -348,3 +348,12 @@ Accepting an early `EpochReclaimed` under pressure changed the checker after a f
 review. It was accepted: the exception applies only to reads of unpinned epochs, only while a server logged a shortage
 between the epoch and the read, and never to a snapshot or to returned bytes. A run on a nearly full file system therefore
 does not check the history window.
+
+## After the changes for congestion
+
+At b689c2b, `epochstore check` had 66,038 calls and no violation. The audit (seed 601, all 25 faults) was interrupted after the pool
+had recovered, during the third of five final readers. Its 370,692 calls and 31 GB have no wrong result. Besides the interruption, the
+checker reported two violations of P6: refused commits were pending when an unrelated client resumed.
+
+Both match a commit's wait of 5 s for its own ranks to leave their `with` blocks. The first took 5.6 s, and 18 other refused commits
+took 5.3 to 6.2 s. The second took 11.6 s, of which its own job was paused for 6 s. The checker does not know that wait, and was not changed.
