@@ -120,7 +120,7 @@ impl Pool {
     }
 
     /// Makes every reachable server verify all that it stores, and returns when all have finished. There is no
-    /// timeout, because the duration depends on the amount of data. Findings appear in [`Pool::get_status`].
+    /// timeout, because the duration depends on the amount of data. Damage appears in [`Pool::get_status`].
     pub async fn scrub(&self) -> Result<()> {
         self.call_all_servers(&Request::Scrub, "scrub").await
     }

@@ -173,12 +173,12 @@ impl Run {
             self.get_container().list_snapshots(),
             self.load_keep_count()
         )?;
-        needs_fence |= records.iter().any(|record| self.is_leftover(record))
-            || !self.list_leftover_candidates(&snapshots, attempt.serial).is_empty();
+        needs_fence |= records.iter().any(|record| self.is_abandoned(record))
+            || !self.list_abandoned_candidates(&snapshots, attempt.serial).is_empty();
         if needs_fence {
             self.advance_fence(attempt.serial, attempt.serial).await?;
             // Read again, since the earlier job could add records until the fence was raised.
-            self.reclaim_leftovers(&object, attempt.serial).await.map_err(Error::mark_possibly_applied)?;
+            self.reclaim_abandoned_attempts(&object, attempt.serial).await.map_err(Error::mark_possibly_applied)?;
         }
         // From here on a rollback fails the commit, so none can undo the restoration below unnoticed.
         let status = if is_exclusive || overlapping_access.is_exclusive() {
@@ -281,7 +281,7 @@ impl Run {
     }
 
     /// Returns the attempts from before `serial` that have a candidate in `snapshots`, and are not open in this job.
-    fn list_leftover_candidates(&self, snapshots: &[Snapshot], serial: u64) -> Vec<AttemptId> {
+    fn list_abandoned_candidates(&self, snapshots: &[Snapshot], serial: u64) -> Vec<AttemptId> {
         let job = self.shared.job.lock();
         let select_attempt = |snapshot: &Snapshot| match snapshot.get_kind() {
             SnapshotKind::Run(RunMarker::Candidate, id)
@@ -294,7 +294,7 @@ impl Run {
         snapshots.iter().filter_map(select_attempt).collect()
     }
 
-    fn is_leftover(&self, record: &AttemptRecord) -> bool {
+    fn is_abandoned(&self, record: &AttemptRecord) -> bool {
         record.status != AttemptStatus::Reclaimed
             && !self.shared.job.lock().open_serials.contains(&record.attempt.serial)
     }
@@ -324,13 +324,13 @@ impl Run {
         Ok(result)
     }
 
-    async fn reclaim_leftovers(&self, object: &Object, serial: u64) -> Result<()> {
+    async fn reclaim_abandoned_attempts(&self, object: &Object, serial: u64) -> Result<()> {
         let records = load_attempt_records(object).await?;
-        let leftovers: Vec<_> = records.iter().filter(|record| self.is_leftover(record)).collect();
+        let leftovers: Vec<_> = records.iter().filter(|record| self.is_abandoned(record)).collect();
         // Listed after the choice of leftovers, so that it includes those of this job that committed meanwhile.
         let snapshots = self.get_container().list_snapshots().await?;
         // Nothing is freed while its commit can still succeed. A commit that precedes the revocation is complete.
-        let candidates = self.list_leftover_candidates(&snapshots, serial);
+        let candidates = self.list_abandoned_candidates(&snapshots, serial);
         for &attempt in &candidates {
             self.remove_marker(RunMarker::Candidate, attempt).await?;
         }

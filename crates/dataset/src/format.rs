@@ -145,7 +145,7 @@ pub(crate) struct Manifest {
     pub(crate) schemas: Vec<Vec<u32>>,
     pub(crate) directories: Vec<Directory>,
     /// The pages of the table of all streams, each with the index of its first one.
-    pub(crate) stream_table: Vec<(u32, Page)>,
+    pub(crate) stream_table: Vec<(u32, DirectoryPage)>,
     /// The length of each [`ManifestStream::Pages`].
     pub(crate) page_stream_lengths: Vec<u64>,
     /// The length of [`ManifestStream::Attributes`], which is absent if this is 0.

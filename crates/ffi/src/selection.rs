@@ -13,7 +13,7 @@ use crate::status::{Result, reject_argument, run_call};
 /// A hyperslab of a variable, and its position in a buffer. Zero-initialize it: only the first three fields are
 /// required. A NULL selection stands for the whole variable.
 #[repr(C)]
-pub struct Selection {
+pub struct RawSelection {
     /// The variable's dimension count, and the length of the arrays below.
     pub dimension_count: c_int,
     /// The first index in each dimension.
@@ -30,7 +30,7 @@ pub struct Selection {
 
 /// Requires the crate's contract for the pointers in `selection`.
 pub(crate) unsafe fn read_selection(
-    selection: Option<&Selection>,
+    selection: Option<&RawSelection>,
     definition: &VariableDefinition,
 ) -> Result<(Hyperslab, MemoryLayout)> {
     let Some(selection) = selection else { return Ok((definition.select_all().into(), MemoryLayout::Dense)) };
@@ -48,7 +48,7 @@ pub(crate) unsafe fn read_selection(
 
 /// Like [`read_selection`], for the calls whose buffers have no halo cells.
 pub(crate) unsafe fn read_hyperslab(
-    selection: Option<&Selection>,
+    selection: Option<&RawSelection>,
     definition: &VariableDefinition,
 ) -> Result<Hyperslab> {
     // SAFETY: the caller's guarantee.

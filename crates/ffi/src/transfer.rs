@@ -12,7 +12,7 @@ use crate::arguments::{
     reset_output,
 };
 use crate::handles::{Handle, Reader, get_decomposition, get_reader, get_writer};
-use crate::selection::{Extents, Selection, read_hyperslab, read_selection};
+use crate::selection::{Extents, RawSelection, read_hyperslab, read_selection};
 use crate::status::{Result, reject_argument, run_call};
 
 /// A flag of puts: the library need not copy the buffer, which must stay allocated and unchanged until the next
@@ -62,7 +62,7 @@ unsafe fn check_data_type(name: &str, definition: &VariableDefinition, data_type
 pub unsafe extern "C" fn epochstore_put(
     checkpoint: Handle,
     name: *const c_char,
-    selection: Option<&Selection>,
+    selection: Option<&RawSelection>,
     data_type: *const c_char,
     buffer: *const c_void,
     buffer_bytes: usize,
@@ -138,7 +138,7 @@ async fn put_boxes(
 pub unsafe extern "C" fn epochstore_put_strings(
     checkpoint: Handle,
     name: *const c_char,
-    selection: Option<&Selection>,
+    selection: Option<&RawSelection>,
     texts: *const *const c_char,
     text_count: usize,
 ) -> c_int {
@@ -156,7 +156,7 @@ pub unsafe extern "C" fn epochstore_put_strings(
 pub unsafe extern "C" fn epochstore_get(
     checkpoint: Handle,
     name: *const c_char,
-    selection: Option<&Selection>,
+    selection: Option<&RawSelection>,
     data_type: *const c_char,
     buffer: *mut c_void,
     buffer_bytes: usize,
@@ -215,7 +215,7 @@ pub unsafe extern "C" fn epochstore_get_decomposed(
 pub unsafe extern "C" fn epochstore_start_get(
     checkpoint: Handle,
     name: *const c_char,
-    selection: Option<&Selection>,
+    selection: Option<&RawSelection>,
     data_type: *const c_char,
     buffer: *mut c_void,
     buffer_bytes: usize,
@@ -264,7 +264,7 @@ pub extern "C" fn epochstore_wait_for_gets(checkpoint: Handle) -> c_int {
 pub unsafe extern "C" fn epochstore_get_strings(
     checkpoint: Handle,
     name: *const c_char,
-    selection: Option<&Selection>,
+    selection: Option<&RawSelection>,
     texts: Option<&mut MaybeUninit<*mut *mut c_char>>,
 ) -> c_int {
     // SAFETY: the crate's contract.

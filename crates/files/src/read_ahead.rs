@@ -43,14 +43,14 @@ pub(crate) struct ReadAhead {
     /// The bytes that have been read in the current pattern.
     pattern_bytes: u64,
     /// In ascending order.
-    windows: VecDeque<Arc<Window>>,
+    windows: VecDeque<Arc<FileReadWindow>>,
 }
 
 /// The written bytes in ascending order, with offsets in the file.
 type WindowContents = Versioned<Arc<[Segment]>>;
 
 /// Ranges of equal length that one task fetches.
-pub(crate) struct Window {
+pub(crate) struct FileReadWindow {
     ranges: Vec<Range<u64>>,
     segments: Shared<BoxFuture<'static, Result<WindowContents>>>,
     start_time: Instant,
@@ -64,7 +64,12 @@ pub(crate) struct Window {
 
 impl ReadAhead {
     /// Records a read of a file of `size` bytes, and starts further windows. Returns the windows that cover `range`.
-    pub(crate) fn plan_read(&mut self, file: &File, range: &Range<u64>, size: Option<u64>) -> Option<Vec<Arc<Window>>> {
+    pub(crate) fn plan_read(
+        &mut self,
+        file: &File,
+        range: &Range<u64>,
+        size: Option<u64>,
+    ) -> Option<Vec<Arc<FileReadWindow>>> {
         let length = range.end - range.start;
         let overlapping =
             Vec::from_iter(self.windows.iter().filter(|window| window.count_bytes_in(range) > 0).cloned());
@@ -109,14 +114,14 @@ impl ReadAhead {
             let first_start = self.windows.back().map_or(0, |window| window.get_end()).max(range.end) + self.gap;
             let starts = (first_start..size).step_by((range_bytes + self.gap) as usize).take(range_count as usize);
             let ranges = Vec::from_iter(starts.map(|start| start..start + range_bytes));
-            let Some(window) = Window::start_fetch(file, ranges, range_bytes) else { return };
+            let Some(window) = FileReadWindow::start_fetch(file, ranges, range_bytes) else { return };
             self.windows.push_back(Arc::new(window));
             ahead_bytes += range_bytes * range_count;
         }
     }
 }
 
-impl Window {
+impl FileReadWindow {
     /// Returns `None` if there is nothing to fetch or the budget is exhausted.
     fn start_fetch(file: &File, ranges: Vec<Range<u64>>, range_bytes: u64) -> Option<Self> {
         ranges.last().filter(|last| last.end <= FILE_BYTES_MAX)?;
@@ -167,7 +172,7 @@ impl Window {
     }
 }
 
-impl Drop for Window {
+impl Drop for FileReadWindow {
     fn drop(&mut self) {
         self.task.abort();
     }
@@ -178,7 +183,7 @@ impl File {
     /// windows' written bytes, or `None` if the windows are unusable.
     pub(crate) async fn read_windows(
         &self,
-        windows: &[Arc<Window>],
+        windows: &[Arc<FileReadWindow>],
         offset: u64,
         buffer: &mut [u8],
     ) -> Option<Versioned<u64>> {

@@ -8,8 +8,8 @@ use epochstore_index::{GroupIndex, Swap};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, CopyId, Epoch, Generation, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
-    PoolRequest, ReplicaKey, ReplicaWrite, Resource, Result, ServerId, ServerInstance, Shortage, StripeLocation,
-    StripeScope, UsageLevel,
+    PoolRequest, ReplicaKey, ReplicaWrite, Resource, Result, RetentionPressure, ServerId, ServerInstance,
+    StripeLocation, StripeScope, UsageLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -121,7 +121,7 @@ pub enum Event {
     /// The stored bytes of a replica are damaged, so it must be written again from memory.
     RewriteReplica(ReplicaKey),
     /// How short space or memory is, which decides whose horizons advance without regard to history windows.
-    Pressure(Shortage),
+    Pressure(RetentionPressure),
     /// The new level of a resource. Every group with a replica on this host admits commits accordingly.
     Usage(Resource, UsageLevel),
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, ReplicaKey, ReplicaWrite,
-    Result, ServerId, ServerInstance, Shortage, UsageLevels, encode,
+    Result, RetentionPressure, ServerId, ServerInstance, UsageLevels, encode,
 };
 
 use crate::entry::LogPosition;
@@ -17,15 +17,15 @@ use crate::pool_client::PoolClient;
 use crate::{Action, HostOptions, Now};
 
 /// A peer that answers nothing for this long after a retransmission is reported to the pool service.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(750);
 /// At most this much of the time between two retransmissions counts as silence, so that a host whose own process was
 /// stalled does not report its peers.
-const SILENCE_STEP_MAX: Duration = Duration::from_millis(400);
+const UNRESPONSIVE_STEP_MAX: Duration = Duration::from_millis(400);
 /// Lower bound of the interval between requests for the same map version.
 const MAP_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a peer has left retransmissions unanswered.
-struct Silence {
+struct UnresponsivePeer {
     duration: Duration,
     last_retransmission_time: Duration,
 }
@@ -41,7 +41,7 @@ pub(crate) struct Context {
     pub options: HostOptions,
     pub now: Now,
     pub catalog: Arc<Catalog>,
-    pub shortage: Shortage,
+    pub retention_pressure: RetentionPressure,
     pub usage_levels: UsageLevels,
     pub pool: PoolClient,
     pub actions: VecDeque<Action>,
@@ -57,7 +57,7 @@ pub(crate) struct Context {
     last_write_sequence: u64,
     pending_writes: VecDeque<PendingWrite>,
     /// Bounded by the pool map.
-    silent_peers: BTreeMap<ServerInstance, Silence>,
+    silent_peers: BTreeMap<ServerInstance, UnresponsivePeer>,
 }
 
 impl Context {
@@ -66,7 +66,7 @@ impl Context {
             options,
             now: Now::default(),
             catalog: Arc::default(),
-            shortage: Shortage::None,
+            retention_pressure: RetentionPressure::None,
             usage_levels: UsageLevels::default(),
             pool: PoolClient::default(),
             actions: VecDeque::new(),
@@ -187,14 +187,15 @@ impl Context {
     /// Notes a retransmission to `peer`, and reports the peer if it has been silent for too long.
     pub fn record_retransmission(&mut self, peer: ServerInstance) {
         let now = self.now.monotonic;
-        let silence = self
+        let unresponsive_peer = self
             .silent_peers
             .entry(peer)
-            .or_insert(Silence { duration: Duration::ZERO, last_retransmission_time: now });
-        silence.duration += now.saturating_sub(silence.last_retransmission_time).min(SILENCE_STEP_MAX);
-        silence.last_retransmission_time = now;
-        if silence.duration >= SILENCE_TIMEOUT {
-            silence.duration = Duration::ZERO;
+            .or_insert(UnresponsivePeer { duration: Duration::ZERO, last_retransmission_time: now });
+        unresponsive_peer.duration +=
+            now.saturating_sub(unresponsive_peer.last_retransmission_time).min(UNRESPONSIVE_STEP_MAX);
+        unresponsive_peer.last_retransmission_time = now;
+        if unresponsive_peer.duration >= RESPONSE_TIMEOUT {
+            unresponsive_peer.duration = Duration::ZERO;
             self.pool.report_unreachable(peer);
         }
     }

@@ -48,9 +48,9 @@ impl HostedGroup {
             pending_bytes: self.group.get_leader().map_or(0, |leader| leader.estimate_pending_bytes()),
         };
         if current != self.charge {
-            let previous_shortage = memory.get_shortage();
+            let previous_pressure = memory.get_retention_pressure();
             memory.update_charge(&mut self.charge, current);
-            if memory.get_shortage() > previous_shortage {
+            if memory.get_retention_pressure() > previous_pressure {
                 context.actions.push_back(Action::GroupChanged(id));
             }
         }
@@ -112,8 +112,8 @@ impl GroupHost {
             Event::RewriteReplica(key) => {
                 self.update_group(key.group, |group, context| group.rewrite_replica(key, context));
             }
-            Event::Pressure(shortage) => {
-                self.context.shortage = shortage;
+            Event::Pressure(retention_pressure) => {
+                self.context.retention_pressure = retention_pressure;
                 // The flush of an idle group may now find a checkpoint due.
                 for group in self.groups.keys().copied().collect::<Vec<_>>() {
                     self.update_group(group, |_, _| ());

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochstore_protocol::{Shortage, UsageLevel};
+use epochstore_protocol::{RetentionPressure, UsageLevel};
 
 use crate::state::GroupState;
 
@@ -79,15 +79,15 @@ impl MemoryBudget {
             .min(INLINE_BYTES_MAX)
             .min(self.inline_space_bytes.load(Ordering::Relaxed));
         self.inline_bytes.load(Ordering::Relaxed) + self.get_pending_bytes() < bytes_max
-            && self.get_shortage() == Shortage::None
+            && self.get_retention_pressure() == RetentionPressure::None
     }
 
     /// Returns which history windows must end early, so that overwritten versions do not cause refusals.
-    pub fn get_shortage(&self) -> Shortage {
+    pub fn get_retention_pressure(&self) -> RetentionPressure {
         match self.get_used_bytes() {
-            used_bytes if used_bytes >= self.limit_bytes / 8 * 7 => Shortage::Severe,
-            used_bytes if used_bytes >= self.limit_bytes / 2 => Shortage::Moderate,
-            _ => Shortage::None,
+            used_bytes if used_bytes >= self.limit_bytes / 8 * 7 => RetentionPressure::Severe,
+            used_bytes if used_bytes >= self.limit_bytes / 2 => RetentionPressure::Moderate,
+            _ => RetentionPressure::None,
         }
     }
 

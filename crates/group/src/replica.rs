@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use epochstore_index::GroupIndex;
 use epochstore_protocol::{
-    ConfigurationId, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, ServerInstance,
-    Shortage, Threshold, decode, define_threshold, encode,
+    ConfigurationId, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, RetentionPressure,
+    ServerInstance, Threshold, decode, define_threshold, encode,
 };
 
 use self::link::RecentRecords;
@@ -169,10 +169,11 @@ impl Replica {
     }
 
     pub fn is_checkpoint_due(&self, context: &Context) -> bool {
-        let shortage = context.usage_levels.find_exhausted().map_or(context.shortage, |_| Shortage::Severe);
+        let retention_pressure =
+            context.usage_levels.find_exhausted().map_or(context.retention_pressure, |_| RetentionPressure::Severe);
         let (index_bytes, change_bytes_min) =
             (self.state.index.get_memory_bytes(), context.options.checkpoint_log_bytes_min);
-        !self.is_witness() && self.stored_size.is_image_due(index_bytes, change_bytes_min, shortage)
+        !self.is_witness() && self.stored_size.is_image_due(index_bytes, change_bytes_min, retention_pressure)
     }
 
     /// Applies the next record or a marker.

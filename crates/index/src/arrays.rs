@@ -8,7 +8,7 @@ use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, Extent, ObjectId};
 use crate::bounds::Bounds;
 use crate::chunk::ChunkKey;
 use crate::container::{Container, StripeSlots};
-use crate::piece::{Filter, Footprint, Piece};
+use crate::piece::{ExtentPiece, Filter, Footprint};
 use crate::retention::make_piece_expiry;
 use crate::stripes::{ExtentRef, StoredExtent};
 
@@ -18,13 +18,13 @@ impl Container {
         let chunk_slot = self.chunks.find_or_create_slot(ChunkKey::new(object, &extent.region));
         let bounds = Bounds::from(&extent.region.bounds);
         let stored = StoredExtent::new(bounds.clone(), extent.offset, extent.checksum, Some(chunk_slot));
-        let piece = Piece::new(bounds, epoch, self.stripes.add_extent(stripe_slot, stored));
+        let piece = ExtentPiece::new(bounds, epoch, self.stripes.add_extent(stripe_slot, stored));
         self.write_piece(chunk_slot, piece);
     }
 
     pub fn punch_region(&mut self, object: ObjectId, region: &ChunkRegion, epoch: Epoch) {
         let chunk_slot = self.chunks.find_or_create_slot(ChunkKey::new(object, region));
-        self.write_piece(chunk_slot, Piece::new(Bounds::from(&region.bounds), epoch, ExtentRef::NONE));
+        self.write_piece(chunk_slot, ExtentPiece::new(Bounds::from(&region.bounds), epoch, ExtentRef::NONE));
     }
 
     /// Hides at `epoch` all that was written at or below it to one object from `first_chunk` on, or to all objects.
@@ -42,12 +42,12 @@ impl Container {
                 self.chunks.slab[chunk_slot].copy_pieces(&Filter::select_visible(&[], restored_epoch), |_| true);
             pieces.sort_unstable();
             for piece in pieces {
-                self.write_piece(chunk_slot, Piece::new(piece.footprint.bounds, epoch, piece.extent));
+                self.write_piece(chunk_slot, ExtentPiece::new(piece.footprint.bounds, epoch, piece.extent));
             }
         }
     }
 
-    pub fn insert_piece(&mut self, chunk_slot: u32, piece: Piece) {
+    pub fn insert_piece(&mut self, chunk_slot: u32, piece: ExtentPiece) {
         // The same box can be punched twice at one epoch.
         if !piece.footprint.is_latest() && !self.expiries.insert(make_piece_expiry(chunk_slot, &piece.footprint)) {
             return;
@@ -62,7 +62,7 @@ impl Container {
 
     /// Removes a piece but keeps its reference, so that its stripe survives until its replacements are inserted. The
     /// caller then calls [`Self::release_extent`].
-    pub fn detach_piece(&mut self, chunk_slot: u32, footprint: &Footprint) -> Option<Piece> {
+    pub fn detach_piece(&mut self, chunk_slot: u32, footprint: &Footprint) -> Option<ExtentPiece> {
         if !footprint.is_latest() {
             self.expiries.remove(&make_piece_expiry(chunk_slot, footprint));
         }
@@ -82,7 +82,7 @@ impl Container {
     }
 
     /// Inserts the parts of `piece` that are outside `hole`.
-    pub fn insert_remainders(&mut self, chunk_slot: u32, piece: &Piece, hole: &ChunkBox) {
+    pub fn insert_remainders(&mut self, chunk_slot: u32, piece: &ExtentPiece, hole: &ChunkBox) {
         let mut remainders = Vec::new();
         piece.footprint.bounds.to_box().subtract_into(hole, &mut remainders);
         remainders.iter().for_each(|remainder| self.insert_piece(chunk_slot, piece.with_bounds(remainder.into())));
@@ -98,7 +98,7 @@ impl Container {
     }
 
     /// Returns the pieces of an array's `extent`, and the count of pieces that were examined.
-    pub fn find_pieces_of_extent(&self, extent: ExtentRef) -> (Vec<&Piece>, usize) {
+    pub fn find_pieces_of_extent(&self, extent: ExtentRef) -> (Vec<&ExtentPiece>, usize) {
         let stored = self.stripes.get_extent(extent);
         let mut pieces =
             self.chunks.slab[stored.chunk_slot].find_pieces(&self.select_references(extent, &stored.bounds));
@@ -113,7 +113,7 @@ impl Container {
     }
 
     /// Adds the first piece of a write or a punch. If higher epochs are already applied, they hide it in turn.
-    fn write_piece(&mut self, chunk_slot: u32, piece: Piece) {
+    fn write_piece(&mut self, chunk_slot: u32, piece: ExtentPiece) {
         let (bounds, epoch, is_tombstone) =
             (piece.footprint.bounds.to_box(), piece.footprint.write_epoch, piece.is_tombstone());
         self.hide_box(chunk_slot, Some(&bounds), epoch, epoch);
@@ -125,13 +125,14 @@ impl Container {
         let chunk = &self.chunks.slab[chunk_slot];
         let (object, chunk_index, mut later_writes) = (chunk.key.object, chunk.key.chunk, Vec::new());
         if chunk.last_epoch > epoch {
-            later_writes = chunk.copy_pieces(&Filter::select_after(&bounds.0, epoch), |Piece { footprint, .. }| {
-                footprint.write_epoch > epoch && footprint.start == footprint.write_epoch
-            });
+            later_writes =
+                chunk.copy_pieces(&Filter::select_after(&bounds.0, epoch), |ExtentPiece { footprint, .. }| {
+                    footprint.write_epoch > epoch && footprint.start == footprint.write_epoch
+                });
             later_writes
                 .sort_unstable_by(|left, right| (left.footprint.start, left).cmp(&(right.footprint.start, right)));
         }
-        for Piece { footprint, .. } in later_writes {
+        for ExtentPiece { footprint, .. } in later_writes {
             if let Some(common) = footprint.bounds.to_box().intersect(&bounds) {
                 self.hide_box(chunk_slot, Some(&common), footprint.start, epoch);
             }
@@ -151,8 +152,10 @@ impl Container {
             let Some(mut piece) = self.detach_piece(chunk_slot, &found.footprint) else { continue };
             let was_visible = piece.footprint.start < epoch;
             if was_visible {
-                let earlier =
-                    Piece { footprint: Footprint { end: epoch, ..piece.footprint.clone() }, extent: piece.extent };
+                let earlier = ExtentPiece {
+                    footprint: Footprint { end: epoch, ..piece.footprint.clone() },
+                    extent: piece.extent,
+                };
                 self.insert_piece(chunk_slot, earlier);
                 piece.footprint.start = epoch;
             }

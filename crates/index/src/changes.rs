@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::{get_rows_from, subtract_holes};
 use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
-use crate::piece::{Filter, LAST_EPOCH, Piece};
+use crate::piece::{ExtentPiece, Filter, LAST_EPOCH};
 use crate::query::{PAGE_ENTRY_COUNT_MAX, RESULT_BYTES_MAX};
 use crate::values::{make_first_key, select_visible};
 
@@ -26,12 +26,12 @@ enum Cursor {
 }
 
 #[derive(Default)]
-struct Page {
+struct ChangePage {
     changes: Vec<Change>,
     key_bytes: usize,
 }
 
-impl Page {
+impl ChangePage {
     fn is_full(&self) -> bool {
         PAGE_ENTRY_COUNT_MAX.is_reached_by(self.changes.len()) || self.key_bytes >= RESULT_BYTES_MAX
     }
@@ -64,12 +64,12 @@ impl Container {
             Some(bytes) => decode(bytes)?,
             None => Cursor::Row(ChunkKey { object: ObjectId(0), chunk: 0, dimension_count: 0 }, 0),
         };
-        let mut page = Page::default();
+        let mut page = ChangePage::default();
         let cursor = self.fill_page(&mut page, &start, base, epoch).break_value().map(|cursor| encode(&cursor).into());
         Ok(QueryResult::Changes { changes: page.changes, cursor })
     }
 
-    fn fill_page(&self, page: &mut Page, start: &Cursor, base: Epoch, epoch: Epoch) -> ControlFlow<Cursor> {
+    fn fill_page(&self, page: &mut ChangePage, start: &Cursor, base: Epoch, epoch: Epoch) -> ControlFlow<Cursor> {
         let (first_chunk, first_key) = match start {
             Cursor::Row(key, _) => (*key, make_first_key(key.object, Bytes::new())),
             Cursor::Value(key) => {
@@ -113,7 +113,7 @@ fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) 
         return Vec::new();
     }
     let rows = [get_rows_from(first_row)];
-    let subtract_visible = |piece: &Piece, other_epoch: Epoch, is_hole: &dyn Fn(&Piece) -> bool| {
+    let subtract_visible = |piece: &ExtentPiece, other_epoch: Epoch, is_hole: &dyn Fn(&ExtentPiece) -> bool| {
         let others = chunk.find_pieces(&Filter::select_visible(&piece.footprint.bounds, other_epoch));
         let holes = others.into_iter().filter(|other| is_hole(other)).map(|other| &other.footprint.bounds);
         subtract_holes(piece.footprint.bounds.to_box(), holes.collect())

@@ -7,7 +7,7 @@ use epochstore_protocol::{ChunkRegion, Epoch, ObjectId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::merge::MergeState;
-use crate::piece::{Filter, Footprint, Piece};
+use crate::piece::{ExtentPiece, Filter, Footprint};
 use crate::slab::Slab;
 use crate::tree::PieceTree;
 use crate::update::check_dimension_count;
@@ -62,14 +62,14 @@ impl Chunk {
     pub fn visit_pieces<'a>(
         &'a self,
         filter: &Filter,
-        mut visit: impl FnMut(&'a Piece) -> ControlFlow<()>,
+        mut visit: impl FnMut(&'a ExtentPiece) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         self.latest.visit(filter, &mut visit)?;
         self.history.visit(filter, &mut visit)
     }
 
     /// Returns the pieces that match `filter`, in no particular order.
-    pub fn find_pieces(&self, filter: &Filter) -> Vec<&Piece> {
+    pub fn find_pieces(&self, filter: &Filter) -> Vec<&ExtentPiece> {
         let mut pieces = Vec::new();
         self.latest.collect_into(filter, &mut pieces);
         self.history.collect_into(filter, &mut pieces);
@@ -77,7 +77,7 @@ impl Chunk {
     }
 
     /// Returns copies of the pieces that match `filter` and `predicate`, in no particular order.
-    pub fn copy_pieces(&self, filter: &Filter, predicate: impl Fn(&Piece) -> bool) -> Vec<Piece> {
+    pub fn copy_pieces(&self, filter: &Filter, predicate: impl Fn(&ExtentPiece) -> bool) -> Vec<ExtentPiece> {
         self.find_pieces(filter).into_iter().filter(|piece| predicate(piece)).cloned().collect()
     }
 }

@@ -7,11 +7,11 @@
 use epochstore_protocol::Epoch;
 
 use crate::container::Container;
-use crate::piece::{Footprint, Piece, sort_along_dimension};
+use crate::piece::{ExtentPiece, Footprint, sort_along_dimension};
 
 impl Container {
     /// `pieces` must reference one extent, and be visible at some readable epoch. They merge along `dimension`.
-    pub fn coalesce_pieces(&self, pieces: Vec<Piece>, dimension: usize) -> Vec<Piece> {
+    pub fn coalesce_pieces(&self, pieces: Vec<ExtentPiece>, dimension: usize) -> Vec<ExtentPiece> {
         if pieces.len() == 1 {
             return pieces;
         }
@@ -21,7 +21,7 @@ impl Container {
             for &boundary in &boundaries {
                 if self.round_up_to_readable(piece.footprint.start) < boundary && boundary < piece.footprint.end {
                     let footprint = Footprint { end: boundary, ..piece.footprint.clone() };
-                    parts.push(Piece { footprint, extent: piece.extent });
+                    parts.push(ExtentPiece { footprint, extent: piece.extent });
                     piece.footprint.start = boundary;
                 }
             }
@@ -33,7 +33,7 @@ impl Container {
     }
 
     /// Returns the pins and the horizon, ascending, at which the set of visible `pieces` differs from the one before.
-    fn list_boundaries(&self, pieces: &[Piece]) -> Vec<Epoch> {
+    fn list_boundaries(&self, pieces: &[ExtentPiece]) -> Vec<Epoch> {
         let epochs = pieces.iter().flat_map(|piece| [piece.footprint.start, piece.footprint.end]);
         let settled = epochs.filter(|&epoch| epoch <= self.retention.horizon);
         let mut boundaries: Vec<_> = settled.map(|epoch| self.round_up_to_readable(epoch)).collect();
@@ -44,12 +44,12 @@ impl Container {
 
     /// Returns `write_epoch`, `start` and `end`, rounded up to readable epochs. Pieces with equal results are visible
     /// to exactly the same reads.
-    fn get_lifetime_class(&self, Piece { footprint, .. }: &Piece) -> [Epoch; 3] {
+    fn get_lifetime_class(&self, ExtentPiece { footprint, .. }: &ExtentPiece) -> [Epoch; 3] {
         [footprint.write_epoch, footprint.start, footprint.end].map(|epoch| self.round_up_to_readable(epoch))
     }
 
     /// A merged piece is visible while all of its parts were.
-    fn merge_in_space(&self, pieces: &mut Vec<Piece>, dimension: usize) {
+    fn merge_in_space(&self, pieces: &mut Vec<ExtentPiece>, dimension: usize) {
         sort_along_dimension(pieces, dimension, |piece| self.get_lifetime_class(piece));
         pieces.dedup_by(|next, merged| {
             let can_merge = merged.footprint.bounds.is_continued_by(&next.footprint.bounds, dimension)
@@ -66,7 +66,7 @@ impl Container {
         });
     }
 
-    fn join_in_time(&self, pieces: &mut Vec<Piece>) {
+    fn join_in_time(&self, pieces: &mut Vec<ExtentPiece>) {
         pieces.sort_unstable();
         pieces.dedup_by(|next, joined| {
             let ([write_class, _, end_class], [next_write_class, next_start_class, _]) =

@@ -3,15 +3,17 @@
 use std::cmp::Reverse;
 
 use crate::bounds::subtract_holes;
-use crate::piece::{Filter, Piece};
+use crate::piece::{ExtentPiece, Filter};
 use crate::tree::PieceTree;
 
 /// Returns disjoint boxes that cover the largest `piece_count_max` of `pieces`, each with the version of one of them.
 ///
 /// A remainder lies inside the piece that it was cut from, so in this order most pieces add one box or none.
-pub fn compute_cover(mut pieces: Vec<&Piece>, piece_count_max: usize) -> Vec<Piece> {
-    let get_order = |piece: &&Piece| Reverse(piece.footprint.bounds.get_byte_count());
-    let compare = |left: &&Piece, right: &&Piece| get_order(left).cmp(&get_order(right)).then_with(|| left.cmp(right));
+pub fn compute_cover(mut pieces: Vec<&ExtentPiece>, piece_count_max: usize) -> Vec<ExtentPiece> {
+    let get_order = |piece: &&ExtentPiece| Reverse(piece.footprint.bounds.get_byte_count());
+    let compare = |left: &&ExtentPiece, right: &&ExtentPiece| {
+        get_order(left).cmp(&get_order(right)).then_with(|| left.cmp(right))
+    };
     if pieces.len() > piece_count_max {
         pieces.select_nth_unstable_by(piece_count_max, compare);
         pieces.truncate(piece_count_max);
@@ -26,7 +28,7 @@ pub fn compute_cover(mut pieces: Vec<&Piece>, piece_count_max: usize) -> Vec<Pie
         let mut holes = Vec::new();
         covered.collect_into(&Filter::new(bounds), &mut holes);
         for part in subtract_holes(bounds.to_box(), holes.iter().map(|hole| &hole.footprint.bounds).collect()) {
-            covered.insert(Piece::new((&part).into(), piece.footprint.start, piece.extent));
+            covered.insert(ExtentPiece::new((&part).into(), piece.footprint.start, piece.extent));
             parts.push(piece.with_bounds((&part).into()));
         }
     }
@@ -34,15 +36,15 @@ pub fn compute_cover(mut pieces: Vec<&Piece>, piece_count_max: usize) -> Vec<Pie
 }
 
 /// Returns the count of bytes that at least one of `pieces` covers.
-pub fn count_covered_bytes(pieces: Vec<&Piece>) -> u64 {
+pub fn count_covered_bytes(pieces: Vec<&ExtentPiece>) -> u64 {
     if are_simultaneous(&pieces) { sum_bytes(pieces) } else { sum_bytes(&compute_cover(pieces, usize::MAX)) }
 }
 
-pub fn sum_bytes<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> u64 {
+pub fn sum_bytes<'a>(pieces: impl IntoIterator<Item = &'a ExtentPiece>) -> u64 {
     pieces.into_iter().map(|piece| piece.footprint.bounds.get_byte_count()).sum()
 }
 
 /// Returns whether some epoch sees all `pieces`, in which case they are disjoint.
-fn are_simultaneous(pieces: &[&Piece]) -> bool {
+fn are_simultaneous(pieces: &[&ExtentPiece]) -> bool {
     pieces.iter().map(|piece| piece.footprint.start).max() < pieces.iter().map(|piece| piece.footprint.end).min()
 }

@@ -10,7 +10,7 @@ use epochstore_protocol::{
 use crate::container::Container;
 use crate::intent::{Intent, QueryScope};
 use crate::piece::LAST_EPOCH;
-use crate::{IndexUpdate, Relocation, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
+use crate::{HolderChange, IndexUpdate, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
 
 /// The version index of one group: a deterministic function of the calls that take `&mut self`.
 ///
@@ -290,7 +290,7 @@ impl GroupIndex {
 
     /// Replaces a fragment's holder, unless the stripe is gone, the holder is not `old_holder`, or `new_holder` holds
     /// another fragment of the stripe. Returns whether `new_holder` holds the fragment now, so a repeat returns `true`.
-    pub fn apply_relocation(&mut self, relocation: &Relocation) -> bool {
+    pub fn apply_relocation(&mut self, relocation: &HolderChange) -> bool {
         self.containers.get_mut(&relocation.container).is_some_and(|container| container.stripes.relocate(relocation))
     }
 }

@@ -39,5 +39,5 @@ mod view_cache;
 mod waste;
 
 pub use group_index::GroupIndex;
-pub use records::{Relocation, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
+pub use records::{HolderChange, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
 pub use update::{IndexUpdate, WRITE_COUNT_MAX};

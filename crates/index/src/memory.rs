@@ -11,7 +11,7 @@ use crate::IndexUpdate;
 use crate::bounds::Bounds;
 use crate::container::{Container, PunchScope};
 use crate::intent::Intent;
-use crate::piece::{Filter, Footprint, Piece};
+use crate::piece::{ExtentPiece, Filter, Footprint};
 use crate::stripes::StoredExtent;
 use crate::values::{StoredData, Version};
 
@@ -136,7 +136,7 @@ impl Container {
         }
         iter_boxes().any(|(pieces, hole)| {
             let hole = Bounds::from(hole);
-            let mut count_split = |piece: &Piece| {
+            let mut count_split = |piece: &ExtentPiece| {
                 let split_count = usize::from(!hole.contains(&piece.footprint.bounds));
                 let Some(count) = remaining_count.checked_sub(split_count) else { return ControlFlow::Break(()) };
                 remaining_count = count;

@@ -16,7 +16,7 @@ use crate::bounds::get_rows_from;
 use crate::chunk::Chunk;
 use crate::container::Container;
 use crate::coverage::sum_bytes;
-use crate::piece::{Filter, Piece, sort_along_dimension};
+use crate::piece::{ExtentPiece, Filter, sort_along_dimension};
 use crate::records::MergeProgress;
 use crate::rewrite::PART_COUNT_MAX;
 
@@ -65,8 +65,8 @@ impl Chunk {
 impl Container {
     /// Sorts `pieces` of one chunk so that those for which [`Self::can_share_extent`] holds are consecutive. Returns
     /// the dimension for which it holds most often. Among equals that is the slowest, whose payloads concatenate.
-    pub fn sort_for_layout(&self, pieces: &mut [Piece]) -> usize {
-        let get_class = |piece: &Piece| self.round_up_to_readable(piece.footprint.write_epoch);
+    pub fn sort_for_layout(&self, pieces: &mut [ExtentPiece]) -> usize {
+        let get_class = |piece: &ExtentPiece| self.round_up_to_readable(piece.footprint.write_epoch);
         let dimension_count = pieces.first().map_or(1, |piece| piece.footprint.bounds.len());
         let count_merges = |&dimension: &usize| {
             sort_along_dimension(pieces, dimension, get_class);
@@ -78,7 +78,7 @@ impl Container {
     }
 
     /// Returns whether `second` continues `first` along `dimension`, and no readable epoch lies between their writes.
-    pub fn can_share_extent(&self, first: &Piece, second: &Piece, dimension: usize) -> bool {
+    pub fn can_share_extent(&self, first: &ExtentPiece, second: &ExtentPiece, dimension: usize) -> bool {
         let (first, second) = (&first.footprint, &second.footprint);
         first.bounds.is_continued_by(&second.bounds, dimension)
             && first.write_epoch <= self.retention.horizon
@@ -172,7 +172,7 @@ impl Container {
         chunk_slot: u32,
         pass: MergePass,
         payload_bytes_max: u64,
-    ) -> (Vec<Piece>, MergeProgress) {
+    ) -> (Vec<ExtentPiece>, MergeProgress) {
         let (chunk, first_row) = (&self.chunks.slab[chunk_slot], pass.next_row);
         if chunk.is_pass_superseded() || (pass.is_final && chunk.merge.budget_bytes == 0) {
             return (Vec::new(), MergeProgress { chunk_slot, start: first_row, end: None });
@@ -203,7 +203,7 @@ impl Container {
         (selected, MergeProgress { chunk_slot, start: first_row, end: end_row })
     }
 
-    fn is_worth_merging(&self, piece: &Piece, pass: MergePass) -> bool {
+    fn is_worth_merging(&self, piece: &ExtentPiece, pass: MergePass) -> bool {
         let footprint = &piece.footprint;
         // Otherwise it is the remainder of a piece that a pin retains, and a copy would store its bytes twice.
         let owns_bytes = !piece.is_tombstone() && footprint.start <= self.round_up_to_readable(footprint.write_epoch);
@@ -214,7 +214,12 @@ impl Container {
     }
 
     /// Returns the runs of at least two of the sorted `pieces` that can share an extent, each within a plan's limits.
-    fn split_into_runs<'a>(&self, mut pieces: &'a [Piece], dimension: usize, run_bytes_max: u64) -> Vec<&'a [Piece]> {
+    fn split_into_runs<'a>(
+        &self,
+        mut pieces: &'a [ExtentPiece],
+        dimension: usize,
+        run_bytes_max: u64,
+    ) -> Vec<&'a [ExtentPiece]> {
         let mut runs = Vec::new();
         while let Some(first) = pieces.first() {
             let mut run_bytes = first.footprint.bounds.get_byte_count();

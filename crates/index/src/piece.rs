@@ -43,14 +43,14 @@ impl Footprint {
 ///
 /// A tombstone has `start == end`, so no read sees it. It exists to hide older writes that are applied late.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Piece {
+pub struct ExtentPiece {
     pub footprint: Footprint,
     pub extent: ExtentRef,
 }
 
-const _: () = assert!(size_of::<Piece>() == 48);
+const _: () = assert!(size_of::<ExtentPiece>() == 48);
 
-impl Piece {
+impl ExtentPiece {
     /// Returns the piece of a write, or of a punch if `extent` is [`ExtentRef::NONE`].
     pub fn new(bounds: Bounds, epoch: Epoch, extent: ExtentRef) -> Self {
         let end = if extent == ExtentRef::NONE { epoch } else { Epoch::MAX };
@@ -68,7 +68,7 @@ impl Piece {
 }
 
 /// Stores differences of epochs, which are zero for a piece that was never cut.
-impl Serialize for Piece {
+impl Serialize for ExtentPiece {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Footprint { bounds, start, end, write_epoch } = &self.footprint;
         let lifetime = (!self.footprint.is_latest()).then(|| end.0 - start.0);
@@ -76,7 +76,7 @@ impl Serialize for Piece {
     }
 }
 
-impl<'de> Deserialize<'de> for Piece {
+impl<'de> Deserialize<'de> for ExtentPiece {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (bounds, write_epoch, delay, lifetime, extent): (_, Epoch, u64, Option<u64>, _) =
             Deserialize::deserialize(deserializer)?;
@@ -126,7 +126,11 @@ impl<'a> Filter<'a> {
 
 /// Sorts `pieces` by class, and within a class so that a piece directly precedes the one that continues it along
 /// `dimension`.
-pub fn sort_along_dimension<Class: Ord>(pieces: &mut [Piece], dimension: usize, get_class: impl Fn(&Piece) -> Class) {
+pub fn sort_along_dimension<Class: Ord>(
+    pieces: &mut [ExtentPiece],
+    dimension: usize,
+    get_class: impl Fn(&ExtentPiece) -> Class,
+) {
     pieces.sort_unstable_by(|left, right| {
         let left_key = (get_class(left), left.footprint.bounds.get_order_along(dimension), left);
         left_key.cmp(&(get_class(right), right.footprint.bounds.get_order_along(dimension), right))

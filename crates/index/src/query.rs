@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
-use crate::piece::{Filter, LAST_EPOCH, Piece};
+use crate::piece::{ExtentPiece, Filter, LAST_EPOCH};
 use crate::values::{StoredData, make_first_key, select_visible};
 
 /// Upper bound of the keys and inline values in one result, which leaves room for the rest of the message.
@@ -40,7 +40,7 @@ impl Container {
             region.bounds.validate()?;
             let Some(chunk) = self.chunks.find_chunk(object, region)? else { continue };
             let (filter, view) = (Filter::select_visible(&region.bounds.0, epoch), chunk.find_view(epoch));
-            let mut pieces = SmallVec::<[&Piece; 8]>::new();
+            let mut pieces = SmallVec::<[&ExtentPiece; 8]>::new();
             let mut add_piece = |piece| {
                 if PAGE_ENTRY_COUNT_MAX.is_reached_by(extents.len() + pieces.len()) {
                     return ControlFlow::Break(());

@@ -23,7 +23,7 @@ pub struct RetentionStep {
 
 /// Moves one fragment to another holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Relocation {
+pub struct HolderChange {
     /// The container.
     pub container: ContainerId,
     /// The fragment.

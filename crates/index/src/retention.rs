@@ -25,7 +25,7 @@ const SWEEP_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 /// Something that ends at an epoch. The rare variants are boxed to keep the common one small.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
-    Piece {
+    ExtentPiece {
         chunk_slot: u32,
         start: Epoch,
         write_epoch: Epoch,
@@ -44,7 +44,7 @@ pub type Expiry = (Epoch, Subject);
 
 pub fn make_piece_expiry(chunk_slot: u32, footprint: &Footprint) -> Expiry {
     let Footprint { bounds, start, end, write_epoch } = footprint.clone();
-    (end, Subject::Piece { chunk_slot, start, write_epoch, bounds })
+    (end, Subject::ExtentPiece { chunk_slot, start, write_epoch, bounds })
 }
 
 /// The expiries above `after`, up to and including those at `last_epoch`.
@@ -213,7 +213,7 @@ impl Container {
     fn expire_subject(&mut self, expiry: Expiry) {
         let epoch = expiry.0;
         match &expiry.1 {
-            &Subject::Piece { chunk_slot, start, write_epoch, ref bounds }
+            &Subject::ExtentPiece { chunk_slot, start, write_epoch, ref bounds }
                 if !self.is_interval_readable(start, epoch) =>
             {
                 let footprint = Footprint { bounds: bounds.clone(), start, end: epoch, write_epoch };
@@ -235,7 +235,7 @@ impl Container {
                 self.dropped_tombstone_epoch = self.dropped_tombstone_epoch.max(epoch);
                 self.expiries.remove(&expiry);
             }
-            Subject::Piece { .. } | Subject::Last => {}
+            Subject::ExtentPiece { .. } | Subject::Last => {}
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::RewritePlan;
 use crate::bounds::Bounds;
 use crate::container::Container;
 use crate::coverage::{compute_cover, sum_bytes};
-use crate::piece::Piece;
+use crate::piece::ExtentPiece;
 use crate::records::{MergeProgress, SwapPart, SwapTarget};
 use crate::stripes::ExtentRef;
 use crate::update::verify_extent;
@@ -26,19 +26,19 @@ pub fn get_payload_bytes_max(data_count: u8) -> u64 {
 }
 
 /// The parts of extents that a plan copies.
-struct Selection {
-    parts: Vec<Piece>,
+struct RewriteInput {
+    parts: Vec<ExtentPiece>,
     payload_bytes: u64,
     payload_bytes_max: u64,
 }
 
-impl Selection {
+impl RewriteInput {
     fn new(data_count_max: u8) -> Self {
         Self { parts: Vec::new(), payload_bytes: 0, payload_bytes_max: get_payload_bytes_max(data_count_max) }
     }
 
     /// Breaks when the selection is full. Cuts `part` only if the selection would otherwise be less than half full.
-    fn add_part(&mut self, part: Piece) -> ControlFlow<()> {
+    fn add_part(&mut self, part: ExtentPiece) -> ControlFlow<()> {
         let byte_count = part.footprint.bounds.get_byte_count();
         if self.parts.len() < PART_COUNT_MAX && self.payload_bytes + byte_count <= self.payload_bytes_max {
             self.payload_bytes += byte_count;
@@ -78,19 +78,19 @@ impl Container {
             return Ok(None);
         }
         let horizon = self.retention.horizon;
-        let mut selection = Selection::new(self.stripes.waste.get_data_count_max());
+        let mut input = RewriteInput::new(self.stripes.waste.get_data_count_max());
         if let Some((chunk_slot, pass)) = self.find_due_merge_pass()
             && !(self.was_last_swap_merge && self.can_reduce_waste(horizon))
         {
-            let (pieces, progress) = self.select_merge_pieces(chunk_slot, pass, selection.payload_bytes_max);
+            let (pieces, progress) = self.select_merge_pieces(chunk_slot, pass, input.payload_bytes_max);
             return self.build_plan(container, pieces, Some(progress)).map(Some);
         }
         let _ = self
             .stripes
             .waste
             .iter_candidates(horizon, self.is_at_rest(horizon))
-            .try_for_each(|slot| self.select_stripe(slot, &mut selection));
-        self.build_plan(container, selection.parts, None).map(Some)
+            .try_for_each(|slot| self.select_stripe(slot, &mut input));
+        self.build_plan(container, input.parts, None).map(Some)
     }
 
     pub fn plan_stripe_rewrite(
@@ -101,25 +101,25 @@ impl Container {
     ) -> Result<Option<RewritePlan>> {
         let slot = self.stripes.find_slot(stripe).filter(|&slot| !self.stripes.get_stripe(slot).is_held);
         let Some(slot) = slot else { return Ok(None) };
-        let mut selection = Selection::new(data_count_max);
-        let _ = self.select_stripe(slot, &mut selection);
-        self.build_plan(container, selection.parts, None).map(Some)
+        let mut input = RewriteInput::new(data_count_max);
+        let _ = self.select_stripe(slot, &mut input);
+        self.build_plan(container, input.parts, None).map(Some)
     }
 
-    fn select_stripe(&self, slot: u32, selection: &mut Selection) -> ControlFlow<()> {
+    fn select_stripe(&self, slot: u32, input: &mut RewriteInput) -> ControlFlow<()> {
         let extents = (0..).zip(self.stripes.get_stripe(slot).extents.iter());
         for (index, stored) in extents.filter(|(_, stored)| stored.reference_count > 0) {
             let extent = ExtentRef { slot, index };
             let mut parts = if stored.is_value {
                 let ranges = self.find_live_ranges(extent).into_iter();
-                ranges.map(|range| Piece::new(Bounds::Linear(range), Epoch::ZERO, extent)).collect()
+                ranges.map(|range| ExtentPiece::new(Bounds::Linear(range), Epoch::ZERO, extent)).collect()
             } else {
                 compute_cover(self.find_pieces_of_extent(extent).0, PART_COUNT_MAX)
             };
             if sum_bytes(&parts) == stored.bounds.get_byte_count() {
                 parts = vec![parts[0].with_bounds(stored.bounds.clone())];
             }
-            parts.into_iter().try_for_each(|part| selection.add_part(part))?;
+            parts.into_iter().try_for_each(|part| input.add_part(part))?;
         }
         ControlFlow::Continue(())
     }
@@ -128,7 +128,7 @@ impl Container {
     fn build_plan(
         &self,
         container: ContainerId,
-        parts: Vec<Piece>,
+        parts: Vec<ExtentPiece>,
         progress: Option<MergeProgress>,
     ) -> Result<RewritePlan> {
         let slots: Vec<_> = parts.iter().map(|part| part.extent.slot).collect();
@@ -142,7 +142,7 @@ impl Container {
             targets: Vec::new(),
             progress,
         };
-        let mut parts_by_chunk = BTreeMap::<_, Vec<Piece>>::new();
+        let mut parts_by_chunk = BTreeMap::<_, Vec<ExtentPiece>>::new();
         for part in parts {
             let stored = self.stripes.get_extent(part.extent);
             let key = (!stored.is_value).then(|| self.chunks.slab[stored.chunk_slot].key);
@@ -171,7 +171,7 @@ impl Container {
     }
 
     /// Appends the payload ranges of `part` to `plan`, and returns its description for the swap.
-    fn append_slices(&self, part: &Piece, plan: &mut RewritePlan) -> SwapPart {
+    fn append_slices(&self, part: &ExtentPiece, plan: &mut RewritePlan) -> SwapPart {
         let RewritePlan { slices, inline_runs, .. } = plan;
         let inline = self.stripes.inline.find_stripe(part.extent.slot);
         let (stripe, stored) = (self.stripes.get_stripe(part.extent.slot).id, self.stripes.get_extent(part.extent));

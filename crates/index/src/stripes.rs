@@ -18,7 +18,7 @@ use crate::inline::InlinePayloads;
 use crate::slab::Slab;
 use crate::update::validate_location;
 use crate::waste::WasteTracker;
-use crate::{Relocation, StripeCursor, StripePage};
+use crate::{HolderChange, StripeCursor, StripePage};
 
 /// Upper bound of the stripes that one page of a scan examines.
 const SCAN_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 1..=8);
@@ -372,7 +372,7 @@ impl StripeTable {
         self.slab.iter_from(0).for_each(|(slot, stripe)| self.waste.add_stripe(slot, stripe));
     }
 
-    pub fn relocate(&mut self, relocation: &Relocation) -> bool {
+    pub fn relocate(&mut self, relocation: &HolderChange) -> bool {
         let Some(slot) = self.find_slot(relocation.fragment.stripe) else { return false };
         let (index, old_list) = (usize::from(relocation.fragment.index), self.slab[slot].holder_list);
         let mut holders = self.holder_lists.get_holders(old_list).to_vec();

@@ -11,7 +11,7 @@ use crate::bounds::Bounds;
 use crate::chunk::ChunkKey;
 use crate::container::Container;
 use crate::coverage::count_covered_bytes;
-use crate::piece::Piece;
+use crate::piece::ExtentPiece;
 use crate::records::{SwapPart, SwapTarget};
 use crate::rewrite::{PART_COUNT_MAX, get_payload_bytes_max};
 use crate::stripes::{ExtentRef, Origin, StoredExtent};
@@ -95,7 +95,7 @@ impl Container {
     }
 
     /// Removes `bounds` from all pieces of `source`, and returns the removed parts that some read can see.
-    fn cut_out_pieces(&mut self, chunk_slot: u32, source: ExtentRef, bounds: &Bounds) -> Vec<Piece> {
+    fn cut_out_pieces(&mut self, chunk_slot: u32, source: ExtentRef, bounds: &Bounds) -> Vec<ExtentPiece> {
         let (filter, hole, mut parts) = (self.select_references(source, bounds), bounds.to_box(), Vec::new());
         for found in self.chunks.slab[chunk_slot].copy_pieces(&filter, |piece| piece.extent == source) {
             let Some(piece) = self.detach_piece(chunk_slot, &found.footprint) else { continue };

@@ -8,7 +8,7 @@ use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bounds::{Bounds, join_spans};
-use crate::piece::{Filter, Footprint, Piece};
+use crate::piece::{ExtentPiece, Filter, Footprint};
 
 const CHILD_COUNT_MAX: Threshold<usize> = define_threshold!(24, 8..=10);
 /// A leaf that shrinks below this is dissolved, which bounds the memory overhead per piece.
@@ -31,7 +31,7 @@ struct Node {
 
 #[derive(Clone, Debug)]
 enum Children {
-    Pieces(Vec<Piece>),
+    Pieces(Vec<ExtentPiece>),
     Nodes(Vec<Node>),
 }
 
@@ -40,7 +40,7 @@ trait Child: Sized {
     fn wrap_children(children: Vec<Self>) -> Children;
 }
 
-impl Child for Piece {
+impl Child for ExtentPiece {
     fn get_footprint(&self) -> &Footprint {
         &self.footprint
     }
@@ -70,7 +70,7 @@ impl PieceTree {
         self.root.as_ref().map(|root| &root.envelope)
     }
 
-    pub fn insert(&mut self, piece: Piece) {
+    pub fn insert(&mut self, piece: ExtentPiece) {
         self.piece_count += 1;
         self.root = Some(match self.root.take() {
             None => Box::new(Node::new(vec![piece])),
@@ -82,7 +82,7 @@ impl PieceTree {
     }
 
     /// Removes the piece with exactly this `footprint`.
-    pub fn remove(&mut self, footprint: &Footprint) -> Option<Piece> {
+    pub fn remove(&mut self, footprint: &Footprint) -> Option<ExtentPiece> {
         let mut orphans = Vec::new();
         let root = self.root.as_mut()?;
         let piece = root.remove(footprint, &mut orphans)?;
@@ -103,7 +103,7 @@ impl PieceTree {
     pub fn visit<'a>(
         &'a self,
         filter: &Filter,
-        visit: &mut impl FnMut(&'a Piece) -> ControlFlow<()>,
+        visit: &mut impl FnMut(&'a ExtentPiece) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         match &self.root {
             Some(root) if filter.matches(&root.envelope) => root.visit(filter, visit),
@@ -112,7 +112,7 @@ impl PieceTree {
     }
 
     /// Appends the pieces that match `filter` to `pieces`.
-    pub fn collect_into<'a>(&'a self, filter: &Filter, pieces: &mut Vec<&'a Piece>) {
+    pub fn collect_into<'a>(&'a self, filter: &Filter, pieces: &mut Vec<&'a ExtentPiece>) {
         let _ = self.visit(filter, &mut |piece| {
             pieces.push(piece);
             ControlFlow::Continue(())
@@ -133,7 +133,7 @@ impl Node {
     }
 
     /// Returns the new sibling if the node was split.
-    fn insert(&mut self, piece: Piece) -> Option<Self> {
+    fn insert(&mut self, piece: ExtentPiece) -> Option<Self> {
         self.envelope.include(&piece.footprint);
         match &mut self.children {
             Children::Pieces(pieces) => {
@@ -153,7 +153,7 @@ impl Node {
     }
 
     /// The pieces of a dissolved leaf go to `orphans`.
-    fn remove(&mut self, footprint: &Footprint, orphans: &mut Vec<Piece>) -> Option<Piece> {
+    fn remove(&mut self, footprint: &Footprint, orphans: &mut Vec<ExtentPiece>) -> Option<ExtentPiece> {
         let piece = match &mut self.children {
             Children::Pieces(pieces) => {
                 let index = pieces.iter().position(|piece| piece.footprint == *footprint)?;
@@ -187,7 +187,11 @@ impl Node {
         Some(piece)
     }
 
-    fn visit<'a>(&'a self, filter: &Filter, visit: &mut impl FnMut(&'a Piece) -> ControlFlow<()>) -> ControlFlow<()> {
+    fn visit<'a>(
+        &'a self,
+        filter: &Filter,
+        visit: &mut impl FnMut(&'a ExtentPiece) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
         match &self.children {
             Children::Pieces(pieces) => {
                 pieces.iter().filter(|piece| filter.matches(&piece.footprint)).try_for_each(visit)
@@ -289,7 +293,7 @@ impl Serialize for PieceTree {
 impl<'de> Deserialize<'de> for PieceTree {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut tree = Self::default();
-        Vec::<Piece>::deserialize(deserializer)?.into_iter().for_each(|piece| tree.insert(piece));
+        Vec::<ExtentPiece>::deserialize(deserializer)?.into_iter().for_each(|piece| tree.insert(piece));
         Ok(tree)
     }
 }

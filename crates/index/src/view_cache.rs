@@ -11,7 +11,7 @@ use epochstore_protocol::{Epoch, Threshold, define_threshold};
 use parking_lot::Mutex;
 
 use crate::chunk::Chunk;
-use crate::piece::{Filter, Piece};
+use crate::piece::{ExtentPiece, Filter};
 use crate::tree::PieceTree;
 
 const VIEW_COUNT_MAX: Threshold<usize> = define_threshold!(4, 1..=2);
@@ -80,7 +80,7 @@ impl Chunk {
             if VIEW_PIECE_COUNT_MAX.is_reached_by(tree.get_piece_count()) {
                 return ControlFlow::Break(());
             }
-            tree.insert(Piece::new(piece.footprint.bounds.clone(), epoch, piece.extent));
+            tree.insert(ExtentPiece::new(piece.footprint.bounds.clone(), epoch, piece.extent));
             ControlFlow::Continue(())
         });
         search.is_continue().then(|| Arc::new(tree))

@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::sweep::sweep_new_copies;
 
 /// A client is taken for dead after this long without a store or a refusal. It exceeds a store's wait for compaction.
-const SILENCE_DURATION_MAX: Duration = Duration::from_millis(2250);
+const INACTIVITY_TIMEOUT: Duration = Duration::from_millis(2250);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// An observation ends this long after the last refusal.
@@ -74,7 +74,7 @@ impl ClientActivity {
         let mut observation = self.observation.lock();
         observation.take_if(|observation| observation.refusal_time.elapsed() >= OBSERVATION_DURATION);
         let Some(observation) = &mut *observation else { return false };
-        observation.request_times.retain(|_, time| time.elapsed() < SILENCE_DURATION_MAX);
+        observation.request_times.retain(|_, time| time.elapsed() < INACTIVITY_TIMEOUT);
         true
     }
 
@@ -116,7 +116,7 @@ async fn poll_leaders(context: &Context) {
 /// Returns when the observation has ended.
 async fn sweep_dead_clients(context: &Context) {
     let activity = &context.client_activity;
-    sleep(SILENCE_DURATION_MAX).await;
+    sleep(INACTIVITY_TIMEOUT).await;
     while activity.expire_entries() {
         // A write that has expired before dates its stripes ahead, where no fence can pass them yet.
         let generation = context.session.get_generation();
@@ -136,7 +136,7 @@ mod tests {
     async fn only_the_copies_of_silent_clients_make_others_wait() {
         let (activity, [refused, storing, killed, unseen]) = (ClientActivity::default(), [1, 2, 3, 4]);
         activity.record_refusal(killed);
-        sleep(SILENCE_DURATION_MAX).await;
+        sleep(INACTIVITY_TIMEOUT).await;
         activity.record_refusal(refused);
         activity.record_store(storing);
         assert!(activity.expire_entries());

@@ -1,6 +1,6 @@
 //! The part of a target that sweeps and the pressure monitor use. The simulator implements it in memory.
 
-use epochstore_protocol::{ContainerId, CopyId, Shortage, StorageStatus, StripeScope};
+use epochstore_protocol::{ContainerId, CopyId, RetentionPressure, StorageStatus, StripeScope};
 use epochstore_storage::Target;
 
 /// The stored fragments of one target.
@@ -21,7 +21,7 @@ pub trait FragmentStore: Send + Sync {
     fn get_status(&self) -> StorageStatus;
 
     /// Returns how urgently old versions should be dropped.
-    fn get_shortage(&self) -> Shortage;
+    fn get_retention_pressure(&self) -> RetentionPressure;
 }
 
 impl FragmentStore for Target {
@@ -45,7 +45,7 @@ impl FragmentStore for Target {
         Target::get_status(self)
     }
 
-    fn get_shortage(&self) -> Shortage {
-        Target::get_shortage(self)
+    fn get_retention_pressure(&self) -> RetentionPressure {
+        Target::get_retention_pressure(self)
     }
 }

@@ -9,22 +9,22 @@ use epochstore_protocol::{ContainerId, FragmentId, GroupId, ServerId, ServerInst
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::findings::{Findings, StripeKey};
+use crate::damage::{DamageTable, StripeKey};
 use crate::plan::is_reachable;
 
 pub(crate) struct LedGroup {
     pub id: GroupId,
     /// Never locked while a host's lock is being acquired.
-    pub findings: Mutex<Findings>,
-    /// Wakes rebuild for a new report or finding.
-    pub new_findings: Notify,
+    pub damage: Mutex<DamageTable>,
+    /// Wakes rebuild for a new report or damage record.
+    pub new_damage: Notify,
     /// One channel per task, because a channel wakes its receivers in a random order.
     changes: Mutex<Vec<watch::Sender<()>>>,
 }
 
 impl LedGroup {
     pub fn new(id: GroupId) -> Self {
-        Self { id, findings: Mutex::default(), new_findings: Notify::new(), changes: Mutex::default() }
+        Self { id, damage: Mutex::default(), new_damage: Notify::new(), changes: Mutex::default() }
     }
 
     pub fn notify_change(&self) {
@@ -39,14 +39,14 @@ impl LedGroup {
 
     /// Queues an unchecked claim that a fragment is missing or corrupt.
     pub fn insert_report(&self, container: ContainerId, fragment: FragmentId) {
-        self.findings.lock().insert_report(container, fragment);
-        self.new_findings.notify_one();
+        self.damage.lock().insert_report(container, fragment);
+        self.new_damage.notify_one();
     }
 
     /// Records that `holder` has no intact copy of its fragment of `stripe`.
-    pub fn insert_lacking(&self, stripe: StripeKey, holder: ServerId) {
-        if self.findings.lock().insert_lacking(stripe, holder) {
-            self.new_findings.notify_one();
+    pub fn record_damage(&self, stripe: StripeKey, holder: ServerId) {
+        if self.damage.lock().record_damage(stripe, holder) {
+            self.new_damage.notify_one();
         }
     }
 }
@@ -87,14 +87,14 @@ impl GroupServers {
     }
 
     /// Returns the reachable servers whose current instance has not been compared with the index.
-    pub fn list_unverified(&self, findings: &Findings) -> Vec<ServerInstance> {
+    pub fn list_unverified(&self, damage: &DamageTable) -> Vec<ServerInstance> {
         let map = self.placement.get_map();
         let instances = self
             .servers
             .iter()
             .filter(|&&server| is_reachable(map, server))
             .filter_map(|&server| map.get_instance(server));
-        instances.filter(|&instance| !findings.is_verified(instance)).collect()
+        instances.filter(|&instance| !damage.is_verified(instance)).collect()
     }
 
     /// Returns whether `placement` has the same layout for the group, and the same entries for its servers.

@@ -6,7 +6,7 @@
 //! | module | runs on | job |
 //! |---|---|---|
 //! | `plan` | | the pure decision of what to rebuild, and where to |
-//! | `findings`, `verify` | leader | which holders lack fragments that the index assigns to them |
+//! | `damage`, `verify` | leader | which holders lack fragments that the index assigns to them |
 //! | `rebuild`, `repair` | leader | the loop over a group's stripes, and the work on one stripe |
 //! | `rewrite` | leader | executes the index's rewrite plans |
 //! | `delete` | leader | pushes deletes of freed stripes to their holders |
@@ -19,9 +19,9 @@
 
 mod backoff;
 mod context;
+mod damage;
 mod dead_clients;
 mod delete;
-mod findings;
 mod fragment_store;
 mod led_group;
 mod plan;
@@ -42,8 +42,8 @@ use std::time::Duration;
 use epochstore_group::{LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, ServerInstance, Shortage,
-    StripeLocation, StripeScope,
+    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, RetentionPressure,
+    ServerInstance, StripeLocation, StripeScope,
 };
 use epochstore_session::Session;
 use epochstore_storage::Target;
@@ -79,7 +79,7 @@ pub trait GroupHosts: Send + Sync + 'static {
     fn get_memory_budget(&self) -> Arc<MemoryBudget>;
 
     /// Sets whether horizons advance without regard to history windows.
-    fn set_pressure(&self, shortage: Shortage);
+    fn set_pressure(&self, retention_pressure: RetentionPressure);
 }
 
 /// The parts of a server that its background work uses.
@@ -203,7 +203,7 @@ impl Maintenance {
         groups.filter_map(|group| status::compute_group_status(&self.context, group)).collect()
     }
 
-    /// Verifies everything that this server holds or leads, at full speed. Rebuild repairs the findings afterwards.
+    /// Verifies everything that this server holds or leads, at full speed. Rebuild repairs the damage afterwards.
     pub async fn run_scrub(&self) -> Result<()> {
         scrub::run_requested_scrub(&self.context).await
     }

@@ -1,4 +1,4 @@
-//! Decides what one stripe needs. Failure, return, drain, extension and scrub findings all take this path.
+//! Decides what one stripe needs. Failure, return, drain, extension and damage all take this path.
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{GroupId, PARITY_FRAGMENT_COUNT, PoolMap, ServerEntry, ServerId, StripeLocation};
@@ -36,31 +36,31 @@ pub(crate) fn is_reachable(map: &PoolMap, server: ServerId) -> bool {
 }
 
 /// Returns whether `holder` is expected to supply its fragment.
-pub(crate) fn is_readable(map: &PoolMap, holder: ServerId, lacking_holders: &[ServerId]) -> bool {
-    is_reachable(map, holder) && !lacking_holders.contains(&holder)
+pub(crate) fn is_readable(map: &PoolMap, holder: ServerId, damaged_holders: &[ServerId]) -> bool {
+    is_reachable(map, holder) && !damaged_holders.contains(&holder)
 }
 
-/// Returns how many of a stripe's `holders` are unreachable or among `lacking_holders`.
-pub fn count_unreadable_fragments(map: &PoolMap, holders: &[ServerId], lacking_holders: &[ServerId]) -> usize {
-    holders.iter().filter(|&&holder| !is_readable(map, holder, lacking_holders)).count()
+/// Returns how many of a stripe's `holders` are unreachable or among `damaged_holders`.
+pub fn count_unreadable_fragments(map: &PoolMap, holders: &[ServerId], damaged_holders: &[ServerId]) -> usize {
+    holders.iter().filter(|&&holder| !is_readable(map, holder, damaged_holders)).count()
 }
 
-/// Plans the repair of a stripe of `group`. `lacking_holders` are known to have no intact copy of their fragment.
+/// Plans the repair of a stripe of `group`. `damaged_holders` are known to have no intact copy of their fragment.
 pub fn plan_repair(
     placement: &Placement,
     group: GroupId,
     stripe: &StripeLocation,
-    lacking_holders: &[ServerId],
+    damaged_holders: &[ServerId],
 ) -> RepairPlan {
     let (map, layout) = (placement.get_map(), placement.get_layout(group));
-    let unreadable_count = count_unreadable_fragments(map, &stripe.holders, lacking_holders);
+    let unreadable_count = count_unreadable_fragments(map, &stripe.holders, damaged_holders);
     if unreadable_count > PARITY_FRAGMENT_COUNT || layout.members.len() <= PARITY_FRAGMENT_COUNT {
         return RepairPlan::Blocked;
     }
     let mut holders = stripe.holders.clone();
     let mut moves = Vec::new();
     for (index, &holder) in (0..).zip(&stripe.holders) {
-        let is_readable = is_readable(map, holder, lacking_holders);
+        let is_readable = is_readable(map, holder, damaged_holders);
         let destination = match layout.members.contains(&holder) {
             true if is_readable => continue,
             true => Some(holder),
@@ -114,7 +114,7 @@ mod tests {
     }
 
     #[test]
-    fn a_lacking_member_is_repaired_in_place() {
+    fn a_damaged_member_is_repaired_in_place() {
         let (placement, stripe) = (create_placement(18, &[]), create_stripe(18, 16));
         assert_eq!(plan_repair(&placement, GROUP, &stripe, &[]), RepairPlan::Healthy);
         let expected = FragmentMove { index: 4, destination: stripe.holders[4], is_readable: false };

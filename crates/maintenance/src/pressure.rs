@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::Shortage;
+use epochstore_protocol::RetentionPressure;
 use tokio::sync::Notify;
 
 use crate::context::Context;
@@ -34,7 +34,7 @@ impl PressureMonitor {
 
 /// Checks while usage changes and while the pressure lasts.
 pub(crate) async fn monitor_pressure(context: Arc<Context>) {
-    let (monitor, mut last_shortage) = (&context.pressure, Shortage::None);
+    let (monitor, mut last_retention_pressure) = (&context.pressure, RetentionPressure::None);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let memory = context.hosts.get_memory_budget();
@@ -42,13 +42,17 @@ pub(crate) async fn monitor_pressure(context: Arc<Context>) {
         memory.set_fragment_count(statuses.iter().map(|status| status.fragment_count).sum());
         memory.set_available_space(statuses.iter().map(|status| status.available_bytes).min().unwrap_or(0));
         let is_memory_short = count_index_entries(&context) > TARGET_ENTRY_COUNT_MAX * context.stores.len() as u64;
-        let memory_shortage = if is_memory_short { Shortage::Severe } else { memory.get_shortage() };
-        let shortage = context.stores.iter().map(|store| store.get_shortage()).fold(memory_shortage, Shortage::max);
-        let is_under_pressure = shortage > Shortage::None;
+        let memory_pressure = if is_memory_short { RetentionPressure::Severe } else { memory.get_retention_pressure() };
+        let retention_pressure = context
+            .stores
+            .iter()
+            .map(|store| store.get_retention_pressure())
+            .fold(memory_pressure, RetentionPressure::max);
+        let is_under_pressure = retention_pressure > RetentionPressure::None;
         monitor.is_under_pressure.store(is_under_pressure, Ordering::Relaxed);
-        if std::mem::replace(&mut last_shortage, shortage) != shortage {
-            tracing::info!(?shortage, "space or index memory pressure changed");
-            context.hosts.set_pressure(shortage);
+        if std::mem::replace(&mut last_retention_pressure, retention_pressure) != retention_pressure {
+            tracing::info!(?retention_pressure, "space or index memory pressure changed");
+            context.hosts.set_pressure(retention_pressure);
         }
         if !is_under_pressure {
             monitor.check_request.notified().await;

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::context::Context;
-use crate::findings::{Findings, StripeKey};
+use crate::damage::{DamageTable, StripeKey};
 use crate::led_group::{GroupServers, LedGroup};
 use crate::plan::{RepairPlan, count_unreadable_fragments, is_reachable, plan_repair};
 use crate::repair::move_fragments;
@@ -49,7 +49,7 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
         let placement = context.get_placement();
         let map_version = placement.get_map().version;
         if placement.get_layout(group.id).get_leader() != Some(context.instance.server) {
-            *group.findings.lock() = Findings::default();
+            *group.damage.lock() = DamageTable::default();
             grace_deadline = None;
         }
         match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
@@ -73,9 +73,9 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
 
 /// The stripes that a pass repairs.
 #[derive(Clone, Copy)]
-struct Selection {
+struct RepairFilter {
     class: WorkClass,
-    /// Whether it includes stripes without findings that have a fragment on a former member.
+    /// Whether it includes stripes without damage records that have a fragment on a former member.
     has_former_members: bool,
 }
 
@@ -106,7 +106,7 @@ impl<'a> Rebuild<'a> {
             if self.context.read_group(self.group.id, |_| ()).is_err() {
                 return;
             }
-            self.group.findings.lock().rebuild_obstacle = match &outcome {
+            self.group.damage.lock().rebuild_obstacle = match &outcome {
                 Err(error) => Some(format!("it failed and is being retried: {error}")),
                 Ok(()) if has_former_members && !is_grace_over => {
                     Some(format!("a server gets {GRACE_PERIOD:?} to return before its data moves"))
@@ -125,9 +125,9 @@ impl<'a> Rebuild<'a> {
             }
             tokio::select! {
                 biased;
-                () = self.group.new_findings.notified() => {}
+                () = self.group.new_damage.notified() => {}
                 () = sleep_until(grace_deadline.unwrap_or_else(Instant::now)), if grace_deadline.is_some() => {
-                    self.group.findings.lock().rebuild_obstacle = None;
+                    self.group.damage.lock().rebuild_obstacle = None;
                 }
             }
         }
@@ -144,40 +144,43 @@ impl<'a> Rebuild<'a> {
         let results = [
             verify_holders(self.context, self.group, self.servers).await,
             check_reports(self.context, self.group, self.servers).await,
-            self.run_pass(Selection { class: WorkClass::Critical, has_former_members }).await,
-            self.run_pass(Selection { class: WorkClass::Rebuild, has_former_members: is_grace_over }).await,
+            self.run_pass(RepairFilter { class: WorkClass::Critical, has_former_members }).await,
+            self.run_pass(RepairFilter { class: WorkClass::Rebuild, has_former_members: is_grace_over }).await,
         ];
         results.into_iter().collect()
     }
 
-    async fn run_pass(self, selection: Selection) -> Result<()> {
-        let mut outcome = self.repair_stripes(selection, self.scan_findings()).await;
-        if selection.has_former_members {
+    async fn run_pass(self, filter: RepairFilter) -> Result<()> {
+        let mut outcome = self.repair_stripes(filter, self.scan_damaged_stripes()).await;
+        if filter.has_former_members {
             let is_selected = move |holders: &[ServerId]| {
                 let unreadable_count = count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
                 holders.iter().any(|holder| !self.servers.get_members().contains(holder))
-                    && (selection.class != WorkClass::Critical || unreadable_count == PARITY_FRAGMENT_COUNT)
+                    && (filter.class != WorkClass::Critical || unreadable_count == PARITY_FRAGMENT_COUNT)
             };
             let pages = self.context.scan_stripes(self.group.id, is_selected);
             let pages = pages.map_ok(|(scope, stripes)| stripes.into_iter().map(|stripe| (scope, stripe)).collect());
-            outcome = outcome.and(self.repair_stripes(selection, pages).await);
+            outcome = outcome.and(self.repair_stripes(filter, pages).await);
         }
         outcome
     }
 
-    /// Returns, in pages, the stripes with findings. Drops the findings that the index has made obsolete.
-    fn scan_findings(self) -> impl Stream<Item = Result<Vec<(StripeScope, StripeLocation)>>> + Send + 'a {
+    /// Returns the damaged stripes in pages. Drops the damage records that the index has made obsolete.
+    fn scan_damaged_stripes(self) -> impl Stream<Item = Result<Vec<(StripeScope, StripeLocation)>>> + Send + 'a {
         let group = self.group.id;
         stream::try_unfold(None, move |after| async move {
-            let keys: Vec<_> = self.group.findings.lock().list_lacking(after).into_iter().map(|(key, _)| key).collect();
+            let keys: Vec<_> =
+                self.group.damage.lock().list_damaged_stripes(after).into_iter().map(|(key, _)| key).collect();
             let Some(&last_key) = keys.last() else { return Ok(None) };
             tokio::task::yield_now().await;
             let stripes: Vec<_> = self.context.read_group(group, |view| {
                 keys.iter().map(|&(container, stripe)| view.index.get_stripe(container, stripe)).collect()
             })?;
-            let mut findings = self.group.findings.lock();
+            let mut damage = self.group.damage.lock();
             let page = keys.into_iter().zip(stripes).filter_map(|(key, stripe)| {
-                findings.retain_lacking(key, |holder| stripe.as_ref().is_some_and(|it| it.holders.contains(&holder)));
+                damage.retain_damaged_holders(key, |holder| {
+                    stripe.as_ref().is_some_and(|it| it.holders.contains(&holder))
+                });
                 Some((StripeScope { container: key.0, group }, stripe?))
             });
             Ok(Some((page.collect(), Some(last_key))))
@@ -187,14 +190,14 @@ impl<'a> Rebuild<'a> {
     /// Repairs the stripes in a pipeline: read and store, then log the relocations in batches.
     async fn repair_stripes(
         self,
-        selection: Selection,
+        filter: RepairFilter,
         pages: impl Stream<Item = Result<Vec<(StripeScope, StripeLocation)>>> + Send,
     ) -> Result<()> {
         let stripes = pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
         let repairs = stripes
             .map(|item: Result<_>| async move {
                 let (scope, stripe) = item?;
-                self.store_repair(selection.class, scope, stripe).await
+                self.store_repair(filter.class, scope, stripe).await
             })
             .buffer_unordered(CONCURRENT_STRIPE_COUNT_MAX)
             .filter_map(|result| future::ready(result.transpose()));
@@ -233,14 +236,14 @@ impl<'a> Rebuild<'a> {
     ) -> Result<Option<StoredRepair>> {
         let key = (scope.container, stripe.id);
         let placement = &self.servers.placement;
-        let lacking_holders = self.group.findings.lock().get_lacking(key);
-        let unreadable_count = count_unreadable_fragments(placement.get_map(), &stripe.holders, &lacking_holders);
+        let damaged_holders = self.group.damage.lock().get_damaged_holders(key);
+        let unreadable_count = count_unreadable_fragments(placement.get_map(), &stripe.holders, &damaged_holders);
         if class == WorkClass::Critical && unreadable_count != PARITY_FRAGMENT_COUNT {
             return Ok(None);
         }
-        let result = match plan_repair(placement, scope.group, &stripe, &lacking_holders) {
+        let result = match plan_repair(placement, scope.group, &stripe, &damaged_holders) {
             RepairPlan::Healthy => return Ok(None),
-            RepairPlan::Blocked => return self.recheck_findings(scope, &stripe, &lacking_holders).await.map(|()| None),
+            RepairPlan::Blocked => return self.recheck_damage(scope, &stripe, &damaged_holders).await.map(|()| None),
             RepairPlan::Move(moves) => move_fragments(self.context, self.group, class, scope, &stripe, &moves).await,
             RepairPlan::Rewrite { data_count_max } => {
                 rewrite_stripe(self.context, class, scope, stripe.id, data_count_max).await.map(|()| Vec::new())
@@ -253,26 +256,29 @@ impl<'a> Rebuild<'a> {
         }
     }
 
-    /// Drops the findings of a blocked stripe whose fragments can be read again. A read error that persists is returned,
+    /// Drops the damage records of a blocked stripe whose fragments can be read again. A read error that persists is returned,
     /// so that the round is repeated.
-    async fn recheck_findings(
+    async fn recheck_damage(
         self,
         scope: StripeScope,
         stripe: &StripeLocation,
-        lacking_holders: &[ServerId],
+        damaged_holders: &[ServerId],
     ) -> Result<()> {
         let map = self.servers.placement.get_map();
         let mut outcome = Ok(());
         for (index, &holder) in (0..).zip(&stripe.holders) {
-            if !lacking_holders.contains(&holder) || !is_reachable(map, holder) {
+            if !damaged_holders.contains(&holder) || !is_reachable(map, holder) {
                 continue;
             }
             let fragment_bytes = stripe.shape.get_fragment_bytes() as usize;
             let _permit = self.context.throttle.admit_work(WorkClass::Rebuild, fragment_bytes).await;
             match self.context.try_fetch_fragment(scope, stripe, index).await {
                 Ok(Some(_)) => {
-                    self.group.findings.lock().retain_lacking((scope.container, stripe.id), |other| other != holder);
-                    self.group.new_findings.notify_one();
+                    self.group
+                        .damage
+                        .lock()
+                        .retain_damaged_holders((scope.container, stripe.id), |other| other != holder);
+                    self.group.new_damage.notify_one();
                 }
                 result => outcome = outcome.and(result.map(drop)),
             }

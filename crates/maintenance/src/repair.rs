@@ -38,7 +38,7 @@ struct Repair<'a> {
 }
 
 impl Repair<'_> {
-    /// A source without an intact copy fails the repair and becomes a finding, so the next round decodes instead.
+    /// A source without an intact copy fails the repair and becomes a damage record, so the next round decodes instead.
     async fn copy_fragments(&self, moves: &[FragmentMove]) -> Result<Vec<EncodedFragment>> {
         let stored = try_join_all(moves.iter().map(|item| self.fetch_source(item.index))).await?;
         Ok(stored.into_iter().map(|(_, bytes)| EncodedFragment { parts: smallvec![bytes] }).collect())
@@ -47,9 +47,9 @@ impl Repair<'_> {
     /// Fetches exactly `data_count` fragments, and one more for each that fails.
     async fn decode_fragments(&self, moves: &[FragmentMove]) -> Result<Vec<EncodedFragment>> {
         let placement = self.context.get_placement();
-        let lacking_holders = self.group.findings.lock().get_lacking((self.scope.container, self.stripe.id));
+        let damaged_holders = self.group.damage.lock().get_damaged_holders((self.scope.container, self.stripe.id));
         let holders = (0..).zip(&self.stripe.holders);
-        let mut candidates = holders.filter(|(_, holder)| is_readable(placement.get_map(), **holder, &lacking_holders));
+        let mut candidates = holders.filter(|(_, holder)| is_readable(placement.get_map(), **holder, &damaged_holders));
         let mut sources = Vec::new();
         loop {
             let required_count = usize::from(self.stripe.shape.data_count) - sources.len();
@@ -70,7 +70,7 @@ impl Repair<'_> {
             return Ok((index, stored));
         }
         let holder = self.stripe.holders[usize::from(index)];
-        self.group.insert_lacking((self.scope.container, self.stripe.id), holder);
+        self.group.record_damage((self.scope.container, self.stripe.id), holder);
         Err(Error::Corrupt(format!("server {holder} has no intact fragment {index} of stripe {}", self.stripe.id)))
     }
 
@@ -86,9 +86,9 @@ impl Repair<'_> {
             response => return Err(create_response_error(item.destination, &response)),
         };
         self.group
-            .findings
+            .damage
             .lock()
-            .retain_lacking((self.scope.container, self.stripe.id), |other| other != holder.server);
+            .retain_damaged_holders((self.scope.container, self.stripe.id), |other| other != holder.server);
         let old_holder = self.stripe.holders[usize::from(item.index)];
         Ok((old_holder != holder.server).then_some(Relocation { copy, old_holder, new_holder: holder }))
     }

@@ -166,7 +166,7 @@ impl Scrub<'_> {
             if expected.parts.concat() != *stored {
                 tracing::warn!(stripe = %stripe.id, index, "a parity fragment does not match the data fragments");
                 self.context.counters.add_corrupt_fragment();
-                group.insert_lacking((scope.container, stripe.id), stripe.holders[usize::from(*index)]);
+                group.record_damage((scope.container, stripe.id), stripe.holders[usize::from(*index)]);
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! The counters of a server's background work, and the state of the groups that it leads.
 //!
-//! A group's status is computed from its index, the pool map and the findings, never from the progress of a task. It is
+//! A group's status is computed from its index, the pool map and the damage records, never from the progress of a task. It is
 //! therefore never clean while work remains, however late the tasks are.
 
 use std::time::Duration;
@@ -62,7 +62,7 @@ impl Counters {
 
 /// Returns `None` unless this server leads and serves `group`.
 ///
-/// Work moves from reports and unverified holders to findings, from findings to the index, and from the index to the
+/// Work moves from reports and unverified holders to damage records, from damage records to the index, and from the index to the
 /// delete queue. They are read in that order, so work that moves meanwhile is still counted.
 pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<GroupStatus> {
     let (placement, catalog) = (context.get_placement(), context.get_catalog());
@@ -75,14 +75,14 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let mut status = GroupStatus { group, tolerated_domain_failure_count, ..GroupStatus::default() };
 
     let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;
-    let findings = led_group.findings.lock();
-    let unverified_count = servers.map_or(layout.members.len(), |servers| servers.list_unverified(&findings).len());
-    status.unverified_holder_count = unverified_count as u32 + u32::from(findings.has_reports());
-    status.rebuild_obstacle.clone_from(&findings.rebuild_obstacle);
-    drop(findings);
+    let damage = led_group.damage.lock();
+    let unverified_count = servers.map_or(layout.members.len(), |servers| servers.list_unverified(&damage).len());
+    status.unverified_holder_count = unverified_count as u32 + u32::from(damage.has_reports());
+    status.rebuild_obstacle.clone_from(&damage.rebuild_obstacle);
+    drop(damage);
     status.holders.extend(&layout.replicas);
 
-    count_findings(context, &led_group, &placement, &mut status)?;
+    count_damaged_stripes(context, &led_group, &placement, &mut status)?;
     context
         .read_group(group, |view| {
             (status.last_epoch, status.has_witness) = (view.last_epoch, view.has_witness);
@@ -116,18 +116,23 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     Some(status)
 }
 
-/// Counts the stripes that are degraded only by findings. The holder lists account for the others.
-fn count_findings(context: &Context, group: &LedGroup, placement: &Placement, status: &mut GroupStatus) -> Option<()> {
+/// Counts the stripes that are degraded only by damage records. The holder lists account for the others.
+fn count_damaged_stripes(
+    context: &Context,
+    group: &LedGroup,
+    placement: &Placement,
+    status: &mut GroupStatus,
+) -> Option<()> {
     let mut after = None;
     loop {
-        let page = group.findings.lock().list_lacking(after);
+        let page = group.damage.lock().list_damaged_stripes(after);
         let Some((last_key, _)) = page.last() else { return Some(()) };
         after = Some(*last_key);
         let count_page = |view: LeaderView<'_>| {
-            for ((container, stripe), lacking_holders) in &page {
+            for ((container, stripe), damaged_holders) in &page {
                 let Some(stripe) = view.index.get_stripe(*container, *stripe) else { continue };
                 let is_uncounted = count_unreadable_fragments(placement.get_map(), &stripe.holders, &[]) == 0;
-                record_redundancy(status, placement, &stripe.holders, lacking_holders, u64::from(is_uncounted));
+                record_redundancy(status, placement, &stripe.holders, damaged_holders, u64::from(is_uncounted));
             }
         };
         context.read_group(group.id, count_page).ok()?;
@@ -138,12 +143,12 @@ fn record_redundancy(
     status: &mut GroupStatus,
     placement: &Placement,
     holders: &[ServerId],
-    lacking_holders: &[ServerId],
+    damaged_holders: &[ServerId],
     stripe_count: u64,
 ) {
     let map = placement.get_map();
-    let unreadable_count = count_unreadable_fragments(map, holders, lacking_holders);
-    let readable_holders = holders.iter().copied().filter(|&holder| is_readable(map, holder, lacking_holders));
+    let unreadable_count = count_unreadable_fragments(map, holders, damaged_holders);
+    let readable_holders = holders.iter().copied().filter(|&holder| is_readable(map, holder, damaged_holders));
     let loss_count_max = PARITY_FRAGMENT_COUNT.saturating_sub(unreadable_count);
     let domain_count = placement.count_tolerated_domain_failures(readable_holders, loss_count_max);
     status.tolerated_domain_failure_count = status.tolerated_domain_failure_count.min(domain_count as u8);

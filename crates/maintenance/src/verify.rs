@@ -1,4 +1,4 @@
-//! Produces findings: compares restarted holders with the index, and checks reports of bad fragments.
+//! Produces damage records: compares restarted holders with the index, and checks reports of bad fragments.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -22,11 +22,11 @@ const CATALOG_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Compares every unverified holder with the index, in one scan. A holder that fails does not stop the others.
 pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers: &GroupServers) -> Result<()> {
-    let unverified = servers.list_unverified(&group.findings.lock());
+    let unverified = servers.list_unverified(&group.damage.lock());
     if unverified.is_empty() {
         return Ok(());
     }
-    unverified.iter().for_each(|holder| group.findings.lock().begin_verification(holder.server));
+    unverified.iter().for_each(|holder| group.damage.lock().begin_verification(holder.server));
     let is_selected = |holders: &[ServerId]| unverified.iter().any(|holder| holders.contains(&holder.server));
     let mut pages = pin!(context.scan_stripes(group.id, is_selected));
     let (mut remaining, mut outcome) = (unverified.clone(), Ok(()));
@@ -35,7 +35,7 @@ pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers:
         let mut results = join_all(calls).await.into_iter();
         remaining.retain(|_| results.next().is_some_and(|result| result.map_err(|error| outcome = Err(error)).is_ok()));
     }
-    remaining.into_iter().for_each(|holder| group.findings.lock().finish_verification(holder));
+    remaining.into_iter().for_each(|holder| group.damage.lock().finish_verification(holder));
     outcome
 }
 
@@ -57,19 +57,19 @@ async fn find_missing(
     let request = FragmentRequest::FindMissing(fragments);
     match context.session.call_holder(holder, scope, request, SmallVec::new()).await?.response {
         Response::Fragments(missing) => {
-            missing.into_iter().for_each(|fragment| group.insert_lacking((scope.container, fragment.stripe), holder));
+            missing.into_iter().for_each(|fragment| group.record_damage((scope.container, fragment.stripe), holder));
             Ok(())
         }
         response => Err(create_response_error(holder, &response)),
     }
 }
 
-/// Turns each report into a finding or drops it. A reader with an outdated location reports intact fragments too.
+/// Turns each report into a damage record or drops it. A reader with an outdated location reports intact fragments too.
 pub(crate) async fn check_reports(context: &Context, group: &LedGroup, servers: &GroupServers) -> Result<()> {
-    let reports = group.findings.lock().list_reports();
+    let reports = group.damage.lock().list_reports();
     let checks = stream::iter(reports).map(|(container, fragment)| async move {
         check_report(context, group, servers, container, fragment).await?;
-        group.findings.lock().remove_report(container, fragment);
+        group.damage.lock().remove_report(container, fragment);
         Ok(())
     });
     checks.buffer_unordered(CONCURRENT_CHECK_COUNT_MAX).fold(Ok(()), async |outcome, result| outcome.and(result)).await
@@ -86,14 +86,14 @@ async fn check_report(
     let stripe = context.read_group(group.id, |view| view.index.get_stripe(container, fragment.stripe))?;
     let Some(stripe) = stripe else { return Ok(()) };
     let Some(&holder) = stripe.holders.get(usize::from(fragment.index)) else { return Ok(()) };
-    let lacking_holders = group.findings.lock().get_lacking(key);
+    let damaged_holders = group.damage.lock().get_damaged_holders(key);
     let scope = StripeScope { container, group: group.id };
-    if is_readable(servers.placement.get_map(), holder, &lacking_holders)
+    if is_readable(servers.placement.get_map(), holder, &damaged_holders)
         && context.fetch_fragment(scope, &stripe, fragment.index).await?.is_none()
         // The fragment may have been freed or moved, and then deleted, during the fetch.
         && context.read_group(group.id, |view| view.index.is_copy_referenced(container, fragment, holder))?
     {
-        group.insert_lacking(key, holder);
+        group.record_damage(key, holder);
         if !is_container_deleted(context, container).await {
             tracing::warn!(stripe = %stripe.id, index = fragment.index, %holder, "a fragment is missing or corrupt");
             context.counters.add_corrupt_fragment();

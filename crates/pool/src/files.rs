@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use epochstore_protocol::{Error, Result, compute_crc32c, decode, encode, retry_on_resource_shortage};
+use epochstore_protocol::{Error, Result, compute_crc32c, decode, encode, retry_on_resource_exhaustion};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::Serialize;
@@ -43,7 +43,7 @@ fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 
 /// Returns the records that precede any damage, and none if the file does not exist.
 pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
-    let contents = match retry_on_resource_shortage(|| fs::read(path)) {
+    let contents = match retry_on_resource_exhaustion(|| fs::read(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(|error| convert_io_error(path, error))?,
     };
@@ -66,13 +66,13 @@ pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
 
 /// Fails if a file in `directory` cannot be read. The directory need not exist.
 pub(crate) fn check_readability(directory: &Path) -> Result<()> {
-    let entries = match retry_on_resource_shortage(|| fs::read_dir(directory)) {
+    let entries = match retry_on_resource_exhaustion(|| fs::read_dir(directory)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result.map_err(|error| convert_io_error(directory, error))?,
     };
     for entry in entries {
         let path = entry.map_err(|error| convert_io_error(directory, error))?.path();
-        retry_on_resource_shortage(|| fs::read(&path)).map_err(|error| convert_io_error(&path, error))?;
+        retry_on_resource_exhaustion(|| fs::read(&path)).map_err(|error| convert_io_error(&path, error))?;
     }
     Ok(())
 }
@@ -106,7 +106,7 @@ pub(crate) fn preallocate_file(file: &File, length: u64) -> io::Result<u64> {
 pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io::Result<File> {
     let spare_path = path.with_extension("spare");
     let open_spare = || File::options().write(true).create(true).truncate(false).mode(0o600).open(&spare_path);
-    let file = retry_on_resource_shortage(open_spare)?;
+    let file = retry_on_resource_exhaustion(open_spare)?;
     let mut padded = contents.to_vec();
     padded.resize(contents.len().max(file.metadata()?.len() as usize), 0);
     file.write_all_at(&padded, 0)?;
@@ -131,7 +131,7 @@ pub(crate) fn remove_file(path: &Path) -> io::Result<()> {
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
-    path.parent().map_or(Ok(()), |directory| retry_on_resource_shortage(|| File::open(directory))?.sync_all())
+    path.parent().map_or(Ok(()), |directory| retry_on_resource_exhaustion(|| File::open(directory))?.sync_all())
 }
 
 pub(crate) fn convert_io_error(path: &Path, error: io::Error) -> Error {

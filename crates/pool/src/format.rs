@@ -2,7 +2,7 @@
 //!
 //! The server that receives `Format` asks every listed server whether it belongs to a pool. Only if none does, one of
 //! them founds a Raft group with itself as the only voter. From there the ordinary paths apply: the leader commits
-//! `Format`, or compares it with the existing pool, and recruits voters until there are five. Each step can be
+//! `Format`, or compares it with the existing pool, and adds voters until there are five. Each step can be
 //! repeated after a crash.
 
 use std::sync::Arc;
@@ -30,10 +30,10 @@ pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group
             Some(address) => address,
             None => {
                 // The other voters are chosen at the greatest distance from this one.
-                let founder = addresses.len() / 3;
-                let request = PeerRequest::Found(ServerId(founder as u32));
-                node.call_server::<()>(&addresses[founder], request, STEP_TIMEOUT).await.map_err(convert_error)?;
-                addresses[founder].clone()
+                let first_voter = addresses.len() / 3;
+                let request = PeerRequest::Bootstrap(ServerId(first_voter as u32));
+                node.call_server::<()>(&addresses[first_voter], request, STEP_TIMEOUT).await.map_err(convert_error)?;
+                addresses[first_voter].clone()
             }
         };
         // The acknowledgment names the leader.

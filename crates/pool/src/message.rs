@@ -28,7 +28,7 @@ pub(crate) enum PeerRequest {
     /// Refused unless the server advertises `address`. Answered by whether it belongs to a formatted pool.
     Inspect { address: String },
     /// Starts a pool service with this server as its only voter, unless it belongs to one. Answered by `()`.
-    Found(ServerId),
+    Bootstrap(ServerId),
     /// Replaces the server's Raft state, unless it is ahead of the leader's log. Answered by the new `VoterId`.
     Join { leader_log: Option<LogId> },
     /// Refused with `NotFound` if the server does not have that voter's state.
@@ -91,7 +91,7 @@ pub(crate) async fn call_peer<T: DeserializeOwned>(
     let reply = connector.send_request(address, &Request::PoolPeer(encode_reply(request)), Payload::new());
     let mut reply = std::pin::pin!(reply);
     let Ok(reply) = tokio::time::timeout(timeout, &mut reply).await else {
-        if connector.get_silence(address).is_some_and(|silence| silence >= timeout) {
+        if connector.get_unresponsive_time(address).is_some_and(|unresponsive_time| unresponsive_time >= timeout) {
             connector.close_connection(address);
         }
         return Err(Error::Unavailable(format!("server {address} did not answer within {timeout:?}")));

@@ -141,10 +141,10 @@ impl Node {
                 PeerRequest::GetUpdate(known) => encode_reply(&self.view.get_state().publication.compute_update(known)),
                 PeerRequest::MeasureDisk => encode_reply(&detector::measure_disk(self).await?),
                 PeerRequest::Inspect { address } => encode_reply(&format::handle_inspect(self, &address)?),
-                PeerRequest::Found(server) => encode_reply(&Voter::found_service(self, server).await?),
+                PeerRequest::Bootstrap(server) => encode_reply(&Voter::bootstrap_service(self, server).await?),
                 PeerRequest::Load(request) => speed::handle_load_request(self, request).await?,
                 PeerRequest::Survey => encode_reply(&describe_server(self)),
-                PeerRequest::Recover(plan) => encode_reply(&Voter::refound_service(self, *plan).await?),
+                PeerRequest::Recover(plan) => encode_reply(&Voter::recover_service(self, *plan).await?),
                 PeerRequest::Join { leader_log } => encode_reply(&Voter::join_service(self, leader_log).await?),
                 PeerRequest::Voter(id, request) => {
                     let voter = self.voter.get_voter().filter(|voter| voter.id == id);

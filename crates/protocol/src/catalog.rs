@@ -51,7 +51,7 @@ impl Default for ContainerOptions {
 
 /// How short a server is of space or index memory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Shortage {
+pub enum RetentionPressure {
     /// Every history window holds.
     #[default]
     None,
@@ -61,7 +61,7 @@ pub enum Shortage {
     Severe,
 }
 
-impl Shortage {
+impl RetentionPressure {
     /// Returns whether the horizon of a container with `options` may ignore its history window.
     pub fn overrides_history_window(self, options: ContainerOptions) -> bool {
         self >= if options.history_window > DEFAULT_HISTORY_WINDOW { Self::Severe } else { Self::Moderate }
@@ -201,10 +201,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_severe_shortage_overrides_a_long_history_window() {
+    fn only_severe_pressure_overrides_a_long_history_window() {
         let long = ContainerOptions { history_window: Duration::from_secs(3600), ..Default::default() };
         let list_overrides = |options| {
-            [Shortage::None, Shortage::Moderate, Shortage::Severe].map(|level| level.overrides_history_window(options))
+            [RetentionPressure::None, RetentionPressure::Moderate, RetentionPressure::Severe]
+                .map(|level| level.overrides_history_window(options))
         };
         assert_eq!(list_overrides(ContainerOptions::default()), [false, true, true]);
         assert_eq!(list_overrides(long), [false, false, true]);

@@ -101,17 +101,17 @@ pub fn draw_random_id() -> Result<u64> {
 
 /// Repeats `open`, blocking, while the process or the host lacks descriptors or memory. Such a shortage says nothing about
 /// the device, and arises on many servers at once, so it must not count as a failure.
-pub fn retry_on_resource_shortage<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub fn retry_on_resource_exhaustion<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     const RETRY_INTERVAL: Duration = Duration::from_millis(10);
     loop {
         match open() {
-            Err(error) if is_resource_shortage(&error) => std::thread::sleep(RETRY_INTERVAL),
+            Err(error) if is_resource_exhaustion(&error) => std::thread::sleep(RETRY_INTERVAL),
             result => return result,
         }
     }
 }
 
 /// Returns whether `error` reports a lack of descriptors or kernel memory.
-pub fn is_resource_shortage(error: &io::Error) -> bool {
+pub fn is_resource_exhaustion(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS))
 }

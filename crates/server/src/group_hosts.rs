@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_group::{Event, LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_maintenance::GroupHosts;
-use epochstore_protocol::{Error, GroupId, ReplicaKey, Result, ServerInstance, Shortage};
+use epochstore_protocol::{Error, GroupId, ReplicaKey, Result, RetentionPressure, ServerInstance};
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
@@ -60,9 +60,9 @@ impl GroupHosts for LocalHosts {
         self.0[0].host.lock().get_memory_budget().clone()
     }
 
-    fn set_pressure(&self, shortage: Shortage) {
+    fn set_pressure(&self, retention_pressure: RetentionPressure) {
         for driver in &self.0 {
-            driver.submit(Input::Event(Event::Pressure(shortage)));
+            driver.submit(Input::Event(Event::Pressure(retention_pressure)));
         }
     }
 }

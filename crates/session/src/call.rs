@@ -14,14 +14,14 @@ use tokio::time::Instant;
 
 use crate::Session;
 use crate::retry::{Retrier, is_ambiguous};
-use crate::watchdog::LAGGING_SILENCE;
+use crate::watchdog::LAG_TIMEOUT;
 
 /// A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
 /// So a request other than a fragment transfer also fails after this many timeouts in total.
 const HELD_REQUEST_TIMEOUT_COUNT: u32 = 4;
 /// A connection to a holder or leader that has been silent for this long is replaced. They answer or report progress
 /// sooner, so the cause is a lost reset, or TCP's backoff, which outlasts a partition by up to its whole duration.
-pub(crate) const RECONNECT_SILENCE: Duration = Duration::from_secs(12);
+pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);
@@ -91,7 +91,7 @@ impl Call {
         if !self.is_transfer {
             session.shared.watchdog.map_check.record_wait(wait_duration);
         }
-        if self.is_reconnect_allowed && wait_duration >= RECONNECT_SILENCE {
+        if self.is_reconnect_allowed && wait_duration >= RECONNECT_TIMEOUT {
             session.close_silent_connections(self.instance.server);
         }
         if wait_duration <= timeout {
@@ -101,7 +101,7 @@ impl Call {
         let is_stalled = session.shared.watchdog.get_stall_duration(self.send_time) > timeout;
         let is_held = !self.is_transfer && wait_duration / HELD_REQUEST_TIMEOUT_COUNT > timeout;
         let placement = session.get_placement();
-        if is_stalled || is_held || session.get_silence(&placement, self.instance.server) >= timeout {
+        if is_stalled || is_held || session.get_unresponsive_time(&placement, self.instance.server) >= timeout {
             let server = describe_server(&placement, self.instance.server);
             return Err(TimedOut(format!("{server} did not answer within timeout={timeout:?}")));
         }
@@ -260,14 +260,14 @@ impl Session {
     }
 
     /// Returns for how long `server` has not answered any outstanding request.
-    pub(crate) fn get_silence(&self, placement: &Placement, server: ServerId) -> Duration {
+    pub(crate) fn get_unresponsive_time(&self, placement: &Placement, server: ServerId) -> Duration {
         let entry = placement.get_map().get_server(server);
-        entry.and_then(|entry| self.shared.data_connections.get_silence(&entry.address)).unwrap_or_default()
+        entry.and_then(|entry| self.shared.data_connections.get_unresponsive_time(&entry.address)).unwrap_or_default()
     }
 
     fn close_silent_connections(&self, server: ServerId) {
         let placement = self.get_placement();
-        if self.get_silence(&placement, server) >= RECONNECT_SILENCE
+        if self.get_unresponsive_time(&placement, server) >= RECONNECT_TIMEOUT
             && let Some(entry) = placement.get_map().get_server(server)
         {
             self.shared.data_connections.close_connections(&entry.address);
@@ -292,7 +292,7 @@ impl Session {
                 return Err(TimedOut(format!("the pool service did not answer through {address} within {timeout:?}")));
             }
             // A map poll tells a slow pool service from a paused contact, and disconnects the latter.
-            if start_time.elapsed() >= LAGGING_SILENCE {
+            if start_time.elapsed() >= LAG_TIMEOUT {
                 self.request_map(MapVersion(0));
             }
         }

@@ -44,15 +44,15 @@ impl DataConnections {
 
     /// See [`Connector::wait_until_sent`].
     pub async fn wait_until_sent(&self, address: &str) {
-        if self.bypass.get_silence(address).is_some() {
+        if self.bypass.get_unresponsive_time(address).is_some() {
             self.bypass.wait_until_sent(address).await;
         }
         self.main.wait_until_sent(address).await;
     }
 
     /// Returns the longer silence, so that answers on one connection cannot hide the failure of the other.
-    pub fn get_silence(&self, address: &str) -> Option<Duration> {
-        self.main.get_silence(address).max(self.bypass.get_silence(address))
+    pub fn get_unresponsive_time(&self, address: &str) -> Option<Duration> {
+        self.main.get_unresponsive_time(address).max(self.bypass.get_unresponsive_time(address))
     }
 
     /// See [`Connector::take_progress_report`].

@@ -29,7 +29,7 @@ impl Session {
     ) -> Result<Vec<Bytes>> {
         let mut read = StripeRead::new(self, scope, location)?;
         let gathers = FragmentGather::split_spans(location.id, location.shape, spans)?;
-        let mut parts = Vec::from_iter(gathers.into_iter().map(Part::new));
+        let mut parts = Vec::from_iter(gathers.into_iter().map(GatherPart::new));
         let _activity = self.begin_activity();
         if !parts.is_empty() {
             read.run_gathers(&mut parts).await?;
@@ -39,7 +39,7 @@ impl Session {
         let blocks = if ranges.is_empty() { Vec::new() } else { Box::pin(read.read_ranges(&ranges)).await? };
         // Each range lies in one block, so it arrives in one piece.
         let mut blocks = blocks.into_iter().flatten();
-        let select_bytes = |Part { gather, result, .. }| match result {
+        let select_bytes = |GatherPart { gather, result, .. }| match result {
             Some(sent_blocks) => gather.select_from_reply(sent_blocks),
             None => gather.select_from_blocks(&mut blocks),
         };
@@ -48,7 +48,7 @@ impl Session {
 }
 
 /// The selected bytes of one data fragment.
-struct Part {
+struct GatherPart {
     gather: FragmentGather,
     decoding: Option<GatherDecoding>,
     result: Option<Vec<Bytes>>,
@@ -56,7 +56,7 @@ struct Part {
     has_mismatch: bool,
 }
 
-impl Part {
+impl GatherPart {
     fn new(gather: FragmentGather) -> Self {
         Self { gather, decoding: None, result: None, has_mismatch: false }
     }
@@ -66,11 +66,11 @@ impl Part {
     }
 }
 
-fn find_part(parts: &[Part], index: u8) -> Option<&Part> {
+fn find_part(parts: &[GatherPart], index: u8) -> Option<&GatherPart> {
     parts.iter().find(|part| part.gather.get_index() == index)
 }
 
-fn get_completed_indexes(parts: &[Part]) -> u32 {
+fn get_completed_indexes(parts: &[GatherPart]) -> u32 {
     parts.iter().fold(0, |mask, part| mask | u32::from(part.result.is_some()) << part.gather.get_index())
 }
 
@@ -92,7 +92,7 @@ impl HolderRequest for PartRequest {
 
 impl StripeRead<'_> {
     /// Sets the results of `parts`, except after a checksum mismatch, or if more holders are bypassed than there are parities.
-    async fn run_gathers(&mut self, parts: &mut [Part]) -> Result<()> {
+    async fn run_gathers(&mut self, parts: &mut [GatherPart]) -> Result<()> {
         let (session, budgets) = (self.session, &self.session.shared.budgets);
         let cost = self.estimate_cost(parts);
         // A read waits for the decode budget only once, so its permit must cover any later failure too.
@@ -137,7 +137,7 @@ impl StripeRead<'_> {
         Ok(())
     }
 
-    fn estimate_cost(&self, parts: &[Part]) -> ReadCost {
+    fn estimate_cost(&self, parts: &[GatherPart]) -> ReadCost {
         let reply_sizes = parts.iter().map(|part| part.gather.count_reply_bytes() as u32);
         let (required_bytes, part_bytes_max) = (reply_sizes.clone().sum(), reply_sizes.max().unwrap_or(0));
         let shape = self.location.shape;
@@ -151,7 +151,7 @@ impl StripeRead<'_> {
 
 /// Returns the requests that decode the parts of the bypassed holders, and cancels those that they replace.
 fn plan_decodings(
-    parts: &mut [Part],
+    parts: &mut [GatherPart],
     monitor: &HolderMonitor<'_>,
     fetches: &mut Fetches<'_, PartRequest>,
 ) -> Vec<PartRequest> {
@@ -160,7 +160,7 @@ fn plan_decodings(
     fetches.cancel_fetches(|sent| bypassed_indexes & !monitor.late_indexes & 1 << sent.get_fragment_index() != 0);
     let mut requests = Vec::new();
     for part_index in 0..parts.len() {
-        let Part { gather, decoding, has_mismatch, .. } = &parts[part_index];
+        let GatherPart { gather, decoding, has_mismatch, .. } = &parts[part_index];
         let is_viable =
             |decoding: &GatherDecoding| decoding.get_awaited_indexes(completed_indexes) & bypassed_indexes == 0;
         let is_missing = bypassed_indexes & !completed_indexes & 1 << gather.get_index() != 0;
@@ -183,7 +183,7 @@ fn plan_decodings(
     requests
 }
 
-fn handle_reply(parts: &mut [Part], sent: &PartRequest, payload: Bytes, fetches: &mut Fetches<'_, PartRequest>) {
+fn handle_reply(parts: &mut [GatherPart], sent: &PartRequest, payload: Bytes, fetches: &mut Fetches<'_, PartRequest>) {
     let part = &mut parts[sent.part_index];
     if sent.is_for_decoding {
         let decoding = part.decoding.as_mut().expect("the requests of a discarded decoding are cancelled");

@@ -33,7 +33,7 @@ const BUDGET_BYTES_MAX: i64 = 16 << 20;
 const SLOW_LATENCY_FACTOR: u32 = 8;
 const SLOW_DURATION: Duration = Duration::from_secs(3);
 /// A busy holder reports progress sooner, so a hedge after this much silence needs no budget.
-const UNRESPONSIVE_SILENCE: Duration = Duration::from_secs(3);
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least interval of a read's checks for slow and late holders.
 const CHECK_INTERVAL_MIN: Duration = Duration::from_millis(15);
 
@@ -240,7 +240,7 @@ impl<'a> HolderMonitor<'a> {
         let (map, mut history) = (placement.get_map(), session.shared.hedge_history.0.lock());
         history.slow_holders.retain(|(holder, time)| {
             let age = time.elapsed();
-            age < SLOW_DURATION || age < session.get_silence(&placement, *holder)
+            age < SLOW_DURATION || age < session.get_unresponsive_time(&placement, *holder)
         });
         let is_slow = |holder| map.is_slow(holder) || history.slow_holders.iter().any(|(slow, _)| *slow == holder);
         (self.map_version, self.slow_indexes) = (map.version, select_indexes(self.location, is_slow));
@@ -270,7 +270,7 @@ impl<'a> HolderMonitor<'a> {
         if awaited_indexes == 0 || !can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded() {
             return wait_duration / 4;
         }
-        let is_unresponsive = awaited_indexes & !self.find_silent_indexes(UNRESPONSIVE_SILENCE) == 0;
+        let is_unresponsive = awaited_indexes & !self.find_silent_indexes(UNRESPONSIVE_TIMEOUT) == 0;
         // A read's first hedge would be wasted if it had to wait for a late source.
         let is_exempt = is_unresponsive || self.late_indexes != 0;
         if !shared.hedge_history.0.lock().try_charge_hedge(self.cost.hedge_bytes, is_exempt) {
@@ -282,9 +282,11 @@ impl<'a> HolderMonitor<'a> {
         Duration::ZERO
     }
 
-    fn find_silent_indexes(&self, silence_min: Duration) -> u32 {
+    fn find_silent_indexes(&self, unresponsive_time_min: Duration) -> u32 {
         let placement = self.session.get_placement();
-        select_indexes(self.location, |holder| self.session.get_silence(&placement, holder) >= silence_min)
+        select_indexes(self.location, |holder| {
+            self.session.get_unresponsive_time(&placement, holder) >= unresponsive_time_min
+        })
     }
 }
 

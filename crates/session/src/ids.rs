@@ -47,14 +47,14 @@ impl IdAllocator {
         })
     }
 
-    pub fn begin_commit(&self, generation: Generation) -> CommitTicket<'_> {
+    pub fn begin_commit(&self, generation: Generation) -> CommitGuard<'_> {
         let id = self.update_series(|series| {
             let sequence = series.next_commit_sequence;
             series.next_commit_sequence += 1;
             series.unfinished_commits.insert(sequence);
             CommitId { generation, client: series.client, sequence }
         });
-        CommitTicket { allocator: self, id }
+        CommitGuard { allocator: self, id }
     }
 
     fn update_series<T>(&self, update: impl FnOnce(&mut Series) -> T) -> T {
@@ -68,12 +68,12 @@ impl IdAllocator {
 }
 
 /// An unfinished commit. Dropping it declares that `id` is never sent again.
-pub(crate) struct CommitTicket<'a> {
+pub(crate) struct CommitGuard<'a> {
     allocator: &'a IdAllocator,
     pub id: CommitId,
 }
 
-impl CommitTicket<'_> {
+impl CommitGuard<'_> {
     /// Returns the value of `Commit::completed_below`.
     pub fn get_completed_below(&self) -> u32 {
         let series = self.allocator.0.lock();
@@ -81,7 +81,7 @@ impl CommitTicket<'_> {
     }
 }
 
-impl Drop for CommitTicket<'_> {
+impl Drop for CommitGuard<'_> {
     fn drop(&mut self) {
         let mut series = self.allocator.0.lock();
         if series.client == self.id.client {

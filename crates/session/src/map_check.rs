@@ -13,7 +13,7 @@ use epochstore_transport::{Payload, Reply};
 
 use crate::Session;
 use crate::ids::draw_random_number;
-use crate::watchdog::SUSPECT_SILENCE;
+use crate::watchdog::SUSPICION_TIMEOUT;
 
 /// A request is overdue after this long, by when a silent server is usually marked down.
 const OVERDUE_DURATION: Duration = Duration::from_millis(1200);
@@ -52,7 +52,7 @@ impl MapCheck {
 impl Session {
     /// Asks a random server for its map version if a check is due, and makes the poller fetch a newer one.
     pub(crate) fn check_map_version(&self) {
-        let is_stalled = self.shared.watchdog.get_stall_duration(Duration::ZERO) >= SUSPECT_SILENCE;
+        let is_stalled = self.shared.watchdog.get_stall_duration(Duration::ZERO) >= SUSPICION_TIMEOUT;
         if !self.shared.watchdog.map_check.finish_tick(is_stalled) {
             return;
         }

@@ -305,7 +305,7 @@ impl Session {
         let mut refusals = Vec::new();
         let mut last_error = Error::Unavailable("this server has no pool map yet".into());
         // A sum of intervals rather than a deadline, so that suspending the process does not expire it.
-        let mut silence = Duration::ZERO;
+        let mut unresponsive_time = Duration::ZERO;
         let mut interval = maps.get_recent_latency();
         let interval_max = (interval * STAGGER_FACTOR).clamp(STAGGER_INTERVAL_MAX, FETCH_TIMEOUT / 2);
         if mode == FetchMode::Held {
@@ -333,11 +333,11 @@ impl Session {
                 },
                 () = sleep(hold_duration + next_interval) => {
                     interval = next_interval;
-                    silence += interval;
-                    if silence < FETCH_TIMEOUT.min(options.timeout) {
+                    unresponsive_time += interval;
+                    if unresponsive_time < FETCH_TIMEOUT.min(options.timeout) {
                         continue;
                     }
-                    let (address, reason) = (silent_addresses[0].to_owned(), format!("no answer within {silence:?}"));
+                    let (address, reason) = (silent_addresses[0].to_owned(), format!("no answer within {unresponsive_time:?}"));
                     break Err(refusals.pop().unwrap_or(Error::Disconnected { address, reason, was_sent: true }));
                 }
             };

@@ -61,7 +61,7 @@ impl<'a> StripeRead<'a> {
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
         // The caller repeats a read that fails soon. One that has waited in queues has used up that time.
         let has_waited =
-            || was_recoverable && watchdog.get_active_time() >= start_time + crate::call::RECONNECT_SILENCE;
+            || was_recoverable && watchdog.get_active_time() >= start_time + crate::call::RECONNECT_TIMEOUT;
         // In a saturated network, connects to healthy holders time out.
         for _ in 0..RECONNECT_COUNT_MAX {
             if !matches!(result, Err(Error::DataUnreadable(_))) {

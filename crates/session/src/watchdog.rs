@@ -24,12 +24,12 @@ const FIRST_CHECK_DELAY: Duration = Duration::from_millis(50);
 const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
 /// A server that has been silent for this long is lagging: stripes that wait only for it leave the in-flight budget.
 /// It need not have failed. A leader that holds a commit for a paused backup is silent too.
-pub(crate) const LAGGING_SILENCE: Duration = Duration::from_millis(150);
+pub(crate) const LAG_TIMEOUT: Duration = Duration::from_millis(150);
 /// A server that has been silent for this long is suspected, or disconnected if the map says that it is unreachable.
-pub(crate) const SUSPECT_SILENCE: Duration = Duration::from_secs(1);
+pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A suspect is reported after this long, which exceeds the interval of a busy server's progress frames. The servers'
 /// probes find a silent server sooner, so the report matters only for one that answers probes and nothing else.
-const REPORT_SILENCE: Duration = Duration::from_secs(10);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
 
@@ -126,9 +126,10 @@ impl Session {
     fn check_first_requests(&self) {
         let Shared { maps, data_connections, control_connector, watchdog, .. } = &*self.shared;
         let is_late = |entry: &ServerEntry| {
-            let silence =
-                data_connections.get_silence(&entry.address).max(control_connector.get_silence(&entry.address));
-            silence >= Some(FIRST_CHECK_DELAY / 2)
+            let unresponsive_time = data_connections
+                .get_unresponsive_time(&entry.address)
+                .max(control_connector.get_unresponsive_time(&entry.address));
+            unresponsive_time >= Some(FIRST_CHECK_DELAY / 2)
         };
         let is_active = watchdog.activity_count.load(Ordering::SeqCst) > 0;
         if is_active && !maps.is_following_server() && self.get_placement().get_map().servers.iter().any(is_late) {
@@ -142,13 +143,14 @@ impl Session {
         let mut lagging_servers = Vec::new();
         let mut suspects = Vec::new();
         for (server, entry) in map.iter_servers() {
-            let silence = self.shared.data_connections.get_silence(&entry.address).unwrap_or_default();
-            if silence >= LAGGING_SILENCE {
+            let unresponsive_time =
+                self.shared.data_connections.get_unresponsive_time(&entry.address).unwrap_or_default();
+            if unresponsive_time >= LAG_TIMEOUT {
                 lagging_servers.push(server);
             }
-            if silence >= SUSPECT_SILENCE && entry.is_reachable() {
-                suspects.extend(map.get_instance(server).map(|instance| (instance, silence)));
-            } else if silence >= SUSPECT_SILENCE {
+            if unresponsive_time >= SUSPICION_TIMEOUT && entry.is_reachable() {
+                suspects.extend(map.get_instance(server).map(|instance| (instance, unresponsive_time)));
+            } else if unresponsive_time >= SUSPICION_TIMEOUT {
                 self.shared.data_connections.close_connections(&entry.address);
             }
         }
@@ -159,9 +161,9 @@ impl Session {
         *self.shared.watchdog.lagging_servers.write() = lagging_servers.into();
 
         if suspects.len() <= SILENT_SERVER_COUNT_MAX {
-            for (instance, silence) in suspects {
-                self.shared.watchdog.map_check.record_wait(silence);
-                if silence >= REPORT_SILENCE {
+            for (instance, unresponsive_time) in suspects {
+                self.shared.watchdog.map_check.record_wait(unresponsive_time);
+                if unresponsive_time >= REPORT_TIMEOUT {
                     self.report_unreachable(instance, false);
                 }
             }

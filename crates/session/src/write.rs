@@ -19,7 +19,7 @@ use epochstore_protocol::{
 use epochstore_stripe::get_payload_bytes_max;
 use futures::future::{BoxFuture, Shared};
 
-use self::commit::Batch;
+use self::commit::CommitBatch;
 pub use self::commit::{AttemptHistory, NextStep};
 pub(crate) use self::grants::ServerWindows;
 pub(crate) use self::pack::OpenPacks;
@@ -109,7 +109,7 @@ impl Session {
             self.refresh_map().await?;
         }
         let Write { container, redundancy, fence_token, is_idempotent, operations } = write;
-        let batch = Batch { container, redundancy, fence_token, is_idempotent, writes: vec![operations] };
+        let batch = CommitBatch { container, redundancy, fence_token, is_idempotent, writes: vec![operations] };
         match self.measure_packable(&batch).filter(|_| predecessor.is_none()) {
             Some(packable) => self.write_packed(packable, batch).await,
             None => self.commit_batch(&batch, None, predecessor).await,

@@ -32,7 +32,7 @@ struct Payload {
 
 /// The contents of one write.
 #[derive(Default)]
-pub struct Batch {
+pub struct DeviceBatch {
     pub replica_callbacks: Vec<ReplicaCallback>,
     pub new_lineages: Vec<(u64, ReplicaKey)>,
     pub dead_lineages: Vec<u64>,
@@ -57,7 +57,7 @@ pub struct BatchLayout {
     staged_ranges: Vec<Range<usize>>,
 }
 
-impl Batch {
+impl DeviceBatch {
     pub fn has_room(&self, bytes: usize) -> bool {
         bytes <= self.remaining_bytes
     }

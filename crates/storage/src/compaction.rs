@@ -15,7 +15,7 @@ use epochstore_protocol::{Error, Result, compute_crc32c};
 use foldhash::HashSet;
 use smallvec::smallvec;
 
-use crate::batch::Batch;
+use crate::batch::DeviceBatch;
 use crate::format::Record;
 use crate::inventory::PinnedRecord;
 use crate::read_request::{ReadCallback, ReadRequest};
@@ -37,12 +37,12 @@ const EARLY_PASS_DELAY_DIVISOR: u32 = 50;
 const EARLY_PASS_PAUSE_FACTOR: u32 = 20;
 
 /// A live record that was read from a sparse segment.
-pub struct Relocation {
+pub struct RecordRelocation {
     source: PinnedRecord,
     bytes: Result<Bytes>,
 }
 
-impl Relocation {
+impl RecordRelocation {
     fn get_footprint(&self) -> usize {
         get_footprint(self.source.location.span.length as usize)
     }
@@ -52,7 +52,7 @@ impl Relocation {
 pub struct Compactor {
     shared: Arc<Shared>,
     /// Read, and waiting for a batch.
-    pub relocations: VecDeque<Relocation>,
+    pub relocations: VecDeque<RecordRelocation>,
     /// Not read yet, in the order of their locations.
     planned: VecDeque<PinnedRecord>,
     buffered_bytes: usize,
@@ -165,7 +165,7 @@ impl Compactor {
             let shared = Arc::clone(&self.shared);
             let (pin, spans) = (source.pin.clone(), smallvec![source.location.span]);
             let on_complete = move |bytes| {
-                shared.signal_writer(|queues| queues.relocations.push(Relocation { source, bytes }));
+                shared.signal_writer(|queues| queues.relocations.push(RecordRelocation { source, bytes }));
             };
             requests.push(ReadRequest::new(pin, spans, ReadCallback(on_complete)));
         }
@@ -176,7 +176,7 @@ impl Compactor {
 
     /// Moves relocations into `batch`, ahead of its staged fragments, so that a new copy of a fragment is always later
     /// in the log than a relocation of the old one.
-    pub fn fill_batch(&mut self, batch: &mut Batch, are_fragments_waiting: bool) {
+    pub fn fill_batch(&mut self, batch: &mut DeviceBatch, are_fragments_waiting: bool) {
         if self.relocations.is_empty() {
             return;
         }
@@ -191,7 +191,7 @@ impl Compactor {
         }
     }
 
-    fn add_relocation(&mut self, batch: &mut Batch, Relocation { source, bytes }: Relocation) {
+    fn add_relocation(&mut self, batch: &mut DeviceBatch, RecordRelocation { source, bytes }: RecordRelocation) {
         let verified = bytes.and_then(|bytes| match compute_crc32c(&bytes) {
             checksum if source.checksum.is_none_or(|expected| expected == checksum) => Ok((bytes, checksum)),
             checksum => Err(Error::Corrupt(format!("checksum {checksum:08x} at {:?} is wrong", source.location))),
@@ -207,7 +207,7 @@ impl Compactor {
                     Record::Fragment { .. } => {
                         batch.add_payload(source.record, Bytes::new(), compute_crc32c(&[]), Some(source))
                     }
-                    Record::Part { .. } => inventory.remove_record(source.record),
+                    Record::ReplicaPart { .. } => inventory.remove_record(source.record),
                 }
             }
             // The record may be intact, so it stays. If it is not, the scrub has it stored again, which frees the segment.

@@ -11,7 +11,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochstore_protocol::{Error, Result, describe_io_error, is_resource_shortage, retry_on_resource_shortage};
+use epochstore_protocol::{Error, Result, describe_io_error, is_resource_exhaustion, retry_on_resource_exhaustion};
 use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
@@ -198,7 +198,7 @@ impl Disk {
             Ok(retry_on_intr(|| rustix::fs::openat(&self.directory, id.get_name(), flags, Mode::RUSR | Mode::WUSR))?)
         };
         // The reader thread must not wait, because its reads in flight hold descriptors.
-        let result = if flags.contains(OFlags::RDWR) { retry_on_resource_shortage(open) } else { open() };
+        let result = if flags.contains(OFlags::RDWR) { retry_on_resource_exhaustion(open) } else { open() };
         match result.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO)) {
             Ok(descriptor) => Ok(DiskFile { id, file: descriptor.into() }),
             Err(Errno::INVAL) => Err(Error::Io(format!(
@@ -254,7 +254,7 @@ impl Disk {
             .map(|device| device.schedule_transfer(slices.iter().map(|slice| slice.len()).sum(), 1));
         while !slices.is_empty() {
             let write = || Ok(retry_on_intr(|| rustix::io::pwritev(&file.file, slices, offset))?);
-            let written_bytes = match retry_on_resource_shortage(write) {
+            let written_bytes = match retry_on_resource_exhaustion(write) {
                 Ok(0) => return Err(convert(io::ErrorKind::WriteZero.into())),
                 result => result.map_err(convert)?,
             };
@@ -332,7 +332,7 @@ impl Disk {
         let message = format!("cannot {action} {}/{name}: {error}", self.path.display());
         match Errno::from_io_error(&error) {
             Some(Errno::NOSPC | Errno::DQUOT) => Error::NoSpace(message),
-            _ if is_resource_shortage(&error) => Error::Unavailable(message),
+            _ if is_resource_exhaustion(&error) => Error::Unavailable(message),
             _ => Error::Io(message),
         }
     }

@@ -109,7 +109,7 @@ pub enum Record {
         copy: CopyId,
     },
     /// A piece of a replica's checkpoint or of one of its records. It takes effect through a [`ReplicaState`].
-    Part {
+    ReplicaPart {
         lineage: u64,
         index: u32,
         ends_record: bool,
@@ -405,7 +405,7 @@ impl Record {
                 output.put_u8(copy.fragment.index);
                 output.put_u32_le(copy.generation.0);
             }
-            Self::Part { lineage, index, ends_record } => {
+            Self::ReplicaPart { lineage, index, ends_record } => {
                 output.put_u64_le(lineage);
                 output.put_u32_le(index);
                 output.put_u8(ends_record.into());
@@ -416,7 +416,7 @@ impl Record {
     /// `input` is the last 27 bytes of an entry.
     fn decode(kind: u8, mut input: &[u8]) -> Self {
         if kind == PART_KIND {
-            return Self::Part {
+            return Self::ReplicaPart {
                 lineage: input.get_u64_le(),
                 index: input.get_u32_le(),
                 ends_record: input.get_u8() != 0,

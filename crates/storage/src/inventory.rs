@@ -12,7 +12,7 @@ use crate::segments::{Location, SegmentPin, SegmentTable};
 
 /// A piece of a replica.
 #[derive(Clone, Copy, Debug)]
-pub struct Part {
+pub struct ReplicaPart {
     /// `None` once the stored bytes were found damaged.
     pub location: Option<Location>,
     pub checksum: u32,
@@ -22,7 +22,7 @@ pub struct Part {
 /// A replica's checkpoint and records.
 pub struct Lineage {
     pub key: ReplicaKey,
-    pub parts: Vec<Part>,
+    pub parts: Vec<ReplicaPart>,
 }
 
 /// A record as it was stored at one instant. The pin keeps its location from being reused.
@@ -61,11 +61,11 @@ impl Inventory {
                     self.segments.remove_record(replaced);
                 }
             }
-            Record::Part { lineage, index, ends_record } => {
+            Record::ReplicaPart { lineage, index, ends_record } => {
                 self.remove_record(entry.record);
                 self.replica_bytes += u64::from(location.span.length);
                 let parts = &mut self.lineages.get_mut(&lineage).expect("a lineage is added before its parts").parts;
-                let part = Part { location: Some(location), checksum: entry.checksum, ends_record };
+                let part = ReplicaPart { location: Some(location), checksum: entry.checksum, ends_record };
                 match parts.get_mut(index as usize) {
                     Some(existing) => *existing = part,
                     None => parts.push(part),
@@ -82,7 +82,7 @@ impl Inventory {
                     self.segments.remove_record(location);
                 }
             }
-            Record::Part { lineage, index, .. } => {
+            Record::ReplicaPart { lineage, index, .. } => {
                 let part = self.lineages.get_mut(&lineage).and_then(|lineage| lineage.parts.get_mut(index as usize));
                 if let Some(location) = part.and_then(|part| part.location.take()) {
                     self.release_part(location);
@@ -109,7 +109,7 @@ impl Inventory {
     pub fn is_current(&self, pinned: &PinnedRecord) -> bool {
         let location = match pinned.record {
             Record::Fragment { scope, copy } => self.fragments.get_copy(scope, copy.fragment).map(|copy| copy.location),
-            Record::Part { lineage, index, .. } => {
+            Record::ReplicaPart { lineage, index, .. } => {
                 self.lineages.get(&lineage).and_then(|lineage| lineage.parts.get(index as usize)?.location)
             }
         };
@@ -137,7 +137,7 @@ impl Inventory {
         parts
             .filter_map(|(index, part)| {
                 let location = part.location.filter(|location| is_selected(location.slot))?;
-                let record = Record::Part { lineage, index, ends_record: part.ends_record };
+                let record = Record::ReplicaPart { lineage, index, ends_record: part.ends_record };
                 Some(self.pin_record(record, location, Some(part.checksum)))
             })
             .collect()

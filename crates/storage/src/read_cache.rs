@@ -65,7 +65,7 @@ impl AsRef<[u8]> for BufferLease {
     }
 }
 
-struct Page {
+struct CachePage {
     id: u64,
     buffer: Arc<IoBuffer>,
     leased_bytes: usize,
@@ -74,7 +74,7 @@ struct Page {
     keys: Vec<CacheKey>,
 }
 
-impl Page {
+impl CachePage {
     fn is_expired(&self, now: Instant, has_expected_readers: impl FnOnce() -> bool) -> bool {
         let age = now.saturating_duration_since(self.open_time);
         age >= EXPECTED_READER_TIMEOUT || age >= BUFFER_RETENTION && !has_expected_readers()
@@ -95,7 +95,7 @@ struct Entry {
 
 pub struct ReadCache {
     /// In ascending order of id. New leases come from the last.
-    pages: VecDeque<Page>,
+    pages: VecDeque<CachePage>,
     next_page_id: u64,
     page_count_limit: usize,
     grown_page_count_limit: usize,
@@ -215,14 +215,14 @@ impl ReadCache {
         entry.span == key.fragment && (self.do_readers_overlap || entry.consumed_bytes < payload_bytes)
     }
 
-    fn iter_expected_keys(&self, page: &Page) -> impl Iterator<Item = CacheKey> {
+    fn iter_expected_keys(&self, page: &CachePage) -> impl Iterator<Item = CacheKey> {
         let is_expected = |key: &CacheKey| {
             self.entries.get(key).is_some_and(|entry| entry.page_id == page.id && self.is_reader_expected(*key, entry))
         };
         page.keys.iter().copied().filter(is_expected)
     }
 
-    fn has_expected_readers(&self, page: &Page) -> bool {
+    fn has_expected_readers(&self, page: &CachePage) -> bool {
         self.iter_expected_keys(page).next().is_some()
     }
 
@@ -271,7 +271,13 @@ impl ReadCache {
             buffer = self.evict_page();
         }
         let buffer = Arc::new(buffer.unwrap_or_else(|| IoBuffer::new(HUGE_PAGE_BYTES)));
-        self.pages.push_back(Page { id: self.next_page_id, buffer, leased_bytes: 0, open_time: now, keys: Vec::new() });
+        self.pages.push_back(CachePage {
+            id: self.next_page_id,
+            buffer,
+            leased_bytes: 0,
+            open_time: now,
+            keys: Vec::new(),
+        });
         self.next_page_id += 1;
     }
 

@@ -292,10 +292,10 @@ impl Recovery<'_> {
         for entry in entries {
             match entry.record {
                 Record::Fragment { .. } => self.inventory.add_record(slot, entry),
-                Record::Part { lineage, index, .. } if lineages.contains(&lineage) => {
+                Record::ReplicaPart { lineage, index, .. } if lineages.contains(&lineage) => {
                     self.parts.insert((lineage, index), (slot, *entry));
                 }
-                Record::Part { .. } => {}
+                Record::ReplicaPart { .. } => {}
             }
         }
     }
@@ -342,7 +342,7 @@ fn assemble_replica(
     let mut pieces = Vec::new();
     for ((_, entry), payload) in parts.iter().zip(payloads) {
         let payload = payload?;
-        let ends_record = matches!(entry.record, Record::Part { ends_record: true, .. });
+        let ends_record = matches!(entry.record, Record::ReplicaPart { ends_record: true, .. });
         state.add_part(compute_crc32c(&payload), ends_record);
         pieces.push(payload);
         if ends_record {

@@ -10,7 +10,7 @@ use epochstore_protocol::{
     ReplicaKey, ReplicaWrite, Result, Threshold, compute_crc32c, define_threshold, draw_random_id,
 };
 
-use crate::batch::Batch;
+use crate::batch::DeviceBatch;
 use crate::format::{ENTRY_BYTES, Entry, Record, ReplicaState};
 use crate::segments::get_footprint;
 
@@ -62,7 +62,7 @@ impl ReplicaQueue {
     }
 
     /// Moves as many requests into `batch` as fit, and returns the length of the records among them.
-    pub fn fill_batch(&mut self, batch: &mut Batch) -> Result<u64> {
+    pub fn fill_batch(&mut self, batch: &mut DeviceBatch) -> Result<u64> {
         let mut record_bytes = 0;
         while self.continue_write(batch) && batch.has_room(ENTRY_BYTES) {
             match self.requests.pop_front().inspect(|request| record_bytes += request.get_record_bytes()) {
@@ -83,7 +83,7 @@ impl ReplicaQueue {
     }
 
     /// Adds the remaining parts of the partial write, and returns whether all fitted.
-    fn continue_write(&mut self, batch: &mut Batch) -> bool {
+    fn continue_write(&mut self, batch: &mut DeviceBatch) -> bool {
         while let Some(write) = &mut self.partial_write {
             let part_bytes = PART_BYTES_MAX.limit_size(write.remaining.len());
             if !batch.has_room(get_footprint(part_bytes) + ENTRY_BYTES) {
@@ -94,7 +94,8 @@ impl ReplicaQueue {
             }
             let payload = write.remaining.split_to(part_bytes);
             let (checksum, ends_record) = (compute_crc32c(&payload), write.remaining.is_empty());
-            let record = Record::Part { lineage: write.state.lineage, index: write.state.part_count, ends_record };
+            let record =
+                Record::ReplicaPart { lineage: write.state.lineage, index: write.state.part_count, ends_record };
             batch.add_payload(record, payload, checksum, None);
             write.state.add_part(checksum, ends_record);
             if let Some(write) = self.partial_write.take_if(|_| ends_record) {
@@ -104,7 +105,7 @@ impl ReplicaQueue {
         true
     }
 
-    fn set_state(&mut self, batch: &mut Batch, key: ReplicaKey, state: Option<ReplicaState>) {
+    fn set_state(&mut self, batch: &mut DeviceBatch, key: ReplicaKey, state: Option<ReplicaState>) {
         let previous = match state {
             Some(state) => self.states.insert(key, state),
             None => self.states.remove(&key),

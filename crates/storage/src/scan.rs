@@ -63,7 +63,7 @@ pub fn scan_segment(segment: &[u8], header: &SegmentHeader, durable_offset: u32)
             if payload.is_some_and(|payload| compute_crc32c(payload) == entry.checksum) {
                 scan.entries.push(entry);
             } else {
-                has_damaged_part |= matches!(entry.record, Record::Part { .. });
+                has_damaged_part |= matches!(entry.record, Record::ReplicaPart { .. });
             }
         }
         // The states of a durable batch apply even so: a replica that lacks a part is then dropped.

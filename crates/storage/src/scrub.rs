@@ -84,7 +84,7 @@ async fn verify_parts(shared: &Shared) -> HashSet<u64> {
             inventory.segments.mark_damaged(part.pin.get_slot());
             match (checksum, part.record) {
                 (Ok(_), _) if inventory.is_current(part) => inventory.remove_record(part.record),
-                (Err(error), Record::Part { lineage, .. }) if unreadable_lineages.insert(lineage) => {
+                (Err(error), Record::ReplicaPart { lineage, .. }) if unreadable_lineages.insert(lineage) => {
                     tracing::warn!(%error, "cannot verify a replica");
                 }
                 _ => {}

@@ -9,7 +9,7 @@ use epochstore_protocol::{Error, Result};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::compaction::Relocation;
+use crate::compaction::RecordRelocation;
 use crate::disk::{Disk, FileSystemSpace};
 use crate::inventory::Inventory;
 use crate::options::Tuning;
@@ -27,7 +27,7 @@ pub struct Queues {
     pub staging: Staging,
     /// Bounded by the callers, whose protocol limits the entries that are not yet durable.
     pub replica_requests: VecDeque<ReplicaRequest>,
-    pub relocations: Vec<Relocation>,
+    pub relocations: Vec<RecordRelocation>,
     /// Whether anything changed since the writer last looked.
     pub is_signaled: bool,
     /// Whether the writer must exit once the queues are empty.

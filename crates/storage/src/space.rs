@@ -5,7 +5,7 @@
 //! fragments half of it. Replica records and compaction are never refused here, because deleting data needs both.
 //! Instead, group leaders refuse the commits that grow their state once [`Space::get_log_level`] says so.
 
-use epochstore_protocol::{Shortage, UsageLevel};
+use epochstore_protocol::{RetentionPressure, UsageLevel};
 
 use crate::disk::FileSystemSpace;
 use crate::format::SEGMENT_BYTES_MIN;
@@ -140,13 +140,13 @@ impl Space {
     }
 
     /// Returns how urgently old versions should be dropped.
-    pub fn get_shortage(&self) -> Shortage {
+    pub fn get_retention_pressure(&self) -> RetentionPressure {
         if self.get_pressure() >= Pressure::High {
-            Shortage::Severe
+            RetentionPressure::Severe
         } else if self.is_available_below(SHORT_AVAILABLE_PERCENT) {
-            Shortage::Moderate
+            RetentionPressure::Moderate
         } else {
-            Shortage::None
+            RetentionPressure::None
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochstore_protocol::{
     ContainerId, CopyId, DeviceCounters, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result,
-    Shortage, SlowCause, Span, StorageStatus, StripeScope, UsageLevel, compute_crc32c, describe_io_error,
+    RetentionPressure, SlowCause, Span, StorageStatus, StripeScope, UsageLevel, compute_crc32c, describe_io_error,
 };
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -397,8 +397,8 @@ impl Target {
     }
 
     /// Returns how urgently old versions should be dropped: moderately below 40% available, severely below 15%.
-    pub fn get_shortage(&self) -> Shortage {
-        self.shared.get_space().get_shortage()
+    pub fn get_retention_pressure(&self) -> RetentionPressure {
+        self.shared.get_space().get_retention_pressure()
     }
 
     /// Returns which commits the groups with a replica on this target may still admit.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result};
 
-use crate::batch::Batch;
+use crate::batch::DeviceBatch;
 use crate::batch_limit::{BatchLimit, BatchSample};
 use crate::buffer::{HUGE_PAGE_BYTES, IoBuffer};
 use crate::compaction::Compactor;
@@ -167,7 +167,7 @@ impl Writer {
         if is_requested && !self.log.is_head_empty() {
             is_blocked = !self.log.start_segment(self.replicas.list_states())?;
         }
-        let mut batch = Batch::default();
+        let mut batch = DeviceBatch::default();
         self.fill_batch(&mut batch)?;
         if !batch.has_entries() && self.has_work() && !self.log.is_head_empty() {
             is_blocked = !self.log.start_segment(self.replicas.list_states())?;
@@ -194,7 +194,7 @@ impl Writer {
     }
 
     /// Fills a batch without entries. Replica records go first, because commits wait for them.
-    fn fill_batch(&mut self, batch: &mut Batch) -> Result<()> {
+    fn fill_batch(&mut self, batch: &mut DeviceBatch) -> Result<()> {
         batch.remaining_bytes = self.log.get_remaining_bytes().min(self.shared.tuning.batch_bytes_max as usize);
         self.shared.queued_record_bytes.fetch_sub(self.replicas.fill_batch(batch)?, Ordering::Relaxed);
         self.compactor.fill_batch(batch, !self.backlog.is_empty());
@@ -206,7 +206,7 @@ impl Writer {
         Ok(())
     }
 
-    fn write_batch(&mut self, batch: &mut Batch) -> Result<()> {
+    fn write_batch(&mut self, batch: &mut DeviceBatch) -> Result<()> {
         let (started_at, old_read_bytes) =
             (Instant::now(), self.shared.disk.counters.read_bytes.load(Ordering::Relaxed));
         let head = self.log.head.as_ref().expect("only a head has room for entries");

@@ -31,9 +31,9 @@ pub(crate) struct Budget {
 
 #[derive(Default)]
 struct StallTable {
-    /// Tickets ascend with time, so the first entry has stalled longest.
-    by_ticket: BTreeMap<u64, Stall>,
-    next_ticket: u64,
+    /// Ids ascend with time, so the first entry has stalled longest.
+    by_id: BTreeMap<u64, Stall>,
+    next_id: u64,
     total_amount: usize,
 }
 
@@ -80,7 +80,7 @@ impl Budget {
                 return Poll::Ready(result);
             }
             let registration = registration.get_or_insert_with(|| self.register_stall());
-            self.set_stalled_amount(registration.ticket, get_amount());
+            self.set_stalled_amount(registration.stall_id, get_amount());
             Pin::new(&mut registration.eviction).poll(context).map(|_| {
                 Err(Error::Unavailable(format!("the connection stalled longest while the {} was short", self.name)))
             })
@@ -102,7 +102,7 @@ impl Budget {
     fn evict_expired_stalls(&self) -> Option<Instant> {
         let stalls = &mut *self.stalls.lock();
         while stalls.total_amount > self.capacity / 2 {
-            let oldest = stalls.by_ticket.first_entry()?;
+            let oldest = stalls.by_id.first_entry()?;
             let deadline = oldest.get().start_time + EVICTABLE_STALL_DURATION;
             if deadline > Instant::now() {
                 return Some(deadline);
@@ -115,15 +115,15 @@ impl Budget {
     fn register_stall(&self) -> StallRegistration<'_> {
         let (sender, eviction) = oneshot::channel();
         let mut stalls = self.stalls.lock();
-        let ticket = stalls.next_ticket;
-        stalls.next_ticket += 1;
-        stalls.by_ticket.insert(ticket, Stall { start_time: Instant::now(), amount: 0, _eviction: sender });
-        StallRegistration { budget: self, ticket, eviction }
+        let stall_id = stalls.next_id;
+        stalls.next_id += 1;
+        stalls.by_id.insert(stall_id, Stall { start_time: Instant::now(), amount: 0, _eviction: sender });
+        StallRegistration { budget: self, stall_id, eviction }
     }
 
-    fn set_stalled_amount(&self, ticket: u64, amount: usize) {
+    fn set_stalled_amount(&self, stall_id: u64, amount: usize) {
         let stalls = &mut *self.stalls.lock();
-        if let Some(stall) = stalls.by_ticket.get_mut(&ticket) {
+        if let Some(stall) = stalls.by_id.get_mut(&stall_id) {
             stalls.total_amount = stalls.total_amount - stall.amount + amount;
             stall.amount = amount;
         }
@@ -135,7 +135,7 @@ impl Budget {
 
 struct StallRegistration<'a> {
     budget: &'a Budget,
-    ticket: u64,
+    stall_id: u64,
     eviction: oneshot::Receiver<Infallible>,
 }
 
@@ -144,7 +144,7 @@ impl Drop for StallRegistration<'_> {
         // Otherwise removing the entry would wake this task.
         self.eviction.close();
         let mut stalls = self.budget.stalls.lock();
-        if let Some(stall) = stalls.by_ticket.remove(&self.ticket) {
+        if let Some(stall) = stalls.by_id.remove(&self.stall_id) {
             stalls.total_amount -= stall.amount;
         }
     }

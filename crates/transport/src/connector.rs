@@ -88,7 +88,7 @@ struct Connection {
 struct RequestTable {
     outstanding: OutstandingRequests,
     /// The later of the last received byte and the time at which `outstanding` became non-empty.
-    silence_start_time: Instant,
+    wait_start_time: Instant,
     failure: Option<Failure>,
 }
 
@@ -163,10 +163,10 @@ impl Connector {
     }
 
     /// Returns how long no byte has arrived from `address`, or `None` if no request to it is outstanding.
-    pub fn get_silence(&self, address: &str) -> Option<Duration> {
+    pub fn get_unresponsive_time(&self, address: &str) -> Option<Duration> {
         let connections = self.0.connections.read();
         let requests = connections.get(address)?.requests.lock();
-        (requests.outstanding.count_requests() > 0).then(|| requests.silence_start_time.elapsed())
+        (requests.outstanding.count_requests() > 0).then(|| requests.wait_start_time.elapsed())
     }
 
     /// Returns whether a payload that was sent to `address` is unanswered.
@@ -220,7 +220,7 @@ impl Connection {
     fn new(address: &str) -> Self {
         let requests = RequestTable {
             outstanding: OutstandingRequests::default(),
-            silence_start_time: Instant::now(),
+            wait_start_time: Instant::now(),
             failure: None,
         };
         Self {
@@ -249,7 +249,7 @@ impl Connection {
             Err(error) => return drop(sender.send(Err(error))),
         };
         if requests.outstanding.count_requests() == 0 {
-            requests.silence_start_time = Instant::now();
+            requests.wait_start_time = Instant::now();
         }
         if is_announced {
             requests.outstanding.add_announcement(request_id, sender, payload);
@@ -379,7 +379,7 @@ impl ConnectionTask {
     async fn receive_replies(&self, mut reader: FrameReader<'_>, stream: &TcpStream) -> Result<Infallible> {
         let mut unacknowledged_bytes = 0;
         loop {
-            self.connection.requests.lock().silence_start_time = Instant::now();
+            self.connection.requests.lock().wait_start_time = Instant::now();
             while let Some(frame) = reader.take_frame()? {
                 unacknowledged_bytes += frame.payload_bytes;
                 self.complete_request(frame)?;

@@ -210,7 +210,7 @@ impl Fetched {
 mod tests {
     use epochstore_protocol::{ChunkBox, ChunkRegion};
 
-    use super::super::pieces::{Layout, Piece};
+    use super::super::pieces::{ChunkPiece, Layout};
     use super::*;
 
     impl Sink for Vec<u8> {
@@ -227,7 +227,8 @@ mod tests {
             |rows, columns| ChunkBox([rows, columns].map(|(start, length)| Span { start, length })[..].into());
         let (stored, visible) = (make_box((0, 5), (0, row_bytes)), make_box((1, 3), (3, 4)));
         let source = Layout::new_dense(10, &stored).narrow(&stored, &visible);
-        let piece = Piece { layout: Layout::new_dense(0, &visible), region: ChunkRegion { chunk: 0, bounds: visible } };
+        let piece =
+            ChunkPiece { layout: Layout::new_dense(0, &visible), region: ChunkRegion { chunk: 0, bounds: visible } };
         let parts = [StoredPiece { piece, source }];
 
         let get_payload_byte = |offset: u32| (offset % 251) as u8;

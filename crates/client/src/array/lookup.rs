@@ -10,7 +10,7 @@ use foldhash::HashMap;
 
 use super::Array;
 use super::fetch::Prefetch;
-use super::pieces::{Layout, Piece};
+use super::pieces::{ChunkPiece, Layout};
 use crate::support::reject_reply;
 use crate::view::View;
 
@@ -31,14 +31,14 @@ pub(super) struct StripeRead {
 /// A visible part of an extent.
 pub(super) struct StoredPiece {
     /// The box, and its position in the caller's buffer.
-    pub(super) piece: Piece,
+    pub(super) piece: ChunkPiece,
     /// Its position in the stripe's payload.
     pub(super) source: Layout,
 }
 
 impl Array {
     /// Finds the stored parts of `pieces`. The remainder is unwritten.
-    pub(super) async fn look_up_pieces(&self, view: &mut View<'_>, pieces: Vec<Piece>) -> Result<Vec<StripeRead>> {
+    pub(super) async fn look_up_pieces(&self, view: &mut View<'_>, pieces: Vec<ChunkPiece>) -> Result<Vec<StripeRead>> {
         let mut batches = Vec::new();
         for (group, mut pieces) in self.partition_pieces(pieces) {
             while QUERY_REGION_COUNT_MAX.is_exceeded_by(pieces.len()) {
@@ -71,7 +71,7 @@ impl Array {
     fn sort_by_stripe(
         &self,
         group: GroupId,
-        pieces: &[Piece],
+        pieces: &[ChunkPiece],
         extents: Vec<VisibleExtent>,
         stripes: Vec<StripeLocation>,
         inline_stripes: &[InlineStripe],
@@ -141,7 +141,7 @@ impl Array {
     }
 }
 
-fn bisect_batch(mut pieces: Vec<Piece>) -> Result<[Vec<Piece>; 2]> {
+fn bisect_batch(mut pieces: Vec<ChunkPiece>) -> Result<[Vec<ChunkPiece>; 2]> {
     if let [piece] = &pieces[..] {
         return Ok(piece.bisect().ok_or_else(|| reject_reply(Error::ResultTooLarge))?.map(|half| vec![half]));
     }

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::definition::{ArrayDefinition, DEFAULT_CHUNK_BYTES};
 pub use self::owned::OwnedArray;
-use self::pieces::{Piece, cut_selections};
+use self::pieces::{ChunkPiece, cut_selections};
 pub use self::read::{ReadSummary, Segment};
 use self::read_ahead::ReadAhead;
 pub use self::selection::{Coordinates, Selection};
@@ -163,7 +163,11 @@ impl Array {
     }
 
     /// Checks `selections` and cuts them into pieces. Also returns their size in bytes, which must be `expected_bytes`.
-    fn cut_selections(&self, selections: &[Selection], expected_bytes: Option<usize>) -> Result<(Vec<Piece>, u64)> {
+    fn cut_selections(
+        &self,
+        selections: &[Selection],
+        expected_bytes: Option<usize>,
+    ) -> Result<(Vec<ChunkPiece>, u64)> {
         let reject = |cause: String| Error::InvalidArgument(format!("{}: {cause}", self.describe()));
         let (pieces, byte_count) = match cut_selections(self.get_definition(), selections) {
             Err(Error::InvalidArgument(cause)) => return Err(reject(cause)),
@@ -178,7 +182,7 @@ impl Array {
     }
 
     /// Sorts `pieces` by the group that owns them, keeping their order within each group.
-    fn partition_pieces(&self, pieces: Vec<Piece>) -> BTreeMap<GroupId, Vec<Piece>> {
+    fn partition_pieces(&self, pieces: Vec<ChunkPiece>) -> BTreeMap<GroupId, Vec<ChunkPiece>> {
         let mut pieces_by_group = BTreeMap::<_, Vec<_>>::new();
         for piece in pieces {
             let group = self.get_container().locate_chunk(self.get_object(), piece.region.chunk);

@@ -19,7 +19,7 @@ pub(super) struct Layout {
 
 /// The part of a selection that is inside one chunk.
 #[derive(Clone, Debug)]
-pub(super) struct Piece {
+pub(super) struct ChunkPiece {
     pub(super) region: ChunkRegion,
     /// Its position in the caller's buffer, which is the concatenation of all selections.
     pub(super) layout: Layout,
@@ -46,7 +46,7 @@ impl Layout {
     }
 }
 
-impl Piece {
+impl ChunkPiece {
     /// Returns the part of this piece that is in `bounds`, which it must contain.
     pub(super) fn narrow(&self, bounds: ChunkBox) -> Self {
         let layout = self.layout.narrow(&self.region.bounds, &bounds);
@@ -111,7 +111,7 @@ fn compute_strides(lengths: impl DoubleEndedIterator<Item = u64> + ExactSizeIter
 }
 
 /// Checks `selections` and cuts them into pieces, in order. Also returns their total size in bytes.
-pub(super) fn cut_selections(definition: &ArrayDefinition, selections: &[Selection]) -> Result<(Vec<Piece>, u64)> {
+pub(super) fn cut_selections(definition: &ArrayDefinition, selections: &[Selection]) -> Result<(Vec<ChunkPiece>, u64)> {
     let grid = definition.get_grid();
     let mut pieces = Vec::with_capacity(selections.len());
     let mut byte_count = 0;
@@ -174,9 +174,9 @@ fn cut_piece(
     selection: &Selection,
     chunk_coordinates: &[u64],
     buffer: &Layout,
-) -> Piece {
+) -> ChunkPiece {
     let mut piece =
-        Piece { region: ChunkRegion { chunk: 0, bounds: ChunkBox(SmallVec::new()) }, layout: buffer.clone() };
+        ChunkPiece { region: ChunkRegion { chunk: 0, bounds: ChunkBox(SmallVec::new()) }, layout: buffer.clone() };
     for (dimension, &chunk_length) in definition.get_chunk_shape().iter().enumerate() {
         let unit_bytes = if dimension + 1 == grid.len() { definition.get_element_bytes().into() } else { 1 };
         let origin = chunk_coordinates[dimension] * chunk_length;
@@ -219,7 +219,7 @@ mod tests {
             let (pieces, byte_count) = cut_selections(&definition, std::slice::from_ref(&selection))?;
 
             let mut actual = vec![None; byte_count as usize];
-            for Piece { region, layout } in &pieces {
+            for ChunkPiece { region, layout } in &pieces {
                 let elements = list_elements(&definition.convert_to_selection(region.chunk, &region.bounds)?.unwrap());
                 let mut run_count = 0;
                 visit_runs(&region.bounds, &Layout::new_dense(0, &region.bounds), layout, |source, target, length| {

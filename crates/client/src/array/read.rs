@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 
 use super::fetch::Sink;
 use super::lookup::StripeRead;
-use super::pieces::Piece;
+use super::pieces::ChunkPiece;
 use super::read_ahead::Windows;
 use super::{Array, Selection};
 use crate::support::{add_context, reject_reply};
@@ -169,7 +169,7 @@ impl Array {
     async fn read_pieces(
         &self,
         selections: &[Selection],
-        pieces: &[Piece],
+        pieces: &[ChunkPiece],
         position: &ReadPosition,
         mut sink: Option<&mut impl Sink>,
     ) -> Result<ReadSummary> {
@@ -185,7 +185,7 @@ impl Array {
     async fn read_object_pieces(
         &self,
         selections: &[Selection],
-        pieces: &[Piece],
+        pieces: &[ChunkPiece],
         position: &ReadPosition,
         mut sink: Option<&mut impl Sink>,
     ) -> Result<ReadSummary> {
@@ -207,7 +207,7 @@ impl Array {
     async fn try_read_pieces(
         &self,
         view: &mut View<'_>,
-        pieces: &[Piece],
+        pieces: &[ChunkPiece],
         windows: &Windows,
         sink: Option<&mut impl Sink>,
     ) -> Result<(Vec<Selection>, u64)> {
@@ -217,7 +217,7 @@ impl Array {
         };
         let written_bytes = count_bytes(iter_pieces(&reads));
         let mut written = Vec::new();
-        for Piece { region, .. } in iter_pieces(&reads) {
+        for ChunkPiece { region, .. } in iter_pieces(&reads) {
             written.extend(self.get_definition().convert_to_selection(region.chunk, &region.bounds)?);
         }
         if let Some(sink) = sink {
@@ -272,11 +272,11 @@ impl Array {
     }
 }
 
-fn iter_pieces(reads: &[StripeRead]) -> impl Iterator<Item = &Piece> {
+fn iter_pieces(reads: &[StripeRead]) -> impl Iterator<Item = &ChunkPiece> {
     reads.iter().flat_map(|read| &read.parts).map(|part| &part.piece)
 }
 
-fn count_bytes<'a>(pieces: impl Iterator<Item = &'a Piece>) -> u64 {
+fn count_bytes<'a>(pieces: impl Iterator<Item = &'a ChunkPiece>) -> u64 {
     pieces.map(|piece| piece.region.bounds.get_byte_count()).sum()
 }
 

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::fetch::Prefetch;
 use super::lookup::{StoredPiece, StripeRead};
-use super::pieces::Piece;
+use super::pieces::ChunkPiece;
 use super::prediction::{Prediction, Sequence, count_common_elements};
 use super::{Array, Selection};
 use crate::ReadPosition;
@@ -61,7 +61,7 @@ struct TrackedSequence {
 /// The task owns the window, and dropping this ends it.
 #[derive(Debug)]
 struct WindowTask {
-    window: Weak<Window>,
+    window: Weak<ArrayReadWindow>,
     end_offset: u64,
     task: AbortHandle,
 }
@@ -72,7 +72,7 @@ impl Drop for WindowTask {
     }
 }
 
-struct Window {
+struct ArrayReadWindow {
     selections: Vec<Selection>,
     lookup: Shared<BoxFuture<'static, Option<Arc<WindowContents>>>>,
     lookup_deadline: Instant,
@@ -87,7 +87,7 @@ struct WindowContents {
 /// The windows that overlap one read.
 #[derive(Default)]
 pub(super) struct Windows {
-    windows: Vec<Arc<Window>>,
+    windows: Vec<Arc<ArrayReadWindow>>,
     /// Whether they contain the whole read, and were looked up at its epoch.
     has_lookup: bool,
 }
@@ -125,7 +125,7 @@ impl Array {
     fn start_window(&self, Prediction { selections, end_offset }: Prediction, epoch: Option<Epoch>) -> WindowTask {
         let (array, queried) = (self.clone(), selections.clone());
         let lookup = async move { array.look_up_window(&queried, epoch).await.ok().flatten().map(Arc::new) };
-        let window = Arc::new(Window {
+        let window = Arc::new(ArrayReadWindow {
             selections,
             lookup: lookup.boxed().shared(),
             lookup_deadline: Instant::now() + LOOKUP_TIMEOUT,
@@ -175,7 +175,7 @@ impl TrackedSequence {
     }
 }
 
-impl Window {
+impl ArrayReadWindow {
     async fn wait_for_contents(&self) -> Option<Arc<WindowContents>> {
         timeout_at(self.lookup_deadline, self.lookup.clone()).await.ok().flatten()
     }
@@ -183,7 +183,7 @@ impl Window {
 
 impl Windows {
     /// Returns the stored parts of the read's `pieces`, unless the read needs a lookup of its own.
-    pub(super) async fn reuse_lookups(&self, pieces: &[Piece]) -> Option<Vec<StripeRead>> {
+    pub(super) async fn reuse_lookups(&self, pieces: &[ChunkPiece]) -> Option<Vec<StripeRead>> {
         if !self.has_lookup {
             return None;
         }
@@ -219,7 +219,7 @@ fn get_stripe_key(read: &StripeRead) -> (GroupId, StripeId) {
 }
 
 /// Returns what `part` has of `pieces`, which are those of one selection and so have ascending chunks.
-fn intersect_part(part: &StoredPiece, pieces: &[Piece]) -> Option<StoredPiece> {
+fn intersect_part(part: &StoredPiece, pieces: &[ChunkPiece]) -> Option<StoredPiece> {
     let stored = &part.piece.region;
     let piece = &pieces[pieces.binary_search_by_key(&stored.chunk, |piece| piece.region.chunk).ok()?];
     let common = stored.bounds.intersect(&piece.region.bounds)?;

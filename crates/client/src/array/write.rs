@@ -4,13 +4,13 @@ use bytes::Bytes;
 use epochstore_protocol::{Epoch, Mutation, Result};
 use epochstore_session::WriteOperation;
 
-use super::pieces::{Layout, Piece, visit_runs};
+use super::pieces::{ChunkPiece, Layout, visit_runs};
 use super::{Array, Selection};
 
 /// A checked, non-empty write.
 pub(crate) struct ArrayWrite {
     array: Array,
-    pieces: Vec<Piece>,
+    pieces: Vec<ChunkPiece>,
     data: Bytes,
 }
 
@@ -108,7 +108,7 @@ impl ArrayWrite {
         }
     }
 
-    fn gather_piece(&self, Piece { region, layout }: &Piece) -> Bytes {
+    fn gather_piece(&self, ChunkPiece { region, layout }: &ChunkPiece) -> Bytes {
         let byte_count = region.bounds.get_byte_count() as usize;
         if layout.is_contiguous(&region.bounds) {
             return self.data.slice(layout.offset as usize..layout.offset as usize + byte_count);

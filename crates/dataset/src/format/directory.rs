@@ -47,10 +47,10 @@ pub(crate) struct DeferredIndex {
 }
 
 /// Pages with the bounds of their regions.
-pub(crate) type PageList = Vec<(Hull, Page)>;
+pub(crate) type PageList = Vec<(Hull, DirectoryPage)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Page {
+pub(crate) enum DirectoryPage {
     Inline(Arc<Leaf>),
     Stored { stream_index: u32, offset: u64, length: u64 },
 }
@@ -59,7 +59,7 @@ pub(crate) enum Page {
 pub(crate) enum PageContents {
     Leaf(Arc<Leaf>),
     /// The next level of a directory.
-    Children(Arc<[(Hull, Page)]>),
+    Children(Arc<[(Hull, DirectoryPage)]>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

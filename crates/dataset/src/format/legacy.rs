@@ -6,7 +6,9 @@ use epochstore_client::{Error, Result, StreamId};
 use epochstore_protocol::Ticket;
 use serde::Deserialize;
 
-use super::{Leaf, ManifestVariable, PageContents, Piece, StreamEntry, Tiling, decompress_record, get_stored_item};
+use super::{
+    Leaf, ManifestVariable, PageContents, PieceEntry, StreamEntry, Tiling, decompress_record, get_stored_item,
+};
 use crate::VariableDefinition;
 use crate::geometry::{Fingerprint, Hull, Pattern};
 
@@ -27,11 +29,11 @@ pub(super) struct Manifest {
 struct Directory {
     tiling: Tiling,
     entry_count: usize,
-    pages: Vec<(Hull, Page)>,
+    pages: Vec<(Hull, LegacyPage)>,
 }
 
 #[derive(Deserialize)]
-enum Page {
+enum LegacyPage {
     Inline(PageEntries),
     Stored { stream_index: u32, offset: u64, length: u64 },
 }
@@ -49,7 +51,7 @@ type Region = (Hull, Fingerprint, u64, bool);
 struct PieceTable {
     patterns: Vec<Pattern>,
     /// Each with the index of its region.
-    pieces: Vec<(Piece, u32)>,
+    pieces: Vec<(PieceEntry, u32)>,
     tickets: Vec<(u32, Ticket)>,
 }
 
@@ -92,9 +94,9 @@ impl From<PageEntries> for PageContents {
 impl From<Directory> for super::Directory {
     fn from(Directory { tiling, entry_count, pages }: Directory) -> Self {
         let convert_page = |(hull, page)| match page {
-            Page::Inline(entries) => (hull, super::Page::Inline(entries.into())),
-            Page::Stored { stream_index, offset, length } => {
-                (hull, super::Page::Stored { stream_index, offset, length })
+            LegacyPage::Inline(entries) => (hull, super::DirectoryPage::Inline(entries.into())),
+            LegacyPage::Stored { stream_index, offset, length } => {
+                (hull, super::DirectoryPage::Stored { stream_index, offset, length })
             }
         };
         Self {

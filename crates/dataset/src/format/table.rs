@@ -36,14 +36,14 @@ pub(crate) struct PieceTable {
     /// Each belongs to variables of one shape.
     pub(crate) patterns: Vec<Pattern>,
     /// They follow each other from the start of the stream.
-    pub(crate) pieces: Vec<Piece>,
+    pub(crate) pieces: Vec<PieceEntry>,
     /// Each ticket with the count of pieces that existed before it was drawn. A piece has the first one that counts it.
     pub(crate) tickets: Vec<(u32, Ticket)>,
 }
 
 /// The elements of one put, or of one of its boxes.
 #[derive(Clone, Copy, Debug, Deserialize)]
-pub(crate) struct Piece {
+pub(crate) struct PieceEntry {
     /// The index in the stream's schema.
     pub(crate) variable: u32,
     pub(crate) pattern: u32,
@@ -114,7 +114,7 @@ impl PieceTable {
     pub(crate) fn encode(&self, definitions: &[&VariableDefinition]) -> (Vec<u8>, ShortDigest) {
         // For each variable, the addresses from its first to its last piece, and each piece's gap and pattern.
         let (mut variables, mut addresses) = (vec![(0..0, Vec::new()); definitions.len()], vec![0u64]);
-        for &Piece { variable, pattern } in &self.pieces {
+        for &PieceEntry { variable, pattern } in &self.pieces {
             let (address, (range, sequence)) = (addresses[addresses.len() - 1], &mut variables[variable as usize]);
             if sequence.is_empty() {
                 *range = address..address;
@@ -216,7 +216,7 @@ mod tests {
     /// Each put is a variable, a start and a count.
     fn compute_layout_digest(puts: &[(u32, u64, u64)], tickets: Vec<(u32, Ticket)>) -> ShortDigest {
         let build_pattern = |&(_, start, count)| Pattern::Slab(Selection::new(&[start], &[count]).into());
-        let pieces = (0..).zip(puts).map(|(pattern, &(variable, ..))| Piece { variable, pattern }).collect();
+        let pieces = (0..).zip(puts).map(|(pattern, &(variable, ..))| PieceEntry { variable, pattern }).collect();
         let table = PieceTable { patterns: puts.iter().map(build_pattern).collect(), pieces, tickets };
         table.encode(&[&VariableDefinition::new(DataType::Float32, &[1000]); 2]).1
     }

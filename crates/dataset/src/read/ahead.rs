@@ -36,10 +36,10 @@ pub(crate) struct StreamedCheckpoint {
     /// Upper bound of the bytes that have been read ahead.
     pub(super) ahead_bytes_max: u64,
     /// Created by the first blocking get.
-    window: Mutex<Option<Window>>,
+    window: Mutex<Option<VariableReadWindow>>,
 }
 
-struct Window {
+struct VariableReadWindow {
     predictor: Predictor<DecompositionKey>,
     planners: PlannerCache,
     reads: HashMap<GetId, PendingRead>,
@@ -93,7 +93,7 @@ impl StreamedCheckpoint {
     /// Takes the get from the window, and starts the reads that are now predicted.
     fn record_get(&self, variable: u32, decomposition: &Decomposition) -> (Arc<Planner>, Option<PendingRead>) {
         let mut window = self.window.lock();
-        let Window { predictor, planners, reads } = window.get_or_insert_with(|| self.create_window());
+        let VariableReadWindow { predictor, planners, reads } = window.get_or_insert_with(|| self.create_window());
         let prediction = predictor.record_get(variable, &DecompositionKey(decomposition.clone()));
         let pending = reads.remove(&prediction.current);
         prediction.evicted.iter().for_each(|id| drop(reads.remove(id)));
@@ -109,7 +109,7 @@ impl StreamedCheckpoint {
         (planners.find_planner(&self.index, decomposition), pending)
     }
 
-    fn create_window(&self) -> Window {
+    fn create_window(&self) -> VariableReadWindow {
         let definitions = self.index.manifest.variables.iter().map(|variable| &variable.definition);
         // Incremental variables are read from their arrays, so no track enters their classes.
         let table =
@@ -117,7 +117,7 @@ impl StreamedCheckpoint {
                 ((&definition.shape, definition.is_incremental), definition.get_element_bytes() as u64)
             }));
         let (planners, reads) = Default::default();
-        Window { predictor: Predictor::new(table, self.ahead_bytes_max), planners, reads }
+        VariableReadWindow { predictor: Predictor::new(table, self.ahead_bytes_max), planners, reads }
     }
 }
 

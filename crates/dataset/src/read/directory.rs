@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use super::cache::{CacheScope, LoadCache, run_loads};
 use crate::Hyperslab;
 use crate::format::{
-    DeferredIndex, Directory, DirectoryEntry, INDEX_DKEY_PREFIX, Leaf, Manifest, ManifestStream, Page, PageContents,
-    Region, StoredRegion, StreamEntry, decompress_page, decompress_record, get_index_akey, get_stored_item,
-    open_index_object,
+    DeferredIndex, Directory, DirectoryEntry, DirectoryPage, INDEX_DKEY_PREFIX, Leaf, Manifest, ManifestStream,
+    PageContents, Region, StoredRegion, StreamEntry, decompress_page, decompress_record, get_index_akey,
+    get_stored_item, open_index_object,
 };
 use crate::geometry::{Fingerprint, Hull};
 
@@ -216,8 +216,12 @@ impl PageReader {
         Self { object, position, first_name, stream_lengths, unstored, readers, cache }
     }
 
-    async fn find_leaves(&self, pages: &[(Hull, Page)], is_match: impl Fn(&Hull) -> bool) -> Result<Vec<Arc<Leaf>>> {
-        let select_pages = |pages: &[(Hull, Page)]| {
+    async fn find_leaves(
+        &self,
+        pages: &[(Hull, DirectoryPage)],
+        is_match: impl Fn(&Hull) -> bool,
+    ) -> Result<Vec<Arc<Leaf>>> {
+        let select_pages = |pages: &[(Hull, DirectoryPage)]| {
             Vec::from_iter(pages.iter().filter(|(hull, _)| is_match(hull)).map(|(_, page)| page.clone()))
         };
         let (mut level, mut leaves) = (select_pages(pages), Vec::new());
@@ -236,10 +240,10 @@ impl PageReader {
         Err(Error::Malformed(format!("a directory has more than {LEVEL_COUNT_MAX} levels")))
     }
 
-    async fn load_page(&self, page: &Page) -> Result<PageContents> {
+    async fn load_page(&self, page: &DirectoryPage) -> Result<PageContents> {
         let (stream_index, offset, length) = match *page {
-            Page::Inline(ref leaf) => return Ok(PageContents::Leaf(leaf.clone())),
-            Page::Stored { stream_index, offset, length } => (stream_index, offset, length),
+            DirectoryPage::Inline(ref leaf) => return Ok(PageContents::Leaf(leaf.clone())),
+            DirectoryPage::Stored { stream_index, offset, length } => (stream_index, offset, length),
         };
         let load = || async {
             let contents = match self.unstored.get(stream_index as usize) {

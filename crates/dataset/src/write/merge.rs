@@ -10,7 +10,7 @@ use indexmap::IndexMap;
 
 use super::output::build_failure_error;
 use super::pages::{PageStreams, write_streams};
-use super::reclamation::{find_overwritten_units, is_search_worthwhile, remove_units};
+use super::reclamation::{find_overwritten_units, remove_units, should_search_overwrites};
 use super::replication::{choose_variables, read_variables};
 use super::stream_set::{EarlierManifest, StreamSet};
 use crate::VariableDefinition;
@@ -134,7 +134,7 @@ pub(crate) async fn merge_records(
             manifest.replicated = choose_variables(&manifest);
         }
         let manifest = Arc::new(manifest);
-        if !(std::mem::take(&mut may_search) && is_search_worthwhile(&manifest, &entries, piece_count)) {
+        if !(std::mem::take(&mut may_search) && should_search_overwrites(&manifest, &entries, piece_count)) {
             return Ok(MergedAttempt { manifest, pages: page_streams, attributes, copy_count: copy_count as u32 });
         }
         let overwritten = find_overwritten_units(object, &manifest, &entries).await?;

@@ -5,7 +5,7 @@ use epochstore_client::{Result, Stream};
 use epochstore_protocol::{Threshold, define_threshold};
 use futures::future::try_join_all;
 
-use crate::format::{Leaf, Page, PageContents, PageList, StreamEntry, compress_record, decompress_page};
+use crate::format::{DirectoryPage, Leaf, PageContents, PageList, StreamEntry, compress_record, decompress_page};
 use crate::geometry::Hull;
 
 /// Upper bound of a page's regions, children or streams.
@@ -42,7 +42,7 @@ impl PageStreams {
     }
 
     /// Returns [`Manifest::stream_table`](crate::format::Manifest::stream_table).
-    pub(super) fn add_stream_table(&mut self, streams: &[StreamEntry]) -> Result<Vec<(u32, Page)>> {
+    pub(super) fn add_stream_table(&mut self, streams: &[StreamEntry]) -> Result<Vec<(u32, DirectoryPage)>> {
         let entry_count = PAGE_ENTRY_COUNT_MAX.get_value();
         if streams.len() > INLINE_STREAM_COUNT_MAX {
             self.inline_bytes = INLINE_BYTES_MAX.get_value();
@@ -75,7 +75,7 @@ impl PageStreams {
             // The leaves come from bisections, so a power of two of them is compact.
             let child_count =
                 pages.len().div_ceil(listed_count).next_power_of_two().min(PAGE_ENTRY_COUNT_MAX.get_value());
-            let build_parent = |children: &[(Hull, Page)]| {
+            let build_parent = |children: &[(Hull, DirectoryPage)]| {
                 let hull = Hull::enclose_hulls(children.iter().map(|(hull, _)| hull));
                 (hull, compress_record(&PageContents::Children(children.into())))
             };
@@ -83,19 +83,19 @@ impl PageStreams {
         }
     }
 
-    fn add_page(&mut self, bytes: &[u8]) -> Result<Page> {
+    fn add_page(&mut self, bytes: &[u8]) -> Result<DirectoryPage> {
         if !INLINE_BYTES_MAX.is_exceeded_by(self.inline_bytes + bytes.len())
             && let PageContents::Leaf(leaf) = decompress_page(bytes)?
         {
             self.inline_bytes += bytes.len();
-            return Ok(Page::Inline(leaf));
+            return Ok(DirectoryPage::Inline(leaf));
         }
         let stream_index = self.page_count % self.stream_count;
         self.page_count += 1;
         self.streams.resize(self.page_count.min(self.stream_count), Vec::new());
         let offset = self.streams[stream_index].len() as u64;
         self.streams[stream_index].extend(bytes);
-        Ok(Page::Stored {
+        Ok(DirectoryPage::Stored {
             stream_index: (self.lengths.len() + stream_index) as u32,
             offset,
             length: bytes.len() as u64,

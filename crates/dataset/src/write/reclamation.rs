@@ -19,7 +19,7 @@ pub(super) async fn remove_units(object: &Object, freed: &[FreedUnits]) -> Resul
 }
 
 /// Returns whether a commit should search `streams`. It does only if one process can hold all their pieces.
-pub(super) fn is_search_worthwhile(manifest: &Manifest, streams: &[StreamEntry], piece_count: u64) -> bool {
+pub(super) fn should_search_overwrites(manifest: &Manifest, streams: &[StreamEntry], piece_count: u64) -> bool {
     let bound_visible_bytes = |variable: &ManifestVariable| {
         let count_elements =
             |pages: &PageList| pages.iter().map(|(hull, _)| hull.count_elements()).fold(0, u64::saturating_add);

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use indexmap::{IndexMap, IndexSet};
 
 use super::summary::{StreamSummary, summarize_stream};
-use crate::format::{Piece, PieceTable, Schema, ShortDigest};
+use crate::format::{PieceEntry, PieceTable, Schema, ShortDigest};
 use crate::geometry::Pattern;
 use crate::{Attribute, Hyperslab, VariableDefinition};
 
@@ -18,7 +18,7 @@ pub(super) struct TableBuilder {
     variable_indexes: HashMap<Arc<str>, (u32, usize)>,
     shapes: IndexSet<Vec<u64>, foldhash::fast::RandomState>,
     patterns: IndexMap<(usize, PatternKey), Pattern, foldhash::fast::RandomState>,
-    pieces: Vec<Piece>,
+    pieces: Vec<PieceEntry>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -56,7 +56,7 @@ impl TableBuilder {
             Pattern::Runs(list) => PatternKey::Runs(Arc::as_ptr(list).addr()),
         };
         let pattern = self.patterns.insert_full((shape_index, key), pattern).0 as u32;
-        self.pieces.push(Piece { variable, pattern });
+        self.pieces.push(PieceEntry { variable, pattern });
     }
 
     /// Returns the result of [`PieceTable::encode`], and the summary. The pieces have `byte_count` bytes.

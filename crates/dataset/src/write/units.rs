@@ -27,13 +27,13 @@ pub(super) struct UnitWriter {
     queue: Arc<WriteQueue>,
     length: u64,
     /// The unfinished unit.
-    parts: Vec<Part>,
+    parts: Vec<UnitPart>,
     copies: Option<CopyBuffer>,
     /// The bytes that have been copied since the last unit with borrowed memory.
     copied_bytes: usize,
 }
 
-enum Part {
+enum UnitPart {
     Short(Vec<u8>),
     Copied(Range<usize>),
     Shared(Bytes),
@@ -84,11 +84,11 @@ impl UnitWriter {
             && SHARED_BYTES_MIN.is_reached_by(byte_count)
         {
             let data = shared.slice(range);
-            return self.append_borrowed(byte_count, |range| Part::Shared(data.slice(range))).await;
+            return self.append_borrowed(byte_count, |range| UnitPart::Shared(data.slice(range))).await;
         }
         let piece =
             Arc::new(BorrowedPiece { target: target.clone(), strides: strides.clone(), buffer: shared.clone() });
-        self.append_borrowed(byte_count, |range| Part::Deferred(piece.clone(), range)).await
+        self.append_borrowed(byte_count, |range| UnitPart::Deferred(piece.clone(), range)).await
     }
 
     /// Queues the unfinished unit. Unless it is full, nothing may be appended afterwards.
@@ -99,10 +99,10 @@ impl UnitWriter {
         let (mut short_bytes, mut deferred_bytes) = (0, 0);
         for part in &self.parts {
             match part {
-                Part::Short(bytes) => short_bytes += bytes.len(),
-                Part::Copied(_) => {}
-                Part::Shared(_) => self.copied_bytes = 0,
-                Part::Deferred(_, range) => (deferred_bytes, self.copied_bytes) = (deferred_bytes + range.len(), 0),
+                UnitPart::Short(bytes) => short_bytes += bytes.len(),
+                UnitPart::Copied(_) => {}
+                UnitPart::Shared(_) => self.copied_bytes = 0,
+                UnitPart::Deferred(_, range) => (deferred_bytes, self.copied_bytes) = (deferred_bytes + range.len(), 0),
             }
         }
         let (copies, reservation) = match self.copies.take() {
@@ -142,7 +142,11 @@ impl UnitWriter {
         unit_bytes - (self.length % unit_bytes as u64) as usize
     }
 
-    async fn append_borrowed(&mut self, byte_count: usize, create_part: impl Fn(Range<usize>) -> Part) -> Result<()> {
+    async fn append_borrowed(
+        &mut self,
+        byte_count: usize,
+        create_part: impl Fn(Range<usize>) -> UnitPart,
+    ) -> Result<()> {
         for range in self.split_at_units(byte_count) {
             self.parts.push(create_part(range.clone()));
             self.advance(range.len()).await?;
@@ -163,10 +167,10 @@ impl UnitWriter {
     async fn extend_copies(&mut self, byte_count: usize) -> &mut [u8] {
         self.copied_bytes += byte_count;
         if !SHORT_COPY_BYTES_MAX.is_exceeded_by(self.copied_bytes) {
-            if !matches!(self.parts.last(), Some(Part::Short(_))) {
-                self.parts.push(Part::Short(Vec::new()));
+            if !matches!(self.parts.last(), Some(UnitPart::Short(_))) {
+                self.parts.push(UnitPart::Short(Vec::new()));
             }
-            let Some(Part::Short(bytes)) = self.parts.last_mut() else { unreachable!("the part was just added") };
+            let Some(UnitPart::Short(bytes)) = self.parts.last_mut() else { unreachable!("the part was just added") };
             let start = bytes.len();
             bytes.resize(start + byte_count, 0);
             return &mut bytes[start..];
@@ -182,8 +186,8 @@ impl UnitWriter {
         let range = copies.used_bytes..copies.used_bytes + byte_count;
         copies.used_bytes = range.end;
         match self.parts.last_mut() {
-            Some(Part::Copied(last)) => last.end = range.end,
-            _ => self.parts.push(Part::Copied(range.clone())),
+            Some(UnitPart::Copied(last)) => last.end = range.end,
+            _ => self.parts.push(UnitPart::Copied(range.clone())),
         }
         &mut copies.buffer.as_mut()[range]
     }
@@ -196,10 +200,10 @@ impl UnitWriter {
 }
 
 /// Returns the concatenation of the deferred `parts`, in `buffer`.
-fn gather_deferred_parts(parts: &[Part], mut buffer: Buffer) -> Bytes {
+fn gather_deferred_parts(parts: &[UnitPart], mut buffer: Buffer) -> Bytes {
     let mut length = 0;
     for part in parts {
-        if let Part::Deferred(piece, range) = part {
+        if let UnitPart::Deferred(piece, range) = part {
             let output = &mut buffer.as_mut()[length..][..range.len()];
             piece.target.gather_range(&piece.strides, &piece.buffer, range.start, output);
             length += range.len();
@@ -208,12 +212,12 @@ fn gather_deferred_parts(parts: &[Part], mut buffer: Buffer) -> Bytes {
     buffer.freeze().slice(..length)
 }
 
-fn resolve_parts(parts: Vec<Part>, copies: Bytes, mut gathered: Bytes, tracker: &DataTracker) -> Vec<Bytes> {
+fn resolve_parts(parts: Vec<UnitPart>, copies: Bytes, mut gathered: Bytes, tracker: &DataTracker) -> Vec<Bytes> {
     let resolve_part = |part| match part {
-        Part::Short(bytes) => Bytes::from(bytes),
-        Part::Copied(range) => copies.slice(range),
-        Part::Shared(data) => tracker.track_data(data),
-        Part::Deferred(_, range) => gathered.split_to(range.len()),
+        UnitPart::Short(bytes) => Bytes::from(bytes),
+        UnitPart::Copied(range) => copies.slice(range),
+        UnitPart::Shared(data) => tracker.track_data(data),
+        UnitPart::Deferred(_, range) => gathered.split_to(range.len()),
     };
     parts.into_iter().map(resolve_part).collect()
 }

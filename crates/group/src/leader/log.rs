@@ -49,7 +49,7 @@ pub(super) struct ReplicatedLog {
     /// The length of the message header in front of each record.
     header_bytes: usize,
     /// Sent, but not yet committed.
-    batches: VecDeque<Batch>,
+    batches: VecDeque<LogBatch>,
     pending_bytes: usize,
     /// The last probe round that was sent.
     round: u64,
@@ -66,7 +66,7 @@ struct Backup {
     acknowledgment_time: Duration,
 }
 
-pub(super) struct Batch {
+pub(super) struct LogBatch {
     pub position: LogPosition,
     pub entries: Vec<(Entry, Waiter)>,
     message: Bytes,
@@ -184,7 +184,7 @@ impl ReplicatedLog {
         self.pending_bytes += message.len();
         let entries = std::mem::take(&mut self.open_entries);
         let send_time = context.now.monotonic;
-        self.batches.push_back(Batch { position: self.last_position, entries, message, send_time });
+        self.batches.push_back(LogBatch { position: self.last_position, entries, message, send_time });
     }
 
     fn send_probe(&self, server: ServerId, context: &mut Context) {
@@ -201,7 +201,7 @@ impl ReplicatedLog {
         progress.durable = progress.durable.max(reported.durable);
         progress.usage_levels = reported.usage_levels;
         let Some((_, sent_position)) = backup.loss_check.take_if(|(round, _)| *round <= progress.round) else { return };
-        let is_lost = |batch: &&Batch| batch.position > progress.received && batch.position <= sent_position;
+        let is_lost = |batch: &&LogBatch| batch.position > progress.received && batch.position <= sent_position;
         let mut sent_bytes = 0;
         for batch in self.batches.iter().filter(is_lost) {
             context.count_rare_event("lost record sent again");
@@ -229,7 +229,7 @@ impl ReplicatedLog {
     }
 
     /// Returns the oldest record if it is durable on every backup, and on this host up to `durable_position`.
-    pub fn take_committed_batch(&mut self, durable_position: Option<LogPosition>) -> Option<Batch> {
+    pub fn take_committed_batch(&mut self, durable_position: Option<LogPosition>) -> Option<LogBatch> {
         let committed = self.backups.iter().map(|backup| backup.progress.durable).fold(durable_position?, Ord::min);
         let batch = self.batches.pop_front_if(|batch| batch.position <= committed)?;
         self.pending_bytes -= batch.message.len();

@@ -100,7 +100,7 @@ impl Leader {
     pub(super) fn is_reclaiming(&self, context: &Context) -> bool {
         let mut records = self.retention.active_containers.iter().filter_map(|id| context.catalog.containers.get(id));
         records.any(|record| {
-            let is_urgent = context.shortage.overrides_history_window(record.options);
+            let is_urgent = context.retention_pressure.overrides_history_window(record.options);
             let window = if is_urgent { Duration::ZERO } else { record.options.history_window };
             let due_time = context.now.unix.saturating_sub(window).saturating_sub(RECLAMATION_LAG_MIN);
             let is_due = |epoch: Epoch| epoch.to_unix_time() <= due_time;
@@ -158,7 +158,8 @@ impl Leader {
         if record.retention.horizon >= state.last_epoch {
             return;
         }
-        let (now, is_urgent) = (context.now.monotonic, context.shortage.overrides_history_window(record.options));
+        let (now, is_urgent) =
+            (context.now.monotonic, context.retention_pressure.overrides_history_window(record.options));
         let mut interval = HORIZON_INTERVAL_MIN.max(HORIZON_INTERVAL_PER_SERVER * context.get_server_count() as u32);
         if !is_urgent {
             interval = interval.max(record.options.history_window / HORIZON_REQUEST_COUNT_PER_WINDOW);

@@ -3,10 +3,10 @@
 //! That is due once the log has grown, or the index has shrunk, by a fixed share. Images therefore cost a constant per
 //! logged or deleted byte. The shares are smaller while the host is short of a resource.
 
-use epochstore_protocol::Shortage;
+use epochstore_protocol::RetentionPressure;
 
-/// During a shortage, `checkpoint_log_bytes_min` is divided by this.
-const SHORTAGE_MINIMUM_DIVISOR: usize = 16;
+/// Under retention pressure, `checkpoint_log_bytes_min` is divided by this.
+const PRESSURE_MINIMUM_DIVISOR: usize = 16;
 
 #[derive(Default)]
 pub(super) struct StoredSize {
@@ -30,11 +30,16 @@ impl StoredSize {
         self.image_bytes + self.log_bytes
     }
 
-    pub fn is_image_due(&self, index_bytes: usize, change_bytes_min: usize, shortage: Shortage) -> bool {
-        let divisor = if shortage == Shortage::None { 1 } else { SHORTAGE_MINIMUM_DIVISOR };
+    pub fn is_image_due(
+        &self,
+        index_bytes: usize,
+        change_bytes_min: usize,
+        retention_pressure: RetentionPressure,
+    ) -> bool {
+        let divisor = if retention_pressure == RetentionPressure::None { 1 } else { PRESSURE_MINIMUM_DIVISOR };
         let change_bytes_min = change_bytes_min / divisor;
-        let (log_bytes_max, deleted_bytes_max) = match shortage {
-            Shortage::Severe => (self.image_bytes / 2, self.index_bytes_max / 8),
+        let (log_bytes_max, deleted_bytes_max) = match retention_pressure {
+            RetentionPressure::Severe => (self.image_bytes / 2, self.index_bytes_max / 8),
             _ => (2 * self.image_bytes, self.index_bytes_max / 2),
         };
         self.log_bytes > log_bytes_max.max(change_bytes_min)
@@ -47,11 +52,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_image_is_due_after_growth_or_deletion_and_earlier_in_a_shortage() {
+    fn an_image_is_due_after_growth_or_deletion_and_earlier_under_pressure() {
         let list_decisions = |log_bytes, index_bytes| {
             let mut size = StoredSize::new(1000, 4000);
             size.add_record(log_bytes, index_bytes);
-            [Shortage::None, Shortage::Severe].map(|shortage| size.is_image_due(index_bytes, 160, shortage))
+            [RetentionPressure::None, RetentionPressure::Severe]
+                .map(|retention_pressure| size.is_image_due(index_bytes, 160, retention_pressure))
         };
         assert_eq!(list_decisions(500, 3500), [false, false]);
         assert_eq!(list_decisions(501, 4000), [false, true]);

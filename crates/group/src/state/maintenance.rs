@@ -34,7 +34,8 @@ impl GroupState {
         let Relocation { copy, old_holder, new_holder } = *relocation;
         self.outcomes.check_generation(copy.generation)?;
         let (fragment, new_holder) = (copy.fragment, new_holder.server);
-        if self.index.apply_relocation(&epochstore_index::Relocation { container, fragment, old_holder, new_holder }) {
+        if self.index.apply_relocation(&epochstore_index::HolderChange { container, fragment, old_holder, new_holder })
+        {
             return Ok(());
         }
         Err(Error::ConditionFailed(format!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochstore_group::{Event, MaintenanceCommand, Relocation, StripeSwap};
 use epochstore_protocol::{
     CopyId, Epoch, Error, FragmentId, Generation, GroupReply, GroupRequest, Incarnation, NewStripe, PoolRequest,
-    ReadEpoch, Result, ServerId, ServerInstance, Shortage, StripeId, StripeShape,
+    ReadEpoch, Result, RetentionPressure, ServerId, ServerInstance, StripeId, StripeShape,
 };
 use epochstore_simulator::{CONTAINER, Cluster};
 
@@ -36,7 +36,7 @@ fn overwritten_stripes_are_freed_after_the_history_window_unless_a_snapshot_pins
 #[test]
 fn pressure_frees_stripes_before_the_history_window_ends() {
     let mut cluster = Cluster::start(1);
-    cluster.deliver_event(cluster.get_leader(FIRST), Event::Pressure(Shortage::Moderate));
+    cluster.deliver_event(cluster.get_leader(FIRST), Event::Pressure(RetentionPressure::Moderate));
     cluster.write(&[FIRST], 1);
     cluster.write(&[FIRST], 2);
     cluster.run_for(Duration::from_secs(2));

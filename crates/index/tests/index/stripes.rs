@@ -1,6 +1,6 @@
 //! Relocation, scans and the lifetime of stripes.
 
-use epochstore_index::{Relocation, StripeCursor};
+use epochstore_index::{HolderChange, StripeCursor};
 use epochstore_protocol::*;
 
 use crate::fixtures::*;
@@ -15,7 +15,7 @@ fn a_held_stripe_is_relocated_by_compare_and_swap_and_freed_by_an_abort() {
     assert_eq!(index.plan_stripe_rewrite(CONTAINER, fragment.stripe, 1), Ok(None));
     for (old, new, expected) in [(1, 2, false), (5, 6, false), (1, 9, true), (1, 9, true), (1, 8, false)] {
         let relocation =
-            Relocation { container: CONTAINER, fragment, old_holder: ServerId(old), new_holder: ServerId(new) };
+            HolderChange { container: CONTAINER, fragment, old_holder: ServerId(old), new_holder: ServerId(new) };
         assert_eq!(index.apply_relocation(&relocation), expected, "{relocation:?}");
     }
     assert_eq!([1, 9].map(|server| index.is_copy_referenced(CONTAINER, fragment, ServerId(server))), [false, true]);

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 /// The bounds of the time for which a server must answer nobody before it is reported.
-pub(super) const SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(500);
-const SILENCE_TIMEOUT_MAX: Duration = Duration::from_secs(6);
+pub(super) const RESPONSE_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_secs(6);
 /// A longer timeout spreads this count of pings out, so that congestion reduces the detector's traffic.
 const PING_COUNT_PER_TIMEOUT: u32 = 20;
 const ANSWER_DELAY_FACTOR: u32 = 3;
@@ -49,7 +49,7 @@ pub(crate) struct Delays {
 }
 
 fn is_significant(answer_delay: Duration) -> bool {
-    answer_delay > SILENCE_TIMEOUT_MIN / ANSWER_DELAY_FACTOR
+    answer_delay > RESPONSE_TIMEOUT_MIN / ANSWER_DELAY_FACTOR
 }
 
 impl Delays {
@@ -89,25 +89,25 @@ impl Delays {
     }
 
     /// Returns for how long `server` may be silent. `None` stands for the server with the longest timeout.
-    pub(super) fn get_silence_timeout(&self, now: Instant, server: Option<ServerId>) -> Duration {
-        self.compute_silence_timeout(now, |id| server.is_none_or(|server| server == id))
+    pub(super) fn get_response_timeout(&self, now: Instant, server: Option<ServerId>) -> Duration {
+        self.compute_response_timeout(now, |id| server.is_none_or(|server| server == id))
     }
 
     /// Returns the timeout of a server that is not itself among the latest.
-    pub fn get_common_silence_timeout(&self, now: Instant) -> Duration {
-        self.compute_silence_timeout(now, |_| false)
+    pub fn get_common_response_timeout(&self, now: Instant) -> Duration {
+        self.compute_response_timeout(now, |_| false)
     }
 
-    fn compute_silence_timeout(&self, now: Instant, is_selected: impl Fn(ServerId) -> bool) -> Duration {
+    fn compute_response_timeout(&self, now: Instant, is_selected: impl Fn(ServerId) -> bool) -> Duration {
         let peaks = self.answer_delays.lock();
         let own_peak = peaks.iter().find(|(id, _)| is_selected(*id));
         let answer_delay = own_peak.or(peaks.get(SAMPLE_COUNT_MAX - 1)).map(|(_, peak)| peak.get_value(now));
-        let timeout = SILENCE_TIMEOUT_MIN + self.get_scheduling_delay(now) * SCHEDULING_DELAY_FACTOR;
-        timeout.max(answer_delay.unwrap_or_default() * ANSWER_DELAY_FACTOR).min(SILENCE_TIMEOUT_MAX)
+        let timeout = RESPONSE_TIMEOUT_MIN + self.get_scheduling_delay(now) * SCHEDULING_DELAY_FACTOR;
+        timeout.max(answer_delay.unwrap_or_default() * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)
     }
 
     pub(super) fn get_ping_interval(&self, server: Option<ServerId>) -> Duration {
-        self.get_silence_timeout(Instant::now(), server) / PING_COUNT_PER_TIMEOUT
+        self.get_response_timeout(Instant::now(), server) / PING_COUNT_PER_TIMEOUT
     }
 
     /// Awaits `timer`, which is to end after `duration`, and records how late it ends.
@@ -118,7 +118,7 @@ impl Delays {
         output
     }
 
-    /// Sleeps for `compute_duration` of the silence timeout of `server`, which can change meanwhile. Time in which this
+    /// Sleeps for `compute_duration` of the response timeout of `server`, which can change meanwhile. Time in which this
     /// thread did not run is not counted.
     pub(super) async fn wait_for_timeout(
         &self,
@@ -127,7 +127,7 @@ impl Delays {
     ) {
         let mut elapsed = Duration::ZERO;
         loop {
-            let duration = compute_duration(self.get_silence_timeout(Instant::now(), server));
+            let duration = compute_duration(self.get_response_timeout(Instant::now(), server));
             let step = duration.saturating_sub(elapsed).min(self.get_ping_interval(server));
             if step.is_zero() {
                 return;
@@ -149,22 +149,23 @@ mod tests {
         let (delays, now) = (Delays::default(), Instant::now());
         delays.record_scheduling_delay(now, SECOND / 2);
         delays.record_scheduling_delay(now, Duration::ZERO);
-        let increases = [now, now + HALF_LIFE].map(|time| delays.get_silence_timeout(time, None) - SILENCE_TIMEOUT_MIN);
+        let increases =
+            [now, now + HALF_LIFE].map(|time| delays.get_response_timeout(time, None) - RESPONSE_TIMEOUT_MIN);
         assert_eq!(increases, [SECOND * 2, SECOND]);
     }
 
     #[test]
     fn two_late_servers_raise_their_own_timeouts_and_three_raise_all() {
         let (delays, now) = (Delays::default(), Instant::now());
-        let get_timeouts = || [0, 1, 9].map(|server| delays.get_silence_timeout(now, Some(ServerId(server))));
+        let get_timeouts = || [0, 1, 9].map(|server| delays.get_response_timeout(now, Some(ServerId(server))));
         for (server, delay) in [(0, SECOND), (1, SECOND * 60), (0, SECOND / 2)] {
             delays.record_answer_delay(now, ServerId(server), delay);
         }
-        assert_eq!(get_timeouts(), [SECOND * 3, SILENCE_TIMEOUT_MAX, SILENCE_TIMEOUT_MIN]);
-        assert_eq!(delays.get_common_silence_timeout(now), SILENCE_TIMEOUT_MIN);
+        assert_eq!(get_timeouts(), [SECOND * 3, RESPONSE_TIMEOUT_MAX, RESPONSE_TIMEOUT_MIN]);
+        assert_eq!(delays.get_common_response_timeout(now), RESPONSE_TIMEOUT_MIN);
         delays.record_answer_delay(now, ServerId(2), SECOND / 2);
-        assert_eq!(get_timeouts(), [SECOND * 3, SILENCE_TIMEOUT_MAX, SECOND * 3 / 2]);
-        assert_eq!(delays.get_common_silence_timeout(now), SECOND * 3 / 2);
+        assert_eq!(get_timeouts(), [SECOND * 3, RESPONSE_TIMEOUT_MAX, SECOND * 3 / 2]);
+        assert_eq!(delays.get_common_response_timeout(now), SECOND * 3 / 2);
     }
 
     #[test]
@@ -172,7 +173,7 @@ mod tests {
         let ([first, second], start_time) = (<[Delays; 2]>::default(), Instant::now());
         first.record_answer_delay(start_time, ServerId(7), SECOND);
         second.merge_samples(start_time, first.list_samples(start_time));
-        assert_eq!(second.get_silence_timeout(start_time, Some(ServerId(7))), SECOND * 3);
+        assert_eq!(second.get_response_timeout(start_time, Some(ServerId(7))), SECOND * 3);
         for now in (0..12).map(|seconds| start_time + SECOND * seconds) {
             first.merge_samples(now, second.list_samples(now));
             second.merge_samples(now, first.list_samples(now));

@@ -10,7 +10,7 @@ use epochstore_protocol::{Result, ServerInstance};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::{Check, Finding, REPEAT_DELAY, choose_peers, start_check};
+use super::{Check, FailureKind, REPEAT_DELAY, choose_peers, start_check};
 use crate::files::replace_file_in_background;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::{Node, run_with_timeout};
@@ -36,7 +36,7 @@ pub(super) fn check_stall(node: &Arc<Node>, instance: ServerInstance) {
         // If a shared disk has just resumed, the peers are fast, but the local write is about to finish too.
         sleep(REPEAT_DELAY).await;
         let is_still_stalled = (node.options.get_disk_stall)() >= stall;
-        (is_still_stalled && fast_count * 2 >= peers.len().max(1)).then_some(Finding::DiskHung)
+        (is_still_stalled && fast_count * 2 >= peers.len().max(1)).then_some(FailureKind::DiskHung)
     });
 }
 

@@ -13,8 +13,8 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::delays::{ANSWER_DELAY_MAX, SILENCE_TIMEOUT_MIN};
-use super::{Finding, choose_peers};
+use super::delays::{ANSWER_DELAY_MAX, RESPONSE_TIMEOUT_MIN};
+use super::{FailureKind, choose_peers};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
@@ -43,40 +43,41 @@ pub(super) async fn ping_until_answered(
     probe: &Probe<'_>,
     mut send_pings: impl FnMut(u32),
 ) -> Duration {
-    let mut silence = Duration::ZERO;
+    let mut unresponsive_time = Duration::ZERO;
     for interval_index in 0.. {
         send_pings(interval_index);
         let (start_time, interval) = (Instant::now(), node.detector.delays.get_ping_interval(server));
         let result = timeout(interval, probe.wait_for_acknowledgment()).await;
-        silence += start_time.elapsed().min(interval);
+        unresponsive_time += start_time.elapsed().min(interval);
         if result.is_ok() {
             break;
         }
     }
-    silence
+    unresponsive_time
 }
 
-/// Notes that `server` was alive after `silence`. The log shows how close a healthy server came to its timeout.
-pub(super) fn record_answer(node: &Node, server: ServerId, silence: Duration) {
-    let timeout = node.detector.delays.get_silence_timeout(Instant::now(), Some(server));
-    if silence >= timeout * 2 / 3 {
-        tracing::info!(%server, ?silence, ?timeout, "a server answered pings late");
+/// Notes that `server` was alive after `unresponsive_time`. The log shows how close a healthy server came to its timeout.
+pub(super) fn record_answer(node: &Node, server: ServerId, unresponsive_time: Duration) {
+    let timeout = node.detector.delays.get_response_timeout(Instant::now(), Some(server));
+    if unresponsive_time >= timeout * 2 / 3 {
+        tracing::info!(%server, ?unresponsive_time, ?timeout, "a server answered pings late");
     }
-    node.detector.delays.record_answer_delay(Instant::now(), server, silence);
+    node.detector.delays.record_answer_delay(Instant::now(), server, unresponsive_time);
 }
 
-/// Tests a server that has left a ping unanswered for `prior_silence`, and sends the finding. It then still listens for
+/// Tests a server that has left a ping unanswered for `prior_unresponsive_time`, and sends the failure kind. It then still listens for
 /// answers, because a delay above the timeout would otherwise never be measured.
 pub(super) async fn investigate_server(
     node: Arc<Node>,
     suspect: ServerInstance,
     address: String,
-    prior_silence: Duration,
-    finding_sender: oneshot::Sender<Option<Finding>>,
+    prior_unresponsive_time: Duration,
+    finding_sender: oneshot::Sender<Option<FailureKind>>,
 ) {
     let (direct, start_time) = (Probe::new(&node), Instant::now());
     // The receiver is gone only while the node stops.
-    let _ = finding_sender.send(examine_server(&node, suspect.server, &address, prior_silence, &direct).await);
+    let _ =
+        finding_sender.send(examine_server(&node, suspect.server, &address, prior_unresponsive_time, &direct).await);
     if direct.get_acknowledgment_count() == 0
         && timeout(ANSWER_DELAY_MAX, direct.wait_for_acknowledgment()).await.is_ok()
         // A later answer, or one from an excluded server, is the end of a pause.
@@ -92,9 +93,9 @@ async fn examine_server(
     node: &Arc<Node>,
     server: ServerId,
     address: &str,
-    prior_silence: Duration,
+    prior_unresponsive_time: Duration,
     direct: &Probe<'_>,
-) -> Option<Finding> {
+) -> Option<FailureKind> {
     let mut relays = choose_peers(node, RELAY_COUNT + 1);
     relays.retain(|relay| relay != address);
     relays.truncate(RELAY_COUNT);
@@ -108,14 +109,14 @@ async fn examine_server(
     });
     let refusal = async {
         // Most late probes are in a queue, to which a connect would only add.
-        if !prior_silence.is_zero() {
-            sleep(SILENCE_TIMEOUT_MIN / 3).await;
+        if !prior_unresponsive_time.is_zero() {
+            sleep(RESPONSE_TIMEOUT_MIN / 3).await;
         }
         wait_for_refusal(address).await;
     };
     let deadline = async {
         let delays = &node.detector.delays;
-        delays.wait_for_timeout(Some(server), |timeout| timeout.saturating_sub(prior_silence)).await;
+        delays.wait_for_timeout(Some(server), |timeout| timeout.saturating_sub(prior_unresponsive_time)).await;
         // The server is alive, and the direct path may only be congested.
         if indirect.get_acknowledgment_count() > 0 {
             delays.wait_for_timeout(Some(server), |timeout| timeout * 3 / 2).await;
@@ -123,17 +124,17 @@ async fn examine_server(
     };
     tokio::select! {
         biased;
-        silence = answer => {
-            record_answer(node, server, prior_silence + silence);
+        unresponsive_time = answer => {
+            record_answer(node, server, prior_unresponsive_time + unresponsive_time);
             return None;
         }
         () = deadline => {}
-        () = refusal => return Some(Finding::Crashed),
+        () = refusal => return Some(FailureKind::Crashed),
     }
     match indirect.get_acknowledgment_count() {
         0 => (relays.is_empty() || control.get_acknowledgment_count() >= RELAY_ANSWER_COUNT_MIN)
-            .then_some(Finding::Silent),
-        answer_count => (answer_count >= RELAY_ANSWER_COUNT_MIN).then_some(Finding::Unreachable),
+            .then_some(FailureKind::Silent),
+        answer_count => (answer_count >= RELAY_ANSWER_COUNT_MIN).then_some(FailureKind::Unreachable),
     }
 }
 
@@ -166,7 +167,7 @@ pub(crate) async fn is_serving_requests(node: &Node, address: &str) -> bool {
     false
 }
 
-/// Returns whether any of the pings that `send_ping` sends during two silence timeouts is answered.
+/// Returns whether any of the pings that `send_ping` sends during two response timeouts is answered.
 async fn is_ping_answered(node: &Arc<Node>, send_ping: impl Fn(&Probe<'_>)) -> bool {
     let probe = &Probe::new(node);
     tokio::select! {

@@ -1,7 +1,7 @@
 //! Failure detection.
 //!
 //! Each server pings its successor in id order, and less often a random server. A late ping, or a report from a client
-//! or a group, starts an investigation with more pings, indirect pings and TCP connects. Its finding goes to the pool
+//! or a group, starts an investigation with more pings, indirect pings and TCP connects. Its result goes to the pool
 //! service's leader, which checks it again before the map changes. See `journal/failure-detection.md`.
 
 mod delays;
@@ -47,7 +47,7 @@ const REPEAT_DELAY: Duration = Duration::from_millis(500);
 
 /// Why a server should be marked `Down`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Finding {
+pub(crate) enum FailureKind {
     /// Its host refuses connections.
     Crashed,
     /// It answers neither direct nor indirect pings.
@@ -97,9 +97,9 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
-    /// Returns the silence timeout that grows with the delays of the whole pool, but not with those of single servers.
-    pub fn get_common_silence_timeout(&self) -> Duration {
-        self.delays.get_common_silence_timeout(Instant::now())
+    /// Returns the response timeout that grows with the delays of the whole pool, but not with those of single servers.
+    pub fn get_common_response_timeout(&self) -> Duration {
+        self.delays.get_common_response_timeout(Instant::now())
     }
 
     pub fn set_contact(&self, address: String) {
@@ -181,7 +181,7 @@ pub(crate) fn handle_report(node: &Arc<Node>, suspect: ServerInstance, is_refuse
         start_check(node, Check::Service, suspect, |node, address| async move {
             // A server that answers no ping is left to the liveness check, which ends sooner.
             if is_answering_pings(&node, &address).await && !is_serving_requests(&node, &address).await {
-                return Some(Finding::NotServing);
+                return Some(FailureKind::NotServing);
             }
             sleep(REPEAT_DELAY).await;
             None
@@ -195,11 +195,11 @@ pub(crate) fn suspect_address(node: &Arc<Node>, address: &str) {
     }
 }
 
-fn start_investigation(node: &Arc<Node>, suspect: ServerInstance, prior_silence: Duration) {
+fn start_investigation(node: &Arc<Node>, suspect: ServerInstance, prior_unresponsive_time: Duration) {
     start_check(node, Check::Liveness, suspect, move |node, address| async move {
-        let (sender, finding) = tokio::sync::oneshot::channel();
-        tokio::spawn(investigate_server(node, suspect, address, prior_silence, sender));
-        finding.await.ok().flatten()
+        let (sender, failure_kind) = tokio::sync::oneshot::channel();
+        tokio::spawn(investigate_server(node, suspect, address, prior_unresponsive_time, sender));
+        failure_kind.await.ok().flatten()
     });
 }
 
@@ -212,8 +212,8 @@ fn choose_peers(node: &Node, count: usize) -> Vec<String> {
 }
 
 /// Runs a check in the background, unless the same one is running or the map has dealt with the suspect, and reports
-/// its finding to the leader. A server that is `Down` itself reports nobody.
-fn start_check<Task: Future<Output = Option<Finding>> + Send + 'static>(
+/// its result to the leader. A server that is `Down` itself reports nobody.
+fn start_check<Task: Future<Output = Option<FailureKind>> + Send + 'static>(
     node: &Arc<Node>,
     check: Check,
     suspect: ServerInstance,
@@ -229,8 +229,8 @@ fn start_check<Task: Future<Output = Option<Finding>> + Send + 'static>(
     let task = create_task(node.clone(), address);
     let node = node.clone();
     tokio::spawn(async move {
-        if let Some(finding) = task.await {
-            reports::send_reports(&node, reporter, suspect, finding).await;
+        if let Some(failure_kind) = task.await {
+            reports::send_reports(&node, reporter, suspect, failure_kind).await;
         }
         node.detector.running_checks.lock().remove(&(check, suspect));
     });

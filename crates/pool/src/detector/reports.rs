@@ -1,4 +1,4 @@
-//! Reports of findings, and the check that their receiver makes before it acts.
+//! Reports of failures, and the check that their receiver makes before it acts.
 //!
 //! A report is a datagram that is repeated briefly. Unlike a request, it waits for no handshake and no retransmission,
 //! and cannot arrive long after the partition that caused it has healed.
@@ -10,9 +10,9 @@ use epochstore_protocol::{ServerId, ServerInstance};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use super::delays::SILENCE_TIMEOUT_MIN;
+use super::delays::RESPONSE_TIMEOUT_MIN;
 use super::investigation::{ping_until_answered, record_answer, wait_for_refusal};
-use super::{Check, Finding, choose_peers, start_check, suspect_address};
+use super::{Check, FailureKind, choose_peers, start_check, suspect_address};
 use crate::datagram::{Body, Probe, send_to_all};
 use crate::node::Node;
 
@@ -20,8 +20,8 @@ const REPORT_COUNT_MAX: u32 = 8;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// More servers than this rarely fail together, but a saturated link silences all servers behind it.
 const PLAUSIBLE_FAILURE_COUNT_MAX: usize = 2;
-/// By how many silence timeouts a confirmation is extended if too many servers are silent, or if the suspect still sends.
-const MASS_SILENCE_TIMEOUT_COUNT: u32 = 5;
+/// By how many response timeouts a confirmation is extended if too many servers are silent, or if the suspect still sends.
+const MASS_FAILURE_TIMEOUT_COUNT: u32 = 5;
 const HEARTBEAT_TIMEOUT_COUNT: u32 = 2;
 const EXTENSION_MAX: Duration = Duration::from_secs(6);
 /// The witnesses are the servers within this distance of the suspect's id, which often share its link, and random ones.
@@ -32,14 +32,14 @@ const RANDOM_WITNESS_COUNT: usize = 8;
 pub(crate) struct Report {
     pub reporter: ServerInstance,
     pub suspect: ServerInstance,
-    pub finding: Finding,
+    pub failure_kind: FailureKind,
     /// For how long the suspect has answered nobody.
-    pub silence_milliseconds: u16,
+    pub unresponsive_milliseconds: u16,
 }
 
 impl Report {
-    pub fn get_silence(&self) -> Duration {
-        Duration::from_millis(self.silence_milliseconds.into())
+    pub fn get_unresponsive_time(&self) -> Duration {
+        Duration::from_millis(self.unresponsive_milliseconds.into())
     }
 }
 
@@ -59,22 +59,23 @@ pub(super) async fn send_reports(
     node: &Arc<Node>,
     reporter: ServerInstance,
     suspect: ServerInstance,
-    finding: Finding,
+    failure_kind: FailureKind,
 ) {
-    let silence_timeout = node.detector.delays.get_silence_timeout(Instant::now(), Some(suspect.server));
-    let silence_milliseconds = if finding == Finding::Silent { silence_timeout.as_millis() as u16 } else { 0 };
-    let report = Report { reporter, suspect, finding, silence_milliseconds };
+    let response_timeout = node.detector.delays.get_response_timeout(Instant::now(), Some(suspect.server));
+    let unresponsive_milliseconds =
+        if failure_kind == FailureKind::Silent { response_timeout.as_millis() as u16 } else { 0 };
+    let report = Report { reporter, suspect, failure_kind, unresponsive_milliseconds };
     for report_index in 0..REPORT_COUNT_MAX {
         let Some((address, leader)) = node.view.get_reachable_address(suspect).zip(node.view.get_leader()) else {
             return;
         };
         if report_index == 0 {
-            tracing::info!(server = %suspect.server, ?finding, "reporting a server");
+            tracing::info!(server = %suspect.server, ?failure_kind, "reporting a server");
             // The leader may have failed together with the suspect.
             suspect_address(node, &leader.address);
         }
-        let mut receivers = match finding {
-            Finding::Crashed | Finding::Silent => list_deciding_addresses(node, &address),
+        let mut receivers = match failure_kind {
+            FailureKind::Crashed | FailureKind::Silent => list_deciding_addresses(node, &address),
             _ => vec![leader.address.clone()],
         };
         if receivers.extract_if(.., |receiver| receiver == node.get_address()).count() > 0 {
@@ -93,7 +94,7 @@ pub(crate) fn receive_report(node: &Arc<Node>, report: Report) {
     let suspect_address = node.view.get_reachable_address(report.suspect);
     if let Some(leader) = node.view.get_leader().filter(|leader| Some(&leader.address) == suspect_address.as_ref()) {
         start_check(node, Check::Leadership, report.suspect, |node, address| async move {
-            if confirm_failure(&node, report.suspect, &address, report.get_silence()).await {
+            if confirm_failure(&node, report.suspect, &address, report.get_unresponsive_time()).await {
                 *node.detector.failed_leader.lock() = Some((report.suspect, Instant::now()));
                 voter.suspect_leader(leader.leadership);
             }
@@ -114,21 +115,21 @@ pub(crate) fn receive_heartbeat(node: &Node, server: ServerId) {
     }
 }
 
-/// A confirmation continues the reporter's silence timeout by this long.
-fn compute_confirmation_timeout(silence_timeout: Duration) -> Duration {
-    silence_timeout * 2 / 5
+/// A confirmation continues the reporter's response timeout by this long.
+fn compute_confirmation_timeout(response_timeout: Duration) -> Duration {
+    response_timeout * 2 / 5
 }
 
-/// Returns whether a server that has been silent for `reported_silence` refuses connections or stays silent.
+/// Returns whether a server that has been silent for `reported_unresponsive_time` refuses connections or stays silent.
 pub(crate) async fn confirm_failure(
     node: &Arc<Node>,
     suspect: ServerInstance,
     address: &str,
-    reported_silence: Duration,
+    reported_unresponsive_time: Duration,
 ) -> bool {
     // A new leader need not repeat the confirmation that led to its election.
     let failed_leader = *node.detector.failed_leader.lock();
-    if failed_leader.is_some_and(|(leader, time)| leader == suspect && time.elapsed() < SILENCE_TIMEOUT_MIN) {
+    if failed_leader.is_some_and(|(leader, time)| leader == suspect && time.elapsed() < RESPONSE_TIMEOUT_MIN) {
         return true;
     }
     let server = suspect.server;
@@ -140,12 +141,12 @@ pub(crate) async fn confirm_failure(
     });
     tokio::select! {
         biased;
-        silence = answer => {
-            record_answer(node, server, reported_silence + silence);
+        unresponsive_time = answer => {
+            record_answer(node, server, reported_unresponsive_time + unresponsive_time);
             false
         }
         () = wait_for_refusal(address) => true,
-        is_connected = wait_for_confirmation(node, server, &witnesses, reported_silence) => is_connected,
+        is_connected = wait_for_confirmation(node, server, &witnesses, reported_unresponsive_time) => is_connected,
     }
 }
 
@@ -155,19 +156,19 @@ async fn wait_for_confirmation(
     node: &Arc<Node>,
     server: ServerId,
     witnesses: &[String],
-    reported_silence: Duration,
+    reported_unresponsive_time: Duration,
 ) -> bool {
     let (delays, confirmation) = (&node.detector.delays, node.detector.confirmation_token.clone());
     // The reporter's timeout may have been shorter than this server's.
     let compute_remainder =
-        |timeout: Duration| timeout.saturating_sub(reported_silence) + compute_confirmation_timeout(timeout);
+        |timeout: Duration| timeout.saturating_sub(reported_unresponsive_time) + compute_confirmation_timeout(timeout);
     let mut silent_witnesses = list_silent_witnesses(node, server, witnesses, compute_remainder).await;
 
     let silent_count = (silent_witnesses.len() + 1).max(Arc::strong_count(&confirmation) - 1);
     let heartbeat_age = node.detector.heartbeat_times.lock().get(&server).map(Instant::elapsed);
     let timeout_count = if silent_count > PLAUSIBLE_FAILURE_COUNT_MAX {
-        MASS_SILENCE_TIMEOUT_COUNT
-    } else if heartbeat_age.is_some_and(|age| age < delays.get_silence_timeout(Instant::now(), Some(server))) {
+        MASS_FAILURE_TIMEOUT_COUNT
+    } else if heartbeat_age.is_some_and(|age| age < delays.get_response_timeout(Instant::now(), Some(server))) {
         HEARTBEAT_TIMEOUT_COUNT
     } else {
         0
@@ -181,7 +182,7 @@ async fn wait_for_confirmation(
     witnesses.is_empty() || silent_witnesses.len() < witnesses.len()
 }
 
-/// Pings each witness until it answers, for `compute_duration` of the silence timeout of `server`.
+/// Pings each witness until it answers, for `compute_duration` of the response timeout of `server`.
 async fn list_silent_witnesses<'a>(
     node: &Arc<Node>,
     server: ServerId,

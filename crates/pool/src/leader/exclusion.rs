@@ -9,14 +9,14 @@ use tokio::time::{Instant, sleep};
 
 use super::Leader;
 use crate::detector::{
-    Finding, Report, confirm_failure, examine_link, is_answering_pings, is_reachable_through, is_serving_requests,
+    FailureKind, Report, confirm_failure, examine_link, is_answering_pings, is_reachable_through, is_serving_requests,
 };
 use crate::node::{LEADER_TIMEOUT, Node, run_with_timeout};
 use crate::{MembershipChange, PoolState};
 
 /// A report that has waited for longer is no evidence, and for this long after a refutation its repetitions are ignored.
 const REPORT_LIFETIME: Duration = Duration::from_millis(700);
-/// Upper bound of the concurrent confirmations of each finding. Further reports are dropped, and come again.
+/// Upper bound of the concurrent confirmations of each failure kind. Further reports are dropped, and come again.
 const CONFIRMATION_COUNT_MAX: usize = 16;
 /// How long a report of a broken link is remembered.
 const LINK_LIFETIME: Duration = Duration::from_secs(15);
@@ -42,8 +42,8 @@ struct Exclusion {
 
 #[derive(Default)]
 pub(super) struct SuspectTable {
-    /// The findings that are being confirmed. An entry is live while its task holds the `Arc`.
-    confirmations: HashMap<(ServerInstance, Finding), Weak<()>>,
+    /// The reports that are being confirmed. An entry is live while its task holds the `Arc`.
+    confirmations: HashMap<(ServerInstance, FailureKind), Weak<()>>,
     /// The time of the first report, by the link's ends in ascending order.
     broken_links: BTreeMap<[ServerInstance; 2], Instant>,
     /// The last automatic exclusion of each server.
@@ -52,13 +52,13 @@ pub(super) struct SuspectTable {
 }
 
 impl SuspectTable {
-    fn begin_confirmation(&mut self, suspect: ServerInstance, finding: Finding) -> Option<Arc<()>> {
+    fn begin_confirmation(&mut self, suspect: ServerInstance, failure_kind: FailureKind) -> Option<Arc<()>> {
         self.confirmations.retain(|_, task| task.strong_count() > 0);
-        let running_count = self.confirmations.keys().filter(|(_, kind)| *kind == finding).count();
+        let running_count = self.confirmations.keys().filter(|(_, kind)| *kind == failure_kind).count();
         let is_admitted =
-            running_count < CONFIRMATION_COUNT_MAX && !self.confirmations.contains_key(&(suspect, finding));
+            running_count < CONFIRMATION_COUNT_MAX && !self.confirmations.contains_key(&(suspect, failure_kind));
         let guard = is_admitted.then(Arc::<()>::default)?;
-        self.confirmations.insert((suspect, finding), Arc::downgrade(&guard));
+        self.confirmations.insert((suspect, failure_kind), Arc::downgrade(&guard));
         Some(guard)
     }
 
@@ -134,11 +134,11 @@ impl SuspectTable {
 impl Leader {
     /// Confirms `report` in the background, and marks the failed server `Down`.
     pub(crate) fn handle_report(self: Arc<Self>, node: &Arc<Node>, report: Report) {
-        let Report { reporter, suspect, finding, .. } = report;
+        let Report { reporter, suspect, failure_kind, .. } = report;
         if [reporter, suspect].iter().any(|&instance| node.view.get_reachable_address(instance).is_none()) {
             return;
         }
-        let Some(confirmation) = self.suspects.lock().begin_confirmation(suspect, finding) else { return };
+        let Some(confirmation) = self.suspects.lock().begin_confirmation(suspect, failure_kind) else { return };
         let node = node.clone();
         tokio::spawn(async move {
             let _confirmation = confirmation;
@@ -146,7 +146,7 @@ impl Leader {
             let Some(failed) = failed.filter(|&failed| node.view.get_reachable_address(failed).is_some()) else {
                 return sleep(REPORT_LIFETIME).await;
             };
-            tracing::warn!(server = %failed.server, reporter = %reporter.server, ?finding, "marking a server down");
+            tracing::warn!(server = %failed.server, reporter = %reporter.server, ?failure_kind, "marking a server down");
             self.suspects.lock().record_exclusion(Instant::now(), failed);
             if let Err(error) = self.change_membership(MembershipChange::MarkDown(failed)).await {
                 tracing::warn!(server = %failed.server, %error, "cannot mark a server down");
@@ -156,7 +156,7 @@ impl Leader {
 
     /// Returns the server that this leader's own tests find at fault, if any.
     async fn find_failed_server(&self, node: &Arc<Node>, report: Report) -> Option<ServerInstance> {
-        let (Report { reporter, suspect, finding, .. }, arrival_time) = (report, Instant::now());
+        let (Report { reporter, suspect, failure_kind, .. }, arrival_time) = (report, Instant::now());
         // Also keeps a deposed leader, which may be the isolated one, from leaving exclusions in its log.
         run_with_timeout(LEADER_TIMEOUT, self.confirm_leadership()).await.ok()?;
         let address = node.view.get_reachable_address(suspect)?;
@@ -167,21 +167,24 @@ impl Leader {
         let choose_end = |default_end| {
             self.suspects.lock().choose_link_end(Instant::now(), arrival_time, [reporter, suspect], default_end)
         };
-        match finding {
-            Finding::Crashed | Finding::Silent => {
-                let silence =
-                    if arrival_time.elapsed() < REPORT_LIFETIME { report.get_silence() } else { Duration::ZERO };
-                confirm_failure(node, suspect, &address, silence).await.then_some(suspect)
+        match failure_kind {
+            FailureKind::Crashed | FailureKind::Silent => {
+                let unresponsive_time = if arrival_time.elapsed() < REPORT_LIFETIME {
+                    report.get_unresponsive_time()
+                } else {
+                    Duration::ZERO
+                };
+                confirm_failure(node, suspect, &address, unresponsive_time).await.then_some(suspect)
             }
             // The reporter's test was on new connections, so a success elsewhere means a broken link.
-            Finding::NotServing if is_serving_requests(node, &address).await => {
+            FailureKind::NotServing if is_serving_requests(node, &address).await => {
                 (reporter != suspect).then(|| choose_end(None))?
             }
-            Finding::Unreachable => {
+            FailureKind::Unreachable => {
                 let weaker_index = examine_link(node, [&reporter_address, &address]).await?;
                 choose_end(Some([reporter, suspect][weaker_index]))
             }
-            Finding::NotServing | Finding::DiskHung => Some(suspect),
+            FailureKind::NotServing | FailureKind::DiskHung => Some(suspect),
         }
     }
 
@@ -237,14 +240,15 @@ mod tests {
     }
 
     #[test]
-    fn confirmations_are_bounded_for_each_finding() {
+    fn confirmations_are_bounded_for_each_failure_kind() {
         let mut table = SuspectTable::default();
         let suspects = (0..100).map(|index| make_instance(index / 2));
-        let guards = Vec::from_iter(suspects.filter_map(|suspect| table.begin_confirmation(suspect, Finding::Silent)));
+        let guards =
+            Vec::from_iter(suspects.filter_map(|suspect| table.begin_confirmation(suspect, FailureKind::Silent)));
         assert_eq!(guards.len(), CONFIRMATION_COUNT_MAX);
-        assert!(table.begin_confirmation(make_instance(0), Finding::Crashed).is_some());
+        assert!(table.begin_confirmation(make_instance(0), FailureKind::Crashed).is_some());
         drop(guards);
-        assert!(table.begin_confirmation(make_instance(0), Finding::Silent).is_some());
+        assert!(table.begin_confirmation(make_instance(0), FailureKind::Silent).is_some());
     }
 
     #[test]

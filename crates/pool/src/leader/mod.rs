@@ -60,7 +60,7 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// Returns the leader, and the queue to pass to `run_duties`.
+    /// Returns the leader, and the queue to pass to `run_background_tasks`.
     pub fn new(
         leadership: (u64, VoterId),
         raft: Raft,
@@ -90,7 +90,7 @@ impl Leader {
     }
 
     /// Runs until it is dropped at the end of the term.
-    pub async fn run_duties(&self, node: &Arc<Node>, changes: mpsc::Receiver<membership::QueuedChange>) {
+    pub async fn run_background_tasks(&self, node: &Arc<Node>, changes: mpsc::Receiver<membership::QueuedChange>) {
         self.publish_hint(node);
         // Until its first entry is applied, a new leader's state can be far behind its log.
         while self.confirm_leadership().await.is_err() {

@@ -113,7 +113,7 @@ impl Leader {
             return Ok(false);
         }
         attempt_times.extend(candidates.iter().map(|&server| (server, Instant::now())));
-        let learners = self.recruit_learners(node, &map, candidates).await?;
+        let learners = self.add_learners(node, &map, candidates).await?;
         attempt_times.retain(|server, _| learners.values().all(|host| host.server != *server));
 
         // Those that remain for lack of a replacement should be the ones that can return.
@@ -127,7 +127,7 @@ impl Leader {
     }
 
     /// Returns those of `candidates` that have joined and caught up, or an error if none has joined.
-    async fn recruit_learners(
+    async fn add_learners(
         &self,
         node: &Arc<Node>,
         map: &PoolMap,

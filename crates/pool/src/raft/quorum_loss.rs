@@ -1,7 +1,7 @@
 //! `pool recover`: a new Raft group from the longest surviving log, after a majority of the voters have lost theirs.
 //!
 //! The survivor takes a new id, and appends a membership of itself alone in a term far above the old group's. From
-//! there the ordinary paths apply: it is elected, recruits voters until there are five, and the old voters discard their
+//! there the ordinary paths apply: it is elected, adds voters until there are five, and the old voters discard their
 //! state when they hear of it. The file is replaced atomically, so the command can be repeated after a crash.
 //! See `journal/pool-service-recovery.md`.
 

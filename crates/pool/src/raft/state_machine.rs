@@ -71,7 +71,7 @@ impl ServiceState {
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
         }
         if let Some(map) = self.pool.get_map().filter(|map| Some(map.version) != previous_version) {
-            // The founder's random id identifies this history.
+            // The first voter's random id identifies this history.
             let lineage = previous_version.map_or(leader, |_| self.stamp.lineage);
             self.stamp = MapStamp { lineage, log_index: log_id.index, digest: compute_map_digest(map) };
         }

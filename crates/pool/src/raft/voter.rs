@@ -1,4 +1,4 @@
-//! The life of a voter: founding or joining the pool service, restarting, leading, and being discarded.
+//! The life of a voter: bootstrapping or joining the pool service, restarting, leading, and being discarded.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -71,7 +71,7 @@ impl Voter {
     /// Starts the voter whose state is in the directory, if there is one.
     pub fn restore(node: &Arc<Node>) -> Result<()> {
         let store = LogStore::load(&node.options.directory)?;
-        // A voter that has never received a membership has never counted, so the leader recruits it again. A voter
+        // A voter that has never received a membership has never counted, so the leader adds it again. A voter
         // with another address is a misplaced file, whose original may still be voting.
         let is_own_voter = |store: &LogStore| {
             let membership = store.get_membership();
@@ -84,11 +84,11 @@ impl Voter {
         Ok(())
     }
 
-    /// Answers `Found`.
-    pub async fn found_service(node: &Arc<Node>, server: ServerId) -> Result<()> {
+    /// Answers `Bootstrap`.
+    pub async fn bootstrap_service(node: &Arc<Node>, server: ServerId) -> Result<()> {
         let _transition = node.voter.transition.lock().await;
         if !is_formatted(node) {
-            Self::start(node, Self::create_store(node).await?, StartKind::Founder(server));
+            Self::start(node, Self::create_store(node).await?, StartKind::FirstVoter(server));
         }
         Ok(())
     }
@@ -106,7 +106,7 @@ impl Voter {
     }
 
     /// Answers `Recover`. The id changes, so that voters of the old group cannot address this one.
-    pub async fn refound_service(node: &Arc<Node>, plan: RecoveryPlan) -> Result<()> {
+    pub async fn recover_service(node: &Arc<Node>, plan: RecoveryPlan) -> Result<()> {
         let RecoveryPlan { survivor, host, term, catalog } = plan;
         let _transition = node.voter.transition.lock().await;
         let voter = node.voter.get_voter().filter(|voter| voter.id == survivor);
@@ -202,7 +202,7 @@ impl Voter {
         let raft = Raft::new(self.id, Arc::new(create_config()), network, self.store.clone(), machine.clone()).await;
         let raft = raft.map_err(convert_store_error)?;
         let raft = self.raft.get_or_init(|| raft);
-        if let StartKind::Founder(server) = kind {
+        if let StartKind::FirstVoter(server) = kind {
             let members = BTreeMap::from([(self.id, VoterHost { server, address: node.get_address().into() })]);
             raft.initialize(members).await.map_err(convert_store_error)?;
         }
@@ -247,7 +247,7 @@ impl Voter {
                     let (leader, changes) =
                         Leader::new(leadership, raft.clone(), machine.clone(), health.clone(), clock);
                     *self.leader.lock() = Some(leader.clone());
-                    leader.run_duties(node, changes).await;
+                    leader.run_background_tasks(node, changes).await;
                 }
                 std::future::pending().await
             };
@@ -328,7 +328,7 @@ impl Voter {
 
 #[derive(Clone, Copy)]
 enum StartKind {
-    Founder(ServerId),
+    FirstVoter(ServerId),
     Learner,
     Restart,
 }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use crate::cluster::{Cluster, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn format_needs_every_server_and_cannot_found_a_second_pool() {
+async fn format_needs_every_server_and_cannot_bootstrap_a_second_pool() {
     let mut cluster = Cluster::start_unformatted(8);
     cluster.kill_servers([7]).await;
     assert!(matches!(cluster.get_node(0).execute_request(cluster.make_format()).await, Err(Error::Unavailable(_))));
@@ -21,13 +21,13 @@ async fn format_needs_every_server_and_cannot_found_a_second_pool() {
     assert!((0..8).all(|index| cluster.has_raft_state(index) == voters.contains(&index)));
     cluster.create_container("storm").await;
 
-    // The founder loses its disk, and receives the same request again.
-    let founder = voters[0];
-    cluster.kill_servers([founder]).await;
-    cluster.replace_disk(founder, None);
-    cluster.start_server(founder);
-    assert_eq!(cluster.execute(founder, cluster.make_format()).await, Ok(PoolReply::Done));
-    assert_eq!(cluster.get_instance(founder).await.incarnation, Incarnation(2));
+    // The first voter loses its disk, and receives the same request again.
+    let first_voter = voters[0];
+    cluster.kill_servers([first_voter]).await;
+    cluster.replace_disk(first_voter, None);
+    cluster.start_server(first_voter);
+    assert_eq!(cluster.execute(first_voter, cluster.make_format()).await, Ok(PoolReply::Done));
+    assert_eq!(cluster.get_instance(first_voter).await.incarnation, Incarnation(2));
     assert_eq!(cluster.list_container_names().await, ["storm"]);
     cluster.add_server();
     assert!(matches!(cluster.execute(8, cluster.make_format()).await, Err(Error::AlreadyExists(_))));

@@ -1,7 +1,7 @@
 //! Chooses the device with the pool service's files.
 //!
 //! They are on one device. Without it the server starts as with an empty disk: it registers by its address, and a voter
-//! is recruited again under a new id. If the device then returns, the files with the newer pool map are the current ones,
+//! is added again under a new id. If the device then returns, the files with the newer pool map are the current ones,
 //! because every registration creates a map. A server that could not register meanwhile has stored none, so a pool that
 //! lost its quorum gets its voters back.
 

@@ -31,7 +31,7 @@ const PACING_DELAY_MAX: Duration = Duration::from_secs(1);
 const INLINE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The writes of one commit. If there are several, each has extents in the same groups.
-pub(super) struct Batch {
+pub(super) struct CommitBatch {
     pub container: ContainerId,
     pub redundancy: Redundancy,
     pub fence_token: Option<u64>,
@@ -116,7 +116,7 @@ impl Session {
     /// Returns the epoch of the batch's first write. The caller keeps the watchdog ticking.
     pub(super) async fn commit_batch(
         &self,
-        batch: &Batch,
+        batch: &CommitBatch,
         queue_head: Option<QueueHead<'_>>,
         mut predecessor: Option<Predecessor>,
     ) -> Result<Epoch> {
@@ -131,7 +131,7 @@ impl Session {
         let mut admission = Admission::Queued(queue_head.filter(|_| !plan.is_inline()));
         let mut retrier = Retrier::new(self, "a commit");
         let mut history = AttemptHistory { ambiguous_error: None, is_idempotent: batch.is_idempotent };
-        let mut ticket = None;
+        let mut guard = None;
         let mut last_request = None;
         let start_time = shared.watchdog.get_active_time();
         loop {
@@ -165,10 +165,10 @@ impl Session {
                 continue;
             }
 
-            let current_ticket = ticket.get_or_insert_with(|| shared.ids.begin_commit(self.get_generation()));
+            let current_guard = guard.get_or_insert_with(|| shared.ids.begin_commit(self.get_generation()));
             let commit = Commit {
-                id: current_ticket.id,
-                completed_below: current_ticket.get_completed_below(),
+                id: current_guard.id,
+                completed_below: current_guard.get_completed_below(),
                 container: batch.container,
                 minimum_epoch: self.get_seen_epoch(),
                 fence_token: batch.fence_token,
@@ -194,12 +194,12 @@ impl Session {
                 (plan, admission) = self.plan_again(batch, start_time, &history)?;
                 continue;
             }
-            let next_step = history.handle_error(current_ticket.id.generation, &error);
+            let next_step = history.handle_error(current_guard.id.generation, &error);
             match next_step {
                 NextStep::Fail(error) => return Err(error),
                 NextStep::Resend => {}
                 NextStep::ReplaceStripes | NextStep::ReplaceIds => {
-                    ticket.take_if(|_| next_step == NextStep::ReplaceIds);
+                    guard.take_if(|_| next_step == NextStep::ReplaceIds);
                     (plan, admission) = self.plan_again(batch, start_time, &history)?;
                 }
             }
@@ -211,7 +211,7 @@ impl Session {
     /// so a queue of them would delay every other client. A pack never waits here.
     async fn admit_extents(
         &self,
-        batch: &Batch,
+        batch: &CommitBatch,
         predecessor: &mut Option<Predecessor>,
     ) -> Result<Option<MutexGuard<'_, Option<Instant>>>> {
         let count_extents = |operation: &WriteOperation| match operation {
@@ -247,7 +247,7 @@ impl Session {
     /// a write which takes longer than the expiry window does not expire on every attempt.
     fn plan_again(
         &self,
-        batch: &Batch,
+        batch: &CommitBatch,
         start_time: Duration,
         history: &AttemptHistory,
     ) -> Result<(Plan, Admission<'_>)> {

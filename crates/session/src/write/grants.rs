@@ -29,13 +29,13 @@ pub(crate) struct ServerWindows {
 
 #[derive(Default)]
 struct WindowTable {
-    windows: HashMap<ServerId, Window>,
+    windows: HashMap<ServerId, SendWindow>,
     /// Stands in for a missing grant. Placement loads servers evenly, and asking each of 512 first takes many round trips.
     last_grant: Option<Grant>,
 }
 
 #[derive(Default)]
-struct Window {
+struct SendWindow {
     outstanding_bytes: u64,
     grant: Option<Grant>,
 }
@@ -88,7 +88,7 @@ impl ServerWindows {
 impl WindowTable {
     fn try_charge(&mut self, members: &[ServerId], member_bytes: u64) -> bool {
         let now = Instant::now();
-        let has_room = |window: &Window| {
+        let has_room = |window: &SendWindow| {
             let grant = [window.grant, self.last_grant].into_iter().flatten().find(|grant| grant.expiry > now);
             let window_bytes = grant.map_or(INITIAL_WINDOW_BYTES, |grant| grant.window_bytes);
             window.outstanding_bytes == 0 || window.outstanding_bytes + member_bytes <= window_bytes.into()

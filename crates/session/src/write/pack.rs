@@ -17,7 +17,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::WriteOperation;
-use super::commit::Batch;
+use super::commit::CommitBatch;
 use super::plan::ExtentTotals;
 use crate::Session;
 use crate::budget::QueueHead;
@@ -75,7 +75,7 @@ pub(crate) struct OpenPacks {
 
 impl Session {
     /// Returns `None` unless the batch's only write is small, has only extents, and has them in few groups.
-    pub(super) fn measure_packable(&self, batch: &Batch) -> Option<ExtentTotals> {
+    pub(super) fn measure_packable(&self, batch: &CommitBatch) -> Option<ExtentTotals> {
         batch.measure_extents(&self.get_placement(), |totals| {
             totals.groups.len() <= PACK_GROUP_COUNT_MAX
                 && !WRITE_EXTENT_COUNT_MAX.is_exceeded_by(totals.extent_count)
@@ -88,15 +88,15 @@ impl Session {
     }
 
     /// Adds the batch's only write to an open pack or to a new one, and waits for its result.
-    pub(super) async fn write_packed(&self, totals: ExtentTotals, batch: Batch) -> Result<Epoch> {
+    pub(super) async fn write_packed(&self, totals: ExtentTotals, batch: CommitBatch) -> Result<Epoch> {
         let (sender, receiver) = oneshot::channel();
         self.join_pack(totals, batch, sender);
         receiver.await.unwrap_or_else(|_| Err(Error::OutcomeUnknown("the runtime shut down during the write".into())))
     }
 
-    fn join_pack(&self, totals: ExtentTotals, mut batch: Batch, sender: ResultSender) {
+    fn join_pack(&self, totals: ExtentTotals, mut batch: CommitBatch, sender: ResultSender) {
         let ExtentTotals { groups, byte_count, extent_count } = totals;
-        let Batch { container, redundancy, fence_token, is_idempotent, .. } = batch;
+        let CommitBatch { container, redundancy, fence_token, is_idempotent, .. } = batch;
         let key = PackKey { container, groups, data_count: redundancy.data_count, fence_token, is_idempotent };
         let write = (batch.writes.remove(0), sender);
         let mut packs = self.shared.open_packs.packs.lock();
@@ -121,7 +121,7 @@ impl Session {
     }
 
     /// `batch` has no writes yet.
-    async fn run_pack(self, key: PackKey, pack: Arc<Pack>, batch: Batch) {
+    async fn run_pack(self, key: PackKey, pack: Arc<Pack>, batch: CommitBatch) {
         let _activity = self.begin_activity();
         let slot = self.wait_for_slot(&pack).await;
         let mut commit = std::pin::pin!(self.commit_pack(key, pack, batch));
@@ -143,7 +143,7 @@ impl Session {
         }
     }
 
-    async fn commit_pack(&self, key: PackKey, pack: Arc<Pack>, mut batch: Batch) {
+    async fn commit_pack(&self, key: PackKey, pack: Arc<Pack>, mut batch: CommitBatch) {
         let queue_head = QueueHead::wait_in_queue(self, &self.shared.budgets.write_queue).await;
         {
             let mut packs = self.shared.open_packs.packs.lock();
@@ -164,14 +164,14 @@ impl Session {
             Err(error) if senders.len() > 1 && may_concern_one_write(&error) => {
                 let writes = std::mem::take(&mut batch.writes).into_iter().zip(senders);
                 let commit_alone =
-                    |(operations, sender)| self.commit_alone(Batch { writes: vec![operations], ..batch }, sender);
+                    |(operations, sender)| self.commit_alone(CommitBatch { writes: vec![operations], ..batch }, sender);
                 join_all(writes.map(commit_alone)).await;
             }
             Err(error) => senders.into_iter().for_each(|sender| drop(sender.send(Err(error.clone())))),
         }
     }
 
-    async fn commit_alone(&self, batch: Batch, mut sender: ResultSender) {
+    async fn commit_alone(&self, batch: CommitBatch, mut sender: ResultSender) {
         if let Some(result) = self.commit_unless_dropped(&batch, None, std::slice::from_mut(&mut sender)).await {
             let _ = sender.send(result);
         }
@@ -180,7 +180,7 @@ impl Session {
     /// Returns `None` as soon as every writer has been dropped.
     async fn commit_unless_dropped(
         &self,
-        batch: &Batch,
+        batch: &CommitBatch,
         queue_head: Option<QueueHead<'_>>,
         senders: &mut [ResultSender],
     ) -> Option<Result<Epoch>> {

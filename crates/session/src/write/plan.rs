@@ -12,7 +12,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::WriteOperation;
-use super::commit::Batch;
+use super::commit::CommitBatch;
 use super::store::{PendingStripe, get_data_count_max};
 use crate::call::find_layout;
 use crate::options::FRAGMENT_BYTES_TARGET;
@@ -59,8 +59,8 @@ pub(super) struct Plan {
 
 impl Plan {
     /// Fails if the commit would be too large, before any data is sent. With `inline_id`, for which
-    /// [`Batch::fits_inline`] must hold, the data becomes an inline stripe.
-    pub fn new(batch: &Batch, placement: &Placement, inline_id: Option<StripeId>) -> Result<Self> {
+    /// [`CommitBatch::fits_inline`] must hold, the data becomes an inline stripe.
+    pub fn new(batch: &CommitBatch, placement: &Placement, inline_id: Option<StripeId>) -> Result<Self> {
         let inline_stripe = inline_id.map(|id| (id, Vec::new()));
         let plan = Self { stripes: Vec::new(), container: batch.container, parts: Vec::new(), inline_stripe };
         let mut planner = Planner { batch, placement, plan, part_indexes: HashMap::default(), commit_bytes: 0 };
@@ -109,7 +109,7 @@ pub(super) struct ExtentTotals {
     pub extent_count: usize,
 }
 
-impl Batch {
+impl CommitBatch {
     /// Returns `None` unless the batch has extents and no other operation, and `is_allowed` holds for their totals.
     pub fn measure_extents(
         &self,
@@ -179,7 +179,7 @@ fn split_buffers(buffers: &[Bytes], piece_bytes: usize) -> Vec<Vec<Bytes>> {
 }
 
 struct Planner<'a> {
-    batch: &'a Batch,
+    batch: &'a CommitBatch,
     placement: &'a Placement,
     plan: Plan,
     /// Every part but the first, so that a write to one group allocates no table.

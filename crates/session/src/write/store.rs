@@ -24,7 +24,7 @@ use crate::budget::QueueHead;
 use crate::call::{Call, TimedOut, describe_server, find_layout, make_unexpected_reply_error};
 use crate::options::FRAGMENT_BYTES_TARGET;
 use crate::retry::Retrier;
-use crate::watchdog::{LaggingServers, SUSPECT_SILENCE};
+use crate::watchdog::{LaggingServers, SUSPICION_TIMEOUT};
 
 /// An estimate of the memory of a fragment's header, request and table entries.
 const FRAGMENT_MEMORY_BYTES: u32 = 1 << 10;
@@ -322,7 +322,9 @@ impl FragmentCalls<'_> {
 
     fn are_holders_suspected(&self) -> bool {
         let placement = self.session.get_placement();
-        self.calls.iter().all(|(_, call)| self.session.get_silence(&placement, call.instance.server) >= SUSPECT_SILENCE)
+        self.calls
+            .iter()
+            .all(|(_, call)| self.session.get_unresponsive_time(&placement, call.instance.server) >= SUSPICION_TIMEOUT)
     }
 
     /// Polls the calls to responsive servers, and stops at the first that is pending. Only that reply wakes the task,

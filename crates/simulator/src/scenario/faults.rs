@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use epochstore_maintenance::RepairPlan;
 use epochstore_pool::MembershipChange;
-use epochstore_protocol::{PoolRequest, ServerId, ServerState, Shortage, UsageLevel};
+use epochstore_protocol::{PoolRequest, RetentionPressure, ServerId, ServerState, UsageLevel};
 use futures::future::join_all;
 
 use super::audit::{count_repairs, verify_durability};
@@ -303,7 +303,8 @@ impl FaultInjector {
             }
             74..90 => {
                 let is_under_pressure = world.draw_bool(0.7);
-                world.get_store(server).shortage = if is_under_pressure { Shortage::Severe } else { Shortage::None };
+                world.get_store(server).retention_pressure =
+                    if is_under_pressure { RetentionPressure::Severe } else { RetentionPressure::None };
                 world.call_maintenance(server, |maintenance| maintenance.handle_replica_write());
                 "fault: space pressure"
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use epochstore_placement::locate_target;
-use epochstore_protocol::{CopyId, FragmentId, Generation, Shortage, StripeScope, UsageLevel};
+use epochstore_protocol::{CopyId, FragmentId, Generation, RetentionPressure, StripeScope, UsageLevel};
 
 use super::exhaustion::Resource;
 
@@ -23,7 +23,7 @@ pub(super) struct FragmentImage(BTreeMap<FragmentKey, StoredCopy>);
 
 #[derive(Default)]
 pub(super) struct FragmentDisk {
-    pub shortage: Shortage,
+    pub retention_pressure: RetentionPressure,
     /// The injected usage of the server's resources.
     pub usage_levels: BTreeMap<Resource, UsageLevel>,
     copies: BTreeMap<FragmentKey, StoredCopy>,

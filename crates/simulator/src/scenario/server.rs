@@ -7,8 +7,8 @@ use epochstore_group::{Event, LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_maintenance::{FragmentStore, GroupHosts, Maintenance, MaintenanceOptions, RepairPlan};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, ContainerId, CopyId, GroupId, PoolMap, ReplicaKey, Result, ServerId, ServerInstance, SharedClock,
-    Shortage, StorageStatus, StripeScope,
+    Catalog, ContainerId, CopyId, GroupId, PoolMap, ReplicaKey, Result, RetentionPressure, ServerId, ServerInstance,
+    SharedClock, StorageStatus, StripeScope,
 };
 use epochstore_session::{Session, SessionOptions};
 use futures::channel::oneshot;
@@ -125,8 +125,8 @@ impl GroupHosts for LocalServer {
         World::get_current().read_host(self.0.server).get_memory_budget().clone()
     }
 
-    fn set_pressure(&self, shortage: Shortage) {
-        World::get_current().get_cluster().deliver_event(self.0.server, Event::Pressure(shortage));
+    fn set_pressure(&self, retention_pressure: RetentionPressure) {
+        World::get_current().get_cluster().deliver_event(self.0.server, Event::Pressure(retention_pressure));
     }
 }
 
@@ -181,8 +181,8 @@ impl FragmentStore for LocalServer {
         StorageStatus { fragment_count, available_bytes: AVAILABLE_BYTES, ..StorageStatus::default() }
     }
 
-    fn get_shortage(&self) -> Shortage {
-        World::get_current().get_store(self.0.server).shortage
+    fn get_retention_pressure(&self) -> RetentionPressure {
+        World::get_current().get_store(self.0.server).retention_pressure
     }
 }
 

@@ -24,7 +24,7 @@ fn create_frames() -> (SegmentHeader, BatchDirectory, Vec<DataEntry>) {
     let mut state = ReplicaState::new(6);
     state.add_part(checksum, true);
     let fragment = Record::Fragment { scope: get_scope(1), copy: get_copy(1, 2) };
-    let part = Record::Part { lineage: 6, index: 0, ends_record: true };
+    let part = Record::ReplicaPart { lineage: 6, index: 0, ends_record: true };
     let data = [(fragment, 5000), (part, 5010)].map(|(record, start)| DataEntry {
         record,
         span: Span { start, length: 10 },

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, ReplicaWrite, Shortage, UsageLevel};
+use epochstore_protocol::{Error, ReplicaWrite, RetentionPressure, UsageLevel};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -76,10 +76,10 @@ fn index_records_do_not_delay_the_reuse_of_a_deleted_checkpoints_segments() {
 fn a_full_target_refuses_clients_first_and_recovers_after_scattered_deletes() {
     let fixture = create_small_fixture();
     let (target, _) = fixture.open_target();
-    assert_eq!(target.get_shortage(), Shortage::None);
+    assert_eq!(target.get_retention_pressure(), RetentionPressure::None);
     let client_count = fill_target(&target, 0, Priority::Client);
     assert!(u64::from(client_count) * FRAGMENT_BYTES as u64 > CAPACITY_BYTES * 3 / 4, "client_count={client_count}");
-    assert_eq!(target.get_shortage(), Shortage::Severe);
+    assert_eq!(target.get_retention_pressure(), RetentionPressure::Severe);
     assert_eq!(target.get_log_level(), UsageLevel::Available, "admitted fragments can be committed");
     let total_count = fill_target(&target, client_count, Priority::Maintenance);
     assert!(total_count > client_count);
@@ -239,10 +239,18 @@ fn shared_file_system_space_is_short_before_it_refuses_clients() {
         free_bytes: 0,
         replica_bytes: 0,
     };
-    assert_eq!(get_space(20_000, 300).get_shortage(), Shortage::None);
-    assert_eq!(get_space(10_000, 600).get_shortage(), Shortage::Moderate, "36 such targets fill 70%");
+    assert_eq!(get_space(20_000, 300).get_retention_pressure(), RetentionPressure::None);
+    assert_eq!(
+        get_space(10_000, 600).get_retention_pressure(),
+        RetentionPressure::Moderate,
+        "36 such targets fill 70%"
+    );
     assert_eq!(get_space(10_000, 600).get_pressure(), Pressure::Low);
-    assert_eq!(get_space(10_000, 4).get_shortage(), Shortage::None, "other data fills the file system");
+    assert_eq!(
+        get_space(10_000, 4).get_retention_pressure(),
+        RetentionPressure::None,
+        "other data fills the file system"
+    );
     assert_eq!(get_space(1000, 800).get_available_bytes(Priority::Client), 0);
     assert!(get_space(1000, 800).get_available_bytes(Priority::Maintenance) > 0);
 }

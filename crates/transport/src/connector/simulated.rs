@@ -38,7 +38,7 @@ impl SimulatedConnection {
                 reply = self.replies.recv() => {
                     let (request_id, reply) = reply.ok_or_else(|| Error::Io("the simulation has ended".into()))??;
                     let mut requests = connection.requests.lock();
-                    requests.silence_start_time = tokio::time::Instant::now();
+                    requests.wait_start_time = tokio::time::Instant::now();
                     if let Some(sender) = requests.outstanding.remove_request(request_id) {
                         // The receiver is gone if the request was cancelled.
                         let _ = sender.send(reply);

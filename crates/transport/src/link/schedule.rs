@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::headroom::Headroom;
-use super::window::Window;
+use super::window::CongestionWindow;
 
 /// For how long a sender may use the standing window in a grant, and so the period over which senders are counted.
 pub const STANDING_WINDOW_LIFETIME: Duration = Duration::from_secs(2);
@@ -51,7 +51,7 @@ pub struct LinkCounters {
 
 /// The transfers of one direction. A waiting one has an item of type `T`, which its grant returns.
 pub struct LinkSchedule<T> {
-    window: Window,
+    window: CongestionWindow,
     headroom: Headroom,
     flows: BTreeMap<u64, Flow>,
     transfers: BTreeMap<TransferId, Transfer<T>>,
@@ -107,7 +107,7 @@ struct SenderCounts {
 impl<T> Default for LinkSchedule<T> {
     fn default() -> Self {
         Self {
-            window: Window::default(),
+            window: CongestionWindow::default(),
             headroom: Headroom::default(),
             flows: BTreeMap::new(),
             transfers: BTreeMap::new(),
@@ -154,7 +154,7 @@ impl<T> LinkSchedule<T> {
             // A link without work was idle, and not stalled.
             self.last_progress_time = now;
             if now > self.last_grant_time + WINDOW_LIFETIME {
-                self.window = Window::default();
+                self.window = CongestionWindow::default();
             }
         }
         self.senders.record_sender(now, flow);

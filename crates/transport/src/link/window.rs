@@ -24,7 +24,7 @@ const DELAY_SAMPLE_COUNT: u32 = 8;
 const GRANT_TIMEOUT_MIN: Duration = Duration::from_millis(25);
 const GRANT_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
-pub(super) struct Window {
+pub(super) struct CongestionWindow {
     window_bytes: usize,
     /// The least recent delay, which stands for the round trip.
     base_delay: Duration,
@@ -44,7 +44,7 @@ struct Round {
     were_destinations_full: bool,
 }
 
-impl Default for Window {
+impl Default for CongestionWindow {
     fn default() -> Self {
         Self {
             window_bytes: WINDOW_BYTES_MIN,
@@ -55,7 +55,7 @@ impl Default for Window {
     }
 }
 
-impl Window {
+impl CongestionWindow {
     pub fn get_window_bytes(&self) -> usize {
         self.window_bytes
     }

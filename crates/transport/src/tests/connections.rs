@@ -39,7 +39,7 @@ async fn control_frames_keep_their_order_and_overtake_payloads_and_cancelled_one
     limit_time(store).await.unwrap();
     expected.push(create_store());
     assert!(*server.service.requests.lock() == expected);
-    assert_eq!(connector.get_silence(&server.address), None);
+    assert_eq!(connector.get_unresponsive_time(&server.address), None);
 }
 
 #[tokio::test]
@@ -77,7 +77,7 @@ async fn silent_host_delays_only_its_own_requests() {
     let connector = Connector::new(server.derive_administrator());
     let unanswered = connector.send_request(&silent_address, &create_store(), create_payload(b"x"));
     server.send_request(&connector, &create_store(), b"x").await.unwrap();
-    wait_until(|| connector.get_silence(&silent_address).unwrap() > Duration::from_millis(20)).await;
+    wait_until(|| connector.get_unresponsive_time(&silent_address).unwrap() > Duration::from_millis(20)).await;
     connector.close_connection(&silent_address);
     assert!(matches!(unanswered.await, Err(Error::Disconnected { was_sent: false, .. })));
 }

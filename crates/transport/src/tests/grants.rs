@@ -79,7 +79,7 @@ async fn requests_can_be_cancelled_at_any_stage() {
         let kept = Vec::from_iter(replies.into_iter().step_by(2));
         assert!(limit_time(try_join_all(kept)).await.unwrap().iter().all(|reply| reply.payload.len() == PAYLOAD.len()));
     }
-    wait_until(|| connector.get_silence(&server.address).is_none() && Arc::strong_count(&buffer) == 1).await;
+    wait_until(|| connector.get_unresponsive_time(&server.address).is_none() && Arc::strong_count(&buffer) == 1).await;
     let link = server.service.link.get().unwrap();
     assert_eq!(link.get_ingress_counters().waiting_bytes + link.get_egress_counters().waiting_bytes, 0);
 }

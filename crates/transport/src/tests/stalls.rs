@@ -227,7 +227,7 @@ async fn cancelled_requests_release_their_payloads_while_the_server_is_paused() 
     let payload = Payload::from_iter([Bytes::from_owner(buffer.clone())]);
     let replies =
         Vec::from_iter((0..256).map(|_| connector.send_request(&proxy_address, &create_store(), payload.clone())));
-    wait_until(|| connector.get_silence(&proxy_address) > Some(Duration::from_millis(100))).await;
+    wait_until(|| connector.get_unresponsive_time(&proxy_address) > Some(Duration::from_millis(100))).await;
     drop((replies, payload));
     wait_until(|| Arc::strong_count(&buffer) == 1).await;
     store_through_proxy().await;

@@ -2,7 +2,7 @@
 //!
 //! The index says where fragments should be. A holder can lack one only if it restarted, possibly with an old or empty
 //! disk, or if its disk corrupted it. So each holder instance is compared with the index once, and afterwards only
-//! reports from readers and the scrub add findings.
+//! reports from readers and the scrub add damage records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -17,19 +17,19 @@ const REPORT_COUNT_MAX: usize = 1 << 18;
 
 pub(crate) type StripeKey = (ContainerId, StripeId);
 /// The holders of one stripe that have no intact copy of their fragment.
-pub(crate) type LackingHolders = SmallVec<[ServerId; 2]>;
+pub(crate) type DamagedHolders = SmallVec<[ServerId; 2]>;
 
 #[derive(Default)]
-pub(crate) struct Findings {
+pub(crate) struct DamageTable {
     verified: BTreeMap<ServerId, Incarnation>,
     /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
-    lacking: BTreeMap<StripeKey, LackingHolders>,
+    damaged_holders: BTreeMap<StripeKey, DamagedHolders>,
     reports: BTreeSet<(ContainerId, FragmentId)>,
     /// Why the last round of rebuild left work.
     pub rebuild_obstacle: Option<String>,
 }
 
-impl Findings {
+impl DamageTable {
     pub fn is_verified(&self, holder: ServerInstance) -> bool {
         self.verified.get(&holder.server) == Some(&holder.incarnation)
     }
@@ -37,7 +37,7 @@ impl Findings {
     /// Forgets what was known about `server`, whose new instance may have another disk.
     pub fn begin_verification(&mut self, server: ServerId) {
         self.verified.remove(&server);
-        self.lacking.retain(|_, holders| {
+        self.damaged_holders.retain(|_, holders| {
             holders.retain(|holder| *holder != server);
             !holders.is_empty()
         });
@@ -48,8 +48,8 @@ impl Findings {
     }
 
     /// Records that `holder` lacks its fragment of `stripe`. Returns whether that is new.
-    pub fn insert_lacking(&mut self, stripe: StripeKey, holder: ServerId) -> bool {
-        let holders = self.lacking.entry(stripe).or_default();
+    pub fn record_damage(&mut self, stripe: StripeKey, holder: ServerId) -> bool {
+        let holders = self.damaged_holders.entry(stripe).or_default();
         let is_new = !holders.contains(&holder);
         if is_new {
             holders.push(holder);
@@ -57,22 +57,22 @@ impl Findings {
         is_new
     }
 
-    /// Keeps only those findings about `stripe` whose holder satisfies `is_kept`.
-    pub fn retain_lacking(&mut self, stripe: StripeKey, is_kept: impl Fn(ServerId) -> bool) {
-        let Some(holders) = self.lacking.get_mut(&stripe) else { return };
+    /// Keeps only those damage records about `stripe` whose holder satisfies `is_kept`.
+    pub fn retain_damaged_holders(&mut self, stripe: StripeKey, is_kept: impl Fn(ServerId) -> bool) {
+        let Some(holders) = self.damaged_holders.get_mut(&stripe) else { return };
         holders.retain(|holder| is_kept(*holder));
         if holders.is_empty() {
-            self.lacking.remove(&stripe);
+            self.damaged_holders.remove(&stripe);
         }
     }
 
-    pub fn get_lacking(&self, stripe: StripeKey) -> LackingHolders {
-        self.lacking.get(&stripe).cloned().unwrap_or_default()
+    pub fn get_damaged_holders(&self, stripe: StripeKey) -> DamagedHolders {
+        self.damaged_holders.get(&stripe).cloned().unwrap_or_default()
     }
 
-    /// Returns one page of the stripes with findings, in ascending order.
-    pub fn list_lacking(&self, after: Option<StripeKey>) -> Vec<(StripeKey, LackingHolders)> {
-        let entries = self.lacking.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+    /// Returns one page of the stripes with damage records, in ascending order.
+    pub fn list_damaged_stripes(&self, after: Option<StripeKey>) -> Vec<(StripeKey, DamagedHolders)> {
+        let entries = self.damaged_holders.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         entries.take(PAGE_STRIPE_COUNT_MAX).map(|(stripe, holders)| (*stripe, holders.clone())).collect()
     }
 
