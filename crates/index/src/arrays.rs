@@ -8,9 +8,9 @@ use epochstore_protocol::{ChunkBox, ChunkRegion, Epoch, Extent, ObjectId};
 use crate::bounds::Bounds;
 use crate::chunk::ChunkKey;
 use crate::container::{Container, StripeSlots};
+use crate::expiry::make_piece_expiry;
 use crate::piece::{ExtentPiece, Filter, Footprint};
-use crate::retention::make_piece_expiry;
-use crate::stripes::{ExtentRef, StoredExtent};
+use crate::stripe::{ExtentRef, StoredExtent};
 
 impl Container {
     pub fn write_extent(&mut self, object: ObjectId, extent: &Extent, slots: &StripeSlots, epoch: Epoch) {

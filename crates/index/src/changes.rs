@@ -16,7 +16,7 @@ use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
 use crate::piece::{ExtentPiece, Filter, LAST_EPOCH};
 use crate::query::{PAGE_ENTRY_COUNT_MAX, RESULT_BYTES_MAX};
-use crate::values::{make_first_key, select_visible};
+use crate::value_table::{make_first_key, select_visible};
 
 /// The first position that a page has not covered. In each object the chunks precede the values.
 #[derive(Clone, Debug, Serialize, Deserialize)]

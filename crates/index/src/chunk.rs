@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 
 use epochstore_protocol::{ChunkRegion, Epoch, ObjectId, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::merge::MergeState;
 use crate::piece::{ExtentPiece, Filter, Footprint};
 use crate::slab::Slab;
 use crate::tree::PieceTree;
@@ -37,6 +37,26 @@ impl ChunkKey {
     }
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MergePass {
+    /// The pass waits until the horizon reaches this.
+    pub due_epoch: Epoch,
+    pub next_row: u32,
+    pub is_final: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MergeState {
+    /// The count of small writes since the last regular pass was scheduled.
+    pub small_write_count: u32,
+    /// The bytes that final passes may still copy.
+    pub budget_bytes: u32,
+    pub pass: Option<MergePass>,
+    pub has_had_pass: bool,
+    /// Whether a final pass could find something that the last one did not.
+    pub is_unsettled: bool,
+}
+
 /// The pieces of one chunk. Hidden pieces have their own tree, so that they cost a read of the latest state nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
@@ -57,6 +77,11 @@ impl Chunk {
 
     pub fn get_piece_count(&self) -> usize {
         self.latest.get_piece_count() + self.history.get_piece_count()
+    }
+
+    /// Returns the cached pieces that are visible at `epoch`. The latest state has a tree of its own already.
+    pub fn find_view(&self, epoch: Epoch) -> Option<Arc<PieceTree>> {
+        (epoch < self.last_epoch).then(|| self.views.find_view(&self.latest, &self.history, epoch))?
     }
 
     pub fn visit_pieces<'a>(

@@ -26,7 +26,7 @@ pub struct GroupIndex {
     pub(crate) memory_bytes: usize,
     /// The part of `memory_bytes` that the payloads of inline stripes take.
     pub(crate) inline_bytes: usize,
-    /// Affects no result, and is not in a checkpoint.
+    /// Affects no result, and is not in an image.
     pub(crate) write_count: u64,
 }
 
@@ -292,19 +292,6 @@ impl GroupIndex {
     /// another fragment of the stripe. Returns whether `new_holder` holds the fragment now, so a repeat returns `true`.
     pub fn apply_relocation(&mut self, relocation: &HolderChange) -> bool {
         self.containers.get_mut(&relocation.container).is_some_and(|container| container.stripes.relocate(relocation))
-    }
-}
-
-/// Checkpoints.
-impl GroupIndex {
-    /// Serializes the index. Indexes that applied the same calls have the same encoding.
-    pub fn encode(&self) -> Vec<u8> {
-        crate::checkpoint::encode_index(self)
-    }
-
-    /// Restores an index that behaves exactly like the encoded one. Fails with `Malformed` on inconsistent bytes.
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        crate::checkpoint::decode_index(bytes)
     }
 }
 

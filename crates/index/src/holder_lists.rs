@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochstore_protocol::{Result, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::ensure_consistent;
+use crate::consistency::ensure_consistent;
 use crate::slab::Slab;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl HolderLists {
             .map(|(slot, list)| (slot, &list.holders[..], list.stripe_count))
     }
 
-    /// Rebuilds what a checkpoint omits, from the list slot of each stripe.
+    /// Rebuilds what an image omits, from the list slot of each stripe.
     pub fn restore(&mut self, references: impl Iterator<Item = u32>) -> Result<()> {
         for slot in references {
             ensure_consistent(self.slab.get(slot).is_some(), "a stripe's holder list is missing")?;

@@ -7,7 +7,12 @@ use std::collections::BTreeMap;
 
 use epochstore_protocol::InlineStripe;
 
-use crate::memory::estimate_inline_memory_bytes;
+const INLINE_STRIPE_BYTES: usize = 176;
+
+/// Returns what `stripe` takes in addition to a stripe with fragments.
+pub fn estimate_inline_memory_bytes(stripe: &InlineStripe) -> usize {
+    INLINE_STRIPE_BYTES + stripe.payload.len()
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct InlinePayloads {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochstore_protocol::{ChunkRegion, Epoch, Mutation, ObjectId, Query, ValueKey};
 use serde::{Deserialize, Serialize};
 
-use crate::IndexUpdate;
 use crate::bounds::Bounds;
+use crate::update::IndexUpdate;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {

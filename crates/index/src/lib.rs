@@ -7,33 +7,39 @@
 //! Pieces reference extents, and extents belong to stripes. Retention drops the pieces that no readable epoch sees,
 //! which frees stripes. A rewrite copies the live bytes of other stripes, and its swap redirects their pieces.
 //!
-//! No result, plan or step size depends on the shape of a tree or a hash table, so a replica that was restored from a
-//! checkpoint behaves exactly like one that replayed the log.
+//! No result, plan or step size depends on the shape of a tree or a hash table, so a replica that was restored from an
+//! image behaves exactly like one that replayed the log.
 
 mod arrays;
 mod bounds;
 mod changes;
-mod checkpoint;
+mod checks;
 mod chunk;
 mod coalesce;
+mod consistency;
 mod container;
 mod coverage;
+mod expiry;
 mod group_index;
 mod holder_lists;
+mod image;
 mod inline;
 mod intent;
 mod memory;
 mod merge;
+mod mutations;
 mod piece;
 mod query;
 mod records;
 mod retention;
 mod rewrite;
 mod slab;
+mod stripe;
 mod stripes;
 mod swap;
 mod tree;
 mod update;
+mod value_table;
 mod values;
 mod view_cache;
 mod waste;

@@ -5,22 +5,23 @@
 
 use std::ops::ControlFlow;
 
-use epochstore_protocol::{ChunkRegion, Extent, InlineStripe, Mutation, StripeLocation, ValueData, ValueKey};
+use epochstore_protocol::{ChunkRegion, Extent, Mutation, StripeLocation, ValueData, ValueKey};
 
-use crate::IndexUpdate;
 use crate::bounds::Bounds;
-use crate::container::{Container, PunchScope};
+use crate::container::Container;
+use crate::expiry::PunchScope;
+use crate::inline::estimate_inline_memory_bytes;
 use crate::intent::Intent;
 use crate::piece::{ExtentPiece, Filter, Footprint};
-use crate::stripes::StoredExtent;
-use crate::values::{StoredData, Version};
+use crate::stripe::StoredExtent;
+use crate::update::IndexUpdate;
+use crate::value_table::{StoredData, Version};
 
 const ALLOCATION_OVERHEAD_BYTES: usize = 32;
 const CONTAINER_BYTES: usize = 4096;
 const CHUNK_BYTES: usize = 352;
 const PIECE_BYTES: usize = 64;
 const STRIPE_BYTES: usize = 112;
-const INLINE_STRIPE_BYTES: usize = 176;
 const EXPIRY_BYTES: usize = 96;
 const KEY_BYTES: usize = 176;
 const VERSION_BYTES: usize = 336;
@@ -42,11 +43,6 @@ impl Container {
             + (self.values.versions.len() + self.values.extent_keys.len()) * KEY_BYTES
             + self.values.version_memory_bytes
     }
-}
-
-/// Returns what `stripe` takes in addition to a stripe with fragments.
-pub fn estimate_inline_memory_bytes(stripe: &InlineStripe) -> usize {
-    INLINE_STRIPE_BYTES + stripe.payload.len()
 }
 
 impl Bounds {

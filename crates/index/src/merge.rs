@@ -10,10 +10,9 @@
 use std::ops::ControlFlow;
 
 use epochstore_protocol::{Epoch, Span, Threshold, define_threshold};
-use serde::{Deserialize, Serialize};
 
 use crate::bounds::get_rows_from;
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, MergePass};
 use crate::container::Container;
 use crate::coverage::sum_bytes;
 use crate::piece::{ExtentPiece, Filter, sort_along_dimension};
@@ -33,26 +32,6 @@ const BUDGET_BYTES_PER_PIECE: u32 = 1 << 10;
 const BUDGET_BYTES_MIN: Threshold<u32> = define_threshold!(1 << 20, 16_384..=65_536);
 /// The search for a window's end examines this many pieces at a time.
 const SAMPLE_COUNT_MAX: usize = 4 * PART_COUNT_MAX;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct MergePass {
-    /// The pass waits until the horizon reaches this.
-    pub due_epoch: Epoch,
-    next_row: u32,
-    is_final: bool,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct MergeState {
-    /// The count of small writes since the last regular pass was scheduled.
-    small_write_count: u32,
-    /// The bytes that final passes may still copy.
-    budget_bytes: u32,
-    pub pass: Option<MergePass>,
-    has_had_pass: bool,
-    /// Whether a final pass could find something that the last one did not.
-    is_unsettled: bool,
-}
 
 impl Chunk {
     /// Returns whether the pass is a final one that a later write has made premature.

@@ -4,7 +4,7 @@ use epochstore_protocol::{Epoch, Span};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bounds::Bounds;
-use crate::stripes::ExtentRef;
+use crate::stripe::ExtentRef;
 
 /// The highest epoch of a read or a write. [`Epoch::MAX`] is the `end` of a piece that nothing hides.
 pub const LAST_EPOCH: Epoch = Epoch(u64::MAX - 1);

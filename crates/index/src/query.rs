@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
 use crate::piece::{ExtentPiece, Filter, LAST_EPOCH};
-use crate::values::{StoredData, make_first_key, select_visible};
+use crate::value_table::{StoredData, make_first_key, select_visible};
 
 /// Upper bound of the keys and inline values in one result, which leaves room for the rest of the message.
 pub const RESULT_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;

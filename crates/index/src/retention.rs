@@ -6,14 +6,11 @@
 
 use std::ops::Bound;
 
-use epochstore_protocol::{
-    ContainerId, ContainerUsage, Epoch, ObjectId, Retention, StripeLocation, Threshold, ValueKey, define_threshold,
-};
-use serde::{Deserialize, Serialize};
+use epochstore_protocol::{ContainerId, ContainerUsage, Epoch, Retention, StripeLocation, Threshold, define_threshold};
 
-use crate::bounds::Bounds;
-use crate::container::{Container, PunchScope};
+use crate::container::Container;
 use crate::coverage::count_covered_bytes;
+use crate::expiry::{Expiry, PunchScope, Subject, Sweep};
 use crate::piece::{Footprint, LAST_EPOCH};
 use crate::waste::clamp_data_count;
 
@@ -22,50 +19,7 @@ const STEP_ENTRY_COUNT: Threshold<usize> = define_threshold!(2048, 2..=16);
 /// More sweeps than this are replaced by one that covers them all.
 const SWEEP_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 
-/// Something that ends at an epoch. The rare variants are boxed to keep the common one small.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Subject {
-    ExtentPiece {
-        chunk_slot: u32,
-        start: Epoch,
-        write_epoch: Epoch,
-        bounds: Bounds,
-    },
-    /// The version of this key before the one at the epoch.
-    Version(Box<ValueKey>),
-    Punch(Box<PunchScope>),
-    /// The tombstone of a destroyed object.
-    Tombstone(Box<ObjectId>),
-    /// Sorts after everything else at its epoch. It is only a range bound.
-    Last,
-}
-
-pub type Expiry = (Epoch, Subject);
-
-pub fn make_piece_expiry(chunk_slot: u32, footprint: &Footprint) -> Expiry {
-    let Footprint { bounds, start, end, write_epoch } = footprint.clone();
-    (end, Subject::ExtentPiece { chunk_slot, start, write_epoch, bounds })
-}
-
-/// The expiries above `after`, up to and including those at `last_epoch`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sweep {
-    after: Expiry,
-    last_epoch: Epoch,
-}
-
 impl Container {
-    /// Returns the lowest readable epoch at or above `epoch`. No read can tell apart two epochs with the same result.
-    pub fn round_up_to_readable(&self, epoch: Epoch) -> Epoch {
-        let Retention { horizon, pins, .. } = &self.retention;
-        pins.get(pins.partition_point(|&pin| pin < epoch)).copied().unwrap_or(epoch.max(*horizon))
-    }
-
-    /// Returns whether some epoch from `start` up to, but excluding, `end` is readable.
-    pub fn is_interval_readable(&self, start: Epoch, end: Epoch) -> bool {
-        self.round_up_to_readable(start) < end
-    }
-
     pub fn has_retention_work(&self, retention: &Retention, data_count_max: u8) -> bool {
         let first_epoch = Epoch(self.retention.horizon.0.saturating_add(1));
         let has_new_work = || {

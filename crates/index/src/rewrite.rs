@@ -8,13 +8,13 @@ use std::ops::ControlFlow;
 
 use epochstore_protocol::{ContainerId, Epoch, FRAGMENT_BYTES_MAX, Result, Span, StripeId, StripeSlice};
 
-use crate::RewritePlan;
 use crate::bounds::Bounds;
 use crate::container::Container;
 use crate::coverage::{compute_cover, sum_bytes};
 use crate::piece::ExtentPiece;
+use crate::records::RewritePlan;
 use crate::records::{MergeProgress, SwapPart, SwapTarget};
-use crate::stripes::ExtentRef;
+use crate::stripe::ExtentRef;
 use crate::update::verify_extent;
 use crate::waste::clamp_data_count;
 

@@ -6,17 +6,17 @@
 
 use epochstore_protocol::{Span, StripeLocation};
 
-use crate::Swap;
 use crate::bounds::Bounds;
 use crate::chunk::ChunkKey;
 use crate::container::Container;
 use crate::coverage::count_covered_bytes;
 use crate::piece::ExtentPiece;
+use crate::records::Swap;
 use crate::records::{SwapPart, SwapTarget};
 use crate::rewrite::{PART_COUNT_MAX, get_payload_bytes_max};
-use crate::stripes::{ExtentRef, Origin, StoredExtent};
+use crate::stripe::{ExtentRef, Origin, StoredExtent};
 use crate::update::validate_location;
-use crate::values::{StoredData, StoredValue, ValueSlice};
+use crate::value_table::{StoredData, StoredValue, ValueSlice};
 
 impl Container {
     pub fn apply_swap(&mut self, swap: &Swap) -> Vec<StripeLocation> {

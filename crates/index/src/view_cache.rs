@@ -10,7 +10,6 @@ use std::sync::Arc;
 use epochstore_protocol::{Epoch, Threshold, define_threshold};
 use parking_lot::Mutex;
 
-use crate::chunk::Chunk;
 use crate::piece::{ExtentPiece, Filter};
 use crate::tree::PieceTree;
 
@@ -46,20 +45,17 @@ impl ViewCache {
     pub fn invalidate_views(&mut self, is_stale: impl Fn(Epoch) -> bool) {
         self.0.get_mut().retain(|view| !is_stale(view.epoch));
     }
-}
 
-impl Chunk {
     /// Counts a lookup at `epoch`, and returns the pieces that are visible at it if they are cached.
-    pub fn find_view(&self, epoch: Epoch) -> Option<Arc<PieceTree>> {
-        let latest_count = self.latest.get_piece_count();
-        let history_count = self.history.get_piece_count();
-        if epoch >= self.last_epoch
-            || !HISTORY_PIECE_COUNT_MIN.is_reached_by(history_count)
+    pub fn find_view(&self, latest: &PieceTree, history: &PieceTree, epoch: Epoch) -> Option<Arc<PieceTree>> {
+        let latest_count = latest.get_piece_count();
+        let history_count = history.get_piece_count();
+        if !HISTORY_PIECE_COUNT_MIN.is_reached_by(history_count)
             || !HISTORY_RATIO_MIN.is_reached_by(history_count / latest_count.max(1))
         {
             return None;
         }
-        let mut views = self.views.0.lock();
+        let mut views = self.0.lock();
         let Some(view) = views.iter_mut().find(|view| view.epoch == epoch) else {
             views.sort_by_key(|view| std::cmp::Reverse(view.lookup_count));
             let kept_count = VIEW_COUNT_MAX.limit_size(views.len() + 1) - 1;
@@ -69,20 +65,21 @@ impl Chunk {
         };
         view.lookup_count += 1;
         if !view.is_built && view.lookup_count * PIECES_PER_LOOKUP >= latest_count {
-            (view.tree, view.is_built) = (self.build_view(epoch), true);
+            (view.tree, view.is_built) = (build_view([latest, history], epoch), true);
         }
         view.tree.clone()
     }
+}
 
-    fn build_view(&self, epoch: Epoch) -> Option<Arc<PieceTree>> {
-        let mut tree = PieceTree::default();
-        let search = self.visit_pieces(&Filter::select_visible(&[], epoch), |piece| {
-            if VIEW_PIECE_COUNT_MAX.is_reached_by(tree.get_piece_count()) {
-                return ControlFlow::Break(());
-            }
-            tree.insert(ExtentPiece::new(piece.footprint.bounds.clone(), epoch, piece.extent));
-            ControlFlow::Continue(())
-        });
-        search.is_continue().then(|| Arc::new(tree))
-    }
+fn build_view(sources: [&PieceTree; 2], epoch: Epoch) -> Option<Arc<PieceTree>> {
+    let (mut tree, filter) = (PieceTree::default(), Filter::select_visible(&[], epoch));
+    let mut copy_piece = |piece: &ExtentPiece| {
+        if VIEW_PIECE_COUNT_MAX.is_reached_by(tree.get_piece_count()) {
+            return ControlFlow::Break(());
+        }
+        tree.insert(ExtentPiece::new(piece.footprint.bounds.clone(), epoch, piece.extent));
+        ControlFlow::Continue(())
+    };
+    let search = sources.into_iter().try_for_each(|source| source.visit(&filter, &mut copy_piece));
+    search.is_continue().then(|| Arc::new(tree))
 }

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use epochstore_protocol::{DATA_FRAGMENT_COUNT_MAX, Epoch, PARITY_FRAGMENT_COUNT};
 use serde::{Deserialize, Serialize};
 
-use crate::stripes::{Origin, Stripe};
+use crate::stripe::{Origin, Stripe};
 
 /// A stripe is in the first tier for which its excess is above its ideal size divided by this, or in none.
 const TIER_DIVISORS: [u64; 3] = [1, 4, 32];

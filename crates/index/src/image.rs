@@ -1,39 +1,48 @@
 //! The serialized index.
 //!
-//! A checkpoint holds the primary state with its slot numbers, and omits every lookup table and counter. Decoding
+//! An image holds the primary state with its slot numbers, and omits every lookup table and counter. Decoding
 //! derives those again, and on the way checks each reference that later calls follow without a check.
 
 use epochstore_protocol::{Error, InlineStripe, Result, decode, encode_into};
 
-use crate::GroupIndex;
 use crate::bounds::Bounds;
+use crate::consistency::ensure_consistent;
 use crate::container::Container;
+use crate::expiry::{Subject, make_piece_expiry};
+use crate::group_index::GroupIndex;
 use crate::intent::Intent;
 use crate::piece::{Filter, LAST_EPOCH};
-use crate::retention::{Subject, make_piece_expiry};
-use crate::values::make_version_expiry;
+use crate::value_table::make_version_expiry;
 
-/// The first byte of a checkpoint. Version 1 lacks the last section, which has the inline stripes of each container.
+/// The first byte of an image. Version 1 lacks the last section, which has the inline stripes of each container.
 const FORMAT_VERSION: u8 = 2;
 
-pub fn ensure_consistent(is_consistent: bool, violation: &str) -> Result<()> {
-    if is_consistent { Ok(()) } else { Err(Error::Malformed(format!("inconsistent index checkpoint: {violation}"))) }
+impl GroupIndex {
+    /// Serializes the index. Indexes that applied the same calls have the same encoding.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_index(self)
+    }
+
+    /// Restores an index that behaves exactly like the encoded one. Fails with `Malformed` on inconsistent bytes.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode_index(bytes)
+    }
 }
 
-pub fn encode_index(index: &GroupIndex) -> Vec<u8> {
+fn encode_index(index: &GroupIndex) -> Vec<u8> {
     let inline_stripes: Vec<_> =
         index.containers.values().map(|container| container.stripes.inline.list_stripes()).collect();
     encode_into(&(&index.containers, &index.intents, inline_stripes), vec![FORMAT_VERSION])
 }
 
-pub fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
+fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
     let (containers, intents, inline_stripes): (_, _, Vec<Vec<InlineStripe>>) = match bytes {
         [1, body @ ..] => decode(body).map(|(containers, intents)| (containers, intents, Vec::new()))?,
         [FORMAT_VERSION, body @ ..] => decode(body)?,
         _ => {
             let actual = bytes.first();
             return Err(Error::Malformed(format!(
-                "index checkpoint has format version {actual:?}, expected 1 to {FORMAT_VERSION}"
+                "index image has format version {actual:?}, expected 1 to {FORMAT_VERSION}"
             )));
         }
     };
@@ -49,7 +58,7 @@ pub fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
     let mut inline_stripes = inline_stripes.into_iter();
     for container in index.containers.values_mut() {
         restore_container(container, inline_stripes.next().unwrap_or_default()).map_err(|error| match error {
-            Error::InvalidArgument(message) => Error::Malformed(format!("index checkpoint has an {message}")),
+            Error::InvalidArgument(message) => Error::Malformed(format!("index image has an {message}")),
             other => other,
         })?;
     }

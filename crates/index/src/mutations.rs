@@ -1,0 +1,118 @@
+//! Applies a commit to its container: the dispatch of mutations, punches of whole scopes, and rollbacks.
+
+use epochstore_protocol::{Epoch, Mutation, ObjectId, StripeLocation};
+
+use crate::container::{Container, StripeSlots};
+use crate::expiry::{PunchScope, Subject};
+use crate::piece::LAST_EPOCH;
+use crate::stripe::Origin;
+use crate::update::IndexUpdate;
+
+impl Container {
+    pub fn hold_stripes(&mut self, update: &IndexUpdate) -> Vec<Option<u32>> {
+        update.stripes.iter().map(|stripe| self.stripes.hold_stripe(stripe, Origin::Commit)).collect()
+    }
+
+    /// Returns every stripe that the current call has freed.
+    pub fn release_stripes(&mut self, slots: &[Option<u32>]) -> Vec<StripeLocation> {
+        slots.iter().flatten().for_each(|&slot| self.stripes.release_stripe(slot));
+        self.stripes.take_freed()
+    }
+
+    /// `slots` is the result of [`Self::hold_stripes`]. Extents and values in a stripe that it refused are skipped.
+    pub fn apply_writes(&mut self, update: &IndexUpdate, slots: &[Option<u32>], first_epoch: Epoch) {
+        // An intent need not hold its inline stripes, because it contains their payloads.
+        let inline_slots: Vec<_> = (update.iter_inline_stripes())
+            .filter_map(|stripe| Some((stripe.id, self.stripes.hold_inline_stripe(stripe)?)))
+            .collect();
+        let slots = update.stripes.iter().zip(slots).filter_map(|(stripe, slot)| Some((stripe.id, (*slot)?)));
+        let slots = slots.chain(inline_slots.iter().copied()).collect();
+        for (tick_count, mutations) in (0..).zip(&update.writes) {
+            let epoch = first_epoch.add_ticks(tick_count).min(LAST_EPOCH);
+            self.last_epoch = self.last_epoch.max(epoch);
+            mutations.iter().for_each(|mutation| self.apply_mutation(mutation, &slots, epoch));
+        }
+        inline_slots.into_iter().for_each(|(_, slot)| self.stripes.release_stripe(slot));
+    }
+
+    fn apply_mutation(&mut self, mutation: &Mutation, slots: &StripeSlots, epoch: Epoch) {
+        match mutation {
+            // An intent that was checked before its object was destroyed must not leave bytes that nothing deletes.
+            Mutation::WriteExtents { object, .. }
+                if self.destroyed_objects.get(object).is_some_and(|&at| at <= epoch) => {}
+            Mutation::WriteExtents { object, extents, .. } => {
+                extents.iter().for_each(|extent| self.write_extent(*object, extent, slots, epoch));
+            }
+            Mutation::PunchExtents { object, regions } => {
+                regions.iter().for_each(|region| self.punch_region(*object, region, epoch));
+            }
+            Mutation::PutValue { key, value } => self.put_value(key, value, slots, epoch),
+            Mutation::PunchValue(key) => self.set_version(key, epoch, None),
+            Mutation::PunchDkey { object, dkey } => self.punch_scope(PunchScope::Dkey(*object, dkey.clone()), epoch),
+            Mutation::PunchObject(object) => self.punch_scope(PunchScope::Object(*object), epoch),
+            Mutation::PunchChunks { object, first_chunk } => {
+                self.punch_scope(PunchScope::Chunks(*object, *first_chunk), epoch)
+            }
+            Mutation::DestroyObject(object) => self.destroy_object(*object, epoch),
+            Mutation::Require { .. } | Mutation::AddInlineStripe(_) => {}
+            Mutation::RaiseWriteFence(token) => self.write_fence = self.write_fence.max(*token),
+            Mutation::LegacyRollback { epoch: restored_epoch, .. }
+            | Mutation::Rollback { epoch: restored_epoch, .. }
+                if *restored_epoch >= epoch => {}
+            Mutation::LegacyRollback { object, epoch: restored_epoch } => {
+                self.roll_back(*object, *restored_epoch, epoch);
+                self.last_rollback_epoch = self.last_rollback_epoch.max(epoch);
+            }
+            Mutation::Rollback { object, epoch: restored_epoch } => {
+                self.roll_back(*object, *restored_epoch, epoch);
+                if object.is_none() {
+                    self.dropped_tombstone_epoch = self.dropped_tombstone_epoch.max(epoch);
+                }
+            }
+        }
+    }
+
+    fn punch_scope(&mut self, scope: PunchScope, epoch: Epoch) {
+        match scope {
+            PunchScope::Container => self.hide_chunks(None, 0, epoch),
+            PunchScope::Object(object) => self.hide_chunks(Some(object), 0, epoch),
+            PunchScope::Chunks(object, first_chunk) => self.hide_chunks(Some(object), first_chunk, epoch),
+            PunchScope::Dkey(..) => {}
+        }
+        self.hide_values(&scope, epoch);
+        self.expiries.insert((epoch, Subject::Punch(Box::new(scope.clone()))));
+        let memory_bytes = scope.estimate_memory_bytes();
+        if self.punches.insert((scope, epoch)) {
+            self.punch_memory_bytes += memory_bytes;
+        }
+    }
+
+    fn destroy_object(&mut self, object: ObjectId, epoch: Epoch) {
+        self.punch_scope(PunchScope::Object(object), epoch);
+        // A legacy rollback at a higher epoch may have restored the array. Other rollbacks wait for this destruction.
+        if epoch < self.last_rollback_epoch || self.destroyed_objects.contains_key(&object) {
+            return;
+        }
+        if epoch < self.last_epoch {
+            // These extents would have been refused, had the destruction been applied first.
+            self.hide_chunks(Some(object), 0, self.last_epoch);
+        }
+        self.destroyed_objects.insert(object, epoch);
+        self.expiries.insert((epoch, Subject::Tombstone(Box::new(object))));
+    }
+
+    /// Punches the scope at `epoch`, then writes again at `epoch` what was visible at `restored_epoch`.
+    fn roll_back(&mut self, object: Option<ObjectId>, restored_epoch: Epoch, epoch: Epoch) {
+        let scope = object.map_or(PunchScope::Container, PunchScope::Object);
+        self.punch_scope(scope.clone(), epoch);
+        self.restore_chunks(object, restored_epoch, epoch);
+        self.restore_values(&scope, restored_epoch, epoch);
+        self.destroyed_objects.retain(|&destroyed, &mut at| {
+            let is_restored = object.is_none_or(|object| object == destroyed) && restored_epoch < at && at <= epoch;
+            if is_restored {
+                self.expiries.remove(&(at, Subject::Tombstone(Box::new(destroyed))));
+            }
+            !is_restored
+        });
+    }
+}
