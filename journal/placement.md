@@ -68,7 +68,45 @@ The first extension always demoted the fourth replica, which kept the order of t
 fourth could then never be relieved: growing from 5 servers, replica counts at 21 servers differed by 9 around a mean
 of 24. Demoting the most loaded backup keeps the difference at 4 or less at every step to 40 servers.
 
+## An extension that equals a new pool
+
+The greedy extension kept the domain limit of the pool's creation, and ignored domains for replicas. Five racks of four that
+grew to nine still had four members in one rack, where a new pool has two. Where the old limit was tight, the balance failed instead.
+
+Each added server now restores two invariants for members, then replicas, then leaders: the domain limit of a new pool of that
+shape, and the most even load under it. The new server takes each slot from a most loaded server, in whichever of eight groups
+becomes most even by it. If no such server can be replaced directly, a breadth-first search finds a chain of replacements.
+
+Member slots per server, and the most members and replicas of one group in one rack:
+
+| extension | before | after | new pool: members, replicas in a rack | member slots moved, of which to new servers |
+|---|---|---|---|---|
+| 5 to 9 racks of 4 | 39-41; 4, 3 | 40; 2, 1 | 2, 1 | 641, 640 |
+| 9 to 18 racks of 2 | 35-37; 2, 2 | 36; 1, 1 | 1, 1 | 648, 648 |
+| 16 to 18 racks of 32 | 10-17; 2, 2 | 16; 1, 1 | 1, 1 | 1,233, 1,024 |
+| 3 to 9 racks of 56 | 5-7; 6, 3 | 6; 2, 1 | 2, 1 | 2,076, 2,016 |
+| 3 racks, from 2 to 12 each | 9-66; 12, 3 | 33; 6, 2 | 6, 2 | 990, 990 |
+| 9 racks, from 56 to 112 each | 3-14; 2, 2 | 9; 2, 1 | 2, 1 | 4,536, 4,536 |
+| 512 to 1,024 servers without racks | 8-10 | 9 | | 4,608, 4,608 |
+
+- **Exact balance needs moves between old servers**, which the first design excluded. The last step to 1,024 servers must relieve
+  exactly the two servers that still have three replicas, and they are rarely in the new server's nine groups. The extra moves are up to
+  2.3% of all member slots above, and up to 20% of the replica slots (18 hosts that each get a second server).
+  So a displaced server no longer stands in exactly for one that has not started. The lists now ignore added servers until they start.
+- **A limit of one or two never rises.** A new pool of nine racks, one of them larger, has three members in that rack. An
+  extension to that shape keeps two, and loses balance instead of the tolerance of a rack.
+- **The replay costs more:** 10 to 130 ms for a doubling to 1,000 servers instead of 2 to 5, and about 2 s instead of 0.3 for 64 to 1,024
+  servers with 4,096 groups (loaded host). A process therefore keeps its last table, and continues from it. A client pays once.
+- **Pools that were extended before get other layouts.** The index records holders and the pool service records replicas, so the data
+  stays readable, and rebuild copies it: 2% after 36 to 37 servers, 21% after 16 to 18 racks, 50% to 77% after a doubling. Correcting
+  only the old result would copy less at the upgrade. But that correction would be computed anew at every later extension, and could
+  move all its slots again. It was not built. Keeping the old function for old pools would leave them without the tolerance.
+- **Voters** stayed in the first racks, and three in one rack cancel the members' spread. The leader now replaces a voter whose
+  domain has two more than another.
+- A wrong first version gave up on a domain when its least loaded server could not get a leadership, which left some servers with
+  two groups to lead and others with none.
+
 ## Limits
 
-The group count and the member limit per fault domain are fixed at creation. A pool that grows beyond its group count
-has servers that lead no group, and one that grows unevenly across domains is balanced only inside each domain.
+The group count is fixed at creation. A pool that grows beyond its group count has servers that lead no group, and one slot is
+a larger step of load: 512 servers extended to 1,000 have 9 or 10.

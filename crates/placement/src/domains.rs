@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use epochstore_protocol::{PoolMap, ServerId};
 
 /// Maps each server to the lowest server id in its fault domain.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct FaultDomains(Vec<ServerId>);
 
 impl FaultDomains {
@@ -20,6 +20,11 @@ impl FaultDomains {
 
     pub(crate) fn get_server_count(&self) -> usize {
         self.0.len()
+    }
+
+    /// Returns whether these domains are those of `earlier` and possibly of further servers.
+    pub(crate) fn starts_with(&self, earlier: &Self) -> bool {
+        self.0.starts_with(&earlier.0)
     }
 
     pub(crate) fn get_domain(&self, server: ServerId) -> ServerId {

@@ -1,11 +1,14 @@
 //! Computed, balanced placement of chunks on groups and of groups on servers.
 //!
-//! Each group has a preference list over all servers, which depends only on the pool's parameters and fault domains.
-//! Its members are the first 18 servers on the list that are up, and its index replicas are the first four. A change of
-//! one server's state therefore replaces at most one member and one replica, and a backup succeeds a failed leader.
+//! Each group has a preference list over all servers, which depends only on the pool's parameters, its fault domains,
+//! and the last added server that has started. Its members are the first 18 servers on the list that are up, and its
+//! index replicas are the first four. A failure therefore replaces at most one member and one replica, and a backup
+//! succeeds a failed leader.
 //!
-//! Every result of this crate is part of the stored format. `tests/golden.rs` fails if one changes.
+//! The groups of chunks and keys are part of the stored format. The index records the holders of stored data, so other
+//! layouts would keep it readable, but move it. `tests/golden.rs` fails if either changes.
 
+mod assignment;
 mod domains;
 mod extension;
 mod hash;
@@ -84,7 +87,7 @@ fn hash_object(container: ContainerId, object: ObjectId) -> u64 {
 #[derive(Debug)]
 pub struct Placement {
     map: Arc<PoolMap>,
-    table: OnceLock<PreferenceTable>,
+    table: OnceLock<Arc<PreferenceTable>>,
     layouts: Vec<OnceLock<GroupLayout>>,
 }
 
@@ -136,6 +139,6 @@ impl Placement {
     }
 
     fn get_table(&self) -> &PreferenceTable {
-        self.table.get_or_init(|| PreferenceTable::new(&self.map))
+        self.table.get_or_init(|| PreferenceTable::get_or_compute(&self.map))
     }
 }

@@ -1,12 +1,19 @@
 //! The preference lists of all groups, and the layouts that follow from them and the servers' states.
 
-use epochstore_protocol::{GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PoolMap, ServerId};
+use std::cmp::Reverse;
+use std::sync::{Arc, Mutex};
+
+use epochstore_protocol::{GroupId, INDEX_REPLICA_COUNT, MEMBER_COUNT_MAX, PoolMap, ServerEntry, ServerId};
 
 use crate::domains::FaultDomains;
-use crate::extension::Extension;
+use crate::extension::ExtensionState;
 use crate::initial::Ring;
 use crate::layout::GroupLayout;
 use crate::slow_servers::{add_substitutes, choose_replicas};
+
+/// The last table of an extended pool in this process. The replay of a large extension takes tens of milliseconds, and
+/// most new maps have the same table or one with a few more servers. The cache changes no result.
+static LAST_EXTENDED_TABLE: Mutex<Option<Arc<PreferenceTable>>> = Mutex::new(None);
 
 /// The preference lists. They do not depend on the servers' states.
 #[derive(Debug)]
@@ -16,19 +23,44 @@ pub(crate) struct PreferenceTable {
     initial_server_count: usize,
     /// Per group, the members when all servers are up, then the servers that extensions displaced, latest first.
     rows: Vec<Vec<ServerId>>,
+    extension: Option<ExtensionState>,
 }
 
 impl PreferenceTable {
-    pub(crate) fn new(map: &PoolMap) -> Self {
-        let domains = FaultDomains::new(map);
+    pub(crate) fn get_or_compute(map: &PoolMap) -> Arc<Self> {
+        let (domains, group_count) = (FaultDomains::new(map), usize::from(map.parameters.group_count));
         let initial_server_count = map.servers.len().min(map.parameters.initial_server_count as usize);
         let ring = Ring::new(&domains, initial_server_count);
-        let mut rows = ring.compute_members(usize::from(map.parameters.group_count));
-        if initial_server_count < map.servers.len() {
-            let mut extension = Extension::new(&mut rows, &domains, ring.get_domain_member_count_max());
-            map.iter_servers().skip(initial_server_count).for_each(|(server, _)| extension.add_server(server));
+        // Added servers change no list before they start, so no data moves twice.
+        let server_count = map.servers.iter().rposition(ServerEntry::has_started).map_or(0, |index| index + 1);
+        if server_count <= initial_server_count {
+            let rows = ring.compute_members(group_count);
+            return Arc::new(Self { domains, ring, initial_server_count, rows, extension: None });
         }
-        Self { domains, ring, initial_server_count, rows }
+        // The lock is never waited for, because a forked process can inherit it in the locked state.
+        let cached_table = LAST_EXTENDED_TABLE.try_lock().ok().and_then(|table| table.clone());
+        let mut state = None;
+        if let Some(table) = &cached_table
+            && (table.initial_server_count, table.rows.len()) == (initial_server_count, group_count)
+            && domains.starts_with(&table.domains)
+            && let Some(cached_state) = table.extension.as_ref().filter(|state| state.server_count <= server_count)
+        {
+            if cached_state.server_count == server_count && table.domains == domains {
+                return table.clone();
+            }
+            state = Some(cached_state.clone());
+        }
+        let mut state = state.unwrap_or_else(|| ExtensionState::new(&ring, group_count, initial_server_count));
+        state.add_servers(&domains, server_count);
+        let mut rows = state.rows.clone();
+        if state.get_domain_member_count_max() > 1 {
+            rows.iter_mut().for_each(|row| interleave_domains(row, &domains));
+        }
+        let table = Arc::new(Self { domains, ring, initial_server_count, rows, extension: Some(state) });
+        if let Ok(mut cached_table) = LAST_EXTENDED_TABLE.try_lock() {
+            *cached_table = Some(table.clone());
+        }
+        table
     }
 
     pub(crate) fn get_domains(&self) -> &FaultDomains {
@@ -58,7 +90,8 @@ impl PreferenceTable {
     /// Fills `members` up to the group's width. The limit per fault domain rises only when no spare satisfies it.
     fn add_spares(&self, group: GroupId, members: &mut Vec<ServerId>, is_up: impl Fn(ServerId) -> bool) {
         let width = self.split_row(group).0.len();
-        for domain_member_count_max in self.ring.get_domain_member_count_max().. {
+        let extended_limit = self.extension.as_ref().map(ExtensionState::get_domain_member_count_max);
+        for domain_member_count_max in extended_limit.unwrap_or(self.ring.get_domain_member_count_max()).. {
             let mut has_rejected_spare = false;
             for spare in self.iter_spares(group) {
                 if members.len() == width {
@@ -91,5 +124,20 @@ impl PreferenceTable {
     fn split_row(&self, group: GroupId) -> (&[ServerId], &[ServerId]) {
         let row = &self.rows[usize::from(group.0)];
         row.split_at(row.len().min(MEMBER_COUNT_MAX))
+    }
+}
+
+/// Orders the members that are no index replicas so that a fault domain recurs as late as possible. A narrow stripe is
+/// stored on consecutive members, and the fifth member succeeds a failed replica.
+fn interleave_domains(row: &mut [ServerId], domains: &FaultDomains) {
+    let member_count = row.len().min(MEMBER_COUNT_MAX);
+    for slot in INDEX_REPLICA_COUNT..member_count {
+        let get_cost = |&other: &usize| {
+            let domain = domains.get_domain(row[other]);
+            let last_slot = row[..slot].iter().rposition(|&member| domains.get_domain(member) == domain);
+            (Reverse(domains.count_in_domain(&row[slot..member_count], row[other])), last_slot)
+        };
+        let chosen_slot = (slot..member_count).min_by_key(get_cost).unwrap_or(slot);
+        row[slot..=chosen_slot].rotate_right(1);
     }
 }

@@ -31,7 +31,8 @@ fn groups_map_to_the_released_servers() {
             layouts.iter().map(|layout| (layout.choose_holders(stripe, 18).collect(), &layout.replicas)).collect();
         compute_crc32c(&encode(&servers))
     });
-    assert_eq!(checksums, [2111154032, 677562462, 3878765099, 906916587, 3421219918]);
+    // The extended pools have their values since format 4, and the others since format 1.
+    assert_eq!(checksums, [2111154032, 2916302633, 3878765099, 2751072294, 3421219918]);
 }
 
 #[test]

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use common::{compute_layouts, create_map};
 use epochstore_placement::{GroupLayout, Placement, get_array_spread, locate_chunk, make_array_object};
-use epochstore_protocol::{ContainerId, Generation, GroupId, ObjectId, ServerId, ServerState, StripeId};
+use epochstore_protocol::{
+    ContainerId, Generation, GroupId, Incarnation, ObjectId, PoolMap, ServerId, ServerState, StripeId,
+};
 
 const SERVER_COUNTS: [usize; 7] = [5, 18, 20, 36, 64, 512, 1000];
 
@@ -123,39 +125,115 @@ fn replacements_spread_evenly() {
     }
 }
 
+/// Returns how many slots of `role` have passed to servers that satisfy `is_counted`.
+fn count_moves(before: &[GroupLayout], after: &[GroupLayout], role: Role, is_counted: impl Fn(usize) -> bool) -> usize {
+    let receivers = before.iter().zip(after).flat_map(|(old, new)| subtract_servers(role(new), role(old)));
+    receivers.filter(|server| is_counted(server.0 as usize)).count()
+}
+
 #[test]
-fn extension_moves_only_the_share_of_the_new_server() {
+fn each_added_server_balances_every_role_and_moves_little_more_than_its_share() {
     for (initial_count, final_count) in [(5, 40), (18, 24), (36, 72), (1000, 1003)] {
         let mut before = compute_layouts(&create_map(initial_count, initial_count, 0));
         for server_count in initial_count + 1..=final_count {
             let mut map = create_map(initial_count, server_count, 0);
-            let added = ServerId(server_count as u32 - 1);
             let after = compute_layouts(&map);
-            for (role, spread_max) in [(MEMBERS, 3), (REPLICAS, 4), (LEADER, 2)] {
-                for (old, new) in before.iter().zip(&after) {
-                    assert!(subtract_servers(role(new), role(old)).iter().all(|&server| server == added));
-                }
+            // A leadership that passes between two replicas moves no data.
+            for (role, other_move_count_max) in [(MEMBERS, 2), (REPLICAS, 4), (LEADER, 10)] {
                 let counts = count_slots(&after, server_count, role);
-                assert!(counts[server_count - 1] + 1 >= counts.iter().sum::<usize>() / server_count);
-                assert!(get_spread(&counts) <= spread_max, "initial_count={initial_count} counts={counts:?}");
+                assert!(get_spread(&counts) <= 1, "initial_count={initial_count} counts={counts:?}");
+                let other_move_count = count_moves(&before, &after, role, |server| server != server_count - 1);
+                assert!(
+                    other_move_count <= other_move_count_max,
+                    "server_count={server_count} other_move_count={other_move_count}"
+                );
             }
-            map.servers[server_count - 1].state = ServerState::Down;
-            for (old, unregistered) in before.iter().zip(compute_layouts(&map)) {
-                assert_eq!(subtract_servers(&old.members, &unregistered.members), []);
-                assert_eq!(subtract_servers(&old.replicas, &unregistered.replicas), []);
-                assert_eq!(old.get_leader(), unregistered.get_leader());
-            }
+            let added = &mut map.servers[server_count - 1];
+            (added.state, added.incarnation) = (ServerState::Down, Incarnation::default());
+            assert!(compute_layouts(&map) == before, "a server that has not started has changed a layout");
             before = after;
         }
     }
 }
 
+/// Returns a map in which server `i` is in fault domain `domains[i]`.
+fn create_map_with_domains(initial_server_count: usize, domains: &[usize]) -> PoolMap {
+    let mut map = create_map(initial_server_count, domains.len(), 0);
+    map.servers.iter_mut().zip(domains).for_each(|(entry, domain)| entry.fault_domain = format!("rack-{domain}"));
+    map
+}
+
+/// Returns the most servers that one of `lists` has in one fault domain.
+fn count_list_domain_max<'a>(lists: impl Iterator<Item = &'a [ServerId]>, domains: &[usize]) -> usize {
+    let count_list = |list: &[ServerId]| {
+        let domain_ids: Vec<_> = list.iter().map(|server| ServerId(domains[server.0 as usize] as u32)).collect();
+        count_domain_max(&domain_ids, domains.len())
+    };
+    lists.map(count_list).max().unwrap()
+}
+
 #[test]
-fn extension_respects_fault_domains() {
-    let layouts = compute_layouts(&create_map(36, 54, 9));
-    assert!(layouts.iter().all(|layout| count_domain_max(&layout.members, 9) == 2));
-    let counts = count_slots(&layouts, 54, MEMBERS);
-    assert!(get_spread(&counts) <= 10, "counts={counts:?}");
+fn an_extended_pool_has_the_balance_and_the_domain_spread_of_a_new_one() {
+    let list_domains = |count: usize, size: usize| (0..count * size).map(move |index| index / size);
+    let new_domains = [(5, 9, 4), (5, 10, 4), (9, 12, 4), (3, 9, 2), (1, 9, 5), (9, 18, 2), (16, 18, 32), (3, 9, 20)]
+        .map(|(initial_count, count, size)| (initial_count * size, Vec::from_iter(list_domains(count, size))));
+    let larger_domains =
+        [(9, 4, 2), (3, 2, 10), (10, 4, 4), (18, 1, 1), (16, 8, 8)].map(|(count, size, added_size)| {
+            (count * size, list_domains(count, size).chain(list_domains(count, added_size)).collect())
+        });
+    let alternating = [(36, 54, 9), (5, 40, 10)]
+        .map(|(initial_count, count, domain_count)| (initial_count, (0..count).map(|i| i % domain_count).collect()));
+    for (initial_count, domains) in new_domains.into_iter().chain(larger_domains).chain(alternating) {
+        let case = format!("initial_count={initial_count} domains={domains:?}");
+        let initial = compute_layouts(&create_map_with_domains(initial_count, &domains[..initial_count]));
+        let extended = compute_layouts(&create_map_with_domains(initial_count, &domains));
+        let new = compute_layouts(&create_map_with_domains(domains.len(), &domains));
+        for (role, other_move_percent_max) in [(MEMBERS, 5), (REPLICAS, 25)] {
+            let [actual, expected] = [&extended, &new].map(|it| count_list_domain_max(it.iter().map(role), &domains));
+            assert!(actual <= expected, "{case}");
+            let counts = count_slots(&extended, domains.len(), role);
+            assert!(get_spread(&counts) <= 1, "{case} counts={counts:?}");
+            let other_move_count = count_moves(&initial, &extended, role, |server| server < initial_count);
+            assert!(
+                other_move_count * 100 <= other_move_percent_max * counts.iter().sum::<usize>(),
+                "{case} other_move_count={other_move_count}"
+            );
+        }
+        for stripe_width in [3, 6] {
+            let [actual, expected] = [&extended, &new].map(|layouts| {
+                count_list_domain_max(layouts.iter().flat_map(|layout| layout.members.windows(stripe_width)), &domains)
+            });
+            assert!(actual <= expected.max(2), "{case} stripe_width={stripe_width}");
+        }
+    }
+}
+
+#[test]
+fn an_uneven_extension_keeps_the_tolerance_of_a_domain_failure() {
+    let domains: Vec<_> = (0..36).map(|index| index / 4).chain([0; 8]).collect();
+    let layouts = compute_layouts(&create_map_with_domains(36, &domains));
+    assert_eq!(count_list_domain_max(layouts.iter().map(MEMBERS), &domains), 2);
+    let expected_counts: Vec<_> = domains.iter().map(|&domain| if domain == 0 { 12 } else { 36 }).collect();
+    assert_eq!(count_slots(&layouts, domains.len(), MEMBERS), expected_counts);
+}
+
+#[test]
+fn layouts_do_not_depend_on_the_maps_that_the_process_has_seen() {
+    let maps = [(20, 45, 7), (20, 23, 7), (20, 30, 7), (20, 45, 9), (16, 45, 7), (20, 46, 7)]
+        .map(|(initial_count, server_count, domain_count)| create_map(initial_count, server_count, domain_count));
+    let mut starting_map = maps[0].clone();
+    for entry in &mut starting_map.servers[33..] {
+        (entry.state, entry.incarnation) = (ServerState::Down, Incarnation::default());
+    }
+    let maps = [&maps[..], &[starting_map]].concat();
+    for map in &maps {
+        compute_layouts(&create_map(5, 6, 0));
+        let expected = compute_layouts(map);
+        for previous_map in &maps {
+            compute_layouts(previous_map);
+            assert!(compute_layouts(map) == expected);
+        }
+    }
 }
 
 #[test]

@@ -82,14 +82,45 @@ fn server_that_exits_at_start_is_reported_with_its_error() {
     assert!(cluster.find_pid(0).unwrap().is_some());
 }
 
+struct KillOnDrop(std::process::Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn an_extension_to_nine_fault_domains_survives_the_loss_of_the_first() {
+    // This cluster is never started. It provides a directory and reserved ports.
+    let reservation = create_cluster(&ClusterOptions { server_count: 27, ..Default::default() });
+    let get_address = |index| reservation.get_address(index).unwrap();
+    let addresses: Vec<_> = (0..27).map(|index| format!("{}@rack-{}", get_address(index), index / 3)).collect();
+    Shell(reservation.get_directory())
+        .get_text(&format!("pool create --output deployment {}", addresses[..6].join(",")));
+    let directory = reservation.get_directory().join("deployment");
+    let shell = Shell(&directory);
+    let start_server = |index| {
+        let arguments = format!("--directory data-{index} --listen {} --log-level off", get_address(index));
+        KillOnDrop(shell.build_command(&format!("server --key-file server-key.toml {arguments}")).spawn().unwrap())
+    };
+    let mut servers: Vec<_> = (0..6).map(start_server).collect();
+    shell.get_text("pool format --groups 27");
+    shell.get_text("container create storm");
+    let expected: Vec<_> = (0..1 << 20).map(|index| (index % 251) as u8).collect();
+    shell.put_bytes("storm/a", &expected);
+    assert_eq!(shell.get_status()["tolerated_domain_failure_count"], 0);
+
+    shell.get_text(&format!("pool extend {}", addresses[6..].join(",")));
+    servers.extend((6..27).map(start_server));
+    shell.get_text("wait --all-up --timeout 120");
+    wait_until("the voters have spread", || shell.get_status()["tolerated_domain_failure_count"] == 1);
+    servers.drain(..3).for_each(drop);
+    assert!(shell.get_bytes("get storm/a") == expected);
+}
+
 #[test]
 fn files_of_pool_create_give_a_working_pool() {
-    struct KillOnDrop(std::process::Child);
-    impl Drop for KillOnDrop {
-        fn drop(&mut self) {
-            let _ = self.0.kill().and_then(|()| self.0.wait());
-        }
-    }
     // This cluster is never started. It provides a directory and reserved ports.
     let options = ClusterOptions { server_count: 5, ..Default::default() };
     let reservation = create_cluster(&options);

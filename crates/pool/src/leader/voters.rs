@@ -87,24 +87,28 @@ impl Leader {
                 .is_some_and(|entry| entry.state.is_up() || !entry.has_started() && (is_new_pool || is_forming));
             is_usable && !self.health.is_lost(**id)
         };
-        let (healthy, mut unhealthy): (Vec<_>, Vec<_>) = membership.nodes().partition(is_healthy);
+        let (mut healthy, mut unhealthy): (Vec<_>, Vec<_>) = membership.nodes().partition(is_healthy);
         // A slow server stays a voter, because no quorum waits for it, but it passes the leadership on.
         let fast: Vec<_> = healthy.iter().copied().filter(|(_, host)| !map.is_slow(host.server)).collect();
         let successors = if fast.is_empty() { &healthy } else { &fast };
         if successors.iter().all(|(id, _)| **id != self.leadership.1) && !successors.is_empty() {
             let successor = *successors[rand::random_range(0..successors.len())].0;
-            return self.raft.trigger().transfer_leader(successor).await.map(|()| false).map_err(convert_raft_error);
+            return self.transfer_leadership(successor).await.map(|()| false);
         }
-        if healthy.len() >= VOTER_COUNT {
-            return Ok(true);
-        }
-
         let mut servers: Vec<_> = healthy.iter().map(|(_, host)| host.server).collect();
         let is_eligible = |server| is_forming || map.get_server(server).is_some_and(|entry| entry.state.is_up());
+        let has_failed = |server| attempt_times.contains_key(&server) || map.is_slow(server);
+        if healthy.len() >= VOTER_COUNT {
+            let is_available = |server| is_eligible(server) && !has_failed(server);
+            let Some(index) = find_surplus_voter(&map, &servers, is_available) else { return Ok(true) };
+            servers.remove(index);
+            unhealthy.push(healthy.remove(index));
+            if unhealthy.iter().any(|(id, _)| **id == self.leadership.1) {
+                return self.transfer_leadership(*healthy[0].0).await.map(|()| false);
+            }
+        }
         while servers.len() < VOTER_COUNT
-            && let Some(server) = choose_voter_host(&map, &servers, is_eligible, |server| {
-                attempt_times.contains_key(&server) || map.is_slow(server)
-            })
+            && let Some(server) = choose_voter_host(&map, &servers, is_eligible, has_failed)
         {
             servers.push(server);
         }
@@ -155,9 +159,27 @@ impl Leader {
         Ok(learners)
     }
 
+    async fn transfer_leadership(&self, successor: VoterId) -> Result<()> {
+        self.raft.trigger().transfer_leader(successor).await.map_err(convert_raft_error)
+    }
+
     async fn change_voters(&self, change: ChangeMembers<VoterId, VoterHost>) -> Result<()> {
         self.raft.change_membership(change, false).await.map(drop).map_err(convert_raft_error)
     }
+}
+
+fn count_voters_in_domain(map: &PoolMap, voters: &[ServerId], server: ServerId) -> usize {
+    let get_domain = |server| Some(&map.get_server(server)?.fault_domain).filter(|domain| !domain.is_empty());
+    voters.iter().filter(|&&voter| get_domain(voter).is_some() && get_domain(voter) == get_domain(server)).count()
+}
+
+/// Returns the index of a voter whose fault domain has two voters more than that of an available server, as after an
+/// extension. Each such replacement makes the domains more even, so the replacements end.
+fn find_surplus_voter(map: &PoolMap, voters: &[ServerId], is_available: impl Fn(ServerId) -> bool) -> Option<usize> {
+    let count_voters = |server| count_voters_in_domain(map, voters, server);
+    let index = (0..voters.len()).max_by_key(|&index| count_voters(voters[index]))?;
+    let count_max = count_voters(voters[index]).checked_sub(2)?;
+    (count_voters(choose_voter_host(map, voters, is_available, |_| false)?) <= count_max).then_some(index)
 }
 
 /// Prefers the fault domain with the fewest voters, and then the greatest distance in id from all `voters`, because
@@ -170,9 +192,8 @@ fn choose_voter_host(
 ) -> Option<ServerId> {
     let server_count = map.servers.len() as u32;
     let candidates = map.iter_servers().filter(|(server, _)| is_eligible(*server) && !voters.contains(server));
-    let best = candidates.max_by_key(|(server, entry)| {
-        let domains = voters.iter().filter_map(|&voter| Some(&map.get_server(voter)?.fault_domain));
-        let shared_count = domains.filter(|domain| !domain.is_empty() && **domain == entry.fault_domain).count();
+    let best = candidates.max_by_key(|(server, _)| {
+        let shared_count = count_voters_in_domain(map, voters, *server);
         let distances = voters.iter().map(|voter| voter.0.abs_diff(server.0));
         let distance = distances.map(|distance| distance.min(server_count - distance)).min();
         (!has_failed(*server), std::cmp::Reverse(shared_count), distance)

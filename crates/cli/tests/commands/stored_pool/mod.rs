@@ -183,6 +183,21 @@ async fn pool_of_format_4_opens_whole() {
     verify_fixture(4).await;
 }
 
+/// Release 3 wrote arrays 0 to 5 on five servers, and the others after an extension to 24, for which it had other layouts.
+#[test]
+fn extended_pool_of_format_3_opens_whole_and_moves_to_the_current_layouts() {
+    let (_lock, directory) = (lock_ports(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    run_tar(directory.path(), "-xf", &get_fixture_path(3).with_file_name("extended-pool-format-3.tar.xz"), &[]);
+    let StopOnDrop(shell) = &StopOnDrop(Shell(directory.path()));
+    for command in ["cluster start --dir . --skip 1,14", "cluster start --dir .", "wait --all-up --timeout 120"] {
+        shell.get_text(command);
+        for index in 0..12 {
+            assert!(shell.get_bytes(&format!("get storm/{index}")) == make_pattern(index, 200_000), "after {command}");
+        }
+    }
+    assert_eq!(shell.get_status()["tolerated_failure_count"], 2);
+}
+
 async fn verify_fixture(version: u16) {
     let (_lock, directory) = (lock_ports(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     run_tar(directory.path(), "-xf", &get_fixture_path(version), &[]);
