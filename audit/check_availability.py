@@ -20,6 +20,8 @@ _UNCONDITIONAL_REFUSALS = {
 _CLOCK_ERROR_SECONDS = 0.25
 # A call that is pending for this long at the end of another client's pause counts as waiting for it.
 _BLOCKED_SECONDS = 4.0
+# A commit waits this long for one of its own ranks that has flushed inside a `with` block, and is then refused.
+_BLOCK_EXIT_TIMEOUT_SECONDS = 5.0
 
 Period = tuple[float, float]
 
@@ -42,7 +44,7 @@ def check_availability(
             yield Violation("availability", "the error has no documented cause", call)
     # With another pool, a server fault may coincide with the pause.
     if has_own_pool:
-        yield from _check_independence(calls)
+        yield from _check_independence(model)
 
 
 def _is_expected_refusal(
@@ -92,10 +94,24 @@ def _is_expected_attempt_refusal(call: Call, model: CheckpointModel) -> bool:
     return error == "FencedError" and (model.may_be_ended(call) or model.may_be_superseded(call))
 
 
-def _check_independence(calls: list[Call]) -> Iterator[Violation]:
-    for pause in select_calls(calls, "pause_client"):
-        for call in calls:
+def _check_independence(model: CheckpointModel) -> Iterator[Violation]:
+    pauses = select_calls(model.calls, "pause_client")
+    for pause in pauses:
+        for call in model.calls:
             is_other_client = get_process_name(call) not in ("recorder", pause.arguments["client"])
-            is_pending = call.start_time < pause.end_time - _BLOCKED_SECONDS and pause.end_time < call.end_time
-            if is_other_client and is_pending and call.end_time < math.inf:
+            is_pending = call.start_time + _BLOCKED_SECONDS < pause.end_time < call.end_time < math.inf
+            if is_other_client and is_pending and not _is_explained_by_own_rank(call, model, pauses):
                 yield Violation("P6", f"the call was pending until {pause.arguments['client']} resumed", call)
+
+
+def _is_explained_by_own_rank(call: Call, model: CheckpointModel, pauses: list[Call]) -> bool:
+    """Return whether `call` is a commit that is within the limit, less its wait for a rank and its own pauses."""
+    is_refused_commit = call.kind == "commit" and call.error == "ConditionFailedError"
+    if not (is_refused_commit and model.has_flushed_rank_in_block(call.arguments["id"])):
+        return False
+    paused_seconds = sum(
+        max(0.0, min(pause.end_time, call.end_time) - max(pause.start_time, call.start_time))
+        for pause in pauses
+        if pause.arguments["client"] == get_process_name(call)
+    )
+    return call.end_time - call.start_time - paused_seconds - _BLOCK_EXIT_TIMEOUT_SECONDS < _BLOCKED_SECONDS

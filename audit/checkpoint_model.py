@@ -69,6 +69,11 @@ class CheckpointModel:
         last_calls = {call.client: call for call in calls if call.is_acknowledged}
         return any(call.kind == "put" and call.arguments["mode"] != "synchronous" for call in last_calls.values())
 
+    def has_flushed_rank_in_block(self, attempt_id: int) -> bool:
+        """Return whether a rank ended inside its `with` block after a flush."""
+        last_calls = {call.client: call for call in self.list_calls(attempt_id, "flush", "raise_exception")}
+        return any(call.kind == "flush" and "leaves_block" not in call.arguments for call in last_calls.values())
+
     def has_conflict(self, attempt_id: int) -> bool:
         values: dict[tuple[str, str], object] = {}
         return any(

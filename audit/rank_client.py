@@ -127,7 +127,7 @@ class _Rank:
                     if remaining_count == 0:
                         self.cause_failure()
                     self.flush_and_synchronize()
-            with self.log.record_call("flush", id=self.attempt.id):
+            with self.log.record_call("flush", id=self.attempt.id, leaves_block=True):
                 block.close()
         if "sparse" in self.variables:
             self.put_synchronously()

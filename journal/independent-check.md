@@ -356,4 +356,19 @@ had recovered, during the third of five final readers. Its 370,692 calls and 31 
 checker reported two violations of P6: refused commits were pending when an unrelated client resumed.
 
 Both match a commit's wait of 5 s for its own ranks to leave their `with` blocks. The first took 5.6 s, and 18 other refused commits
-took 5.3 to 6.2 s. The second took 11.6 s, of which its own job was paused for 6 s. The checker does not know that wait, and was not changed.
+took 5.3 to 6.2 s. The second took 11.6 s, of which its own job was paused for 6 s.
+
+The checker was wrong: it reported that these commits waited for the paused client, and they did not. P6 forbids a wait for a lock or
+for another client's write. This wait is for no write, since the rank has flushed; it concerns only the attempt that the call
+ends, is bounded, and was in the Python manual. Without it, a barrier as the last statement of the block would make a correct
+program's commit fail at random. The failure model's "nobody else waits" did omit it, and now names it.
+
+| option | verdict |
+|---|---|
+| Raise the limit to 9 s, or skip refused commits | Rejected: a pause lasts 6 s, so either would hide real waits. |
+| Shorten the product's wait below 4 s | Rejected: it would serve the test, and fail more correct programs on loaded hosts. |
+| Deduct the wait where the history proves it | Chosen. |
+
+The deduction needs a commit that was refused with `ConditionFailedError`, and a rank of its attempt that flushed and never left
+its block. The call's whole duration, less 5 s and the pauses of its own process, must be below the same 4 s. Three pairs of
+histories in `test_audit.py` check each condition from both sides.

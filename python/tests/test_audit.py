@@ -327,6 +327,38 @@ def refuse_complete_attempt(history: History, is_altered: bool) -> None:
     history.commit_attempt(1, not is_altered)
 
 
+def refuse_commit_across_pause(history: History, seconds: float, leaves_block: bool = False) -> Call:
+    """Add a refused commit that takes `seconds`, and ends just after an unrelated client resumes."""
+    history.begin_attempt(1)
+    history.add_rank_call(1, "flush")
+    if leaves_block:
+        history.add_rank_call(1, "flush", leaves_block=True)
+    history.add_rank_call(1, "raise_exception", rank=1)
+    history.commit_attempt(1, is_acknowledged=False)
+    commit = history.calls[-1]
+    commit.end_time = commit.start_time + seconds
+    pause = history.add_call("recorder", "pause_client", {"client": "objects-1"})
+    pause.start_time, pause.end_time = commit.end_time - 5.1, commit.end_time - 0.1
+    return commit
+
+
+@define_scenario("P6")
+def wait_longer_than_for_own_rank(history: History, is_altered: bool) -> None:
+    refuse_commit_across_pause(history, 9.1 if is_altered else 5.6)
+
+
+@define_scenario("P6")
+def wait_although_all_ranks_left_their_blocks(history: History, is_altered: bool) -> None:
+    refuse_commit_across_pause(history, 5.6, leaves_block=is_altered)
+
+
+@define_scenario("P6")
+def wait_during_pause_of_another_job(history: History, is_altered: bool) -> None:
+    commit = refuse_commit_across_pause(history, 11.6)
+    pause = history.add_call("recorder", "pause_client", {"client": "job-1" if is_altered else "job-0"})
+    pause.start_time, pause.end_time = commit.start_time + 0.2, commit.start_time + 6.2
+
+
 @define_scenario("coverage: the variable has")
 def commit_part_of_interrupted_put(history: History, is_altered: bool) -> None:
     history.begin_attempt(1)
