@@ -19,14 +19,18 @@ _READ_BYTES = 300_000
 _MEAN_DELAY_SECONDS = 0.05
 
 
-class _FileCalls:
-    """The logged form of each call."""
+class FileSystemCalls:
+    """The file system of the container "files", and the log of its calls."""
 
     def __init__(self, client: Client) -> None:
         self.log = client.log
         container = client.open_container("files")
         with self.log.record_call("open_file_system"):
             self.tree = FileSystem(container)
+
+
+class _FileCalls(FileSystemCalls):
+    """The logged form of each call."""
 
     def read_file(self, path: str) -> None:
         """Read sequentially through a new handle. The result is empty if `path` does not exist."""

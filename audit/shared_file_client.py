@@ -11,10 +11,10 @@ from collections.abc import Iterator
 from typing import Any
 
 import epochstore
+from audit.file_client import FileSystemCalls
 from audit.history import load_calls, select_calls
 from audit.payload import generate_bytes
 from audit.workload import SHARED_FILE_KINDS, Client, draw_tag
-from epochstore.files import FileSystem
 
 # The path changes this often, so that it has few undecided calls. The check's time is exponential in their count.
 _PATH_LIFETIME_SECONDS = 5
@@ -22,14 +22,8 @@ _LENGTH_EXPONENT_MAX = 21
 _MEAN_DELAY_SECONDS = 0.02
 
 
-class _SharedFileCalls:
+class _SharedFileCalls(FileSystemCalls):
     """The logged form of each call."""
-
-    def __init__(self, client: Client) -> None:
-        self.log = client.log
-        container = client.open_container("files")
-        with self.log.record_call("open_file_system"):
-            self.tree = FileSystem(container)
 
     def read_file(self, path: str) -> None:
         with self._record_call("read_shared", path) as result, self.tree.open(path, "rb") as file:

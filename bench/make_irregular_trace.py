@@ -4,14 +4,12 @@
 from __future__ import annotations
 
 import argparse
-import csv
 import itertools
 import math
 import random
-import sys
 from collections.abc import Iterator
 
-from make_trace import Extent, Row, compute_zipf_weights, parse_size
+from make_trace import Extent, Row, compute_zipf_weights, create_parser, parse_arguments, parse_size, print_trace
 
 SNAPSHOT_NAME = "checkpoint-0"
 
@@ -55,31 +53,13 @@ def generate_rows(args: argparse.Namespace) -> Iterator[Row]:
         yield Row(1, index % args.ranks, "read", *extent, SNAPSHOT_NAME)
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--ranks", type=int, default=8000, help="rank count")
+def main() -> None:
+    parser = create_parser(__doc__)
     parser.add_argument("--rank-skew", type=float, default=0, help="Zipf exponent of the ranks' shares of the pieces")
-    parser.add_argument("--bytes", type=parse_size, default="8GiB", help="total length of the writes")
     parser.add_argument("--arrays", type=int, default=16, help="array count; the sizes are Zipf-distributed")
-    parser.add_argument("--min-piece", type=parse_size, default="64KiB", help="minimum write length")
-    parser.add_argument("--max-piece", type=parse_size, default="4MiB", help="maximum write length")
     parser.add_argument("--hot-bytes", type=parse_size, help="overlap all writes within this prefix of each array")
     parser.add_argument("--read-piece", type=parse_size, default="4MiB", help="length of the reads of the restart")
-    parser.add_argument("--seed", type=int, default=1, help="random seed")
-    args = parser.parse_args()
-    for name in ("ranks", "arrays"):
-        if getattr(args, name) < 1:
-            parser.error(f"--{name} must be at least 1, got {getattr(args, name)}")
-    if args.min_piece > args.max_piece:
-        parser.error(f"--min-piece {args.min_piece} exceeds --max-piece {args.max_piece}")
-    return args
-
-
-def main() -> None:
-    args = parse_arguments()
-    writer = csv.writer(sys.stdout, lineterminator="\n")
-    writer.writerow(Row._fields)
-    writer.writerows(generate_rows(args))
+    print_trace(generate_rows(parse_arguments(parser, arrays=1)))
 
 
 if __name__ == "__main__":
