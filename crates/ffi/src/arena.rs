@@ -4,16 +4,17 @@ use std::any::Any;
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicPtr;
 
 use crate::arguments::reset_output;
 use crate::status::Result;
 
 /// Owns arrays whose addresses stay fixed until it is dropped.
 #[derive(Default)]
-pub(crate) struct Arena(Vec<Box<dyn Any>>);
+pub(crate) struct Arena(Vec<Box<dyn Any + Send + Sync>>);
 
 impl Arena {
-    pub(crate) fn store_array<T: 'static>(&mut self, elements: Vec<T>) -> *const T {
+    fn store_array<T: Send + Sync + 'static>(&mut self, elements: Vec<T>) -> *const T {
         let pointer = elements.as_ptr();
         self.0.push(Box::new(elements));
         pointer
@@ -34,8 +35,9 @@ impl Arena {
     }
 
     pub(crate) fn store_texts(&mut self, texts: &[String]) -> *const *const c_char {
-        let pointers = texts.iter().map(|text| self.store_text(text)).collect();
-        self.store_array(pointers)
+        // `AtomicPtr` has the layout of a pointer, and threads can share it.
+        let pointers = texts.iter().map(|text| AtomicPtr::new(self.store_text(text).cast_mut())).collect();
+        self.store_array(pointers).cast()
     }
 
     pub(crate) fn store_coordinates(&mut self, values: &[u64]) -> *const i64 {
@@ -45,11 +47,6 @@ impl Arena {
 
 /// A list of C structures that point into an arena. It is loaded once and never changes.
 pub(crate) struct CachedList<T>(OnceLock<(Vec<T>, Arena)>);
-
-// SAFETY: the elements hold only numbers and pointers into the arena, which holds only such data and is immutable.
-unsafe impl<T> Send for CachedList<T> {}
-// SAFETY: as for `Send`.
-unsafe impl<T> Sync for CachedList<T> {}
 
 impl<T> Default for CachedList<T> {
     fn default() -> Self {

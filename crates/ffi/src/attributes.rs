@@ -16,6 +16,11 @@ use crate::handles::{Handle, Reader, get_reader, get_writer};
 use crate::metadata::Attribute;
 use crate::status::{Result, reject_argument, run_call};
 
+// SAFETY: the library only reads through the pointers. In a value that it keeps, they point into an immutable arena.
+unsafe impl Send for Attribute {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Attribute {}
+
 impl Attribute {
     /// Requires the crate's contract for the pointers in `self`.
     unsafe fn read_attribute(&self) -> Result<epochstore_dataset::Attribute> {

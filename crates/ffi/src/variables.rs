@@ -15,6 +15,11 @@ use crate::handles::{Handle, Reader, get_reader, get_writer};
 use crate::metadata::Variable;
 use crate::status::{Result, run_call};
 
+// SAFETY: the library only reads through the pointers. In a value that it keeps, they point into an immutable arena.
+unsafe impl Send for Variable {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Variable {}
+
 impl Variable {
     unsafe fn read_definition(&self, name: &str) -> Result<VariableDefinition> {
         let dimension_count = convert_dimension_count(self.dimension_count)?;
