@@ -17,7 +17,7 @@ the rebuild of 8 to 16, twice: away from the server, and back.
 | Exit, and let a supervisor restart | Local clusters and batch jobs have no supervisor, and the failure would have to be stored somewhere. |
 | **`execve` of the same program** | The kernel ends every thread. To the pool it is a restart with a partly empty disk, which is already in the failure model. |
 
-Only the last was built. Its cost is one restart: the server's groups fail over, and its other targets are recovered
+Only the last was built at first; [a later design](#failing-a-device-in-the-running-process) replaced it. Its cost is one restart: the server's groups fail over, and its other targets are recovered
 again. It cannot help with a device that hangs, because `execve` waits for a thread in uninterruptible I/O. That server
 is marked down until the kernel fails the I/O.
 
@@ -62,3 +62,38 @@ All runs used the dev profile on a loaded machine.
 | a pool of the previous release with three targets per server | a fourth listed first on every server, then two servers' directories deleted under load | no violation; longest call 0.26 s |
 
 The simulator models what the protocol sees of a device. The moves and the drain run only in the tests with real processes.
+
+## Failing a device in the running process
+
+The restart had three faults. With a file system frozen by `fsfreeze`, which blocks writers uninterruptibly, `execve` waited
+and the whole server was marked down. A server of 170 TB would recover all its other devices while it was down. And a
+stall of one device per server, as in a scheduled trim, restarted every server at once, each without a part of its replicas.
+
+I had rejected the first option above because receipts, replicas and comparisons name an incarnation. None of them needs a second counter:
+
+| state on the device | solution |
+|---|---|
+| index replicas | They are in memory. The driver writes an image of each to another device, which also completes the writes that hang. No group fails over. |
+| the pool service's files | The same. A move count tells the new directory from the old one when both have one map. |
+| comparisons of the inventory | The holder asks each leader for another one, and tells later leaders too. Bumping the map entry instead would deliver that for free, but a leader cannot tell it from a change of speed. |
+| receipts | The failed target's inventory is still in memory. The holder classifies it as a sweep does, and reports only when every copy is referenced or below the expiry fence. After 2 s it asks for an early fence. |
+| stores and reads in progress | Their callbacks are in tables that another thread can empty. The blocked threads keep the buffers. |
+
+`status` counts the holder as unverified from the fault until its report is older than the status call.
+
+A pool-wide bound on hung devices was planned, and not built. It would keep the devices beyond the bound in use, so their
+writes would wait. A suspension has two stages instead: for 5 s it only fails calls over, and tells no leader. A stripe with
+three suspended fragments is unreadable until one device resumes, as it is while they hang.
+
+Six servers, of which one has three loop devices of 0.6, 1.2 and 2.4 GB with ext4; puts of 6 MiB in sequence. One run each, on a
+loaded host. The earlier design is a release build and the later one a dev build.
+
+| fault | design | longest put, s | server | rebuilt stripes; fragments on the device |
+|---|---|---|---|---|
+| frozen file system | `execve` | 6.4 | down, then two restarts | 126; 14 |
+| | in process | 2.4 | up, same map version | 11; 11 |
+| file system shut down, so `EIO` | in process | 0.8, against 0.6 without a fault | up, same map version | 108; about 100 |
+| frozen at a start | in process | | up after 32 s | |
+
+The three devices held 11, 27 and 58 fragments before the faults. The simulator now has the receipts' race, the returning device
+and the move of replicas. Adding, replacing and draining a device still take a restart, which an operator plans.

@@ -14,7 +14,7 @@ use epochstore_protocol::{
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub use self::health::Health;
 use self::health::{assess_health, list_problems};
@@ -184,12 +184,17 @@ impl Pool {
         let reachable = map.iter_servers().filter(|(_, entry)| entry.is_reachable());
         let requests: Vec<_> =
             reachable.map(|(server, _)| tolerate_failure(self.fetch_server_status(server))).collect();
+        let start_time = Instant::now();
         let (reports, service, records) = tokio::join!(
             join_all(requests),
             tolerate_failure(self.fetch_service_status()),
             tolerate_failure(self.list_containers())
         );
-        let reports: Vec<_> = reports.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+        let mut reports: Vec<_> = reports.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+        // A leader may have answered this much earlier than the holder.
+        for age in reports.iter_mut().filter_map(|report| report.inventory_report_age.as_mut()) {
+            *age = age.saturating_sub(start_time.elapsed());
+        }
         // The server that sent the map may not have received a change that has already been acknowledged.
         let placement =
             session.wait_for_map(reports.iter().map(|report| report.map_version).fold(map.version, Ord::max)).await?;
@@ -274,6 +279,8 @@ fn aggregate_status(
     }
     status.servers_down = status.down_servers.len();
     reports.iter().for_each(|report| status.add_server_counters(report));
+    let unreported_count = reports.iter().filter(|report| report.inventory_report_age == Some(Duration::ZERO)).count();
+    status.unverified_holder_count += unreported_count as u64;
 
     // During a failover two servers can report one group. The one with the newer map is right.
     let mut ordered_reports: Vec<_> = reports.iter().collect();
@@ -295,14 +302,15 @@ fn aggregate_status(
     if let Some(service) = service {
         let live_voters = service.voters.iter().copied().filter(|voter| reports_by_server.contains_key(voter));
         let spare_voter_count = live_voters.clone().count().saturating_sub(VOTER_COUNT / 2 + 1);
-        // Leaders do not yet count the fragments of a server that has failed but is still `Up`.
-        let lost_count = usize::from(missing_count_max) + status.unresponsive_servers.len();
+        // Leaders do not yet count the fragments of a server that has failed but is still `Up`, nor those of a device
+        // whose failure is unreported.
+        let lost_count = usize::from(missing_count_max) + status.unresponsive_servers.len() + unreported_count;
         if status.unserved_group_count == 0 {
             status.tolerated_failure_count = PARITY_FRAGMENT_COUNT.saturating_sub(lost_count).min(spare_voter_count);
             let group_domain_count =
                 groups.values().map(|group| group.tolerated_domain_failure_count).min().unwrap_or(0);
             status.tolerated_domain_failure_count = usize::from(group_domain_count)
-                .saturating_sub(status.unresponsive_servers.len())
+                .saturating_sub(status.unresponsive_servers.len() + unreported_count)
                 .min(placement.count_tolerated_domain_failures(live_voters, spare_voter_count));
         }
         status.service_leader = Some(service.leader);
@@ -406,6 +414,7 @@ mod tests {
             metrics_address: Default::default(),
             target_spaces: Vec::new(),
             devices: Vec::new(),
+            inventory_report_age: None,
             index_memory_bytes: 10,
             index_memory_limit_bytes: 100,
             clock_offset_seconds: 1,

@@ -120,6 +120,9 @@ pub enum Event {
     },
     /// The stored bytes of a replica are damaged, so it must be written again from memory.
     RewriteReplica(ReplicaKey),
+    /// Later writes go to a disk that has none of the earlier ones. It must directly follow a flush, so that the next
+    /// [`Action::Persist`] starts with a self-contained image of every replica.
+    RewriteAllReplicas,
     /// How short space or memory is, which decides whose horizons advance without regard to history windows.
     Pressure(RetentionPressure),
     /// The new level of a resource. Every group with a replica on this host admits commits accordingly.

@@ -112,6 +112,11 @@ impl GroupHost {
             Event::RewriteReplica(key) => {
                 self.update_group(key.group, |group, context| group.rewrite_replica(key, context));
             }
+            Event::RewriteAllReplicas => {
+                for group in self.groups.keys().copied().collect::<Vec<_>>() {
+                    self.update_group(group, Group::rewrite_all_replicas);
+                }
+            }
             Event::Pressure(retention_pressure) => {
                 self.context.retention_pressure = retention_pressure;
                 // The flush of an idle group may now find a checkpoint due.

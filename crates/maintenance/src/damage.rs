@@ -22,6 +22,8 @@ pub(crate) type DamagedHolders = SmallVec<[ServerId; 2]>;
 #[derive(Default)]
 pub(crate) struct DamageTable {
     verified: BTreeMap<ServerId, Incarnation>,
+    /// The holders that have lost or regained a device since their last comparison began.
+    changed_holders: BTreeSet<ServerId>,
     /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
     damaged_holders: BTreeMap<StripeKey, DamagedHolders>,
     reports: BTreeSet<(ContainerId, FragmentId)>,
@@ -31,12 +33,17 @@ pub(crate) struct DamageTable {
 
 impl DamageTable {
     pub fn is_verified(&self, holder: ServerInstance) -> bool {
-        self.verified.get(&holder.server) == Some(&holder.incarnation)
+        self.verified.get(&holder.server) == Some(&holder.incarnation) && !self.changed_holders.contains(&holder.server)
+    }
+
+    pub fn invalidate_verification(&mut self, server: ServerId) {
+        self.changed_holders.insert(server);
     }
 
     /// Forgets what was known about `server`, whose new instance may have another disk.
     pub fn begin_verification(&mut self, server: ServerId) {
         self.verified.remove(&server);
+        self.changed_holders.remove(&server);
         self.damaged_holders.retain(|_, holders| {
             holders.retain(|holder| *holder != server);
             !holders.is_empty()

@@ -18,13 +18,21 @@ pub(crate) struct LedGroup {
     pub damage: Mutex<DamageTable>,
     /// Wakes rebuild for a new report or damage record.
     pub new_damage: Notify,
+    /// Makes rebuild start over, because a holder has lost or regained a device.
+    pub inventory_changed: Notify,
     /// One channel per task, because a channel wakes its receivers in a random order.
     changes: Mutex<Vec<watch::Sender<()>>>,
 }
 
 impl LedGroup {
     pub fn new(id: GroupId) -> Self {
-        Self { id, damage: Mutex::default(), new_damage: Notify::new(), changes: Mutex::default() }
+        Self {
+            id,
+            damage: Mutex::default(),
+            new_damage: Notify::new(),
+            inventory_changed: Notify::new(),
+            changes: Mutex::default(),
+        }
     }
 
     pub fn notify_change(&self) {

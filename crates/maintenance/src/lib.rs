@@ -11,6 +11,7 @@
 //! | `rewrite` | leader | executes the index's rewrite plans |
 //! | `delete` | leader | pushes deletes of freed stripes to their holders |
 //! | `sweep` | holder | finds the garbage that no delete reached |
+//! | `inventory_change` | holder | reports a lost or regained device to the leaders |
 //! | `dead_clients` | holder | deletes the uncommitted fragments of dead clients when another one needs the space |
 //! | `replacements` | leader | deletes the staging arrays of dead clients |
 //! | `scrub` | both | verifies stored fragments, index replicas and parity |
@@ -23,6 +24,7 @@ mod damage;
 mod dead_clients;
 mod delete;
 mod fragment_store;
+mod inventory_change;
 mod led_group;
 mod plan;
 mod pressure;
@@ -36,6 +38,7 @@ mod sweep;
 mod throttle;
 mod verify;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,7 +46,7 @@ use epochstore_group::{LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, RetentionPressure,
-    ServerInstance, StripeLocation, StripeScope,
+    ServerId, ServerInstance, StripeLocation, StripeScope,
 };
 use epochstore_session::Session;
 use epochstore_storage::Target;
@@ -52,6 +55,7 @@ use tokio::sync::watch;
 
 use crate::context::Context;
 pub use crate::fragment_store::FragmentStore;
+pub use crate::inventory_change::LostCopies;
 pub use crate::plan::{FragmentMove, RepairPlan, count_unreadable_fragments, plan_repair};
 
 /// The default time between the starts of two background scrubs.
@@ -156,6 +160,25 @@ impl Maintenance {
         if let Some(group) = self.context.get_group(scope.group) {
             group.insert_report(scope.container, fragment);
         }
+    }
+
+    /// Handles `Request::ReportInventoryChange`. A server that has never led `group` compares all holders anyway.
+    pub fn handle_inventory_change(&self, group: GroupId, holder: ServerId) {
+        if let Some(group) = self.context.get_group(group) {
+            group.damage.lock().invalidate_verification(holder);
+            group.inventory_changed.notify_one();
+        }
+    }
+
+    /// Has the leaders of `groups` compare this holder with their indexes again, and then calls `on_reported`. It goes on
+    /// to inform later leaders, so poll it until the next change. `lost_devices` are those that are missing now.
+    pub async fn report_inventory_change(
+        &self,
+        groups: &BTreeSet<GroupId>,
+        lost_devices: &[Box<dyn LostCopies>],
+        on_reported: impl FnOnce(),
+    ) {
+        inventory_change::report_inventory_change(&self.context, groups, lost_devices, on_reported).await;
     }
 
     /// Notes a request to store `copy`, whatever its outcome.

@@ -58,6 +58,7 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
                 tokio::select! {
                     biased;
                     () = context.wait_for_placement(|placement| !servers.is_valid_under(placement)) => {}
+                    () = group.inventory_changed.notified() => {}
                     () = rebuild.wait_for_new_holder(&mut changes) => {}
                     () = rebuild.run_rounds(&mut grace_deadline) => {}
                 }

@@ -36,7 +36,7 @@ const MAP_CHANGE_DELAY: Duration = Duration::from_secs(1);
 const DURABILITY_DELAY: Duration = Duration::from_secs(1);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// Upper bound of the copies in one request, which the leader classifies while commits wait.
-const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(2048, 1..=4);
+pub(crate) const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(2048, 1..=4);
 const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
 /// Upper bound of the scheduled scopes. The full sweep covers those that do not fit.
 const SCOPE_COUNT_MAX: usize = 1 << 20;
@@ -91,7 +91,7 @@ impl SweepSchedule {
 }
 
 /// Schedules a sweep of all copies in the groups that satisfy `is_selected`.
-fn schedule_groups(context: &Context, is_selected: impl Fn(GroupId) -> bool) {
+pub(crate) fn schedule_groups(context: &Context, is_selected: impl Fn(GroupId) -> bool) {
     for scope in context.stores.iter().flat_map(|store| store.list_scopes()).filter(|scope| is_selected(scope.group)) {
         context.sweeps.schedule_sweep(scope, ALL_GENERATIONS, MAP_CHANGE_DELAY);
     }
@@ -272,7 +272,7 @@ async fn sweep_scope(
 }
 
 /// Returns the garbage and the undecided ones among `copies`.
-async fn classify_copies(
+pub(crate) async fn classify_copies(
     context: &Context,
     scope: StripeScope,
     copies: &[CopyId],

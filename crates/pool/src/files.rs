@@ -86,7 +86,7 @@ pub fn probe_directory(directory: &Path) -> Result<()> {
     }
 }
 
-fn is_out_of_space(error: &io::Error) -> bool {
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
@@ -130,7 +130,7 @@ pub(crate) fn remove_file(path: &Path) -> io::Result<()> {
     }
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), |directory| retry_on_resource_exhaustion(|| File::open(directory))?.sync_all())
 }
 
@@ -138,10 +138,13 @@ pub(crate) fn convert_io_error(path: &Path, error: io::Error) -> Error {
     Error::Io(format!("{}: {error}", path.display()))
 }
 
-/// Replaces `path` on a temporary thread, so that a slow disk does not delay the control thread.
-pub(crate) async fn replace_file_in_background(path: &Path, contents: Vec<u8>) -> Result<()> {
+/// Calls `operation` with `path` on a temporary thread, so that a slow disk does not delay the control thread.
+pub(crate) async fn run_in_background<T: Send + 'static>(
+    path: &Path,
+    operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> Result<T> {
     let owned_path = path.to_owned();
-    let result = tokio::task::spawn_blocking(move || replace_file(&owned_path, &contents, 0).map(drop)).await;
+    let result = tokio::task::spawn_blocking(move || operation(&owned_path)).await;
     result.unwrap_or_else(|error| Err(io::Error::other(error))).map_err(|error| convert_io_error(path, error))
 }
 

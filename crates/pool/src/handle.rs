@@ -1,9 +1,7 @@
 //! The public handle, which starts the control thread and passes calls to it.
 
-use std::fs::DirBuilder;
 use std::net::{SocketAddr, UdpSocket};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -17,14 +15,15 @@ use epochstore_transport::Credential;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
-use crate::files::convert_io_error;
+use crate::directory::{NodeDirectory, read_move_count};
 use crate::node::Node;
 use crate::raft::Voter;
 use crate::speed::{SpeedSource, monitor_speed};
 use crate::{Caller, forwarding, registration};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
-const BLOCKING_THREAD_COUNT_MAX: usize = 3;
+/// Each hung device can keep three.
+const BLOCKING_THREAD_COUNT_MAX: usize = 64;
 const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(10);
 /// How long a stopping node waits for a file write.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -52,11 +51,12 @@ pub struct PoolNodeOptions {
 }
 
 impl PoolNodeOptions {
-    /// Returns the version of the map in `directory`, if it has one. Like [`PoolNode::start`], it fails if a file
-    /// cannot be read, and with `Error::InvalidArgument` if the directory is another server's. It writes nothing.
-    pub fn read_map_version(&self) -> Result<Option<MapVersion>> {
+    /// Returns a value that is highest for a server's current files, if `directory` has a map. Like [`PoolNode::start`], it
+    /// fails if a file cannot be read, and with `Error::InvalidArgument` if the directory is another server's. It writes nothing.
+    pub fn read_file_version(&self) -> Result<Option<(MapVersion, u64)>> {
         crate::files::check_readability(&self.directory)?;
-        Ok(registration::load_publication(self)?.map.map(|map| map.version))
+        let move_count = read_move_count(&self.directory)?;
+        Ok(registration::load_publication(self)?.map.map(|map| (map.version, move_count)))
     }
 }
 
@@ -78,9 +78,7 @@ impl PoolNode {
     ///
     /// From then on, peers need `handle_peer`, and `Format` needs `execute`, also before the registration.
     pub fn start(options: PoolNodeOptions) -> Result<Self> {
-        let directory = &options.directory;
-        let creation = DirBuilder::new().recursive(true).mode(0o700).create(directory);
-        creation.map_err(|error| convert_io_error(directory, error))?;
+        let directory = NodeDirectory::open(&options.directory, options.directory_id)?;
         let publication = registration::load_publication(&options)?;
         let bind_address = options.bind_address;
         let convert_socket_error = move |error| Error::Io(format!("UDP socket {bind_address}: {error}"));
@@ -101,7 +99,7 @@ impl PoolNode {
             };
             let start_node = async {
                 let receiver = tokio::net::UdpSocket::from_std(receiver).map_err(convert_socket_error)?;
-                let node = Arc::new(Node::new(options, publication, socket));
+                let node = Arc::new(Node::new(options, directory, publication, socket));
                 Voter::restore(&node)?;
                 node.spawn_tasks(receiver);
                 Ok((node, Handle::current()))
@@ -200,6 +198,17 @@ impl PoolNode {
             node.voter.rewrite_file().await
         })
         .await
+    }
+
+    /// Writes this node's files from memory to `directory`, which it empties first, and continues there. Writes that the
+    /// previous directory's device has failed or holds up then complete.
+    pub async fn move_files(&self, directory: PathBuf, directory_id: u64) -> Result<()> {
+        self.run_task(move |node| async move { registration::move_files(&node, &directory, directory_id).await }).await
+    }
+
+    /// Waits until the device of `directory` has failed a write. The caller must then move the files, or exit.
+    pub async fn wait_for_device_failure(&self, directory: &Path) -> Error {
+        self.node.directory.wait_for_device_failure(directory).await
     }
 
     /// Waits for an error after which the process must exit.

@@ -7,6 +7,7 @@
 mod coalescer;
 mod datagram;
 mod detector;
+mod directory;
 mod dissemination;
 mod files;
 mod format;

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::coalescer::Coalescer;
 use crate::datagram::{self, DatagramSocket};
 use crate::detector::{self, Detector};
+use crate::directory::NodeDirectory;
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
 use crate::raft::{Voter, VoterSlot, describe_server};
 use crate::relay::{self, Relay};
@@ -30,6 +31,7 @@ const CONNECTOR_LIFETIME_MIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Node {
     pub options: PoolNodeOptions,
+    pub directory: NodeDirectory,
     pub view: Arc<View>,
     /// For traffic among the voters.
     pub connector: Connector,
@@ -50,7 +52,12 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(options: PoolNodeOptions, publication: Publication, socket: std::net::UdpSocket) -> Self {
+    pub fn new(
+        options: PoolNodeOptions,
+        directory: NodeDirectory,
+        publication: Publication,
+        socket: std::net::UdpSocket,
+    ) -> Self {
         Self {
             view: Arc::new(View::new(publication)),
             connector: Connector::new(options.credential.clone()),
@@ -66,6 +73,7 @@ impl Node {
             map_fetches: Coalescer::default(),
             failure: watch::Sender::default(),
             options,
+            directory,
         }
     }
 

@@ -1,5 +1,6 @@
 //! This server's identity and entry in the pool map: registration, the stored map, and readmission.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::PoolNodeOptions;
-use crate::files::{encode_file, read_records, replace_file_in_background};
+use crate::files::{encode_file, read_records};
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, Registration};
 use crate::node::Node;
@@ -102,12 +103,18 @@ async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
 pub(crate) async fn store_identity(node: &Node, server: ServerId) -> Result<()> {
     let _exclusive = node.identity_file.lock().await;
     let Publication { map: Some(map), stamp, .. } = node.view.get_state().publication.clone() else { return Ok(()) };
-    let path = node.options.directory.join(IDENTITY_FILE_NAME);
-    replace_file_in_background(
-        &path,
-        encode_file(&Identity { server, map, stamp, directory_id: node.options.directory_id }),
-    )
-    .await
+    let encode_identity = |directory_id| encode_file(&Identity { server, map: map.clone(), stamp, directory_id });
+    node.directory.replace_file(IDENTITY_FILE_NAME, encode_identity).await
+}
+
+/// The identity precedes the voter's log in `path`, so a start never prefers the old directory to a newer log.
+pub(crate) async fn move_files(node: &Node, path: &Path, directory_id: u64) -> Result<()> {
+    let Publication { map, stamp, .. } = node.view.get_state().publication.clone();
+    let identity = map.and_then(|map| {
+        let server = map.find_server(node.get_address())?.0;
+        Some((IDENTITY_FILE_NAME, encode_file(&Identity { server, map, stamp, directory_id })))
+    });
+    node.directory.move_files(path, directory_id, identity.into_iter().collect()).await
 }
 
 async fn store_maps(node: &Node, server: ServerId, is_current_map_stored: bool) -> Result<()> {

@@ -135,6 +135,14 @@ pub enum Request {
         /// The version that the sender has.
         known_version: MapVersion,
     },
+    /// Tells a group's leader that a running holder has lost or regained a device, so that it compares the holder with
+    /// the index again. Answered by [`Response::Done`] at once.
+    ReportInventoryChange {
+        /// The group.
+        group: GroupId,
+        /// The sender.
+        holder: crate::ServerId,
+    },
 }
 
 /// The answer to a successful [`Request`].

@@ -173,6 +173,8 @@ pub struct ServerStatus {
     pub target_spaces: Vec<TargetSpace>,
     /// Its active, draining and failed devices.
     pub devices: Vec<DeviceStatus>,
+    /// For how long the leaders of its groups have known of its last lost or regained device. Zero until they do.
+    pub inventory_report_age: Option<std::time::Duration>,
     /// The estimated memory of its index replicas and fragment indexes.
     pub index_memory_bytes: u64,
     /// The index memory from which it refuses new data.

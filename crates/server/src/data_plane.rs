@@ -12,11 +12,11 @@ use epochstore_protocol::{
     UsageLevel,
 };
 use epochstore_session::{Session, SessionOptions};
-use epochstore_storage::Target;
+use epochstore_storage::{Access, Target};
 use epochstore_transport::{Connector, Credential, Link, PayloadQueue};
 use parking_lot::Mutex;
 
-use crate::devices::{Devices, Drain, TargetSelector};
+use crate::devices::{Devices, Drain, InventoryReporter, ReplicaStore, TargetSelector};
 use crate::file_system::FileSystem;
 use crate::grants::WindowGrants;
 use crate::group_driver::{DriverContext, DriverHandle, GroupDriver};
@@ -43,6 +43,7 @@ pub(crate) struct DataPlane {
     memory: Arc<MemoryBudget>,
     pub(crate) devices: Devices,
     drains: Vec<Arc<Drain>>,
+    inventory_reporter: Arc<InventoryReporter>,
     file_systems: Vec<FileSystem>,
     metrics_address: SocketAddr,
 }
@@ -69,16 +70,18 @@ impl DataPlane {
         for target in &targets {
             target.set_read_cache_limit((memory_bytes / READ_CACHE_MEMORY_DIVISOR) as usize / targets.len());
         }
+        let selector = devices.selector.clone();
         let (mut handles, mut receivers) = (Vec::new(), Vec::new());
         for (target_index, replicas) in (0..).zip(replicas) {
             let options =
                 HostOptions { memory: memory.clone(), ..HostOptions::new(instance, target_index, target_count) };
             #[cfg(feature = "fault-injection")]
             let options = crate::injection::inject_faults(options, &targets[usize::from(target_index)])?;
+            let store = ReplicaStore::new(selector.clone(), target_index.into(), &replicas);
             let host = GroupHost::new(options, replicas);
             let (handle, receiver) = DriverHandle::new(host);
             handles.push(Arc::new(handle));
-            receivers.push(receiver);
+            receivers.push((store, receiver));
         }
         let hosts = Arc::new(LocalHosts(handles));
         let maintenance = Maintenance::start(MaintenanceOptions {
@@ -109,13 +112,14 @@ impl DataPlane {
             connector,
             connection_version: Arc::default(),
             maintenance: maintenance.clone(),
+            selector: selector.clone(),
         };
-        for ((handle, target), receiver) in hosts.0.iter().zip(&targets).zip(receivers) {
-            GroupDriver::new(context.clone(), handle.clone(), target.clone()).start(receiver)?;
+        for (handle, (store, receiver)) in hosts.0.iter().zip(receivers) {
+            GroupDriver::new(context.clone(), handle.clone(), store).start(receiver)?;
         }
         let payload_queues = targets.iter().map(|_| PayloadQueue::new(CONCURRENT_PAYLOAD_COUNT)).collect();
         let grants = Arc::new(Mutex::new(WindowGrants::new(targets.len(), Instant::now())));
-        let selector = Arc::new(TargetSelector::new(&devices));
+        let inventory_reporter = InventoryReporter::start(selector.clone(), maintenance.clone());
         let start_drain = |device| Drain::start(device, targets.clone(), selector.clone(), maintenance.clone());
         let drains = devices.draining.iter().cloned().map(start_drain).collect();
         Ok(Self {
@@ -130,6 +134,7 @@ impl DataPlane {
             memory,
             devices,
             drains,
+            inventory_reporter,
             file_systems,
             metrics_address,
         })
@@ -147,16 +152,29 @@ impl DataPlane {
             |index| self.view.node.get_slow_evidence(Some(index)).map_or(DeviceState::Active, DeviceState::Slow);
         let mut devices: Vec<_> =
             self.devices.active.iter().enumerate().map(|(index, device)| device.get_status(get_state(index))).collect();
-        let target_spaces: Vec<_> = std::iter::zip(&self.file_systems, &devices)
-            .map(|(file_system, device)| file_system.describe_space(device.storage.available_bytes))
-            .collect();
-        let mut storage = devices.iter().map(|device| device.storage).fold(StorageStatus::default(), combine_status);
+        devices.extend(self.drains.iter().map(|drain| drain.get_status()));
+        let conditions = self.selector.list_conditions();
+        let is_open = |&index: &usize| conditions[index].health.get_access() == Access::Open;
+        for (index, device) in devices.iter_mut().enumerate() {
+            if let Some(cause) = conditions[index].health.describe_fault() {
+                device.state = DeviceState::Failed { cause };
+            }
+            if !is_open(&index) {
+                device.storage = StorageStatus::default();
+            }
+        }
+        let open_indexes = (0..self.targets.len()).filter(is_open);
+        let describe_space =
+            |index: usize| self.file_systems[index].describe_space(devices[index].storage.available_bytes);
+        let target_spaces: Vec<_> = open_indexes.clone().map(describe_space).collect();
+        let mut storage =
+            open_indexes.map(|index| devices[index].storage).fold(StorageStatus::default(), combine_status);
         storage.available_bytes = TargetSpace::sum_available_bytes(&target_spaces);
         // Fragments avoid a full target while another has room. The commits of its groups cannot.
-        if storage.log_level == UsageLevel::Available && (storage.full_target_count as usize) < devices.len() {
+        if storage.log_level == UsageLevel::Available && (storage.full_target_count as usize) < target_spaces.len() {
             storage.full_target_count = 0;
         }
-        devices.extend(self.drains.iter().map(|drain| drain.get_status()).chain(self.devices.failed.iter().cloned()));
+        devices.extend(self.devices.failed.iter().cloned());
         ServerStatus {
             instance: self.instance,
             // Read before the groups, so that their state is at least as new as this version.
@@ -165,6 +183,7 @@ impl DataPlane {
             storage,
             target_spaces,
             devices,
+            inventory_report_age: self.inventory_reporter.get_report_age(&conditions),
             index_memory_bytes: self.memory.get_used_bytes(),
             index_memory_limit_bytes: self.memory.get_limit_bytes(),
             clock_offset_seconds: self.view.node.get_clock().get_wall_clock_offset_seconds().round() as i64,

@@ -1,27 +1,29 @@
 //! Decides which devices a process uses, and prepares them.
 //!
-//! The set is fixed for one incarnation. Receipts, sealed replicas and the leaders' comparisons of inventories all name
-//! an incarnation, and the protocol trusts no restarted server to have anything. So a process that starts without a
-//! device needs no further message: the pool rebuilds exactly what it lacks.
+//! The protocol trusts no restarted server to have anything, so a process that starts without a device needs no further
+//! message: the pool rebuilds exactly what it lacks. When a device fails later (`monitor`), its index replicas and the
+//! pool service's files are written to another from memory, and its fragments are reported (`inventory_reports`).
 
+mod condition;
 mod drain;
-mod hang;
+mod inventory_reports;
+mod monitor;
 mod pool_directory;
+mod recovery;
 mod replicas;
-mod restart;
 mod selection;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use epochstore_pool::PoolNodeOptions;
 use epochstore_protocol::{DeviceState, DeviceStatus, Error, PoolId, RecoveredReplica, Result, StorageStatus};
 use epochstore_storage::{Target, TargetOptions};
-use futures::future::select_all;
 
+use self::condition::DeviceHealth;
 pub(crate) use self::drain::Drain;
-pub(crate) use self::restart::{
-    read_failed_devices, restart_with_device, restart_without_device, restore_process_name,
-};
+pub(crate) use self::inventory_reports::InventoryReporter;
+pub(crate) use self::replicas::ReplicaStore;
 pub(crate) use self::selection::TargetSelector;
 use crate::ServerConfig;
 
@@ -47,7 +49,7 @@ impl Device {
     }
 }
 
-/// The reason why an incarnation ends.
+/// The reason why a start fails or a server ends.
 pub(crate) struct Failure {
     pub(crate) error: Error,
     /// The data directory whose device caused it.
@@ -61,14 +63,15 @@ impl From<Error> for Failure {
 }
 
 /// The configured devices of a server.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Devices {
     /// They host the groups and take new fragments. There is at least one.
     pub(crate) active: Vec<Device>,
     /// They only serve reads.
     pub(crate) draining: Vec<Device>,
-    /// They are neither read nor written.
+    /// They had failed by the start, and are neither read nor written.
     pub(crate) failed: Vec<DeviceStatus>,
+    pub(crate) selector: Arc<TargetSelector>,
 }
 
 /// The result of [`Devices::open`].
@@ -76,8 +79,8 @@ pub(crate) struct RecoveredDevices {
     pub(crate) devices: Devices,
     /// The replicas of the groups that each active device hosts.
     pub(crate) replicas: Vec<Vec<RecoveredReplica>>,
-    /// The active device with the pool service's files.
-    pub(crate) pool_device: Device,
+    /// The index of the active device with the pool service's files.
+    pub(crate) pool_device_index: usize,
 }
 
 impl Devices {
@@ -90,39 +93,34 @@ impl Devices {
         create_node_options: impl Fn(&Device) -> PoolNodeOptions,
     ) -> Result<RecoveredDevices, Failure> {
         let is_usable = |directory: &&PathBuf| !contains_directory(failed, directory);
-        let results: Vec<_> = std::thread::scope(|scope| {
-            let start_recovery = |directory: &PathBuf| {
-                let options = TargetOptions { directory: directory.clone(), pool, capacity_bytes: config.capacity };
-                (directory.clone(), scope.spawn(|| Target::open(options)))
-            };
-            let threads: Vec<_> = config.iter_directories().filter(is_usable).map(start_recovery).collect();
-            threads.into_iter().map(|(path, thread)| (path, thread.join().expect("a panic aborts"))).collect()
-        });
-        let (mut devices, mut replicas) = (Self { failed: failed.to_vec(), ..Self::default() }, Vec::new());
-        let mut first_error = None;
+        let create_options =
+            |directory: &PathBuf| TargetOptions { directory: directory.clone(), pool, capacity_bytes: config.capacity };
+        let options = config.iter_directories().filter(is_usable).map(create_options).collect();
+        let (mut active, mut draining, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
+        let results = recovery::open_targets(options, config.directories.iter().filter(is_usable).count());
+        let (mut failed, mut first_error) = (failed.to_vec(), None);
         for (directory, result) in results {
             match result {
                 Ok((target, recovered)) => {
-                    let is_active = config.directories.contains(&directory);
-                    let list = if is_active { &mut devices.active } else { &mut devices.draining };
+                    let list = if config.directories.contains(&directory) { &mut active } else { &mut draining };
                     list.push(Device { directory, target });
                     replicas.push(recovered);
                 }
                 Err(error) if is_refusal(&error) => return Err(error.into()),
                 Err(error) => {
-                    tracing::error!(directory = %directory.display(), %error, "a device has failed");
-                    devices.failed.push(describe_failure(&directory, &error));
+                    failed.push(log_failure(&directory, &error));
                     first_error.get_or_insert(error);
                 }
             }
         }
-        if devices.active.is_empty() {
+        if active.is_empty() {
             return Err(first_error.unwrap_or_else(|| Error::Io("all data directories have failed".to_owned())).into());
         }
+        let devices = Self { selector: Arc::new(TargetSelector::new(&active, &draining)), active, draining, failed };
         // This comes first, because it refuses the directory of another server.
-        let pool_device = pool_directory::select_device(&devices, create_node_options)?.clone();
+        let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;
         let replicas = futures::executor::block_on(replicas::distribute_replicas(&devices, replicas))?;
-        Ok(RecoveredDevices { devices, replicas, pool_device })
+        Ok(RecoveredDevices { devices, replicas, pool_device_index })
     }
 
     /// Returns the active devices, and then the draining ones.
@@ -133,17 +131,6 @@ impl Devices {
     pub(crate) fn list_active_targets(&self) -> Vec<Target> {
         self.active.iter().map(|device| device.target.clone()).collect()
     }
-
-    /// Waits until a write to any open device has failed, or hangs.
-    pub(crate) async fn wait_for_failure(&self) -> Failure {
-        let wait = async |device: &Device| {
-            device.attribute_error(tokio::select! {
-                error = device.target.wait_for_failure() => error,
-                error = self.wait_for_hang(device), if self.iter_open().count() > 1 => error,
-            })
-        };
-        select_all(self.iter_open().map(|device| Box::pin(wait(device)))).await.0
-    }
 }
 
 /// Returns whether `error` says that a directory is in use, foreign or of a later format. The operator must correct that.
@@ -151,11 +138,13 @@ fn is_refusal(error: &Error) -> bool {
     matches!(error, Error::InvalidArgument(_))
 }
 
-fn contains_directory(statuses: &[DeviceStatus], directory: &Path) -> bool {
+pub(crate) fn contains_directory(statuses: &[DeviceStatus], directory: &Path) -> bool {
     statuses.iter().any(|status| status.directory == directory.to_string_lossy())
 }
 
-fn describe_failure(directory: &Path, error: &Error) -> DeviceStatus {
+/// Returns the status of the failed device.
+pub(crate) fn log_failure(directory: &Path, error: &Error) -> DeviceStatus {
+    tracing::error!(directory = %directory.display(), %error, "a device has failed");
     let state = DeviceState::Failed { cause: error.to_string() };
     DeviceStatus { directory: directory.to_string_lossy().into_owned(), state, storage: StorageStatus::default() }
 }

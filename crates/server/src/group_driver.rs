@@ -12,13 +12,13 @@ use epochstore_protocol::{
     Error, GroupId, GroupRequest, MapVersion, PoolMap, Request, Resource, Response, Result, ServerEntry, ServerId,
     ServerInstance, Threshold, UsageLevel, define_threshold,
 };
-use epochstore_storage::Target;
 use epochstore_transport::{Connector, Responder};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::devices::{ReplicaStore, TargetSelector};
 use crate::group_hosts::LocalHosts;
 use crate::view::PoolView;
 
@@ -34,6 +34,7 @@ pub(crate) enum Input {
     Event(Event),
     Request { group: GroupId, request: GroupRequest, responder: Responder },
     Command { group: GroupId, command: MaintenanceCommand, reply: oneshot::Sender<Result<Vec<Result<()>>>> },
+    ReplicasMoved { move_id: u64 },
 }
 
 /// The shared end of a driver.
@@ -66,6 +67,7 @@ pub(crate) struct DriverContext {
     /// The newest map version for which [`Self::close_outdated_connections`] has run.
     pub(crate) connection_version: Arc<Mutex<MapVersion>>,
     pub(crate) maintenance: Maintenance,
+    pub(crate) selector: Arc<TargetSelector>,
 }
 
 impl DriverContext {
@@ -86,7 +88,7 @@ impl DriverContext {
 pub(crate) struct GroupDriver {
     context: DriverContext,
     handle: Arc<DriverHandle>,
-    target: Target,
+    replicas: ReplicaStore,
     start_time: Instant,
     last_token: u64,
     responders: HashMap<u64, Responder>,
@@ -95,11 +97,11 @@ pub(crate) struct GroupDriver {
 }
 
 impl GroupDriver {
-    pub(crate) fn new(context: DriverContext, handle: Arc<DriverHandle>, target: Target) -> Self {
+    pub(crate) fn new(context: DriverContext, handle: Arc<DriverHandle>, replicas: ReplicaStore) -> Self {
         Self {
             context,
             handle,
-            target,
+            replicas,
             start_time: Instant::now(),
             last_token: 0,
             responders: HashMap::default(),
@@ -125,6 +127,8 @@ impl GroupDriver {
     async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
         let mut placements = self.context.view.watch_placement();
         let mut catalogs = self.context.view.node.watch_catalog();
+        let mut conditions = self.context.selector.watch_conditions();
+        conditions.mark_changed();
         placements.mark_changed();
         catalogs.mark_changed();
         let mut inputs = Vec::new();
@@ -136,7 +140,12 @@ impl GroupDriver {
                 _ = receiver.recv_many(&mut inputs, BATCH_INPUT_COUNT_MAX) => {}
                 Ok(()) = placements.changed() => placements.mark_changed(),
                 Ok(()) = catalogs.changed() => catalogs.mark_changed(),
+                Ok(()) = conditions.changed() => conditions.mark_changed(),
                 () = &mut timer, if is_timer_set => {}
+            }
+            if conditions.has_changed().unwrap_or(false) {
+                conditions.mark_unchanged();
+                self.move_replicas();
             }
             // The views are read after the inputs were received, so the host has every map that admitted one of them.
             let (placement, map_event) = {
@@ -162,16 +171,23 @@ impl GroupDriver {
         }
     }
 
+    /// Writes all replicas from memory to a more suitable device, if there is one. That also completes the writes that
+    /// the previous device holds up.
+    fn move_replicas(&mut self) {
+        let Some(move_id) = self.replicas.begin_move() else { return };
+        self.process_batch([Input::Event(Event::RewriteAllReplicas)].into_iter());
+        let handle = self.handle.clone();
+        self.replicas.write_replicas(Vec::new(), move || handle.submit(Input::ReplicasMoved { move_id }));
+    }
+
     /// Returns the host's next deadline.
     fn process_batch(&mut self, inputs: impl Iterator<Item = Input>) -> Option<Instant> {
         let now = Now { monotonic: self.start_time.elapsed(), unix: self.context.view.node.get_clock().get_time() };
         let handle = self.handle.clone();
-        let log_level = self.target.get_log_level();
+        let log_level = self.replicas.get_log_level();
         let mut host = handle.host.lock();
         host.handle_event(now, Event::Usage(Resource::LogSpace, log_level));
-        for input in inputs {
-            host.handle_event(now, self.register_input(input));
-        }
+        inputs.filter_map(|input| self.register_input(input)).for_each(|event| host.handle_event(now, event));
         host.flush(now);
         while let Some(action) = host.poll_action() {
             self.execute_action(action);
@@ -180,11 +196,11 @@ impl GroupDriver {
         host.get_deadline().into_iter().chain(poll_deadline).min().map(|deadline| self.start_time + deadline)
     }
 
-    /// Keeps the reply channel of `input` under a new token, and returns its event.
-    fn register_input(&mut self, input: Input) -> Event {
+    /// Keeps the reply channel of `input` under a new token, and returns its event if it has one.
+    fn register_input(&mut self, input: Input) -> Option<Event> {
         self.last_token += 1;
         let token = self.last_token;
-        match input {
+        Some(match input {
             Input::Event(event) => event,
             Input::Request { group, request, responder } => {
                 self.responders.insert(token, responder);
@@ -194,7 +210,11 @@ impl GroupDriver {
                 self.command_replies.insert(token, reply);
                 Event::Maintenance { token, group, command }
             }
-        }
+            Input::ReplicasMoved { move_id } => {
+                self.replicas.finish_move(move_id);
+                return None;
+            }
+        })
     }
 
     fn execute_action(&mut self, action: Action) {
@@ -214,7 +234,8 @@ impl GroupDriver {
             Action::Persist { sequence, writes } => {
                 self.context.maintenance.handle_replica_write();
                 let handle = self.handle.clone();
-                self.target.write_replicas(writes, move || handle.submit(Input::Event(Event::Persisted { sequence })));
+                self.replicas
+                    .write_replicas(writes, move || handle.submit(Input::Event(Event::Persisted { sequence })));
             }
             Action::Pool { token, request } => {
                 let (node, handle) = (self.context.view.node.clone(), self.handle.clone());

@@ -116,12 +116,12 @@ impl DataPlane {
         fragment: FragmentId,
         responder: Responder,
     ) -> ReadContext {
-        ReadContext::new(
-            self.selector.find_target(scope, fragment).clone(),
-            is_client.then(|| self.maintenance.clone()),
-            scope,
-            responder,
-        )
+        let target = if is_client {
+            self.selector.find_client_target(scope, fragment)
+        } else {
+            self.selector.find_target(scope, fragment).clone()
+        };
+        ReadContext::new(target, is_client.then(|| self.maintenance.clone()), scope, responder)
     }
 
     pub(crate) fn get_payload_queue(&self, fragment: FragmentId) -> &PayloadQueue {

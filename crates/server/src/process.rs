@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_pool::{PoolNode, PoolNodeOptions, probe_directory};
-use epochstore_protocol::{Error, Result, Role};
+use epochstore_protocol::{DeviceStatus, Error, Result, Role};
 use epochstore_storage::Target;
 use epochstore_transport::{PoolFile, bind_listener, serve};
 use tokio::runtime::Builder;
@@ -14,10 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::ServerConfig;
 use crate::coalescing::coalesce_wakeups;
 use crate::data_plane::DataPlane;
-use crate::devices::{
-    Device, Devices, Failure, RecoveredDevices, read_failed_devices, restart_with_device, restart_without_device,
-    restore_process_name,
-};
+use crate::devices::{Device, Devices, Failure, RecoveredDevices, contains_directory, log_failure};
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
 
@@ -32,8 +29,6 @@ const DEVICE_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 ///
 /// Everything acknowledged is already durable, so there is no shutdown sequence. A panic on any thread aborts the
 /// process: peers then treat it as a crash, rather than waiting for a task that no longer exists.
-///
-/// When one of several devices fails, the process executes its program again with the same arguments.
 pub fn run_server(config: ServerConfig) -> Result<()> {
     config.validate()?;
     #[cfg(target_env = "gnu")]
@@ -51,13 +46,21 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
             key.credential.claims.role
         )));
     }
-    let failed = read_failed_devices()?;
-    if !failed.is_empty() {
-        restore_process_name();
+    let mut failed = Vec::new();
+    loop {
+        let Err(Failure { error, directory }) = run_without_devices(&config, &key, &failed) else { return Ok(()) };
+        let Some(directory) = directory else { return Err(error) };
+        failed.push(log_failure(&directory, &error));
+        if config.directories.iter().all(|directory| contains_directory(&failed, directory)) {
+            return Err(error);
+        }
     }
-    let create_options = |device: &Device| create_node_options(&config, &key, device, Vec::new());
-    let recovered = Devices::open(&config, key.credential.claims.pool, &failed, create_options)
-        .map_err(|failure| restart_without_device(&config, &failed, failure))?;
+}
+
+/// A failure names a device only if it has prevented the start. All devices are then closed again.
+fn run_without_devices(config: &ServerConfig, key: &PoolFile, failed: &[DeviceStatus]) -> Result<(), Failure> {
+    let create_options = |device: &Device| create_node_options(config, key, device, Vec::new());
+    let recovered = Devices::open(config, key.credential.claims.pool, failed, create_options)?;
     let mut builder = match config.directories.len() {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
@@ -68,8 +71,11 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     let thread_count = core_count.min(DATA_THREADS_PER_TARGET * config.directories.len());
     let runtime = builder.worker_threads(thread_count).max_blocking_threads(1).enable_all().build();
     let runtime = runtime.map_err(|error| Error::Io(format!("cannot start the data runtime: {error}")))?;
-    let result = runtime.block_on(serve_until_exit(config, key, recovered));
-    runtime.shutdown_background();
+    let result = runtime.block_on(serve_until_exit(config, key.clone(), recovered));
+    match result {
+        Err(Failure { directory: Some(_), .. }) => drop(runtime),
+        _ => runtime.shutdown_background(),
+    }
     result
 }
 
@@ -89,14 +95,14 @@ fn create_node_options(
         advertised_address: config.get_advertised_address(),
         seeds: config.seeds.iter().chain(&key.servers).cloned().collect(),
         get_disk_stall: Box::new(move || {
-            let stalls = monitored_targets.iter().map(Target::get_stall_duration);
+            let stalls = monitored_targets.iter().filter(|target| target.is_open()).map(Target::get_stall_duration);
             let longest_stall = stalls.clone().max().unwrap_or_default();
-            stalls.min().unwrap_or_default().max(longest_stall.saturating_sub(DEVICE_FAILURE_TIMEOUT))
+            stalls.min().unwrap_or(DEVICE_FAILURE_TIMEOUT).max(longest_stall.saturating_sub(DEVICE_FAILURE_TIMEOUT))
         }),
     }
 }
 
-async fn serve_until_exit(config: ServerConfig, key: PoolFile, recovered: RecoveredDevices) -> Result<()> {
+async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: RecoveredDevices) -> Result<(), Failure> {
     let describe_error = |error| Error::Io(format!("cannot set up signals or sockets: {error}"));
     let mut terminate = signal(SignalKind::terminate()).map_err(describe_error)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(describe_error)?;
@@ -104,15 +110,16 @@ async fn serve_until_exit(config: ServerConfig, key: PoolFile, recovered: Recove
     let metrics_listener = bind_listener(config.metrics_listen)?;
     let metrics_address: SocketAddr = metrics_listener.local_addr().map_err(describe_error)?;
 
-    let RecoveredDevices { devices, replicas, pool_device } = recovered;
-    let handle_failure = |failure| restart_without_device(&config, &devices.failed, failure);
-    // Raft reports a failed write as one of its own errors, so a probe decides whether the device is the cause.
-    let handle_node_failure = |error| match probe_directory(&pool_device.get_pool_directory()) {
-        Ok(()) => error,
-        Err(error) => handle_failure(Failure { error, directory: Some(pool_device.directory.clone()) }),
+    let RecoveredDevices { devices, replicas, pool_device_index } = recovered;
+    let pool_device = &devices.active[pool_device_index];
+    let attribute_error = |error: Error| match probe_directory(&pool_device.get_pool_directory()) {
+        Ok(()) => error.into(),
+        Err(error) => Failure { error, directory: Some(pool_device.directory.clone()) },
     };
-    let node = PoolNode::start(create_node_options(&config, &key, &pool_device, devices.list_active_targets()))
-        .map_err(handle_node_failure)?;
+    let node = PoolNode::start(create_node_options(config, &key, pool_device, devices.list_active_targets()))
+        .map_err(attribute_error)?;
+    // Closing a target would wait for its device, so from here on they stay open until the process exits.
+    std::mem::forget(devices.clone());
     let service = Arc::new(ServerService::new(node.clone(), key.credential.clone(), config.get_advertised_address()));
     tokio::spawn(serve(listener, key.credential.clone(), service.clone()));
     tokio::spawn(serve_metrics(metrics_listener, service.clone()));
@@ -139,9 +146,9 @@ async fn serve_until_exit(config: ServerConfig, key: PoolFile, recovered: Recove
     };
     tokio::select! {
         Err(error) = start_data_plane => Err(error),
-        failure = devices.wait_for_failure() => Err(handle_failure(failure)),
-        device = devices.wait_for_returning_device() => Err(restart_with_device(&devices.failed, device)),
-        error = node.wait_for_failure() => Err(handle_node_failure(error)),
+        error = devices.monitor_health(&node) => Err(error.into()),
+        never = devices.move_pool_files(&node, pool_device_index) => match never {},
+        error = node.wait_for_failure() => Err(error.into()),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     }

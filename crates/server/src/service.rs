@@ -144,6 +144,10 @@ impl Service for ServerService {
                 plane.maintenance.handle_bad_fragment(scope, fragment);
                 Ok(Response::Done)
             })),
+            Request::ReportInventoryChange { group, holder } => responder.send(self.get_data_plane().map(|plane| {
+                plane.maintenance.handle_inventory_change(group, holder);
+                Response::Done
+            })),
             Request::GetStatus => {
                 responder.send(self.get_data_plane().map(|plane| Response::Status(Box::new(plane.get_status()))));
             }

@@ -5,12 +5,14 @@ use std::rc::Rc;
 use epochstore_group::{HostOptions, InjectedFault};
 use epochstore_protocol::list_uncovered_sides;
 use epochstore_simulator::{
-    Counters, DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, TINY_THRESHOLD_SEEDS, run_scenario,
+    Counters, DeliberateBugs, FILE_SEED_MIN, LIMITED_LINK_SEEDS, LIVE_DEVICE_FAULT_SEEDS, TINY_THRESHOLD_SEEDS,
+    run_scenario,
 };
 
 const SEED_COUNT: u64 = 90;
 const FILE_SEED_COUNT: u64 = 40;
 const LIMITED_LINK_SEED_COUNT: usize = 20;
+const LIVE_DEVICE_FAULT_SEED_COUNT: usize = 12;
 const REPEATED_SEED_COUNT: u64 = 9;
 /// The search for a deliberate bug stops at the first seed that detects it, which is normally below 50.
 const DETECTION_SEED_COUNT_MAX: u64 = 500;
@@ -135,10 +137,20 @@ fn seeds_with_limited_links_pass_and_store_fragments_across_map_changes() {
 }
 
 #[test]
+fn seeds_with_device_faults_on_running_servers_pass() {
+    let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap_or_else(|violation| panic!("{violation}"));
+    let counters: Counters =
+        LIVE_DEVICE_FAULT_SEEDS.take(LIVE_DEVICE_FAULT_SEED_COUNT).flat_map(|seed| run(seed).counters).collect();
+    for event in ["fault: device attached again", "fragment repaired in place", "replicas moved to another device"] {
+        assert!(counters.contains_key(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
 fn a_seed_determines_the_whole_run() {
     let run = |seed| run_scenario(seed, &DeliberateBugs::default()).unwrap();
     let seeds = (0..REPEATED_SEED_COUNT).chain(TINY_THRESHOLD_SEEDS.take(3)).chain(FILE_SEED_MIN..FILE_SEED_MIN + 2);
-    let seeds = seeds.chain(LIMITED_LINK_SEEDS.take(2));
+    let seeds = seeds.chain(LIMITED_LINK_SEEDS.take(2)).chain(LIVE_DEVICE_FAULT_SEEDS.take(2));
     let reports: Vec<_> = seeds.clone().map(run).collect();
     seeds.zip(&reports).for_each(|(seed, report)| assert_eq!(*report, run(seed), "seed {seed}"));
     assert_ne!(reports[0], reports[1]);

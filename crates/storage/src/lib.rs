@@ -6,6 +6,7 @@
 //! callbacks. The `reader` thread keeps many reads in flight, and exists only while there are reads. A segment without
 //! live records is reused in place, and `compaction` empties those with few. `docs/disk-format.md` specifies the files.
 
+mod access;
 mod batch;
 mod batch_limit;
 mod buffer;
@@ -24,6 +25,7 @@ mod log;
 mod options;
 mod pacing;
 mod read_cache;
+mod read_monitor;
 mod read_request;
 mod read_scheduler;
 mod reader;
@@ -43,6 +45,7 @@ mod tests;
 mod worker_queue;
 mod writer;
 
+pub use access::Access;
 pub use format::STORED_FRAGMENT_BYTES_MAX;
 pub use options::{Priority, TargetOptions, Tuning};
 pub use read_request::{ReadBytes, ReadReceiver};

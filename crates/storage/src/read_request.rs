@@ -1,7 +1,10 @@
 //! A queued read, and the ways in which its caller receives the outcome.
 
+use std::sync::{Arc, Weak};
+
 use bytes::Bytes;
 use epochstore_protocol::{Error, Result, Span, Threshold, define_threshold};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -68,29 +71,46 @@ pub trait ReadReceiver: Send + 'static {
     fn handle_result(self, result: Result<ReadBytes>);
 }
 
-/// [`ReadReceiver`] as a trait object.
-trait BoxedReceiver: Send {
+/// A [`ReadReceiver`] that a request shares with its [`AbortHandle`]. The first outcome takes it.
+trait SharedReceiver: Send + Sync {
     fn report_progress(&self);
-    fn try_reserve_memory(&mut self, byte_count: usize) -> bool;
-    fn handle_refusal(self: Box<Self>, byte_count: usize);
-    fn handle_result(self: Box<Self>, result: Result<ReadBytes>);
+    fn try_reserve_memory(&self, byte_count: usize) -> bool;
+    fn handle_refusal(&self, byte_count: usize);
+    fn handle_result(&self, result: Result<ReadBytes>);
 }
 
-impl<R: ReadReceiver> BoxedReceiver for R {
+impl<R: ReadReceiver> SharedReceiver for Mutex<Option<R>> {
     fn report_progress(&self) {
-        R::report_progress(self);
+        self.lock().iter().for_each(R::report_progress);
     }
 
-    fn try_reserve_memory(&mut self, byte_count: usize) -> bool {
-        R::try_reserve_memory(self, byte_count)
+    fn try_reserve_memory(&self, byte_count: usize) -> bool {
+        self.lock().as_mut().is_some_and(|receiver| receiver.try_reserve_memory(byte_count))
     }
 
-    fn handle_refusal(self: Box<Self>, byte_count: usize) {
-        R::handle_refusal(*self, byte_count);
+    fn handle_refusal(&self, byte_count: usize) {
+        let Some(receiver) = self.lock().take() else { return };
+        receiver.handle_refusal(byte_count);
     }
 
-    fn handle_result(self: Box<Self>, result: Result<ReadBytes>) {
-        R::handle_result(*self, result);
+    fn handle_result(&self, result: Result<ReadBytes>) {
+        let Some(receiver) = self.lock().take() else { return };
+        receiver.handle_result(result);
+    }
+}
+
+/// Fails a read whose request the reader thread owns. The request keeps its pin and its buffer until the device is done.
+pub struct AbortHandle(Weak<dyn SharedReceiver>);
+
+impl AbortHandle {
+    pub fn is_unfinished(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    pub fn abort_read(self, error: Error) {
+        if let Some(receiver) = self.0.upgrade() {
+            receiver.handle_result(Err(error));
+        }
     }
 }
 
@@ -122,7 +142,7 @@ pub struct ReadRequest {
     pub client_id: usize,
     /// The request's share of the target's bound on queued reads.
     pub permit: Option<OwnedSemaphorePermit>,
-    receiver: Box<dyn BoxedReceiver>,
+    receiver: Arc<dyn SharedReceiver>,
 }
 
 /// Lets a read use and fill the cache.
@@ -135,7 +155,12 @@ pub struct CacheUse {
 impl ReadRequest {
     pub fn new(pin: SegmentPin, spans: SmallVec<[Span; 2]>, receiver: impl ReadReceiver) -> Self {
         let (bounds, client_id) = (compute_bounds(&spans), receiver.get_client_id());
-        Self { pin, spans, bounds, cache_use: None, client_id, permit: None, receiver: Box::new(receiver) }
+        let receiver = Arc::new(Mutex::new(Some(receiver)));
+        Self { pin, spans, bounds, cache_use: None, client_id, permit: None, receiver }
+    }
+
+    pub fn get_abort_handle(&self) -> AbortHandle {
+        AbortHandle(Arc::downgrade(&self.receiver))
     }
 
     /// Returns the range from the first byte of the result to its last.
@@ -148,7 +173,7 @@ impl ReadRequest {
     }
 
     /// Returns the request if its receiver has memory for the result, and refuses it otherwise.
-    pub fn admit_read(mut self) -> Option<Self> {
+    pub fn admit_read(self) -> Option<Self> {
         let byte_count = count_span_bytes(&self.spans);
         if self.receiver.try_reserve_memory(byte_count) {
             return Some(self);

@@ -20,6 +20,7 @@ use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES};
 use crate::disk::{Disk, DiskFile, FileId};
 use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
 use crate::read_cache::{BufferLease, ReadCache};
+use crate::read_monitor::ReadMonitor;
 use crate::read_request::{CacheUse, PendingRead, ReadRequest};
 use crate::read_scheduler::{MergedRead, ReadScheduler};
 use crate::segments::SegmentPin;
@@ -50,6 +51,7 @@ struct ReaderState {
     queue: WorkerQueue<ReadRequest>,
     wakeup: OwnedFd,
     cache: Mutex<ReadCache>,
+    monitor: Mutex<ReadMonitor>,
 }
 
 impl ReaderState {
@@ -77,8 +79,24 @@ impl Reader {
     pub fn new(disk: Arc<Disk>, is_io_uring_enabled: bool) -> Result<Self> {
         let wakeup = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
             .map_err(|error| Error::Io(format!("cannot create an eventfd: {error}")))?;
-        let cache = Mutex::new(ReadCache::new());
-        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue: WorkerQueue::new(), wakeup, cache })))
+        let (queue, cache, monitor) = (WorkerQueue::new(), Mutex::new(ReadCache::new()), Mutex::default());
+        Ok(Self(Arc::new(ReaderState { disk, is_io_uring_enabled, queue, wakeup, cache, monitor })))
+    }
+
+    /// Fails all unfinished and later reads with `refusal`, until the next call.
+    pub fn set_refusal(&self, refusal: Option<Error>) {
+        let handles = self.0.monitor.lock().set_refusal(refusal.clone());
+        if let Some(error) = refusal {
+            handles.into_iter().for_each(|handle| handle.abort_read(error.clone()));
+        }
+    }
+
+    pub fn get_stall_duration(&self) -> Duration {
+        self.0.monitor.lock().get_stall_duration()
+    }
+
+    pub fn get_failure(&self) -> Option<Error> {
+        self.0.monitor.lock().get_failure()
     }
 
     /// See [`ReadCache::set_memory_limit`].
@@ -94,6 +112,12 @@ impl Reader {
     }
 
     pub fn submit_reads(&self, requests: impl IntoIterator<Item = ReadRequest>) {
+        let register_read = |request: ReadRequest| {
+            let Err(error) = self.0.monitor.lock().register_read(&request) else { return Some(request) };
+            request.complete(Err(error));
+            None
+        };
+        let requests = SmallVec::<[_; 1]>::from_iter(requests.into_iter().filter_map(register_read));
         match self.0.queue.push_items(requests) {
             WorkerAction::None => {}
             // This fails only if the counter is saturated, and then the thread wakes anyway.
@@ -143,8 +167,9 @@ impl StartedRead {
         let is_complete = offset + ring_read_bytes >= self.read.bounds.get_end() as usize
             || self.read_span(&state.disk, self.read.bounds).is_ok();
         if !is_complete {
-            return self.finish_separately(&state.disk);
+            return self.finish_separately(state);
         }
+        state.monitor.lock().record_result(self.read.slot, self.read.bounds.start, Ok(()));
         let slice_lease = |span: Span| self.lease.slice_range(span.start as usize - offset, span.length as usize);
         let mut cache = state.cache.lock();
         for request in &self.read.requests {
@@ -161,9 +186,12 @@ impl StartedRead {
         }
     }
 
-    fn finish_separately(mut self, disk: &Disk) {
+    fn finish_separately(mut self, state: &ReaderState) {
         for request in mem::take(&mut self.read.requests) {
-            match self.read_span(disk, request.get_required_bounds()) {
+            let bounds = request.get_required_bounds();
+            let result = self.read_span(&state.disk, bounds);
+            state.monitor.lock().record_result(self.read.slot, bounds.start, result.as_ref().copied());
+            match result {
                 // It gets a copy, because the next read may overwrite its first and last blocks.
                 Ok(()) => request.deliver_copy(self.lease.as_ref(), self.read.get_offset()),
                 Err(error) => request.complete(Err(error)),
@@ -213,6 +241,7 @@ impl ReaderThread {
     fn run(mut self) {
         let mut report_time = None;
         loop {
+            self.state.monitor.lock().busy_since.get_or_insert_with(Instant::now);
             self.state.queue.take_items().into_iter().for_each(|request| self.add_request(request));
             let has_progress = self.start_reads() | self.finish_reads();
             if self.scheduler.is_empty() {
@@ -226,6 +255,9 @@ impl ReaderThread {
                 continue;
             }
             let is_reading = self.unused_indexes.len() < QUEUE_DEPTH;
+            if !is_reading {
+                self.state.monitor.lock().busy_since = None;
+            }
             if !self.scheduler.is_empty() {
                 // A new request could not start before a completion, so it need not wake this thread.
                 debug_assert!(is_reading, "only reads in flight keep others from starting");
@@ -238,6 +270,7 @@ impl ReaderThread {
 
     /// Returns whether unsent replies still use some.
     fn release_pages(&self) -> bool {
+        self.state.monitor.lock().prune_handles();
         self.state.cache.lock().release_pages()
     }
 
@@ -283,7 +316,10 @@ impl ReaderThread {
                     file,
                     lease,
                 }),
-                Err(error) => read.requests.into_iter().for_each(|request| request.complete(Err(error.clone()))),
+                Err(error) => {
+                    self.state.monitor.lock().record_result(read.slot, read.bounds.start, Err(&error));
+                    read.requests.into_iter().for_each(|request| request.complete(Err(error.clone())));
+                }
             }
         }
         started_count > 0

@@ -58,6 +58,9 @@ async fn verify_headers(shared: &Shared) {
                 Ok(Some(header)) if is_sealed => has_valid_summary(&shared.reader, pin, &header).await,
                 result => result.map(|header| header.is_some()),
             };
+            if !shared.access.is_open() {
+                return;
+            }
             if is_intact.inspect_err(|error| tracing::warn!(%error, "cannot verify a segment")) != Ok(true) {
                 shared.inventory.lock().segments.mark_damaged(pin.get_slot());
             }
@@ -77,7 +80,7 @@ async fn verify_parts(shared: &Shared) -> HashSet<u64> {
         let results = shared.reader.read_spans(parts.iter().map(|part| (part.pin.clone(), part.location.span))).await;
         for (part, result) in parts.iter().zip(results) {
             let checksum = tolerate_damage(result.map(|bytes| compute_crc32c(&bytes)));
-            if checksum == Ok(part.checksum) {
+            if checksum == Ok(part.checksum) || !shared.access.is_open() {
                 continue;
             }
             let mut inventory = shared.inventory.lock();

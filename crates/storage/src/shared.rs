@@ -9,6 +9,7 @@ use epochstore_protocol::{Error, Result};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::access::AccessState;
 use crate::compaction::RecordRelocation;
 use crate::disk::{Disk, FileSystemSpace};
 use crate::inventory::Inventory;
@@ -16,7 +17,7 @@ use crate::options::Tuning;
 use crate::reader::Reader;
 use crate::replica_queue::ReplicaRequest;
 use crate::space::Space;
-use crate::staging::{STAGING_BYTES_MIN, Staging};
+use crate::staging::{STAGING_BYTES_MIN, Staging, StoreCallbacks};
 
 /// How long a measurement of the file system's free space is used. Other processes change it.
 const FILE_SYSTEM_SPACE_LIFETIME: Duration = Duration::from_millis(50);
@@ -25,6 +26,7 @@ const FILE_SYSTEM_SPACE_LIFETIME: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Queues {
     pub staging: Staging,
+    pub store_callbacks: StoreCallbacks,
     /// Bounded by the callers, whose protocol limits the entries that are not yet durable.
     pub replica_requests: VecDeque<ReplicaRequest>,
     pub relocations: Vec<RecordRelocation>,
@@ -41,6 +43,7 @@ pub struct Shared {
     pub tuning: Tuning,
     pub disk: Arc<Disk>,
     pub reader: Reader,
+    pub access: AccessState,
     pub inventory: Mutex<Inventory>,
     pub queues: Mutex<Queues>,
     pub work_queued: Condvar,
@@ -78,6 +81,7 @@ impl Shared {
             tuning,
             disk,
             reader,
+            access: AccessState::default(),
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),
             work_queued: Condvar::new(),
@@ -124,7 +128,7 @@ impl Shared {
     /// Returns a measurement that is at most `age_max` old, or the last successful one.
     pub fn get_file_system_space(&self, age_max: Duration) -> FileSystemSpace {
         let mut cached = self.file_system.lock();
-        if cached.0.elapsed() >= age_max {
+        if cached.0.elapsed() >= age_max && self.access.is_open() {
             *cached = (Instant::now(), self.disk.measure_space().unwrap_or(cached.1));
         }
         cached.1

@@ -27,9 +27,15 @@ pub struct SpeedMeter {
     commits: Mutex<DeviceCounters>,
     /// With the start of the current backlog.
     reads: Mutex<(TransferCounters, Option<Instant>)>,
+    /// When the running probing load started, or completed its last transfer.
+    probing_time: Mutex<Option<Instant>>,
 }
 
 impl SpeedMeter {
+    pub fn get_probing_stall(&self) -> Duration {
+        self.probing_time.lock().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     pub fn record_read(&self, byte_count: usize) {
         self.reads.lock().0.byte_count += byte_count.max(READ_CHARGE_BYTES_MIN) as u64;
     }
@@ -73,6 +79,13 @@ impl Shared {
 
 /// See [`Target::run_probing_load`](crate::Target::run_probing_load). The file has no name, so a crash leaves nothing.
 pub fn run_probing_load(disk: &Disk, cause: SlowCause, on_transfer: &mut dyn FnMut(usize) -> bool) -> io::Result<()> {
+    *disk.speed.probing_time.lock() = Some(Instant::now());
+    let result = repeat_transfers(disk, cause, on_transfer);
+    *disk.speed.probing_time.lock() = None;
+    result
+}
+
+fn repeat_transfers(disk: &Disk, cause: SlowCause, on_transfer: &mut dyn FnMut(usize) -> bool) -> io::Result<()> {
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(&disk.path, flags, Mode::RUSR | Mode::WUSR)?);
     let mut buffer = IoBuffer::new(if cause == SlowCause::CommitLatency { BLOCK_BYTES } else { STAGING_BYTES_MIN });
@@ -88,8 +101,10 @@ pub fn run_probing_load(disk: &Disk, cause: SlowCause, on_transfer: &mut dyn FnM
                 1 + crate::limited_device::SYNC_OPERATION_COUNT * u32::from(cause != SlowCause::ReadRate);
             crate::limited_device::sleep_until(device.schedule_transfer(buffer.len(), operation_count));
         }
+        *disk.speed.probing_time.lock() = None;
         if !on_transfer(buffer.len()) {
             return Ok(());
         }
+        *disk.speed.probing_time.lock() = Some(Instant::now());
     }
 }

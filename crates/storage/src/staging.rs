@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use epochstore_protocol::{CopyId, Result, StripeScope};
+use foldhash::HashMap;
 
 use crate::buffer::{BufferDemand, BufferPart, BufferPool, HUGE_PAGE_BYTES};
 use crate::format::align_up;
@@ -21,12 +22,37 @@ pub fn get_staging_charge(length: usize) -> usize {
 /// Receives the outcome of storing a fragment.
 pub type FragmentCallback = Box<dyn FnOnce(Result<()>) + Send>;
 
+/// The callbacks of the staged fragments. The writer thread does not own them, because its device may hang.
+#[derive(Default)]
+pub struct StoreCallbacks {
+    callbacks: HashMap<u64, FragmentCallback>,
+    last_id: u64,
+}
+
+impl StoreCallbacks {
+    pub fn add_callback(&mut self, callback: FragmentCallback) -> u64 {
+        self.last_id += 1;
+        self.callbacks.insert(self.last_id, callback);
+        self.last_id
+    }
+
+    /// Returns `None` if [`Self::take_all`] has taken it.
+    pub fn take_callback(&mut self, id: u64) -> Option<FragmentCallback> {
+        self.callbacks.remove(&id)
+    }
+
+    pub fn take_all(&mut self) -> impl Iterator<Item = FragmentCallback> + use<> {
+        std::mem::take(&mut self.callbacks).into_values()
+    }
+}
+
 /// A fragment without its bytes.
 pub struct FragmentWrite {
     pub scope: StripeScope,
     pub copy: CopyId,
     pub checksum: u32,
-    pub on_durable: FragmentCallback,
+    /// See [`StoreCallbacks`].
+    pub callback_id: u64,
 }
 
 /// Adjacent fragments in a part of a huge page, which starts at a block boundary.
@@ -165,8 +191,7 @@ mod tests {
     use crate::tests::fixture::{get_copy, get_scope};
 
     fn add_fragment(staging: &mut Staging, bytes: &[u8]) {
-        let write =
-            FragmentWrite { scope: get_scope(0), copy: get_copy(0, 1), checksum: 0, on_durable: Box::new(drop) };
+        let write = FragmentWrite { scope: get_scope(0), copy: get_copy(0, 1), checksum: 0, callback_id: 0 };
         let mut staged = staging.borrow_buffer(bytes.len());
         let range = staged.get_end()..staged.get_end() + bytes.len();
         staged.buffer[range.clone()].copy_from_slice(bytes);

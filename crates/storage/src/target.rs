@@ -45,6 +45,7 @@ pub struct Target {
     pub(crate) shared: Arc<Shared>,
     directory_id: u64,
     was_consistent: bool,
+    pub(crate) includes_detached_fragments: bool,
     read_budget: Arc<Semaphore>,
     _writer: Arc<WriterHandle>,
 }
@@ -104,6 +105,7 @@ impl Target {
             read_budget: Arc::new(Semaphore::new(QUEUED_READ_COUNT_MAX)),
             directory_id,
             was_consistent: recovered.was_consistent,
+            includes_detached_fragments: false,
             shared,
         };
         Ok((target, recovered.replicas))
@@ -146,28 +148,38 @@ impl Target {
         self.shared.staged_bytes.fetch_add(length as u64, Ordering::Relaxed);
         let mut staged = self.shared.queues.lock().staging.borrow_buffer(length);
         let range = staged.get_end()..staged.get_end() + length;
-        match fill(&mut staged.buffer[range.clone()]) {
-            Ok(checksum) => {
-                // The writer returns the charge to the budget.
-                permit.forget();
-                staged
-                    .fragments
-                    .push_back((FragmentWrite { scope, copy, checksum, on_durable: Box::new(on_durable) }, range));
-            }
-            Err(error) => {
-                self.shared.staged_bytes.fetch_sub(length as u64, Ordering::Relaxed);
-                on_durable(Err(error));
-            }
-        }
-        let refusal = self.shared.signal_writer(|queues| match &queues.stop_reason {
-            Some(reason) => Some((staged, reason.clone())),
-            None => {
-                queues.staging.return_buffer(staged);
-                None
-            }
+        let result = fill(&mut staged.buffer[range.clone()]);
+        let on_durable = Box::new(on_durable);
+        let refusal = self.shared.signal_writer(|queues| {
+            let admission = queues.stop_reason.clone().map_or_else(|| self.shared.check_access(), Err);
+            let refusal = match admission.and(result) {
+                Ok(checksum) => {
+                    let callback_id = queues.store_callbacks.add_callback(on_durable);
+                    staged.fragments.push_back((FragmentWrite { scope, copy, checksum, callback_id }, range));
+                    None
+                }
+                Err(error) => Some((on_durable, error)),
+            };
+            queues.staging.return_buffer(staged);
+            refusal
         });
-        if let Some((staged, reason)) = refusal {
-            staged.fragments.into_iter().for_each(|(write, _)| (write.on_durable)(Err(reason.clone())));
+        // The writer returns the charge of a staged fragment to the budget.
+        let Some((on_durable, error)) = refusal else { return permit.forget() };
+        self.shared.staged_bytes.fetch_sub(length as u64, Ordering::Relaxed);
+        on_durable(Err(error));
+    }
+
+    async fn acquire_staging_permit(&self, length: usize) -> Result<SemaphorePermit<'_>> {
+        loop {
+            let suspension = self.shared.access.suspension.notified();
+            self.shared.check_access()?;
+            tokio::select! {
+                biased;
+                permit = self.shared.staging_budget.acquire_many(get_staging_charge(length) as u32) => {
+                    return permit.map_err(|_| self.get_stop_reason());
+                }
+                () = suspension => {}
+            }
         }
     }
 
@@ -184,9 +196,9 @@ impl Target {
         }
         let mut first_attempt_at = None;
         loop {
-            let permit = self.shared.staging_budget.acquire_many(get_staging_charge(length) as u32).await;
-            let permit = permit.map_err(|_| self.get_stop_reason())?;
+            let permit = self.acquire_staging_permit(length).await?;
             let space_changed = pin!(self.shared.space_changed.notified());
+            self.shared.check_access()?;
             let space = self.shared.get_space();
             let available_bytes = space.get_available_bytes(priority);
             if let Some(failure) = self.get_failure() {
@@ -259,7 +271,8 @@ impl Target {
         consumed_bytes: u32,
         receiver: impl ReadReceiver,
     ) {
-        let permit = Arc::clone(&self.read_budget).acquire_owned().await.ok();
+        // The reads that a hung device holds up keep their permits.
+        let permit = if self.is_open() { Arc::clone(&self.read_budget).acquire_owned().await.ok() } else { None };
         match self.pin_ranges(scope, fragment, &[range]) {
             Ok((pin, spans, key)) => {
                 let mut request = ReadRequest::new(pin, spans, receiver);
@@ -282,11 +295,15 @@ impl Target {
         fragment: FragmentId,
         ranges: &[Span],
     ) -> Result<(SegmentPin, SmallVec<[Span; 2]>, CacheKey)> {
+        if self.are_fragments_hidden() {
+            return Err(Error::FragmentNotFound);
+        }
         let (pin, salt, stored) = {
             let inventory = self.shared.inventory.lock();
             let location = inventory.fragments.get_copy(scope, fragment).ok_or(Error::FragmentNotFound)?.location;
             (inventory.segments.pin_segment(location.slot), inventory.segments.used[&location.slot].salt, location.span)
         };
+        self.shared.check_access()?;
         if stored.length == 0 {
             return Err(Error::Corrupt(format!("{fragment:?} was missing from its segment file at compaction")));
         }
@@ -303,7 +320,8 @@ impl Target {
 
     /// Deletes all fragments of a container. A restart may undo this.
     pub fn delete_container(&self, container: ContainerId) {
-        for scope in self.list_scopes().into_iter().filter(|scope| scope.container == container) {
+        let scopes = self.shared.inventory.lock().fragments.list_scopes();
+        for scope in scopes.into_iter().filter(|scope| scope.container == container) {
             self.shared.inventory.lock().remove_scope(scope);
         }
         self.start_reclamation();
@@ -316,16 +334,19 @@ impl Target {
 
     /// Returns whether a durable copy of the fragment exists.
     pub fn contains_fragment(&self, scope: StripeScope, fragment: FragmentId) -> bool {
-        self.shared.inventory.lock().fragments.get_copy(scope, fragment).is_some()
+        !self.are_fragments_hidden() && self.shared.inventory.lock().fragments.get_copy(scope, fragment).is_some()
     }
 
     /// Returns the scopes with at least one fragment, in ascending order.
     pub fn list_scopes(&self) -> Vec<StripeScope> {
-        self.shared.inventory.lock().fragments.list_scopes()
+        if self.are_fragments_hidden() { Vec::new() } else { self.shared.inventory.lock().fragments.list_scopes() }
     }
 
     /// Returns the durable copies of a scope, in ascending order.
     pub fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
+        if self.are_fragments_hidden() {
+            return Vec::new();
+        }
         self.shared.inventory.lock().fragments.iter_copies(scope).map(|(copy, _)| copy).collect()
     }
 
@@ -350,12 +371,12 @@ impl Target {
     /// Reads all replicas, and returns those whose stored bytes are damaged. A new checkpoint repairs one.
     /// It also starts to replace the superblock, the head, and each segment whose header or summary is damaged.
     pub async fn verify_replicas(&self) -> Vec<ReplicaKey> {
-        scrub::verify_replicas(&self.shared).await
+        if self.is_open() { scrub::verify_replicas(&self.shared).await } else { Vec::new() }
     }
 
     /// Returns whether records still have to be moved out of segments that [`Self::verify_replicas`] found damaged.
     pub fn has_damaged_segments(&self) -> bool {
-        self.shared.inventory.lock().segments.damaged_count > 0
+        self.is_open() && self.shared.inventory.lock().segments.damaged_count > 0
     }
 
     /// Returns the random id that the directory got when it was formatted.
@@ -398,7 +419,7 @@ impl Target {
 
     /// Returns how urgently old versions should be dropped: moderately below 40% available, severely below 15%.
     pub fn get_retention_pressure(&self) -> RetentionPressure {
-        self.shared.get_space().get_retention_pressure()
+        if self.is_open() { self.shared.get_space().get_retention_pressure() } else { RetentionPressure::None }
     }
 
     /// Returns which commits the groups with a replica on this target may still admit.

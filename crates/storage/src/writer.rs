@@ -20,7 +20,7 @@ use crate::log::Log;
 use crate::pacing::Pacer;
 use crate::replica_queue::ReplicaQueue;
 use crate::shared::Shared;
-use crate::staging::{StagingBuffer, get_staging_charge};
+use crate::staging::{FragmentWrite, StagingBuffer, get_staging_charge};
 
 /// Work that would delay a batch starts after this time without one.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
@@ -250,9 +250,11 @@ impl Writer {
             queues.staging.return_part(emptied.buffer);
         }
         let free_bytes = queues.staging.record_transfer(charged_bytes, 2 * self.shared.tuning.batch_bytes_max as usize);
+        let take_callback = |(write, _): &(FragmentWrite, _)| queues.store_callbacks.take_callback(write.callback_id);
+        let callbacks: Vec<_> = completed.iter().filter_map(take_callback).collect();
         drop(queues);
         self.shared.staged_bytes.fetch_sub(completed_bytes as u64, Ordering::Relaxed);
         self.shared.staging_budget.add_permits(free_bytes);
-        completed.into_iter().for_each(|(write, _)| (write.on_durable)(result.clone()));
+        callbacks.into_iter().for_each(|on_durable| on_durable(result.clone()));
     }
 }

@@ -147,6 +147,7 @@ async fn a_slow_device_is_avoided_and_a_hung_one_fails_alone() {
     set_device_fault(&test.cluster, 0, DeviceFault::Hung, Some(&directory)).unwrap();
     write_until(&test, |status| is_failed(status, &directory)).await;
     let status = test.settle_and_audit().await;
+    assert_eq!(status.servers[0].incarnation, slow.servers[0].incarnation);
     assert_eq!((status.down_servers, test.cluster.find_pid(0).unwrap()), (Vec::<ServerId>::new(), pid));
 
     for fault in [DeviceFault::Slow, DeviceFault::Hung] {
@@ -157,11 +158,41 @@ async fn a_slow_device_is_avoided_and_a_hung_one_fails_alone() {
 }
 
 #[tokio::test]
+async fn writes_continue_and_nothing_is_lost_while_a_device_hangs_on_every_server() {
+    let (test, _library) = start_with_fault_library(get_options(2)).await;
+    let before = test.settle_and_audit().await;
+    let directories = Vec::from_iter((0..SERVER_COUNT).map(|server| get_directory(&test, server, 0)));
+    let set_hung = |is_hung: bool| {
+        for (server, directory) in directories.iter().enumerate() {
+            set_device_fault(&test.cluster, server, DeviceFault::Hung, is_hung.then_some(directory)).unwrap();
+        }
+    };
+    set_hung(true);
+    // All voters have their logs on the hung devices.
+    let (container, hung) = tokio::join!(
+        test.pool.create_container("created-during-the-hang", Default::default()),
+        write_until(&test, |status| directories.iter().all(|directory| is_failed(status, directory)))
+    );
+    container.unwrap();
+    write_until(&test, |status| status.stripe_count > hung.stripe_count + 10 && status.has_unreadable_stripes).await;
+    set_hung(false);
+    let after = test.wait_for_status(|status| status.health == Health::Healthy).await;
+    test.settle_and_audit().await;
+    let list_incarnations =
+        |status: &PoolStatus| Vec::from_iter(status.servers.iter().map(|server| server.incarnation));
+    assert_eq!(list_incarnations(&after), list_incarnations(&before));
+
+    restart_with_targets(&test, &[0, 1], &[]);
+    test.settle_and_audit().await;
+    test.pool.open_container("created-during-the-hang").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_server_outlives_its_devices_until_the_last() {
     let (mut test, _) = start_filled(get_options(3)).await;
     let _library = FaultLibrary::install(&test.cluster).unwrap();
     restart_with_targets(&test, &[0, 1, 2], &[]);
-    test.settle_and_audit().await;
+    let incarnation = test.settle_and_audit().await.servers[0].incarnation;
     let pid = test.cluster.find_pid(0).unwrap().unwrap();
     test.cluster.kill_server(1).unwrap();
     // Each of these has the pool service's files when it fails.
@@ -173,11 +204,11 @@ async fn a_server_outlives_its_devices_until_the_last() {
         test.settle_and_audit().await;
         let status = test.wait_for_status(|status| status.health == Health::Impaired).await;
         assert!(status.problems[0].contains(directory.to_str().unwrap()), "{:?}", status.problems);
+        assert_eq!(status.servers[0].incarnation, incarnation);
         let metrics = fetch_metrics(status.servers[0].metrics_address.as_ref().unwrap()).await;
         assert!(metrics.contains(&format!("epochstore_target_failed{{directory={directory:?}}} 1")), "{metrics}");
     }
     assert_eq!(test.cluster.find_pid(0).unwrap(), Some(pid));
-    assert_eq!(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap(), "epochstore\n");
 
     set_device_fault(&test.cluster, 0, DeviceFault::Failed, Some(&get_directory(&test, 0, 2))).unwrap();
     test.overwrite_array().await;

@@ -173,6 +173,13 @@ impl Group {
         }
     }
 
+    pub fn rewrite_all_replicas(&mut self, context: &mut Context) {
+        self.replicas.values_mut().for_each(|replica| _ = replica.write_checkpoint(&[], context));
+        if let Role::Serving(leader) = &mut self.role {
+            leader.write_checkpoint(context);
+        }
+    }
+
     pub fn schedule_retention_check(&mut self, changed_containers: &[ContainerId], context: &Context) {
         if let Role::Serving(leader) = &mut self.role {
             leader.schedule_retention_check(context.now.monotonic, changed_containers);

@@ -11,7 +11,6 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{Check, FailureKind, REPEAT_DELAY, choose_peers, start_check};
-use crate::files::replace_file_in_background;
 use crate::message::{PeerRequest, call_peer};
 use crate::node::{Node, run_with_timeout};
 
@@ -46,6 +45,6 @@ pub(crate) async fn measure_disk(node: &Arc<Node>) -> Result<Duration> {
     let stall = (node.options.get_disk_stall)();
     let _measurement =
         run_with_timeout(MEASUREMENT_TIMEOUT, async { Ok(node.detector.disk_measurement.lock().await) }).await?;
-    replace_file_in_background(&node.options.directory.join(MEASUREMENT_FILE_NAME), vec![0]).await?;
+    node.directory.replace_file(MEASUREMENT_FILE_NAME, |_| vec![0]).await?;
     Ok(start_time.elapsed().max(stall))
 }

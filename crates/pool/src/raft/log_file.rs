@@ -1,17 +1,23 @@
 //! The thread that writes a voter's log file.
 //!
 //! All appends that are queued together share one `fdatasync`. The file is extended with zeros ahead of its end, so
-//! that most of those calls have no file system metadata to commit. Any error is final.
+//! that most of those calls have no file system metadata to commit. Any error is final, unless the file moves to another
+//! device.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
+use parking_lot::Mutex;
+
+use crate::directory::NodeDirectory;
 use crate::files::{preallocate_file, remove_file, replace_file};
 
+pub(super) const LOG_FILE_NAME: &str = "raft-log";
 const PREALLOCATION_BYTES: u64 = 256 << 10;
 
 pub(super) enum Write {
@@ -22,27 +28,47 @@ pub(super) enum Write {
     Remove,
 }
 
-type QueuedWrite = (Write, Box<dyn FnOnce(io::Result<()>) + Send>);
+type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
+/// One for each unfinished write, in order. The thread does not own them, because its device may hang.
+type Callbacks = Arc<Mutex<VecDeque<Callback>>>;
 
 pub(super) struct LogFile {
     /// Its length is bounded by openraft's queues. Dropping the sender ends the thread.
-    writer: Option<(mpsc::Sender<QueuedWrite>, JoinHandle<()>)>,
+    writer: Option<(mpsc::Sender<Write>, JoinHandle<()>)>,
+    callbacks: Callbacks,
+    is_removed: bool,
 }
 
 impl LogFile {
-    pub fn start(path: PathBuf) -> io::Result<Self> {
-        let (sender, receiver) = mpsc::channel();
-        let thread = std::thread::Builder::new().name("pool-log".into()).spawn(move || run_writer(&path, &receiver))?;
-        Ok(Self { writer: Some((sender, thread)) })
+    pub fn start(directory: &NodeDirectory) -> io::Result<Self> {
+        let ((sender, receiver), callbacks) = (mpsc::channel(), Callbacks::default());
+        let (path, directory, thread_callbacks) = (directory.get_path(), directory.clone(), callbacks.clone());
+        let builder = std::thread::Builder::new().name("pool-log".into());
+        let thread = builder.spawn(move || run_writer(&directory, &path, &receiver, &thread_callbacks))?;
+        Ok(Self { writer: Some((sender, thread)), callbacks, is_removed: false })
     }
 
     /// Writes become durable in submission order.
-    pub fn submit_write(&self, write: Write, on_durable: impl FnOnce(io::Result<()>) + Send + 'static) {
-        if let Some((sender, _)) = &self.writer
-            && let Err(mpsc::SendError((_, on_durable))) = sender.send((write, Box::new(on_durable)))
-        {
+    pub fn submit_write(&mut self, write: Write, on_durable: impl FnOnce(io::Result<()>) + Send + 'static) {
+        self.is_removed |= matches!(write, Write::Remove);
+        let mut callbacks = self.callbacks.lock();
+        if self.writer.as_ref().is_some_and(|(sender, _)| sender.send(write).is_ok()) {
+            callbacks.push_back(Box::new(on_durable));
+        } else {
             on_durable(Err(io::Error::other("the log writer has stopped")));
         }
+    }
+
+    /// Continues at the current path of `directory`. `contents` include all submitted writes, which complete with them.
+    pub fn move_file(&mut self, directory: &NodeDirectory, contents: Vec<u8>) -> io::Result<()> {
+        let mut previous = std::mem::replace(self, Self::start(directory)?);
+        // Its thread may hang, so it is not joined.
+        previous.writer = None;
+        let callbacks = std::mem::take(&mut *previous.callbacks.lock());
+        self.submit_write(if previous.is_removed { Write::Remove } else { Write::Replace(contents) }, |result| {
+            report_result(callbacks, result.map_err(|error| error.to_string()));
+        });
+        Ok(())
     }
 }
 
@@ -62,19 +88,32 @@ struct OpenFile {
     allocated_bytes: u64,
 }
 
-fn run_writer(path: &Path, receiver: &mpsc::Receiver<QueuedWrite>) {
-    let mut file = None;
-    let mut failure = None;
+fn run_writer(
+    directory: &NodeDirectory,
+    directory_path: &Path,
+    receiver: &mpsc::Receiver<Write>,
+    callbacks: &Callbacks,
+) {
+    let (path, mut file, mut failure) = (directory_path.join(LOG_FILE_NAME), None, None);
     while let Ok(first) = receiver.recv() {
-        let (writes, callbacks): (Vec<_>, Vec<_>) = [first].into_iter().chain(receiver.try_iter()).unzip();
-        let is_removal = writes.iter().any(|write| matches!(write, Write::Remove));
+        let writes: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
+        let (write_count, is_removal) = (writes.len(), writes.iter().any(|write| matches!(write, Write::Remove)));
         let result = match &failure {
             Some(message) => Err(String::clone(message)),
-            None => write_batch(path, &mut file, writes).map_err(|error| format!("{}: {error}", path.display())),
+            None => write_batch(&path, &mut file, writes).map_err(|error| format!("{}: {error}", path.display())),
         };
+        if result.is_err() && failure.is_none() && directory.detect_device_failure(directory_path) {
+            // `move_file` completes these writes and all later ones.
+            return receiver.iter().for_each(drop);
+        }
         failure = result.clone().err().or(is_removal.then(|| format!("{} is removed", path.display())));
-        callbacks.into_iter().for_each(|on_durable| on_durable(result.clone().map_err(io::Error::other)));
+        let finished = std::iter::from_fn(|| callbacks.lock().pop_front()).take(write_count);
+        report_result(finished, result);
     }
+}
+
+fn report_result(callbacks: impl IntoIterator<Item = Callback>, result: Result<(), String>) {
+    callbacks.into_iter().for_each(|on_durable| on_durable(result.clone().map_err(io::Error::other)));
 }
 
 fn write_batch(path: &Path, file: &mut Option<OpenFile>, writes: Vec<Write>) -> io::Result<()> {

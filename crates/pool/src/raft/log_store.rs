@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,11 +19,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::log_file::{LogFile, Write};
+use super::log_file::{LOG_FILE_NAME, LogFile, Write};
 use super::{Entry, LogId, Membership, SnapshotMeta, Types, Vote, VoterId};
+use crate::directory::NodeDirectory;
 use crate::files::{append_record, convert_io_error, encode_file, read_records};
-
-const LOG_FILE_NAME: &str = "raft-log";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Image {
@@ -58,6 +56,10 @@ impl Image {
         }
     }
 
+    fn encode_file(&self) -> Vec<u8> {
+        encode_file(&Record::Image(Box::new(self.clone())))
+    }
+
     fn get_last_entry_id(&self) -> Option<LogId> {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.last_purged)
     }
@@ -67,26 +69,42 @@ impl Image {
 pub(super) struct LogStore {
     /// Writes are submitted while it is locked, so the file has the changes in the same order.
     image: Arc<Mutex<Image>>,
-    file: Arc<LogFile>,
+    file: Arc<Mutex<LogFile>>,
 }
 
 impl LogStore {
     /// Returns an empty store. Nothing is durable before `rewrite_file`.
-    pub fn create(directory: &Path, id: VoterId) -> Result<Self> {
+    pub fn create(directory: &NodeDirectory, id: VoterId) -> Result<Self> {
         Self::from_image(directory, Image { id, ..Image::default() })
     }
 
     /// Returns `None` if the directory has no valid image. `rewrite_file` must precede any other change.
-    pub fn load(directory: &Path) -> Result<Option<Self>> {
-        let mut records = read_records(&directory.join(LOG_FILE_NAME))?.into_iter();
+    pub fn load(directory: &NodeDirectory) -> Result<Option<Self>> {
+        let mut records = read_records(&directory.get_path().join(LOG_FILE_NAME))?.into_iter();
         let Some(Record::Image(mut image)) = records.next() else { return Ok(None) };
         records.for_each(|record| image.apply_record(record));
         Self::from_image(directory, *image).map(Some)
     }
 
-    fn from_image(directory: &Path, image: Image) -> Result<Self> {
-        let file = LogFile::start(directory.join(LOG_FILE_NAME)).map_err(|error| convert_io_error(directory, error))?;
-        Ok(Self { image: Arc::new(Mutex::new(image)), file: Arc::new(file) })
+    fn from_image(directory: &NodeDirectory, image: Image) -> Result<Self> {
+        let file = LogFile::start(directory).map_err(|error| convert_io_error(&directory.get_path(), error))?;
+        Ok(Self { image: Arc::new(Mutex::new(image)), file: Arc::new(Mutex::new(file)) })
+    }
+
+    /// Returns a task that moves the file whenever `directory` moves after this call. It does not keep the store alive.
+    pub fn follow_directory(&self, directory: NodeDirectory) -> impl Future<Output = Result<()>> + use<> {
+        let (image, file) = (Arc::downgrade(&self.image), Arc::downgrade(&self.file));
+        let mut locations = directory.location.subscribe();
+        async move {
+            while locations.changed().await.is_ok()
+                && let Some((image, file)) = image.upgrade().zip(file.upgrade())
+            {
+                let image = image.lock();
+                let result = file.lock().move_file(&directory, image.encode_file());
+                result.map_err(|error| convert_io_error(&directory.get_path(), error))?;
+            }
+            Ok(())
+        }
     }
 
     pub fn get_id(&self) -> VoterId {
@@ -155,14 +173,14 @@ impl LogStore {
     }
 
     pub async fn remove_file(&self) -> io::Result<()> {
-        wait_until_durable(|on_durable| self.file.submit_write(Write::Remove, on_durable)).await
+        wait_until_durable(|on_durable| self.file.lock().submit_write(Write::Remove, on_durable)).await
     }
 
     async fn replace_image(&self, change_image: impl FnOnce(&mut Image)) -> io::Result<()> {
         wait_until_durable(|on_durable| {
             let mut image = self.image.lock();
             change_image(&mut image);
-            self.file.submit_write(Write::Replace(encode_file(&Record::Image(Box::new(image.clone())))), on_durable);
+            self.file.lock().submit_write(Write::Replace(image.encode_file()), on_durable);
         })
         .await
     }
@@ -178,7 +196,7 @@ impl LogStore {
             append_record(&mut bytes, &record);
             image.apply_record(record);
         }
-        self.file.submit_write(Write::Append(bytes), on_durable);
+        self.file.lock().submit_write(Write::Append(bytes), on_durable);
     }
 }
 

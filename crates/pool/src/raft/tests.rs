@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use super::log_store::LogStore;
 use super::recovery::{Answers, Coverage, VoterStatus, assess_coverage};
 use super::*;
+use crate::directory::NodeDirectory;
 use crate::view::{Publication, View};
 
 struct TemporaryStoreBuilder;
@@ -20,7 +21,7 @@ struct TemporaryStoreBuilder;
 impl StoreBuilder<Types, LogStore, StateMachine, TempDir> for TemporaryStoreBuilder {
     async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<Types>> {
         let directory = tempfile::tempdir().unwrap();
-        let store = LogStore::create(directory.path(), 1).unwrap();
+        let store = LogStore::create(&NodeDirectory::open(directory.path(), 0).unwrap(), 1).unwrap();
         store.rewrite_file(None).await.unwrap();
         let machine = StateMachine::new(PoolId(1), store.clone(), Arc::new(View::new(Publication::default())));
         Ok((directory, store, machine.unwrap()))
@@ -46,7 +47,7 @@ async fn store_recovers_its_changes_in_order() {
     store.save_vote(&Vote::new(2, 1)).await.unwrap();
     store.blocking_append([Entry::new_blank(make_log_id(2, 29_998))]).await.unwrap();
 
-    let mut store = LogStore::load(directory.path()).unwrap().unwrap();
+    let mut store = LogStore::load(&NodeDirectory::open(directory.path(), 0).unwrap()).unwrap().unwrap();
     let log_ids: Vec<_> = store.try_get_log_entries(..).await.unwrap().iter().map(|entry| entry.log_id).collect();
     assert_eq!(log_ids, [make_log_id(1, 29_996), make_log_id(1, 29_997), make_log_id(2, 29_998)]);
     assert_eq!((store.get_id(), store.get_vote()), (1, Some(Vote::new(2, 1))));

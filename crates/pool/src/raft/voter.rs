@@ -70,7 +70,7 @@ pub(crate) struct Voter {
 impl Voter {
     /// Starts the voter whose state is in the directory, if there is one.
     pub fn restore(node: &Arc<Node>) -> Result<()> {
-        let store = LogStore::load(&node.options.directory)?;
+        let store = LogStore::load(&node.directory)?;
         // A voter that has never received a membership has never counted, so the leader adds it again. A voter
         // with another address is a misplaced file, whose original may still be voting.
         let is_own_voter = |store: &LogStore| {
@@ -79,6 +79,7 @@ impl Voter {
             membership.log_id().is_some() && host.is_none_or(|host| host.address == node.get_address())
         };
         if let Some(store) = store.filter(is_own_voter) {
+            node.spawn_critical_task(store.follow_directory(node.directory.clone()));
             Self::start(node, store, StartKind::Restart);
         }
         Ok(())
@@ -125,7 +126,8 @@ impl Voter {
     }
 
     async fn create_store(node: &Node) -> Result<LogStore> {
-        let store = LogStore::create(&node.options.directory, rand::random())?;
+        let store = LogStore::create(&node.directory, rand::random())?;
+        node.spawn_critical_task(store.follow_directory(node.directory.clone()));
         store.rewrite_file(None).await.map_err(convert_store_error)?;
         Ok(store)
     }

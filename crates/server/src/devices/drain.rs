@@ -40,6 +40,8 @@ impl Drain {
         selector: Arc<TargetSelector>,
         maintenance: Maintenance,
     ) -> Arc<Self> {
+        // The drain then waits while the device is detached.
+        let source = Device { target: source.target.include_detached_fragments(), ..source };
         let pending_count = (source.target.get_status().fragment_count + 1).into();
         let drain =
             Arc::new(Self { source, destinations, selector, maintenance, pending_count, unreadable_count: 0.into() });
@@ -83,6 +85,10 @@ impl Drain {
             let bytes = match result.and_then(|bytes| verify_fragment(copy.fragment, &bytes).map(|_| bytes)) {
                 Ok(bytes) => bytes,
                 Err(Error::FragmentNotFound) => return,
+                Err(Error::Unavailable(_)) => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    continue;
+                }
                 Err(error) => {
                     tracing::warn!(?copy, %error, "cannot drain a fragment; it is rebuilt once the device is removed");
                     self.unreadable_count.fetch_add(1, Ordering::Relaxed);

@@ -1,17 +1,18 @@
-//! Moves each index replica to the device that hosts its group, after the set of devices has changed.
+//! Moves each index replica to the device that hosts its group, at a start and when a device fails or is slow.
 //!
 //! A replica is removed from its source only once it is durable on its destination, so an interruption leaves two copies
 //! and the next start keeps the more advanced one. The replicas of a returning device join those that replaced them, and
 //! the group protocol removes whichever are obsolete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use epochstore_group::find_newest_replica;
-use epochstore_protocol::{RecoveredReplica, ReplicaKey, ReplicaWrite};
+use epochstore_protocol::{RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
-use super::{Devices, Failure};
+use super::{Devices, Failure, TargetSelector};
 use crate::group_hosts::locate_host;
 
 type Writes = Vec<(ReplicaKey, ReplicaWrite)>;
@@ -58,4 +59,68 @@ async fn write_durably(devices: &Devices, writes_by_device: Vec<Writes>) -> Resu
         }
     });
     join_all(completions).await.into_iter().collect()
+}
+
+/// The stored replicas of one group host, which follow the most suitable device.
+pub(crate) struct ReplicaStore {
+    selector: Arc<TargetSelector>,
+    home_index: usize,
+    current_index: usize,
+    /// The replicas that were written to the current device since the last move, or recovered from it.
+    keys: BTreeSet<ReplicaKey>,
+    /// The copies that moves have left behind, with the index of their device.
+    superseded_copies: BTreeSet<(usize, ReplicaKey)>,
+    move_count: u64,
+}
+
+impl ReplicaStore {
+    pub(crate) fn new(selector: Arc<TargetSelector>, home_index: usize, recovered: &[RecoveredReplica]) -> Self {
+        let keys = recovered.iter().map(|replica| replica.key).collect();
+        Self {
+            selector,
+            home_index,
+            current_index: home_index,
+            keys,
+            superseded_copies: BTreeSet::new(),
+            move_count: 0,
+        }
+    }
+
+    pub(crate) fn get_log_level(&self) -> UsageLevel {
+        self.selector.get_targets()[self.current_index].get_log_level()
+    }
+
+    pub(crate) fn write_replicas(&mut self, writes: Writes, on_durable: impl FnOnce() + Send + 'static) {
+        for (key, write) in &writes {
+            match write {
+                ReplicaWrite::Remove => self.keys.remove(key),
+                _ => self.keys.insert(*key),
+            };
+        }
+        self.selector.get_targets()[self.current_index].write_replicas(writes, on_durable);
+    }
+
+    /// Switches to a more suitable device if there is one, and returns the id of that move. The caller must write all
+    /// replicas next, and call [`Self::finish_move`] once they are durable.
+    pub(crate) fn begin_move(&mut self) -> Option<u64> {
+        let old_index = self.current_index;
+        self.current_index = self.selector.choose_log_index(self.home_index, old_index);
+        (self.current_index != old_index).then(|| {
+            self.superseded_copies.extend(std::mem::take(&mut self.keys).into_iter().map(|key| (old_index, key)));
+            self.move_count += 1;
+            self.move_count
+        })
+    }
+
+    /// Removes the superseded copies, unless a later move still needs them. A hung device does that when it resumes.
+    pub(crate) fn finish_move(&mut self, move_id: u64) {
+        if move_id != self.move_count {
+            return;
+        }
+        for (index, key) in std::mem::take(&mut self.superseded_copies) {
+            if index != self.current_index || !self.keys.contains(&key) {
+                self.selector.get_targets()[index].write_replicas(vec![(key, ReplicaWrite::Remove)], || ());
+            }
+        }
+    }
 }

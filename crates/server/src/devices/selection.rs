@@ -4,17 +4,20 @@
 //! hashes to. New fragments are distributed in proportion to free space, and as many as that allows stay at home. So with
 //! equal devices a client's store and a read each lock the inventory of one target only.
 
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Instant;
 
 use epochstore_placement::locate_target;
 use epochstore_protocol::{FragmentId, StripeId, StripeScope};
-use epochstore_storage::{STORED_FRAGMENT_BYTES_MAX, Target};
+use epochstore_storage::{Access, STORED_FRAGMENT_BYTES_MAX, Target};
 use foldhash::quality::FixedState;
 use smallvec::SmallVec;
+use tokio::sync::watch;
 
-use super::Devices;
+use super::Device;
+use super::condition::{DeviceCondition, DeviceHealth, WritePreference};
 
 /// How long a measurement of the free space is used.
 const WEIGHT_LIFETIME_MILLISECONDS: u64 = 20;
@@ -24,19 +27,22 @@ pub(crate) struct TargetSelector {
     targets: Vec<Target>,
     /// The count of fragments of the largest size that each active target has room for.
     weights: Vec<AtomicU64>,
-    /// Whether each active target is slow.
-    slow_flags: Vec<AtomicBool>,
+    /// The [`WritePreference`] of each target, which stores read without a lock.
+    preferences: Vec<AtomicU8>,
+    conditions: watch::Sender<Vec<DeviceCondition>>,
     start_time: Instant,
     /// Milliseconds after `start_time`.
     weight_deadline: AtomicU64,
 }
 
 impl TargetSelector {
-    pub(crate) fn new(devices: &Devices) -> Self {
+    pub(super) fn new(active: &[Device], draining: &[Device]) -> Self {
+        let targets: Vec<_> = active.iter().chain(draining).map(|device| device.target.clone()).collect();
         Self {
-            targets: devices.iter_open().map(|device| device.target.clone()).collect(),
-            weights: devices.active.iter().map(|device| measure_weight(&device.target).into()).collect(),
-            slow_flags: devices.active.iter().map(|_| false.into()).collect(),
+            weights: active.iter().map(|device| measure_weight(&device.target).into()).collect(),
+            preferences: targets.iter().map(|_| (WritePreference::Preferred as u8).into()).collect(),
+            conditions: watch::Sender::new(vec![DeviceCondition::default(); targets.len()]),
+            targets,
             start_time: Instant::now(),
             weight_deadline: 0.into(),
         }
@@ -57,17 +63,54 @@ impl TargetSelector {
         self.refresh_weights();
         let mut weights: SmallVec<[u64; 32]> =
             self.weights.iter().map(|weight| weight.load(Ordering::Relaxed)).collect();
-        avoid_slow_targets(&mut weights, |index| self.slow_flags[index].load(Ordering::Relaxed));
+        keep_preferred_targets(&mut weights, |index, lowest| {
+            self.preferences[index].load(Ordering::Relaxed) >= lowest as u8
+        });
         choose_weighted_index(stripe, &weights)
     }
 
+    /// Returns the index of the active target for index replicas or the pool service's files. Among equally suitable
+    /// ones, it prefers `home_index`, then `current_index`, and then the first after `home_index`.
+    pub(super) fn choose_log_index(&self, home_index: usize, current_index: usize) -> usize {
+        let (conditions, active_count) = (self.conditions.borrow(), self.weights.len());
+        let others = (1..active_count).map(|offset| (home_index + offset) % active_count);
+        let usable =
+            [home_index, current_index].into_iter().chain(others).filter(|&index| self.targets[index].is_open());
+        usable.min_by_key(|&index| Reverse(conditions[index].get_preference())).unwrap_or(current_index)
+    }
+
+    /// Returns the condition of each of [`Self::get_targets`].
+    pub(crate) fn list_conditions(&self) -> Vec<DeviceCondition> {
+        self.conditions.borrow().clone()
+    }
+
+    pub(crate) fn watch_conditions(&self) -> watch::Receiver<Vec<DeviceCondition>> {
+        self.conditions.subscribe()
+    }
+
     pub(crate) fn set_slow(&self, index: usize, is_slow: bool) {
-        self.slow_flags[index].store(is_slow, Ordering::Relaxed);
+        self.conditions.send_modify(|conditions| {
+            conditions[index].is_slow = is_slow;
+            self.preferences[index].store(conditions[index].get_preference() as u8, Ordering::Relaxed);
+        });
+    }
+
+    pub(super) fn set_health(&self, index: usize, health: DeviceHealth) {
+        self.conditions.send_modify(|conditions| {
+            let (condition, access) = (&mut conditions[index], health.get_access());
+            let was_detached = std::mem::replace(&mut condition.health, health).get_access() == Access::Detached;
+            condition.inventory_change_count += u64::from(was_detached != (access == Access::Detached));
+            // The stores that the next line fails are retried on another target.
+            self.preferences[index].store(condition.get_preference() as u8, Ordering::Relaxed);
+            self.targets[index].set_access(access);
+        });
     }
 
     /// Returns the active target for a fragment that may replace a corrupt copy: the one that reads would use.
     pub(crate) fn choose_repair_target(&self, scope: StripeScope, fragment: FragmentId) -> &Target {
-        let holder_index = self.find_index(scope, fragment).filter(|&index| index < self.weights.len());
+        let holder_index = self
+            .find_index(scope, fragment)
+            .filter(|&index| index < self.weights.len() && self.targets[index].is_open());
         &self.targets[holder_index.unwrap_or_else(|| self.choose_index(fragment.stripe))]
     }
 
@@ -76,10 +119,24 @@ impl TargetSelector {
         &self.targets[if self.targets.len() == 1 { 0 } else { self.find_index(scope, fragment).unwrap_or(0) }]
     }
 
+    /// Like [`Self::find_target`], but a fragment on a detached target is `Unavailable`. A client that got
+    /// `FragmentNotFound` would report it as corrupt.
+    pub(crate) fn find_client_target(&self, scope: StripeScope, fragment: FragmentId) -> Target {
+        if let Some(index) = if self.targets.len() == 1 { Some(0) } else { self.find_index(scope, fragment) } {
+            return self.targets[index].clone();
+        }
+        let closed = self.targets.iter().filter(|target| !target.is_open());
+        let mut detached = closed.map(|target| target.clone().include_detached_fragments());
+        detached.find(|target| target.contains_fragment(scope, fragment)).unwrap_or_else(|| self.targets[0].clone())
+    }
+
+    /// Returns a suspended target only if no open one has `fragment` too.
     fn find_index(&self, scope: StripeScope, fragment: FragmentId) -> Option<usize> {
         let (home_index, active_count) = (locate_target(fragment.stripe, self.weights.len()), self.weights.len());
-        let mut indexes = (home_index..active_count).chain(0..home_index).chain(active_count..self.targets.len());
-        indexes.find(|&index| self.targets[index].contains_fragment(scope, fragment))
+        let indexes = (home_index..active_count).chain(0..home_index).chain(active_count..self.targets.len());
+        let mut holders = indexes.filter(|&index| self.targets[index].contains_fragment(scope, fragment)).peekable();
+        let first_index = *holders.peek()?;
+        holders.find(|&index| self.targets[index].is_open()).or(Some(first_index))
     }
 
     /// One caller measures, and the others continue with the previous weights.
@@ -98,10 +155,15 @@ fn measure_weight(target: &Target) -> u64 {
     target.get_status().available_bytes / STORED_FRAGMENT_BYTES_MAX as u64
 }
 
-/// Clears the weights of slow targets, unless only those have room.
-fn avoid_slow_targets(weights: &mut [u64], is_slow: impl Fn(usize) -> bool) {
-    if (0..weights.len()).any(|index| weights[index] > 0 && !is_slow(index)) {
-        (0..weights.len()).filter(|&index| is_slow(index)).for_each(|index| weights[index] = 0);
+/// Clears the weights of all but the most preferred targets that have room. If none has, a usable one must refuse the store.
+fn keep_preferred_targets(weights: &mut [u64], has_preference: impl Fn(usize, WritePreference) -> bool) {
+    let has_room = |lowest| (0..weights.len()).any(|index| weights[index] > 0 && has_preference(index, lowest));
+    let lowest = [WritePreference::Preferred, WritePreference::Avoided].into_iter().find(|&lowest| has_room(lowest));
+    for (index, weight) in weights.iter_mut().enumerate() {
+        *weight = match lowest {
+            Some(lowest) => *weight * u64::from(has_preference(index, lowest)),
+            None => has_preference(index, WritePreference::Avoided).into(),
+        };
     }
 }
 
@@ -149,9 +211,10 @@ mod tests {
     }
 
     #[test]
-    fn slow_target_gets_fragments_only_if_the_others_are_full() {
-        for (mut weights, expected) in [([5, 7, 0], [0, 7, 0]), ([5, 0, 0], [5, 0, 0])] {
-            avoid_slow_targets(&mut weights, |index| index == 0);
+    fn slow_target_gets_fragments_only_if_the_others_are_full_and_a_failed_one_never() {
+        let preferences = [WritePreference::Avoided, WritePreference::Preferred, WritePreference::Unusable];
+        for (mut weights, expected) in [([5, 7, 9], [0, 7, 0]), ([5, 0, 9], [5, 0, 0]), ([0, 0, 9], [1, 1, 0])] {
+            keep_preferred_targets(&mut weights, |index, lowest| preferences[index] >= lowest);
             assert_eq!(weights, expected);
         }
     }

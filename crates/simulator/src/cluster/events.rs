@@ -123,6 +123,21 @@ impl Cluster {
         }
     }
 
+    /// Moves the replicas of a running server to an empty device. A server keeps the old copies until the new ones are
+    /// durable, which the model does in one step.
+    pub fn move_replicas(&mut self, id: ServerId) {
+        if self.servers[id.0 as usize].host.is_none() || self.servers[id.0 as usize].resume_time > self.now {
+            return;
+        }
+        self.flush_host(id);
+        let server = self.get_server(id);
+        (server.disk, server.unsynced) = Default::default();
+        self.deliver_event(id, Event::RewriteAllReplicas);
+        self.flush_host(id);
+        self.get_server(id).sync_writes(u64::MAX);
+        *self.counters.entry("replicas moved to another device").or_default() += 1;
+    }
+
     fn flush_host(&mut self, id: ServerId) {
         let now = self.read_clocks(id);
         let server = &mut self.servers[id.0 as usize];

@@ -16,6 +16,7 @@ use futures::future::join_all;
 use super::audit::{count_repairs, verify_durability};
 use super::checkpoints;
 use super::client::Client;
+use super::devices::{DEVICE_COUNT, detach_device};
 use super::exhaustion::{Resource, set_usage_level};
 use super::holder::FragmentImage;
 use super::process::Process;
@@ -31,11 +32,13 @@ const WALL_CLOCK_STEP_PROBABILITY: f64 = 0.03;
 const EXHAUSTION_PROBABILITY: f64 = 0.01;
 /// The same for the failure of a device.
 const DEVICE_FAILURE_PROBABILITY: f64 = 0.01;
+/// The same without a restart, and for a move of any server's replicas to another device.
+const LIVE_DEVICE_FAILURE_PROBABILITY: f64 = 0.04;
+const REPLICA_MOVE_PROBABILITY: f64 = 0.5;
 /// The same for a server that becomes slow.
 const SLOWNESS_PROBABILITY: f64 = 0.02;
 /// The same for a requested sweep. Scheduled sweeps are too rare to race with the faults.
 const SWEEP_PROBABILITY: f64 = 0.1;
-const DEVICE_COUNT: usize = 2;
 const CLIENT_COUNT: usize = 3;
 /// Longer than the lifetime of a provisional pin.
 const PIN_EXPIRY_DELAY: Duration = Duration::from_secs(60);
@@ -82,6 +85,17 @@ impl FaultInjector {
             }
             if world.get_time() < end_time && world.draw_bool(DEVICE_FAILURE_PROBABILITY) {
                 injector.spawn_fault(Self::fail_device);
+            }
+            if world.parameters.has_live_device_faults && world.get_time() < end_time {
+                if world.draw_bool(REPLICA_MOVE_PROBABILITY) {
+                    let server = injector.draw_server();
+                    world.get_cluster().move_replicas(server);
+                }
+                if world.draw_bool(LIVE_DEVICE_FAILURE_PROBABILITY) {
+                    injector.spawn_fault(async |injector| {
+                        detach_device(&injector.world, injector.draw_fault_duration()).await;
+                    });
+                }
             }
             if world.get_time() < end_time && world.draw_bool(SLOWNESS_PROBABILITY) {
                 injector.spawn_fault(Self::flap_speed);

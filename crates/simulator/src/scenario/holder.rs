@@ -21,6 +21,12 @@ struct StoredCopy {
 #[derive(Clone, Default)]
 pub(super) struct FragmentImage(BTreeMap<FragmentKey, StoredCopy>);
 
+impl From<FragmentImage> for FragmentDisk {
+    fn from(FragmentImage(copies): FragmentImage) -> Self {
+        Self { copies, ..Self::default() }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct FragmentDisk {
     pub retention_pressure: RetentionPressure,

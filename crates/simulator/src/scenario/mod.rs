@@ -16,6 +16,7 @@ mod audit;
 mod checkpoints;
 mod client;
 mod data;
+mod devices;
 mod exhaustion;
 mod faults;
 mod files;
@@ -68,6 +69,9 @@ pub const FILE_SEED_MIN: u64 = 1_000_000_000;
 
 /// In these seeds, each server has a limited link, and grants the payloads that cross it.
 pub const LIMITED_LINK_SEEDS: Range<u64> = 500_000_000..FILE_SEED_MIN;
+
+/// In these seeds, devices fail and return more often, and without a restart of their server.
+pub const LIVE_DEVICE_FAULT_SEEDS: Range<u64> = 400_000_000..500_000_000;
 
 /// These seeds have tiny thresholds, as do all that are congruent to them modulo the end of the range.
 pub const TINY_THRESHOLD_SEEDS: Range<u64> = 90..130;
@@ -125,6 +129,7 @@ struct Parameters {
     pub has_checkpoints: bool,
     pub has_files: bool,
     pub has_limited_links: bool,
+    pub has_live_device_faults: bool,
     pub has_incremental_variable: bool,
     pub fault_phase_duration: Duration,
     /// The probability of a new fault, about every 50 ms.
@@ -182,6 +187,7 @@ fn create_world(seed: u64, bugs: &DeliberateBugs, executor: &LocalPool) -> Rc<Wo
         has_checkpoints: seed < FILE_SEED_MIN && (is_mild || rng.random_bool(0.5)),
         has_files: seed >= FILE_SEED_MIN,
         has_limited_links: LIMITED_LINK_SEEDS.contains(&seed),
+        has_live_device_faults: LIVE_DEVICE_FAULT_SEEDS.contains(&seed),
         has_incremental_variable: rng.random_bool(0.5),
         fault_phase_duration: Duration::from_secs(choose_value(rng, &[3, 8, 15])),
         fault_probability: choose_value(rng, if is_mild { &[0.005, 0.02] } else { &[0.05, 0.15, 0.3] }),

@@ -60,6 +60,10 @@ pub(super) async fn handle_request(
             world.call_maintenance(server, |maintenance| maintenance.handle_bad_fragment(scope, fragment));
             Response::Done
         }
+        Request::ReportInventoryChange { group, holder } => {
+            world.call_maintenance(server, |maintenance| maintenance.handle_inventory_change(group, holder));
+            Response::Done
+        }
         Request::Pool(request) => Response::Pool(call_pool(world, server, &request)?),
         request => panic!("the simulator does not serve {request:?}"),
     };

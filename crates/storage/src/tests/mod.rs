@@ -1,5 +1,6 @@
 //! Seeded tests of a whole target on real files. They are unit tests because they reach into the simulated disk.
 
+mod access;
 mod crash;
 mod damage;
 pub(crate) mod fixture;

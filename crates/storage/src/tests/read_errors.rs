@@ -18,14 +18,14 @@ const SEGMENT_BYTES: u64 = 2 * MIB as u64;
 type ReadError = Option<(FileId, Range<u64>, Errno)>;
 
 /// Opens the target without io_uring, whose reads the simulated disk does not see.
-fn open_with_error(fixture: &Fixture, read_error: ReadError) -> Result<Target> {
+pub(super) fn open_with_error(fixture: &Fixture, read_error: ReadError) -> Result<Target> {
     let disk = Arc::new(Disk::open(&fixture.options.directory)?);
     disk.faults.simulation.lock().read_error = read_error;
     let tuning = Tuning { is_io_uring_enabled: false, ..fixture.tuning };
     Ok(Target::start(Arc::clone(&disk), &fixture.options, tuning).inspect_err(|_| disk.unlock())?.0)
 }
 
-fn set_read_error(target: &Target, read_error: ReadError) {
+pub(super) fn set_read_error(target: &Target, read_error: ReadError) {
     target.shared.disk.faults.simulation.lock().read_error = read_error;
 }
 
