@@ -39,7 +39,8 @@ A fourth attempt had a timeout of 300 s. I stopped it after three minutes of rea
 12 MB/s for over a minute. So the collapse sustains itself, and a longer timeout is no remedy.
 
 Afterwards I erased all disks and reused the pool's id. Every new server took the same server for the leader, and `pool format`
-did not finish until all were restarted. A delayed datagram of the old pool is the likely source of that hint. This is not fixed.
+did not finish until all were restarted. The erased servers had kept a hint of the old pool alive among themselves, and a hint
+counted as a formatted pool. Now a server without state passes no hint on and forgets one after 3 s, and hints carry their pool's lineage.
 
 ### At the third release's size
 

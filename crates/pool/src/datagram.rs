@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::detector::{self, DelaySamples, Report};
+use crate::format::has_pool_state;
 use crate::node::Node;
 use crate::speed::{self, SpeedMessage};
 use crate::view::{LeaderHint, Update, Versions};
@@ -125,7 +126,7 @@ fn seal_body(node: &Node, body: Body) -> Vec<u8> {
         format_version: WIRE_FORMAT_VERSION,
         sender: node.get_address().into(),
         versions: node.view.get_versions(),
-        leader: node.view.get_leader(),
+        leader: node.view.get_leader().filter(|_| has_pool_state(node)),
         time_floor: node.timekeeper.clock.get_floor(),
         delay_samples: node.detector.delays.list_samples(Instant::now()),
         body,
@@ -193,6 +194,7 @@ fn handle_datagram(node: &Arc<Node>, source: SocketAddr, datagram: Datagram) {
     node.detector.delays.merge_samples(Instant::now(), delay_samples);
     node.timekeeper.raise_floor(time_floor);
     if let Some(leader) = leader {
+        node.detector.record_leader_hint();
         node.view.offer_leader(leader);
     }
     let send_acknowledgment = |address, nonce, origin| {

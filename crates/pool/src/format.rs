@@ -82,5 +82,10 @@ pub(crate) fn handle_inspect(node: &Node, address: &str) -> Result<bool> {
 }
 
 pub(crate) fn is_formatted(node: &Node) -> bool {
-    node.view.get_map().is_some() || node.view.get_leader().is_some() || node.voter.get_voter().is_some()
+    has_pool_state(node) || node.view.get_leader().is_some()
+}
+
+/// A server without state neither passes a leader hint on nor keeps it for long, because the hint's pool may be erased.
+pub(crate) fn has_pool_state(node: &Node) -> bool {
+    node.view.get_map().is_some() || node.voter.get_voter().is_some()
 }

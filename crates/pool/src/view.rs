@@ -45,6 +45,8 @@ pub(crate) fn compute_map_digest(map: &PoolMap) -> u32 {
 /// Where the pool service's leader was last known to be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LeaderHint {
+    /// See [`MapStamp::lineage`]. Terms of different lineages are not comparable.
+    pub lineage: u64,
     /// The Raft term and leader, which orders leaders.
     pub leadership: (u64, VoterId),
     /// Orders the hints of one leader.
@@ -233,12 +235,20 @@ impl View {
 
     pub fn offer_leader(&self, hint: LeaderHint) {
         self.state.send_if_modified(|state| {
-            let is_newer = state.leader.as_ref().is_none_or(|current| hint.get_rank() > current.get_rank());
+            let Publication { map, stamp, .. } = &state.publication;
+            let is_newer = state.leader.as_ref().is_none_or(|current| match current.lineage == hint.lineage {
+                true => hint.get_rank() > current.get_rank(),
+                false => map.is_none() || current.lineage != stamp.lineage,
+            });
             if is_newer {
                 state.leader = Some(hint);
             }
             is_newer
         });
+    }
+
+    pub fn forget_leader(&self) {
+        self.state.send_if_modified(|state| state.leader.take().is_some());
     }
 
     pub fn set_instance(&self, instance: ServerInstance) {
@@ -281,6 +291,17 @@ mod tests {
         };
         let stamp = MapStamp { lineage, log_index: 0, digest: compute_map_digest(&map) };
         Publication { map: Some(Arc::new(map)), stamp, catalog: VersionedCatalog::default() }
+    }
+
+    #[test]
+    fn a_leader_of_another_lineage_never_outranks_the_own() {
+        let view = View::new(make_publication(7, [1, 1, 1]));
+        let lineages = [(8, 9), (7, 1), (8, 10)].map(|(lineage, term)| {
+            let (address, voters) = Default::default();
+            view.offer_leader(LeaderHint { lineage, leadership: (term, 1), membership_index: 0, address, voters });
+            view.get_leader().unwrap().lineage
+        });
+        assert_eq!(lineages, [8, 7, 7]);
     }
 
     #[test]

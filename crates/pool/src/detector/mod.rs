@@ -30,6 +30,7 @@ pub(crate) use reports::{Report, confirm_failure, receive_heartbeat, receive_rep
 use timer::KernelTimer;
 
 use crate::datagram::{Body, Probe, send_to_all};
+use crate::format::has_pool_state;
 use crate::node::Node;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,6 +43,8 @@ const LEADER_PROBE_TICK_COUNT: u64 = 8;
 /// For this long after its own start, a server does not suspect the instances from before: the whole pool may be
 /// starting, and they are about to be replaced.
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// A server without state forgets a leader hint that is not repeated within this time.
+const LEADER_HINT_LIFETIME: Duration = Duration::from_secs(3);
 /// The minimum time between two service checks of one suspect.
 const REPEAT_DELAY: Duration = Duration::from_millis(500);
 
@@ -90,6 +93,8 @@ pub(crate) struct Detector {
     /// The last leader whose failure this voter has confirmed, and when.
     failed_leader: Mutex<Option<(ServerInstance, Instant)>>,
     running_checks: Mutex<HashSet<(Check, ServerInstance)>>,
+    /// When a datagram last named a leader.
+    leader_hint_time: Mutex<Option<Instant>>,
     /// A member of the pool that is not among the seeds.
     contact: Mutex<Option<String>>,
     /// Held during a disk measurement.
@@ -100,6 +105,10 @@ impl Detector {
     /// Returns the response timeout that grows with the delays of the whole pool, but not with those of single servers.
     pub fn get_common_response_timeout(&self) -> Duration {
         self.delays.get_common_response_timeout(Instant::now())
+    }
+
+    pub fn record_leader_hint(&self) {
+        *self.leader_hint_time.lock() = Some(Instant::now());
     }
 
     pub fn set_contact(&self, address: String) {
@@ -113,6 +122,10 @@ pub(crate) async fn probe_servers(node: Arc<Node>) -> Result<()> {
     let timer = KernelTimer::new()?;
     for tick in 0_u64.. {
         let (map, instance) = (node.view.get_map(), node.view.get_instance());
+        let hint_time = *node.detector.leader_hint_time.lock();
+        if !has_pool_state(&node) && hint_time.is_some_and(|time| time.elapsed() > LEADER_HINT_LIFETIME) {
+            node.view.forget_leader();
+        }
         let mut targets = Vec::new();
         if let Some(map) = &map {
             targets.extend(choose_target(&node, map, instance.map(|instance| instance.server)));

@@ -96,6 +96,8 @@ impl Leader {
         while self.confirm_leadership().await.is_err() {
             sleep(EXPIRY_INTERVAL_MIN).await;
         }
+        // Only now does it surely have a map, and so the lineage.
+        self.publish_hint(node);
         let expire_pins = async {
             start_clock(node).await;
             self.expire_pins().await;
@@ -227,7 +229,11 @@ impl Leader {
 
     fn publish_hint(&self, node: &Node) {
         let membership = self.get_membership();
+        // The id of the first leader becomes the lineage.
+        let lineage =
+            node.view.get_map().map_or(self.leadership.1, |_| node.view.get_state().publication.stamp.lineage);
         node.view.offer_leader(LeaderHint {
+            lineage,
             leadership: self.leadership,
             membership_index: membership.log_id().map_or(0, |log_id| log_id.index),
             address: node.get_address().into(),

@@ -34,6 +34,24 @@ async fn format_needs_every_server_and_cannot_bootstrap_a_second_pool() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn format_succeeds_after_the_servers_of_a_pool_were_erased_in_turn() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.kill_servers(0..4).await;
+    for index in 0..4 {
+        cluster.replace_disk(index, None);
+        cluster.start_server(index);
+    }
+    // The last server of the old pool tells the erased ones its leader.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.kill_servers([4]).await;
+    cluster.replace_disk(4, None);
+    cluster.start_server(4);
+    assert_eq!(cluster.execute(0, cluster.make_format()).await, Ok(PoolReply::Done));
+    cluster.wait_for_registrations().await;
+    cluster.create_container("storm").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn catalog_changes_reach_every_server() {
     let cluster = Cluster::start(20).await;
     let container = cluster.create_container("storm").await.id;
