@@ -11,8 +11,8 @@ use epochstore_placement::{Placement, choose_group_count};
 use epochstore_pool::{MembershipChange, PoolState};
 use epochstore_protocol::{
     ChunkBox, ChunkRegion, Commit, CommitId, CommitPart, ContainerId, Epoch, Extent, Generation, GroupId, GroupRequest,
-    Incarnation, Mutation, NewServer, NewStripe, ObjectId, PoolId, PoolRequest, ReplicaWrite, ServerId, ServerInstance,
-    StripeId, StripeShape,
+    Incarnation, Mutation, NewServer, NewStripe, ObjectId, PoolId, PoolRequest, ServerId, ServerInstance, StripeId,
+    StripeShape,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -123,11 +123,7 @@ impl Pool {
                 });
             }
             Action::Persist { sequence, writes } => {
-                for (_, write) in writes {
-                    if let ReplicaWrite::Checkpoint(bytes) | ReplicaWrite::Append(bytes) = write {
-                        self.costs.written_bytes += bytes.len();
-                    }
-                }
+                self.costs.written_bytes += writes.iter().map(|(_, write)| write.get_length()).sum::<usize>();
                 self.inboxes[index].push(Event::Persisted { sequence });
             }
             Action::Pool { token, request } => {

@@ -15,9 +15,8 @@ mod linking;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochstore_protocol::{
-    ConfigurationId, ConfigurationSwap, Epoch, GroupConfiguration, GroupId, ReplicaKey, Result, ServerId,
+    ConfigurationId, ConfigurationSwap, Epoch, GroupConfiguration, GroupId, ReplicaKey, Result, Rope, ServerId,
     ServerInstance,
 };
 
@@ -75,7 +74,7 @@ enum Step {
     /// `pending` has the received bytes of each replica that is not yet durable, this host's included. Those in
     /// `links` get that message instead of `image`.
     Install {
-        image: Bytes,
+        image: Rope,
         links: BTreeMap<ServerInstance, PeerMessage>,
         pending: BTreeMap<ServerInstance, u64>,
     },
@@ -228,7 +227,7 @@ impl Activation {
         }
     }
 
-    fn send_chunk(&self, replica: ServerInstance, image: &Bytes, offset: u64, context: &mut Context) {
+    fn send_chunk(&self, replica: ServerInstance, image: &Rope, offset: u64, context: &mut Context) {
         if replica != context.options.instance {
             let chunk = ImageChunk::new(image, offset, context.options.transfer_chunk_bytes);
             let message = PeerMessage::Install { configuration: self.configuration.clone(), chunk };
@@ -361,7 +360,7 @@ impl Activation {
             }
             TransferStep::Complete(image) => {
                 context.count_rare_event("log fetched from another server");
-                let fetched = Replica::decode_image(key, &image, &context.options)?;
+                let fetched = Replica::decode_image(key, image, &context.options)?;
                 let state = match earlier.as_deref() {
                     None if !fetched.is_witness() => fetched.state,
                     earlier => fetched.continue_state(earlier.cloned(), &context.options)?,
@@ -381,7 +380,7 @@ impl Activation {
         self.enter_install(image, BTreeMap::new(), context);
     }
 
-    fn enter_install(&mut self, image: Bytes, links: BTreeMap<ServerInstance, PeerMessage>, context: &mut Context) {
+    fn enter_install(&mut self, image: Rope, links: BTreeMap<ServerInstance, PeerMessage>, context: &mut Context) {
         let pending = self.configuration.replicas.iter().map(|replica| (*replica, 0)).collect();
         self.enter_step(Step::Install { image, links, pending }, context);
     }
@@ -401,7 +400,9 @@ impl Activation {
             if pending.is_empty() {
                 self.enter_step(Step::Record, context);
             }
-        } else if received_bytes > std::mem::replace(offset, received_bytes) && received_bytes < image.len() as u64 {
+        } else if received_bytes > std::mem::replace(offset, received_bytes)
+            && received_bytes < image.get_length() as u64
+        {
             let image = image.clone();
             self.restart_timer(context);
             self.send_chunk(replica, &image, received_bytes, context);

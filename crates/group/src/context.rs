@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochstore_placement::Placement;
 use epochstore_protocol::{
     Catalog, ContainerId, ContainerRecord, Epoch, Error, GroupId, GroupReply, MapVersion, ReplicaKey, ReplicaWrite,
-    Result, RetentionPressure, ServerId, ServerInstance, UsageLevels, encode,
+    Result, RetentionPressure, Rope, ServerId, ServerInstance, UsageLevels, encode,
 };
 
 use crate::entry::LogPosition;
@@ -214,6 +214,10 @@ impl Context {
     ) {
         self.writes.push((stored_key, write));
         self.pending_writes.push_back(PendingWrite { sequence: self.last_write_sequence + 1, key, position });
+    }
+
+    pub fn compact_replica(&mut self, stored_key: ReplicaKey, image: Rope) {
+        self.writes.push((stored_key, ReplicaWrite::Compact(image)));
     }
 
     pub fn remove_replica(&mut self, key: ReplicaKey) {

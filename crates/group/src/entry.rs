@@ -6,7 +6,7 @@
 //!
 //! A marker is a record about one stored replica. It repeats the position before it, and has one entry.
 
-use epochstore_index::{IndexUpdate, RetentionStep};
+use epochstore_index::{ArchiveStep, IndexUpdate, RetentionStep};
 use epochstore_protocol::{
     CatalogVersion, CommitId, ContainerId, Epoch, Error, Generation, GroupConfiguration, GroupId, Result,
     ServerInstance,
@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::MaintenanceCommand;
+use crate::transfer::ImageChunk;
 
 /// The count of records in a group's log, over all its configurations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +92,10 @@ pub(crate) enum Entry {
     Link(GroupConfiguration),
     /// In a marker: this stored log is a witness's, which lacks the state up to here.
     OmitState,
+    /// Moves values to the index's archive.
+    Archive(ArchiveStep),
+    /// In a marker of a witness: the next chunk of the leader's image. The last one ends the witness.
+    Backfill(ImageChunk),
 }
 
 /// Decodes one value from the start of `bytes`, and returns it with the remaining bytes.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use epochstore_index::GroupIndex;
 use epochstore_protocol::{
     ConfigurationId, Error, GroupConfiguration, RecoveredReplica, ReplicaKey, ReplicaWrite, Result, RetentionPressure,
-    ServerInstance, Threshold, decode, define_threshold, encode,
+    Rope, ServerInstance, Threshold, decode, define_threshold, encode,
 };
 
 use self::link::RecentRecords;
@@ -26,8 +26,8 @@ use crate::entry::{Entry, LogPosition, decode_prefix, split_record};
 use crate::message::{BackupProgress, PeerMessage};
 use crate::state::{FreedStripes, GroupState};
 
-/// Version of the image format, which is its first byte.
-const IMAGE_FORMAT_VERSION: u8 = 1;
+/// Version of the image format, which is its first byte. Version 1 lacks the length of the header.
+const IMAGE_FORMAT_VERSION: u8 = 2;
 /// With this many uncommitted records, a leader adds further entries to the next one.
 pub(crate) const PIPELINE_DEPTH_MAX: Threshold<usize> = define_threshold!(16, 1..=3);
 /// While an earlier record is missing, a backup keeps a whole pipeline of records and this many more. With less than a
@@ -68,7 +68,7 @@ pub(crate) struct Replica {
     /// If present, `state` has only its group and position.
     witness: Option<Witness>,
     /// Kept from the first fetch of a configuration's log on, so that all chunks come from one encoding.
-    sealed_images: BTreeMap<ConfigurationId, Bytes>,
+    sealed_images: BTreeMap<ConfigurationId, Rope>,
 }
 
 impl Replica {
@@ -91,7 +91,7 @@ impl Replica {
     }
 
     /// Restores the log of `key` from the result of [`Self::encode_image`].
-    pub fn decode_image(key: ReplicaKey, image: &[u8], options: &HostOptions) -> Result<Self> {
+    pub fn decode_image(key: ReplicaKey, image: Rope, options: &HostOptions) -> Result<Self> {
         let replica = Self::decode_any_image(image, options)?;
         if replica.state.group != key.group || !replica.has_log_of(key.configuration) {
             return Err(Error::Malformed(format!("the image of {:?} was given as {key:?}", replica.get_key())));
@@ -99,7 +99,7 @@ impl Replica {
         Ok(replica)
     }
 
-    fn decode_any_image(image: &[u8], options: &HostOptions) -> Result<Self> {
+    fn decode_any_image(image: Rope, options: &HostOptions) -> Result<Self> {
         let ((configuration, state, records), index) = split_image(image)?;
         let mut replica = Self::new(configuration, GroupState { index: GroupIndex::decode(index)?, ..state });
         records.iter().try_for_each(|record| replica.apply_stored_record(record, options))?;
@@ -107,7 +107,7 @@ impl Replica {
     }
 
     pub fn recover(recovered: &RecoveredReplica, options: &HostOptions) -> Result<Self> {
-        let (key, mut replica) = (recovered.key, Self::decode_any_image(&recovered.checkpoint, options)?);
+        let (key, mut replica) = (recovered.key, Self::decode_any_image(recovered.checkpoint.clone().into(), options)?);
         recovered.records.iter().try_for_each(|record| replica.apply_stored_record(record, options))?;
         if replica.state.group != key.group || replica.configuration.id < key.configuration {
             return Err(Error::Malformed(format!("the image of {:?} was stored as {key:?}", replica.get_key())));
@@ -133,34 +133,48 @@ impl Replica {
     }
 
     /// Encodes the state, with the records that a leader has written but not yet applied.
-    pub fn encode_image(&self, unapplied_records: &[Bytes]) -> Bytes {
+    pub fn encode_image(&self, unapplied_records: &[Bytes]) -> Rope {
         if let Some(witness) = &self.witness {
             return witness.encode_image(self.state.group, &self.configuration);
         }
         let index = self.state.index.encode();
         let Some(id) = self.predecessor else {
-            return join_image(&self.configuration, &self.state, unapplied_records, &index);
+            return join_image(&self.configuration, &self.state, unapplied_records, index);
         };
         let marker = encode_marker(self.state.position, &Entry::Link(self.configuration.clone()));
-        join_image(&GroupConfiguration { id, replicas: Vec::new() }, &self.state, &[marker], &index)
+        join_image(&GroupConfiguration { id, replicas: Vec::new() }, &self.state, &[marker], index)
     }
 
-    pub fn get_sealed_image(&mut self, configuration: ConfigurationId) -> &Bytes {
+    pub fn get_sealed_image(&mut self, configuration: ConfigurationId) -> &Rope {
         let image = self.sealed_images.remove(&configuration).unwrap_or_else(|| self.encode_image(&[]));
         self.sealed_images.entry(configuration).or_insert(image)
     }
 
     /// Replaces the stored image and log in one atomic write, and returns the image.
-    pub fn write_checkpoint(&mut self, unapplied_records: &[Bytes], context: &mut Context) -> Bytes {
+    pub fn write_checkpoint(&mut self, unapplied_records: &[Bytes], context: &mut Context) -> Rope {
         let image = self.encode_image(unapplied_records);
         self.write_image(image.clone(), LogPosition(self.state.position.0 + unapplied_records.len() as u64), context);
         image
     }
 
     /// Stores `image`, which must encode this replica's log up to `position`.
-    pub fn write_image(&mut self, image: Bytes, position: LogPosition, context: &mut Context) {
-        self.stored_size = StoredSize::new(image.len(), self.state.index.get_memory_bytes());
+    pub fn write_image(&mut self, image: Rope, position: LogPosition, context: &mut Context) {
+        self.reset_stored_size(image.get_length());
         context.write_replica(self.get_key(), self.get_stored_key(), ReplicaWrite::Checkpoint(image), position);
+    }
+
+    /// Replaces the stored image and log in the background, if they have grown enough for that.
+    pub fn compact_if_due(&mut self, unapplied_records: impl IntoIterator<Item = Bytes>, context: &mut Context) {
+        if self.is_checkpoint_due(context) {
+            let image = self.encode_image(&Vec::from_iter(unapplied_records));
+            self.reset_stored_size(image.get_length());
+            context.compact_replica(self.get_stored_key(), image);
+        }
+    }
+
+    fn reset_stored_size(&mut self, image_bytes: usize) {
+        let index = &self.state.index;
+        self.stored_size = StoredSize::new(image_bytes, index.sum_archive_bytes(), index.get_memory_bytes());
     }
 
     pub fn write_record(&mut self, record: Bytes, position: LogPosition, context: &mut Context) {
@@ -168,7 +182,7 @@ impl Replica {
         context.write_replica(self.get_key(), self.get_stored_key(), ReplicaWrite::Append(record), position);
     }
 
-    pub fn is_checkpoint_due(&self, context: &Context) -> bool {
+    fn is_checkpoint_due(&self, context: &Context) -> bool {
         let retention_pressure =
             context.usage_levels.find_exhausted().map_or(context.retention_pressure, |_| RetentionPressure::Severe);
         let (index_bytes, change_bytes_min) =
@@ -184,6 +198,7 @@ impl Replica {
         }
         match decode(entries)? {
             Entry::Link(configuration) if !self.is_witness() => self.set_linked_configuration(configuration),
+            Entry::Backfill(chunk) if self.is_witness() => _ = self.add_image_chunk(&chunk, options)?,
             Entry::OmitState => self.witness = Some(Witness::new(position)),
             _ => return Err(Error::Malformed(format!("a log record repeats {position:?}, but is no valid marker"))),
         }
@@ -267,19 +282,25 @@ impl Replica {
 /// What precedes the index in an image: the configuration, the rest of the state, and the records after it.
 type ImageHeader = (GroupConfiguration, GroupState, Vec<Bytes>);
 
-fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: &[u8]) -> Bytes {
-    let mut image = encode(&(IMAGE_FORMAT_VERSION, configuration, state, records));
-    image.extend_from_slice(index);
-    image.into()
+fn join_image(configuration: &GroupConfiguration, state: &GroupState, records: &[Bytes], index: Rope) -> Rope {
+    let mut image = Rope::from(Bytes::from_static(&[IMAGE_FORMAT_VERSION]));
+    image.push_delimited(encode(&(configuration, state, records)).into());
+    index.iter_parts().for_each(|part| image.push_part(part.clone()));
+    image
 }
 
-fn split_image(image: &[u8]) -> Result<(ImageHeader, &[u8])> {
-    let (version, rest) = decode_prefix::<u8>(image)?;
-    if version != IMAGE_FORMAT_VERSION {
-        let message = format!("the replica image has format version {version}, expected {IMAGE_FORMAT_VERSION}");
-        return Err(Error::Malformed(message));
+/// Returns the header and the encoded index.
+fn split_image(mut image: Rope) -> Result<(ImageHeader, Rope)> {
+    match image.take_prefix(1).map(|bytes| bytes[0]) {
+        Some(1) => {
+            let bytes = image.into_bytes();
+            decode_prefix(&bytes).map(|(header, index)| (header, bytes.slice_ref(index).into()))
+        }
+        Some(IMAGE_FORMAT_VERSION) => Ok((decode(&image.take_delimited().unwrap_or_default())?, image)),
+        version => Err(Error::Malformed(format!(
+            "the replica image has format version {version:?}, expected 1 to {IMAGE_FORMAT_VERSION}"
+        ))),
     }
-    decode_prefix(rest)
 }
 
 fn encode_marker(position: LogPosition, entry: &Entry) -> Bytes {
@@ -305,10 +326,10 @@ mod tests {
         let marker = encode_marker(LogPosition(2), &Entry::Link(GroupConfiguration { id, replicas: Vec::new() }));
         let ascending_copies = [
             create_copy(Bytes::from_static(b"undecodable"), &records),
-            create_copy(replica.encode_image(&[]), &[]),
-            create_copy(replica.encode_image(&[]), &records[..1]),
-            create_copy(replica.encode_image(&records), &[]),
-            create_copy(replica.encode_image(&records), &[marker]),
+            create_copy(replica.encode_image(&[]).into_bytes(), &[]),
+            create_copy(replica.encode_image(&[]).into_bytes(), &records[..1]),
+            create_copy(replica.encode_image(&records).into_bytes(), &[]),
+            create_copy(replica.encode_image(&records).into_bytes(), &[marker]),
         ];
         for pair in ascending_copies.windows(2) {
             assert_eq!(find_newest_replica(pair), 1);

@@ -1,6 +1,7 @@
 //! Transfer of a replica's image in bounded chunks, one at a time.
 
 use bytes::Bytes;
+use epochstore_protocol::Rope;
 use serde::{Deserialize, Serialize};
 
 /// A part of an image. An empty chunk asks only for the receiver's progress.
@@ -13,38 +14,42 @@ pub(crate) struct ImageChunk {
 
 impl ImageChunk {
     /// Returns at most `chunk_bytes` of `image`, from `offset`.
-    pub fn new(image: &Bytes, offset: u64, chunk_bytes: usize) -> Self {
-        let start = usize::try_from(offset).unwrap_or(usize::MAX).min(image.len());
-        let end = start.saturating_add(chunk_bytes.max(1)).min(image.len());
-        Self { total_bytes: image.len() as u64, offset: start as u64, bytes: image.slice(start..end) }
+    pub fn new(image: &Rope, offset: u64, chunk_bytes: usize) -> Self {
+        let start = usize::try_from(offset).unwrap_or(usize::MAX).min(image.get_length());
+        let bytes = image.read_chunk(start, chunk_bytes.max(1));
+        Self { total_bytes: image.get_length() as u64, offset: start as u64, bytes }
     }
 }
 
 /// The chunks of one image that have arrived. It grows only by bytes that were received, never by a claimed length.
 #[derive(Default)]
-pub(crate) struct ImageBuffer(Vec<u8>);
+pub(crate) struct ImageBuffer(Vec<ImageChunk>);
 
 /// The effect of a chunk on an [`ImageBuffer`].
 pub(crate) enum TransferStep {
     /// It was a duplicate, or out of order.
     Ignored,
     Advanced,
-    Complete(Bytes),
+    Complete(Rope),
 }
 
 impl ImageBuffer {
     pub fn get_received_bytes(&self) -> u64 {
-        self.0.len() as u64
+        self.0.last().map_or(0, |chunk| chunk.offset + chunk.bytes.len() as u64)
+    }
+
+    pub fn get_chunks(&self) -> &[ImageChunk] {
+        &self.0
     }
 
     pub fn add_chunk(&mut self, chunk: &ImageChunk) -> TransferStep {
         if chunk.offset != self.get_received_bytes() || chunk.bytes.is_empty() {
             return TransferStep::Ignored;
         }
-        self.0.extend_from_slice(&chunk.bytes);
+        self.0.push(chunk.clone());
         if self.get_received_bytes() < chunk.total_bytes {
             return TransferStep::Advanced;
         }
-        TransferStep::Complete(std::mem::take(&mut self.0).into())
+        TransferStep::Complete(self.0.drain(..).map(|chunk| chunk.bytes).collect())
     }
 }

@@ -70,9 +70,10 @@ fn measure_memory(make_piece: fn(u64, u32) -> ChunkRegion) {
     println!("per stripe: {resident_bytes} resident bytes, {:?} to build, validate and apply", duration / STRIPE_COUNT);
     let (checkpoints, encode_duration) =
         measure_duration(|| drivers.iter().map(|driver| driver.index.encode()).collect::<Vec<_>>());
-    let (_indexes, decode_duration) =
-        measure_duration(|| checkpoints.iter().map(|bytes| GroupIndex::decode(bytes).unwrap()).collect::<Vec<_>>());
-    let encoded_bytes = checkpoints.iter().map(Vec::len).sum::<usize>() / STRIPE_COUNT as usize;
+    let (_indexes, decode_duration) = measure_duration(|| {
+        checkpoints.iter().map(|image| GroupIndex::decode(image.clone()).unwrap()).collect::<Vec<_>>()
+    });
+    let encoded_bytes = checkpoints.iter().map(|image| image.get_length()).sum::<usize>() / STRIPE_COUNT as usize;
     println!(
         "{STRIPE_COUNT} stripes: {encoded_bytes} checkpoint bytes each, encode {encode_duration:.0?}, decode {decode_duration:.0?}"
     );

@@ -3,12 +3,14 @@
 //! A box differs if it was written or punched in between, unless both epochs see the same stored bytes, as they do
 //! after a rollback. A cursor names a row rather than a piece, so it stays valid when a swap cuts or merges pieces.
 
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use epochstore_protocol::{
     Change, ChunkBox, ChunkRegion, Epoch, Error, ObjectId, QueryResult, Result, Span, ValueKey, decode, encode,
 };
+use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{get_rows_from, subtract_holes};
@@ -69,6 +71,22 @@ impl Container {
         Ok(QueryResult::Changes { changes: page.changes, cursor })
     }
 
+    /// Returns the keys from `first_key` on that may differ between `epochs`, ascending, and whether each does.
+    fn iter_value_changes(
+        &self,
+        first_key: &ValueKey,
+        epochs: [Epoch; 2],
+    ) -> impl Iterator<Item = (Cow<'_, ValueKey>, bool)> {
+        let table_keys = self.values.versions.range(first_key..).map(move |(key, versions)| {
+            let [old, new] = epochs.map(|epoch| select_visible(versions, epoch).map(|(_, value)| value));
+            (Cow::Borrowed(key), old != new)
+        });
+        // No other version shares the stripes of an archived value, so its key differs if only one epoch sees it.
+        let archived_keys = self.archive.iter_differing_keys(first_key, ObjectId(u128::MAX), epochs);
+        let archived_keys = archived_keys.map(|key| (Cow::Owned(key), true));
+        table_keys.merge_join_by(archived_keys, |left, right| left.0.cmp(&right.0)).map(EitherOrBoth::into_right)
+    }
+
     fn fill_page(&self, page: &mut ChangePage, start: &Cursor, base: Epoch, epoch: Epoch) -> ControlFlow<Cursor> {
         let (first_chunk, first_key) = match start {
             Cursor::Row(key, _) => (*key, make_first_key(key.object, Bytes::new())),
@@ -77,7 +95,7 @@ impl Container {
             }
         };
         let mut chunks = self.chunks.slots.range(first_chunk..).peekable();
-        let mut values = self.values.versions.range(first_key..).peekable();
+        let mut values = self.iter_value_changes(&first_key, [base, epoch]).peekable();
         loop {
             let next_value_object = values.peek().map(|(key, _)| key.object);
             if let Some((&key, &slot)) =
@@ -91,14 +109,13 @@ impl Container {
                     return ControlFlow::Break(Cursor::Row(key, first_row));
                 }
                 page.add_boxes(key, find_changed_boxes(&self.chunks.slab[slot], first_row, base, epoch))?;
-            } else if let Some((key, versions)) = values.next() {
+            } else if let Some((key, is_changed)) = values.next() {
                 if page.is_full() {
-                    return ControlFlow::Break(Cursor::Value(key.clone()));
+                    return ControlFlow::Break(Cursor::Value(key.into_owned()));
                 }
-                let [old, new] = [base, epoch].map(|epoch| select_visible(versions, epoch).map(|(_, value)| value));
-                if old != new {
+                if is_changed {
                     page.key_bytes += key.dkey.len() + key.akey.len();
-                    page.changes.push(Change::Value(key.clone()));
+                    page.changes.push(Change::Value(key.into_owned()));
                 }
             } else {
                 return ControlFlow::Continue(());

@@ -10,7 +10,7 @@ impl Container {
     pub fn check_new_stripes(&self, update: &IndexUpdate) -> Result<()> {
         let inline_ids = update.iter_inline_stripes().map(|stripe| stripe.id);
         let mut ids = update.stripes.iter().map(|stripe| stripe.id).chain(inline_ids);
-        match ids.find(|&id| self.stripes.find_slot(id).is_some()) {
+        match ids.find(|&id| self.find_holders(id).is_some()) {
             Some(id) => Err(Error::InvalidArgument(format!("another commit has introduced stripe {id}"))),
             None => Ok(()),
         }

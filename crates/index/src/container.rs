@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use epochstore_protocol::{Epoch, Error, ObjectId, Result, Retention, StripeId};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::Archive;
 use crate::chunk::ChunkTable;
 use crate::expiry::{Expiry, PunchScope, Sweep};
 use crate::stripe::ExtentRef;
@@ -39,6 +40,9 @@ pub struct Container {
     pub unmeasured_extents: BTreeSet<ExtentRef>,
     /// Makes merges and rewrites of wasteful stripes alternate, so that neither starves.
     pub was_last_swap_merge: bool,
+    /// An image stores it after the rest of the index.
+    #[serde(skip)]
+    pub archive: Archive,
     /// Everything that is not part of the latest state, by the epoch at which it ended.
     #[serde(skip)]
     pub expiries: BTreeSet<Expiry>,

@@ -31,8 +31,8 @@ pub enum Subject {
     Punch(Box<PunchScope>),
     /// The tombstone of a destroyed object.
     Tombstone(Box<ObjectId>),
-    /// Sorts after everything else at its epoch. It is only a range bound.
-    Last,
+    /// The sections of the archive that end at the epoch. It sorts last, so it is also the upper bound of an epoch.
+    Sections,
 }
 
 pub type Expiry = (Epoch, Subject);

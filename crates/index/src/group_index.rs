@@ -10,7 +10,10 @@ use epochstore_protocol::{
 use crate::container::Container;
 use crate::intent::{Intent, QueryScope};
 use crate::piece::LAST_EPOCH;
-use crate::{HolderChange, IndexUpdate, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
+use crate::records::{
+    ArchiveCursor, ArchiveStep, HolderChange, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap,
+};
+use crate::update::IndexUpdate;
 
 /// The version index of one group: a deterministic function of the calls that take `&mut self`.
 ///
@@ -107,16 +110,15 @@ impl GroupIndex {
         self.intents.get(&id).map(|intent| &intent.update)
     }
 
-    /// Removes a container with its intents, and returns all its stripes.
-    pub fn delete_container(&mut self, container: ContainerId) -> Vec<StripeLocation> {
+    /// Removes a container with its intents.
+    pub fn delete_container(&mut self, container: ContainerId) {
         for (_, intent) in self.intents.extract_if(.., |_, intent| intent.update.container == container) {
             self.memory_bytes -= intent.estimate_memory_bytes();
         }
         self.guard_intents.retain(|id| self.intents.contains_key(id));
-        let Some(container) = self.containers.remove(&container) else { return Vec::new() };
+        let Some(container) = self.containers.remove(&container) else { return };
         self.memory_bytes -= container.estimate_memory_bytes();
         self.inline_bytes -= container.stripes.inline.get_memory_bytes();
-        container.stripes.list_locations()
     }
 }
 
@@ -219,6 +221,23 @@ impl GroupIndex {
         self.modify_container(step.container, |state| state.apply_retention(retention, step.data_count_max))
     }
 
+    /// Continues the search at `cursor` for a bounded time, and returns the step to log next, if it found one.
+    pub fn plan_archiving(&self, container: ContainerId, cursor: &mut ArchiveCursor) -> Option<ArchiveStep> {
+        self.read_container(container, |state| state.plan_archiving(container, cursor))
+    }
+
+    /// Applies a step, however old it is. It changes no read's result, and frees no stripe.
+    pub fn apply_archiving(&mut self, step: &ArchiveStep) {
+        if self.containers.contains_key(&step.container) {
+            self.modify_container(step.container, |state| state.apply_archiving(step));
+        }
+    }
+
+    /// Returns the part of [`Self::get_memory_bytes`] that images share instead of encoding it.
+    pub fn sum_archive_bytes(&self) -> usize {
+        self.containers.values().map(|container| container.archive.totals.memory_bytes as usize).sum()
+    }
+
     /// Returns whether [`Self::plan_rewrite`] would return a plan. It is cheap.
     pub fn has_rewrite_work(&self, container: ContainerId) -> bool {
         self.containers.get(&container).is_some_and(Container::has_rewrite_work)
@@ -261,23 +280,25 @@ impl GroupIndex {
 impl GroupIndex {
     /// Returns where a stripe's fragments are.
     pub fn get_stripe(&self, container: ContainerId, stripe: StripeId) -> Option<StripeLocation> {
-        let stripes = &self.containers.get(&container)?.stripes;
-        stripes.get_locations(vec![stripes.find_slot(stripe)?]).pop()
+        self.containers.get(&container)?.find_location(stripe)
     }
 
     /// Returns whether the index records `holder` as the holder of `fragment`.
     pub fn is_copy_referenced(&self, container: ContainerId, fragment: FragmentId, holder: ServerId) -> bool {
-        self.containers.get(&container).is_some_and(|container| container.stripes.get_holder(fragment) == Some(holder))
+        let holders = self.containers.get(&container).and_then(|container| container.find_holders(fragment.stripe));
+        holders.and_then(|holders| holders.get(usize::from(fragment.index))) == Some(&holder)
     }
 
-    /// Returns each distinct holder list with its container and stripe count. There are few, however many stripes.
+    /// Returns the holder lists, each with its container and stripe count. There are few, however many stripes. A list
+    /// appears twice if only some of its stripes are archived.
     pub fn iter_holder_lists(&self) -> impl Iterator<Item = (ContainerId, &[ServerId], u64)> {
         self.containers.iter().flat_map(|(&id, container)| {
-            container.stripes.iter_holder_lists().map(move |(holders, count)| (id, holders, count))
+            let lists = container.stripes.holder_lists.iter_lists().chain(container.archive.holder_lists.iter_lists());
+            lists.map(move |(_, holders, count)| (id, holders, count))
         })
     }
 
-    /// Returns up to `limit` stripes whose holder list satisfies `is_selected`, which is called once per distinct list.
+    /// Returns up to `limit` stripes whose holder list satisfies `is_selected`, which is called once per list.
     pub fn list_stripes(
         &self,
         container: ContainerId,
@@ -285,13 +306,15 @@ impl GroupIndex {
         limit: usize,
         is_selected: impl FnMut(&[ServerId]) -> bool,
     ) -> StripePage {
-        self.read_container(container, |container| container.stripes.list_page(cursor, limit, is_selected))
+        self.read_container(container, |container| container.list_stripes(cursor, limit, is_selected))
     }
 
     /// Replaces a fragment's holder, unless the stripe is gone, the holder is not `old_holder`, or `new_holder` holds
     /// another fragment of the stripe. Returns whether `new_holder` holds the fragment now, so a repeat returns `true`.
     pub fn apply_relocation(&mut self, relocation: &HolderChange) -> bool {
-        self.containers.get_mut(&relocation.container).is_some_and(|container| container.stripes.relocate(relocation))
+        self.containers.get_mut(&relocation.container).is_some_and(|container| {
+            container.archive.relocate(relocation).unwrap_or_else(|| container.stripes.relocate(relocation))
+        })
     }
 }
 

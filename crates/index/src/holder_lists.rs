@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochstore_protocol::{Result, ServerId};
+use epochstore_protocol::{MEMBER_COUNT_MAX, PARITY_FRAGMENT_COUNT, Result, ServerId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::consistency::ensure_consistent;
+use crate::records::HolderChange;
 use crate::slab::Slab;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +47,25 @@ impl HolderLists {
         }
     }
 
+    /// Moves one stripe from the list in `slot` to that after `change`, unless its holder is not `old_holder`, or
+    /// `new_holder` holds another of its fragments. Returns whether `new_holder` holds the fragment afterwards.
+    pub fn change_holder(&mut self, slot: &mut u32, change: &HolderChange) -> bool {
+        let (index, mut holders) = (usize::from(change.fragment.index), self.get_holders(*slot).to_vec());
+        if holders.get(index) == Some(&change.old_holder) && !holders.contains(&change.new_holder) {
+            holders[index] = change.new_holder;
+            let old_slot = std::mem::replace(slot, self.acquire_list(&holders));
+            self.release_list(old_slot);
+        }
+        holders.get(index) == Some(&change.new_holder)
+    }
+
+    /// Checks that each list can be that of a stripe with fragments.
+    pub fn validate_widths(&self) -> Result<()> {
+        let widths = PARITY_FRAGMENT_COUNT + 1..=MEMBER_COUNT_MAX;
+        let is_valid = |list: &HolderList| widths.contains(&list.holders.len()) && list.holders.iter().all_unique();
+        ensure_consistent(self.slab.iter_from(0).all(|(_, list)| is_valid(list)), "a holder list fits no stripe")
+    }
+
     pub fn get_holders(&self, slot: u32) -> &[ServerId] {
         &self.slab[slot].holders
     }
@@ -59,11 +80,9 @@ impl HolderLists {
     }
 
     /// Rebuilds what an image omits, from the list slot of each stripe.
-    pub fn restore(&mut self, references: impl Iterator<Item = u32>) -> Result<()> {
-        for slot in references {
-            ensure_consistent(self.slab.get(slot).is_some(), "a stripe's holder list is missing")?;
-            self.slab[slot].stripe_count += 1;
-        }
+    pub fn restore(&mut self, mut references: impl Iterator<Item = u32>) -> Result<()> {
+        let is_complete = references.all(|slot| self.slab.get_mut(slot).map(|list| list.stripe_count += 1).is_some());
+        ensure_consistent(is_complete, "a stripe's holder list is missing")?;
         self.slab.iter_from(0).try_for_each(|(slot, list)| {
             let is_distinct = self.slots.insert(list.holders.clone(), slot).is_none();
             ensure_consistent(is_distinct && list.stripe_count > 0, "a holder list is repeated or unused")

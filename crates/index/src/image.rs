@@ -3,8 +3,12 @@
 //! An image holds the primary state with its slot numbers, and omits every lookup table and counter. Decoding
 //! derives those again, and on the way checks each reference that later calls follow without a check.
 
-use epochstore_protocol::{Error, InlineStripe, Result, decode, encode_into};
+use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use epochstore_protocol::{CommitId, ContainerId, Error, InlineStripe, Result, Rope, decode, encode};
+
+use crate::archive::Archive;
 use crate::bounds::Bounds;
 use crate::consistency::ensure_consistent;
 use crate::container::Container;
@@ -14,38 +18,48 @@ use crate::intent::Intent;
 use crate::piece::{Filter, LAST_EPOCH};
 use crate::value_table::make_version_expiry;
 
-/// The first byte of an image. Version 1 lacks the last section, which has the inline stripes of each container.
-const FORMAT_VERSION: u8 = 2;
+/// The first byte of an image. Version 1 lacks the inline stripes of each container. Version 3 adds the length of that
+/// encoding before it, and the archive of each container after it.
+const FORMAT_VERSION: u8 = 3;
 
 impl GroupIndex {
-    /// Serializes the index. Indexes that applied the same calls have the same encoding.
-    pub fn encode(&self) -> Vec<u8> {
-        encode_index(self)
+    /// Serializes the index. The result shares the archives' bytes, so the time does not depend on their stripes.
+    /// Indexes that applied the same calls have the same encoding.
+    pub fn encode(&self) -> Rope {
+        let inline_stripes = Vec::from_iter(self.containers.values().map(|state| state.stripes.inline.list_stripes()));
+        let mut image = Rope::from(Bytes::from_static(&[FORMAT_VERSION]));
+        image.push_delimited(encode(&(&self.containers, &self.intents, inline_stripes)).into());
+        self.containers.values().for_each(|container| container.archive.encode_into(&mut image));
+        image
     }
 
     /// Restores an index that behaves exactly like the encoded one. Fails with `Malformed` on inconsistent bytes.
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        decode_index(bytes)
+    pub fn decode(mut image: Rope) -> Result<Self> {
+        // One section would otherwise keep the whole of a contiguous image in memory.
+        let is_contiguous = image.iter_parts().len() == 1;
+        let retain_bytes = |bytes: Bytes| if is_contiguous { Bytes::copy_from_slice(&bytes) } else { bytes };
+        let version = image.take_prefix(1).map(|bytes| bytes[0]);
+        restore_index(match version {
+            Some(1) => decode(&image.into_bytes()).map(|(containers, intents)| (containers, intents, Vec::new()))?,
+            Some(2) => decode(&image.into_bytes())?,
+            Some(FORMAT_VERSION) => {
+                let mut primary: PrimaryState = decode(&image.take_delimited().unwrap_or_default())?;
+                for container in primary.0.values_mut() {
+                    container.archive = Archive::decode_from(&mut image, retain_bytes)?;
+                }
+                ensure_consistent(image.get_length() == 0, "bytes follow the last archive").map(|()| primary)?
+            }
+            _ => {
+                let message = format!("index image has format version {version:?}, expected 1 to {FORMAT_VERSION}");
+                return Err(Error::Malformed(message));
+            }
+        })
     }
 }
 
-fn encode_index(index: &GroupIndex) -> Vec<u8> {
-    let inline_stripes: Vec<_> =
-        index.containers.values().map(|container| container.stripes.inline.list_stripes()).collect();
-    encode_into(&(&index.containers, &index.intents, inline_stripes), vec![FORMAT_VERSION])
-}
+type PrimaryState = (BTreeMap<ContainerId, Container>, BTreeMap<CommitId, Intent>, Vec<Vec<InlineStripe>>);
 
-fn decode_index(bytes: &[u8]) -> Result<GroupIndex> {
-    let (containers, intents, inline_stripes): (_, _, Vec<Vec<InlineStripe>>) = match bytes {
-        [1, body @ ..] => decode(body).map(|(containers, intents)| (containers, intents, Vec::new()))?,
-        [FORMAT_VERSION, body @ ..] => decode(body)?,
-        _ => {
-            let actual = bytes.first();
-            return Err(Error::Malformed(format!(
-                "index image has format version {actual:?}, expected 1 to {FORMAT_VERSION}"
-            )));
-        }
-    };
+fn restore_index((containers, intents, inline_stripes): PrimaryState) -> Result<GroupIndex> {
     let mut index = GroupIndex { containers, intents, ..GroupIndex::default() };
     index.guard_intents.extend(index.intents.iter().filter(|(_, intent)| intent.is_guard()).map(|(id, _)| *id));
     for intent in index.intents.values() {
@@ -84,8 +98,10 @@ fn restore_container(container: &mut Container, inline_stripes: Vec<InlineStripe
     let punches = container.punches.iter().map(|(scope, epoch)| (*epoch, Subject::Punch(Box::new(scope.clone()))));
     let tombstones =
         container.destroyed_objects.iter().map(|(&object, &epoch)| (epoch, Subject::Tombstone(Box::new(object))));
-    container.expiries.extend(punches.chain(tombstones));
-    Ok(())
+    let sections = container.archive.iter_ends().map(|end| (end, Subject::Sections));
+    container.expiries.extend(punches.chain(tombstones).chain(sections));
+    let is_settled = container.archive.iter_ends().all(|end| end <= container.retention.horizon);
+    ensure_consistent(is_settled, "a section ends above the horizon")
 }
 
 fn restore_chunks(container: &mut Container) -> Result<()> {

@@ -7,9 +7,13 @@
 //! Pieces reference extents, and extents belong to stripes. Retention drops the pieces that no readable epoch sees,
 //! which frees stripes. A rewrite copies the live bytes of other stripes, and its swap redirects their pieces.
 //!
+//! Values that only pins retain, such as the units of checkpoints, move to an *archive* of packed, immutable sections.
+//!
 //! No result, plan or step size depends on the shape of a tree or a hash table, so a replica that was restored from an
 //! image behaves exactly like one that replayed the log.
 
+mod archive;
+mod archiving;
 mod arrays;
 mod bounds;
 mod changes;
@@ -33,6 +37,8 @@ mod query;
 mod records;
 mod retention;
 mod rewrite;
+mod scan;
+mod section;
 mod slab;
 mod stripe;
 mod stripes;
@@ -45,5 +51,7 @@ mod view_cache;
 mod waste;
 
 pub use group_index::GroupIndex;
-pub use records::{HolderChange, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap};
+pub use records::{
+    ArchiveCursor, ArchiveStep, HolderChange, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap,
+};
 pub use update::{IndexUpdate, WRITE_COUNT_MAX};

@@ -35,6 +35,7 @@ impl Container {
         CONTAINER_BYTES
             + self.chunks.slots.len() * CHUNK_BYTES
             + self.piece_memory_bytes
+            + self.archive.totals.memory_bytes as usize
             + self.punch_memory_bytes
             + self.stripes.get_stripe_count() * STRIPE_BYTES
             + self.stripes.extent_memory_bytes

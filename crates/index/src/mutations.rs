@@ -9,8 +9,13 @@ use crate::stripe::Origin;
 use crate::update::IndexUpdate;
 
 impl Container {
+    /// Adds a held stripe without extents. Returns `None` if the id exists.
+    pub fn hold_stripe(&mut self, location: &StripeLocation, origin: Origin) -> Option<u32> {
+        self.archive.find_holders(location.id).is_none().then(|| self.stripes.hold_stripe(location, origin))?
+    }
+
     pub fn hold_stripes(&mut self, update: &IndexUpdate) -> Vec<Option<u32>> {
-        update.stripes.iter().map(|stripe| self.stripes.hold_stripe(stripe, Origin::Commit)).collect()
+        update.stripes.iter().map(|stripe| self.hold_stripe(stripe, Origin::Commit)).collect()
     }
 
     /// Returns every stripe that the current call has freed.
@@ -106,6 +111,7 @@ impl Container {
         let scope = object.map_or(PunchScope::Container, PunchScope::Object);
         self.punch_scope(scope.clone(), epoch);
         self.restore_chunks(object, restored_epoch, epoch);
+        self.unarchive_visible(object, restored_epoch);
         self.restore_values(&scope, restored_epoch, epoch);
         self.destroyed_objects.retain(|&destroyed, &mut at| {
             let is_restored = object.is_none_or(|object| object == destroyed) && restored_epoch < at && at <= epoch;

@@ -1,17 +1,20 @@
 //! Answers queries at an epoch.
 
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use epochstore_protocol::{
     ChunkBox, ChunkRegion, Epoch, Error, MESSAGE_BYTES_MAX, ObjectId, Query, QueryResult, RESULT_ENTRY_COUNT_MAX,
-    Result, Threshold, ValueKey, VersionedValue, VisibleExtent, define_threshold,
+    Result, Span, StripeLocation, StripeSlice, Threshold, Value, ValueData, ValueKey, VersionedValue, VisibleExtent,
+    define_threshold,
 };
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use crate::chunk::{Chunk, ChunkKey};
 use crate::container::Container;
 use crate::piece::{ExtentPiece, Filter, LAST_EPOCH};
+use crate::section::{ArchivedStripe, ArchivedValue};
 use crate::value_table::{StoredData, make_first_key, select_visible};
 
 /// Upper bound of the keys and inline values in one result, which leaves room for the rest of the message.
@@ -75,19 +78,26 @@ impl Container {
     }
 
     fn find_values(&self, keys: &[ValueKey], epoch: Epoch) -> Result<QueryResult> {
-        let (mut values, mut slots, mut inline_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut values, mut slots, mut stripes, mut inline_bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for key in keys {
-            values.push(self.values.find_visible(key, epoch).map(|(epoch, value)| {
+            let value = self.values.find_visible(key, epoch).map(|(epoch, value)| {
                 if let StoredData::Inline(bytes) = &value.data {
                     inline_bytes += bytes.len();
                 }
                 VersionedValue { epoch, value: self.export_value(value, &mut slots) }
-            }));
-            if values.len().max(slots.len()) > RESULT_ENTRY_COUNT_MAX || inline_bytes > RESULT_BYTES_MAX {
+            });
+            values.push(
+                value.or_else(|| Some(export_archived_value(self.archive.find_value(key, epoch)?, &mut stripes))),
+            );
+            if values.len().max(slots.len() + stripes.len()) > RESULT_ENTRY_COUNT_MAX || inline_bytes > RESULT_BYTES_MAX
+            {
                 return Err(Error::ResultTooLarge);
             }
         }
-        Ok(QueryResult::Values { values, stripes: self.stripes.get_locations(slots) })
+        stripes.extend(self.stripes.get_locations(slots));
+        stripes.sort_unstable_by_key(|location| location.id);
+        stripes.dedup_by_key(|location| location.id);
+        Ok(QueryResult::Values { values, stripes })
     }
 
     fn list_keys(
@@ -98,20 +108,20 @@ impl Container {
         epoch: Epoch,
     ) -> QueryResult {
         let first_key = make_first_key(object, dkey_prefix.clone());
-        let start = match after.map(|(dkey, akey)| ValueKey { object, dkey, akey }) {
-            Some(after) if after >= first_key => Bound::Excluded(after),
-            _ => Bound::Included(first_key),
-        };
-        let visible = (self.values.versions.range((start, Bound::Unbounded)))
-            .take_while(|(key, _)| key.object == object && key.dkey.starts_with(dkey_prefix))
-            .filter(|(_, versions)| select_visible(versions, epoch).is_some());
+        let after = after.map(|(dkey, akey)| ValueKey { object, dkey, akey });
+        let first_key = after.as_ref().map_or(&first_key, |after| after.max(&first_key));
+        let is_in_range = |key: &ValueKey| key.object == object && key.dkey.starts_with(dkey_prefix);
+        let table_keys = (self.values.versions.range(first_key..).take_while(|(key, _)| is_in_range(key)))
+            .filter_map(|(key, versions)| select_visible(versions, epoch).map(|_| key.clone()));
+        let archived_keys =
+            self.archive.iter_differing_keys(first_key, object, [epoch, Epoch::MAX]).take_while(is_in_range);
         let (mut keys, mut key_bytes) = (Vec::new(), 0);
-        for (key, _) in visible {
+        for key in table_keys.merge(archived_keys).filter(|key| Some(key) != after.as_ref()) {
             if PAGE_ENTRY_COUNT_MAX.is_reached_by(keys.len()) || key_bytes >= RESULT_BYTES_MAX {
                 return QueryResult::Keys { keys, is_truncated: true };
             }
             key_bytes += key.dkey.len() + key.akey.len();
-            keys.push((key.dkey.clone(), key.akey.clone()));
+            keys.push((key.dkey, key.akey));
         }
         QueryResult::Keys { keys, is_truncated: false }
     }
@@ -126,6 +136,17 @@ impl Container {
         });
         QueryResult::Chunks(regions.take(RESULT_ENTRY_COUNT_MAX.min(limit as usize)).collect())
     }
+}
+
+/// Returns `value` as a reader needs it, and appends its stripes to `stripes`.
+fn export_archived_value(value: ArchivedValue, stripes: &mut Vec<StripeLocation>) -> VersionedValue {
+    let export_stripe = |ArchivedStripe { location, .. }| {
+        let slice = StripeSlice { stripe: location.id, range: Span::from_bounds(0, location.shape.payload_bytes) };
+        stripes.push(location);
+        slice
+    };
+    let data = ValueData::Striped(value.stripes.into_iter().map(export_stripe).collect());
+    VersionedValue { epoch: value.epoch, value: Value { data, checksum: value.checksum } }
 }
 
 /// Returns the bounding box of the bytes that are visible at `epoch`.

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ChunkRegion, ContainerId, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId, StripeId,
-    StripeLocation, StripeSlice,
+    ChunkRegion, ContainerId, Epoch, Error, Extent, FragmentId, NewStripe, ObjectId, Result, Retention, ServerId,
+    StripeId, StripeLocation, StripeSlice, ValueKey,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
+use crate::expiry::Expiry;
 use crate::update::{reduce_receipts, validate_location};
 
 /// Adopts a container's retention, then does a bounded amount of the resulting work.
@@ -19,6 +20,27 @@ pub struct RetentionStep {
     pub retention: Retention,
     /// The data fragment count of a full-width stripe, given the container's redundancy and the group's members.
     pub data_count_max: u8,
+}
+
+/// Moves values of one dkey that a punch has ended, and that only pins retain, to a section of the archive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStep {
+    pub(crate) container: ContainerId,
+    /// The epoch of the punch.
+    pub(crate) end: Epoch,
+    pub(crate) first_key: ValueKey,
+    /// The count of keys with a version at `end` that the step examines.
+    pub(crate) key_count: u32,
+}
+
+/// The position of a leader's search for values to archive. The default is the start.
+#[derive(Clone, Debug, Default)]
+pub struct ArchiveCursor {
+    /// Whether the last call reached the horizon.
+    pub is_finished: bool,
+    pub(crate) after: Option<Expiry>,
+    /// The archive's count of emptied sections when the search started.
+    pub(crate) emptied_count: u64,
 }
 
 /// Moves one fragment to another holder.
@@ -184,9 +206,17 @@ pub(crate) struct MergeProgress {
 
 /// The position of a scan over a container's stripes. The default is the start.
 ///
-/// A scan returns every stripe that exists throughout it exactly once. It may miss stripes that are added meanwhile.
+/// A scan returns every stripe that exists throughout it once, or again if the stripe has entered or left the
+/// archive meanwhile, or another has left it. It may miss stripes that are added meanwhile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StripeCursor(pub(crate) u32);
+pub struct StripeCursor {
+    /// The next slot of the stripe table.
+    pub(crate) slot: u32,
+    /// The next section id and row of the archive.
+    pub(crate) archive_row: (u64, usize),
+    /// The archive's count of unarchived values when the scan of the table started.
+    pub(crate) unarchived_count: u64,
+}
 
 /// One page of a scan over a container's stripes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

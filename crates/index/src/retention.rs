@@ -41,7 +41,15 @@ impl Container {
         let mut examined_count = 0;
         while !STEP_ENTRY_COUNT.is_reached_by(examined_count) {
             // Measuring last examines an extent once, however many of its pieces the sweeps drop.
-            if let Some(expiry) = self.advance_sweep() {
+            if let Some(expiry) = self.find_swept_expiry() {
+                // The sweep stays before the sections of an epoch until it has examined them all, one at a time.
+                if expiry.1 == Subject::Sections
+                    && let Some(row_count) = self.expire_section(expiry.0)
+                {
+                    examined_count += row_count;
+                    continue;
+                }
+                self.sweeps[0].after = expiry.clone();
                 self.expire_subject(expiry);
             } else if let Some(extent) = self.unmeasured_extents.pop_first() {
                 let (pieces, search_count) = self.find_pieces_of_extent(extent);
@@ -68,9 +76,9 @@ impl Container {
         ContainerUsage {
             container,
             index_entry_count: self.count_entries(),
-            stripe_count: self.stripes.get_stripe_count() as u64,
-            live_bytes: self.stripes.waste.live_bytes,
-            stored_bytes: self.stripes.waste.stored_bytes,
+            stripe_count: self.stripes.get_stripe_count() as u64 + self.archive.totals.stripe_count,
+            live_bytes: self.stripes.waste.live_bytes + self.archive.totals.live_bytes,
+            stored_bytes: self.stripes.waste.stored_bytes + self.archive.totals.stored_bytes,
             pending_aggregation_epoch: pending_epochs.into_iter().flatten().min(),
         }
     }
@@ -78,12 +86,14 @@ impl Container {
     pub fn has_pending_expiries(&self, retention: &Retention, is_due: impl Fn(Epoch) -> bool) -> bool {
         !self.sweeps.is_empty()
             || (retention.version >= self.retention.version && self.iter_removed_pins(retention).next().is_some())
-            || self.find_expiry_after(&(self.retention.horizon, Subject::Last)).is_some_and(|expiry| is_due(expiry.0))
+            || self
+                .find_expiry_after(&(self.retention.horizon, Subject::Sections))
+                .is_some_and(|expiry| is_due(expiry.0))
     }
 
     pub fn count_entries(&self) -> u64 {
         let tombstone_count = self.punches.len() + self.destroyed_objects.len();
-        self.piece_count + self.values.version_count + tombstone_count as u64
+        self.piece_count + self.values.version_count + self.archive.totals.stripe_count + tombstone_count as u64
     }
 
     fn has_unfinished_step(&self) -> bool {
@@ -93,7 +103,7 @@ impl Container {
     /// Returns the lowest epoch, from `first_epoch` on, that gives work once the horizon has reached it.
     fn find_horizon_work(&self, first_epoch: Epoch) -> Option<Epoch> {
         let epochs = [
-            self.find_expiry_after(&(self.retention.horizon, Subject::Last)).map(|expiry| expiry.0),
+            self.find_expiry_after(&(self.retention.horizon, Subject::Sections)).map(|expiry| expiry.0),
             self.merge_queue.range((first_epoch, 0)..).next().map(|&(epoch, _)| epoch),
             self.find_waste_work(first_epoch),
         ];
@@ -109,7 +119,8 @@ impl Container {
         let is_at_rest = self.is_at_rest(horizon);
         // A lone candidate below the horizon waits for a later one to be combined with.
         let first_epoch = if self.can_reduce_waste(horizon) { first_epoch } else { Epoch(horizon.0.saturating_add(1)) };
-        let candidate_epoch = self.stripes.waste.find_candidate_epoch(first_epoch, is_at_rest);
+        let candidate_epoch =
+            self.stripes.waste.find_candidate_epoch(first_epoch, is_at_rest, self.archive.totals.live_bytes);
         candidate_epoch.or((!is_at_rest).then_some(self.last_epoch))
     }
 
@@ -143,21 +154,21 @@ impl Container {
         match self.sweeps.back_mut() {
             _ if after_epoch >= last_epoch => {}
             Some(sweep) if sweep.last_epoch == after_epoch => sweep.last_epoch = last_epoch,
-            _ => self.sweeps.push_back(Sweep { after: (after_epoch, Subject::Last), last_epoch }),
+            _ => self.sweeps.push_back(Sweep { after: (after_epoch, Subject::Sections), last_epoch }),
         }
         if SWEEP_COUNT_MAX.is_exceeded_by(self.sweeps.len()) {
-            self.sweeps = [Sweep { after: (Epoch::ZERO, Subject::Last), last_epoch: self.retention.horizon }].into();
+            self.sweeps =
+                [Sweep { after: (Epoch::ZERO, Subject::Sections), last_epoch: self.retention.horizon }].into();
         }
     }
 
-    /// Returns the next expiry to examine.
-    fn advance_sweep(&mut self) -> Option<Expiry> {
+    /// Removes the finished sweeps, and returns the next expiry of the first remaining one.
+    fn find_swept_expiry(&mut self) -> Option<Expiry> {
         loop {
             let sweep = self.sweeps.front()?;
             if let Some(expiry) =
                 self.find_expiry_after(&sweep.after).filter(|expiry| expiry.0 <= sweep.last_epoch).cloned()
             {
-                self.sweeps[0].after = expiry.clone();
                 return Some(expiry);
             }
             self.sweeps.pop_front();
@@ -189,7 +200,7 @@ impl Container {
                 self.dropped_tombstone_epoch = self.dropped_tombstone_epoch.max(epoch);
                 self.expiries.remove(&expiry);
             }
-            Subject::ExtentPiece { .. } | Subject::Last => {}
+            Subject::ExtentPiece { .. } | Subject::Sections => {}
         }
     }
 }

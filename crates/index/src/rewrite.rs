@@ -66,8 +66,7 @@ impl Container {
 
     /// Returns whether rewriting the candidates up to `horizon` would gain anything.
     pub fn can_reduce_waste(&self, horizon: Epoch) -> bool {
-        let slots = self.stripes.waste.iter_candidates(horizon, self.is_at_rest(horizon));
-        let mut candidates = slots.map(|slot| self.stripes.get_stripe(slot));
+        let mut candidates = self.iter_candidates(horizon).map(|slot| self.stripes.get_stripe(slot));
         candidates.next().is_some_and(|first| {
             !first.origin.is_rewrite() || first.live_bytes < first.payload_bytes || candidates.next().is_some()
         })
@@ -85,11 +84,7 @@ impl Container {
             let (pieces, progress) = self.select_merge_pieces(chunk_slot, pass, input.payload_bytes_max);
             return self.build_plan(container, pieces, Some(progress)).map(Some);
         }
-        let _ = self
-            .stripes
-            .waste
-            .iter_candidates(horizon, self.is_at_rest(horizon))
-            .try_for_each(|slot| self.select_stripe(slot, &mut input));
+        let _ = self.iter_candidates(horizon).try_for_each(|slot| self.select_stripe(slot, &mut input));
         self.build_plan(container, input.parts, None).map(Some)
     }
 
@@ -99,11 +94,21 @@ impl Container {
         stripe: StripeId,
         data_count_max: u8,
     ) -> Result<Option<RewritePlan>> {
+        if let Some(value) = self.archive.find_stripe_value(stripe) {
+            // A plan names stripes by their ids, so that of a copy also applies here once its swap unarchives the value.
+            let mut copy = Self::default();
+            copy.insert_archived_value(value);
+            return copy.plan_stripe_rewrite(container, stripe, data_count_max);
+        }
         let slot = self.stripes.find_slot(stripe).filter(|&slot| !self.stripes.get_stripe(slot).is_held);
         let Some(slot) = slot else { return Ok(None) };
         let mut input = RewriteInput::new(data_count_max);
         let _ = self.select_stripe(slot, &mut input);
         self.build_plan(container, input.parts, None).map(Some)
+    }
+
+    fn iter_candidates(&self, horizon: Epoch) -> impl Iterator<Item = u32> {
+        self.stripes.waste.iter_candidates(horizon, self.is_at_rest(horizon), self.archive.totals.live_bytes)
     }
 
     fn select_stripe(&self, slot: u32, input: &mut RewriteInput) -> ControlFlow<()> {

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use epochstore_protocol::{Epoch, PARITY_FRAGMENT_COUNT, StripeId, StripeShape};
+use epochstore_protocol::{Epoch, StripeId, StripeShape};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bounds::Bounds;
@@ -144,9 +144,11 @@ impl Stripe {
 
     /// Returns the bytes of all fragments.
     pub fn get_stored_bytes(&self) -> u64 {
-        if self.origin == Origin::InlineCommit {
-            return 0;
-        }
-        u64::from(self.get_shape().get_fragment_bytes()) * (u64::from(self.data_count) + PARITY_FRAGMENT_COUNT as u64)
+        if self.origin == Origin::InlineCommit { 0 } else { compute_stored_bytes(self.get_shape()) }
     }
+}
+
+/// Returns the bytes of all fragments of a stripe with `shape`.
+pub fn compute_stored_bytes(shape: StripeShape) -> u64 {
+    u64::from(shape.get_fragment_bytes()) * shape.get_width() as u64
 }

@@ -2,10 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use epochstore_protocol::{
-    ChunkRegion, Epoch, Extent, FragmentId, InlineStripe, Result, ServerId, StripeId, StripeLocation, Threshold,
-    define_threshold,
-};
+use epochstore_protocol::{ChunkRegion, Epoch, Extent, InlineStripe, Result, ServerId, StripeId, StripeLocation};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -14,19 +11,16 @@ use crate::bounds::Bounds;
 use crate::consistency::ensure_consistent;
 use crate::holder_lists::HolderLists;
 use crate::inline::InlinePayloads;
-use crate::records::{HolderChange, StripeCursor, StripePage};
+use crate::records::HolderChange;
 use crate::slab::Slab;
 use crate::stripe::{ExtentList, ExtentRef, Origin, StoredExtent, Stripe};
 use crate::update::validate_location;
 use crate::waste::WasteTracker;
 
-/// Upper bound of the stripes that one page of a scan examines.
-const SCAN_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 1..=8);
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StripeTable {
     slab: Slab<Stripe>,
-    holder_lists: HolderLists,
+    pub holder_lists: HolderLists,
     pub waste: WasteTracker,
     /// Slots by stripe id. It is never iterated, so its random seed affects no result.
     #[serde(skip)]
@@ -35,7 +29,7 @@ pub struct StripeTable {
     hasher: RandomState,
     /// The stripes that the current call has freed.
     #[serde(skip)]
-    freed: Vec<StripeLocation>,
+    pub freed: Vec<StripeLocation>,
     #[serde(skip)]
     pub extent_memory_bytes: usize,
     /// An image stores these in a section of their own.
@@ -88,41 +82,13 @@ impl StripeTable {
         locations
     }
 
-    pub fn list_locations(&self) -> Vec<StripeLocation> {
-        self.get_locations(self.slab.list_slots())
+    pub fn find_holders(&self, id: StripeId) -> Option<&[ServerId]> {
+        Some(self.holder_lists.get_holders(self.slab[self.find_slot(id)?].holder_list))
     }
 
-    pub fn get_holder(&self, fragment: FragmentId) -> Option<ServerId> {
-        let holders = self.holder_lists.get_holders(self.slab[self.find_slot(fragment.stripe)?].holder_list);
-        holders.get(usize::from(fragment.index)).copied()
-    }
-
-    pub fn iter_holder_lists(&self) -> impl Iterator<Item = (&[ServerId], u64)> {
-        self.holder_lists.iter_lists().map(|(_, holders, stripe_count)| (holders, stripe_count))
-    }
-
-    pub fn list_page(
-        &self,
-        cursor: StripeCursor,
-        limit: usize,
-        mut is_selected: impl FnMut(&[ServerId]) -> bool,
-    ) -> StripePage {
-        let lists = self.holder_lists.iter_lists().filter(|(_, holders, _)| is_selected(holders));
-        let selected_lists: Vec<u32> = lists.map(|(slot, ..)| slot).collect();
-        let mut page = StripePage::default();
-        if selected_lists.is_empty() {
-            return page;
-        }
-        for (examined_count, (slot, stripe)) in self.slab.iter_from(cursor.0).enumerate() {
-            if page.stripes.len() >= limit.max(1) || SCAN_STRIPE_COUNT_MAX.is_reached_by(examined_count) {
-                page.cursor = Some(StripeCursor(slot));
-                break;
-            }
-            if selected_lists.binary_search(&stripe.holder_list).is_ok() {
-                page.stripes.push(self.get_location(slot));
-            }
-        }
-        page
+    /// Returns the stripes from `first_slot` on, with their slots.
+    pub fn iter_stripes(&self, first_slot: u32) -> impl Iterator<Item = (u32, &Stripe)> {
+        self.slab.iter_from(first_slot)
     }
 }
 
@@ -158,7 +124,7 @@ impl StripeTable {
     /// Ends the hold, which frees the stripe if it has no live bytes.
     pub fn release_stripe(&mut self, slot: u32) {
         self.modify_stripe(slot, |stripe| {
-            stripe.is_held = false;
+            assert!(std::mem::take(&mut stripe.is_held), "stripe {} is released once", stripe.id);
             if let ExtentList::Many(extents) = &mut stripe.extents {
                 extents.shrink_to_fit();
             }
@@ -167,6 +133,7 @@ impl StripeTable {
 
     /// Adds an extent to a held stripe. The caller adds a reference to it.
     pub fn add_extent(&mut self, slot: u32, extent: StoredExtent) -> ExtentRef {
+        assert!(self.slab[slot].is_held, "the stripe in slot {slot} is held while it gains extents");
         let index = self.slab[slot].extents.len() as u32;
         self.extent_memory_bytes += extent.estimate_memory_bytes();
         self.modify_stripe(slot, |stripe| {
@@ -187,7 +154,7 @@ impl StripeTable {
     /// Returns whether references remain. The last reference of its last live extent frees a stripe.
     pub fn remove_reference(&mut self, extent: ExtentRef) -> bool {
         let reference_count = &mut self.slab[extent.slot].extents[extent.index as usize].reference_count;
-        *reference_count -= 1;
+        *reference_count = reference_count.checked_sub(1).expect("a removed reference was added before");
         let is_referenced = *reference_count > 0;
         if !is_referenced {
             self.set_live_bytes(extent, 0);
@@ -230,14 +197,7 @@ impl StripeTable {
 
     pub fn relocate(&mut self, relocation: &HolderChange) -> bool {
         let Some(slot) = self.find_slot(relocation.fragment.stripe) else { return false };
-        let (index, old_list) = (usize::from(relocation.fragment.index), self.slab[slot].holder_list);
-        let mut holders = self.holder_lists.get_holders(old_list).to_vec();
-        if holders.get(index) == Some(&relocation.old_holder) && !holders.contains(&relocation.new_holder) {
-            holders[index] = relocation.new_holder;
-            self.slab[slot].holder_list = self.holder_lists.acquire_list(&holders);
-            self.holder_lists.release_list(old_list);
-        }
-        holders.get(index) == Some(&relocation.new_holder)
+        self.holder_lists.change_holder(&mut self.slab[slot].holder_list, relocation)
     }
 
     fn register_stripe(&mut self, slot: u32) {

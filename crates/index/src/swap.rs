@@ -26,7 +26,7 @@ impl Container {
             let is_full =
                 u64::from(stripe.shape.payload_bytes) >= half_bytes || swap.targets.len() >= PART_COUNT_MAX / 2;
             let origin = if is_full { Origin::FullRewrite } else { Origin::PartialRewrite };
-            let Some(slot) = self.stripes.hold_stripe(stripe, origin) else { return Vec::new() };
+            let Some(slot) = self.hold_stripe(stripe, origin) else { return Vec::new() };
             self.swap_targets(slot, &swap.targets);
             self.stripes.release_stripe(slot);
         }
@@ -112,6 +112,7 @@ impl Container {
     }
 
     fn swap_value_slices(&mut self, part: &SwapPart, slot: u32, target: StoredExtent) {
+        self.unarchive_stripe(part.stripe);
         let Some(source) = self.find_source(part, &target) else { return };
         let range = part.bounds[0];
         let Some((key, versions)) = self.find_versions_of_extent(source) else { return };

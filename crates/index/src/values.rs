@@ -124,7 +124,7 @@ impl Container {
         }
     }
 
-    fn remove_version(&mut self, key: &ValueKey, epoch: Epoch) {
+    pub fn remove_version(&mut self, key: &ValueKey, epoch: Epoch) {
         let Some(versions) = self.values.versions.get_mut(key) else { return };
         let Ok(index) = versions.binary_search_by_key(&epoch, |version| version.epoch) else { return };
         for expiry in [index, index + 1].into_iter().filter_map(|index| make_version_expiry(key, versions, index)) {

@@ -8,7 +8,8 @@
 //!
 //! Inline stripes are rewritten before all others and whatever the budget, because they take index memory.
 //!
-//! At rest a 16+2 container therefore stores at most 1.125 * (1 + 1/32 + 1/20) = 1.22 bytes per live byte.
+//! At rest a 16+2 container therefore stores at most 1.125 * (1 + 1/32 + 1/20) = 1.22 bytes per live byte. Archived
+//! stripes earn budget but are never candidates: they had no dead bytes and needed no widening when they were archived.
 
 use std::collections::BTreeSet;
 
@@ -90,21 +91,28 @@ impl WasteTracker {
     }
 
     /// Returns the slots of the stripes to rewrite whose epoch is at most `horizon`, in order of priority.
-    pub fn iter_candidates(&self, horizon: Epoch, is_at_rest: bool) -> impl Iterator<Item = u32> {
-        self.iter_active_tiers(is_at_rest)
+    pub fn iter_candidates(&self, horizon: Epoch, is_at_rest: bool, archived_bytes: u64) -> impl Iterator<Item = u32> {
+        self.iter_active_tiers(is_at_rest, archived_bytes)
             .flat_map(move |tier| tier.stripes.range(..=(horizon, u32::MAX)))
             .map(|&(_, slot)| slot)
     }
 
     /// Returns the lowest epoch, from `first_epoch` on, of a stripe to rewrite.
-    pub fn find_candidate_epoch(&self, first_epoch: Epoch, is_at_rest: bool) -> Option<Epoch> {
-        let firsts =
-            self.iter_active_tiers(is_at_rest).filter_map(|tier| tier.stripes.range((first_epoch, 0)..).next());
+    pub fn find_candidate_epoch(&self, first_epoch: Epoch, is_at_rest: bool, archived_bytes: u64) -> Option<Epoch> {
+        let firsts = self
+            .iter_active_tiers(is_at_rest, archived_bytes)
+            .filter_map(|tier| tier.stripes.range((first_epoch, 0)..).next());
         firsts.map(|&(epoch, _)| epoch).min()
     }
 
-    fn iter_active_tiers(&self, is_at_rest: bool) -> impl Iterator<Item = &Tier> {
-        let budget_bytes = (self.get_ideal_bytes(self.live_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN);
+    /// Returns whether `stripe` is below the full width and in a tier.
+    pub fn is_worth_widening(&self, stripe: &Stripe) -> bool {
+        stripe.data_count < self.data_count_max && self.find_tier(stripe).is_some()
+    }
+
+    fn iter_active_tiers(&self, is_at_rest: bool, archived_bytes: u64) -> impl Iterator<Item = &Tier> {
+        let budget_bytes =
+            (self.get_ideal_bytes(self.live_bytes + archived_bytes) / BUDGET_DIVISOR).max(BUDGET_BYTES_MIN);
         let sum_excess = |first: usize| self.tiers[first..].iter().map(|tier| tier.excess_bytes).sum::<u64>();
         let tier_count = if is_at_rest { self.tiers.len() } else { 1 };
         let indexes = (0..tier_count).take_while(move |&index| sum_excess(index) > budget_bytes);
@@ -117,16 +125,24 @@ impl WasteTracker {
 
     /// Returns the stripe's tier and excess.
     fn classify_stripe(&mut self, stripe: &Stripe) -> Option<(&mut Tier, u64)> {
-        if stripe.is_held || (stripe.origin == Origin::FullRewrite && stripe.live_bytes == stripe.payload_bytes) {
+        if stripe.is_held {
             return None;
         }
         if stripe.origin == Origin::InlineCommit {
             return Some((&mut self.inline_tier, 0));
         }
+        self.find_tier(stripe).map(|(index, excess_bytes)| (&mut self.tiers[index], excess_bytes))
+    }
+
+    /// Returns the index of the tier of a stripe with fragments, and its excess.
+    fn find_tier(&self, stripe: &Stripe) -> Option<(usize, u64)> {
+        if stripe.origin == Origin::FullRewrite && stripe.live_bytes == stripe.payload_bytes {
+            return None;
+        }
         let ideal_bytes = self.get_ideal_bytes(stripe.live_bytes.into());
         let overhead_bytes = FRAGMENT_OVERHEAD_BYTES * stripe.get_shape().get_width() as u64;
         let excess_bytes = (stripe.get_stored_bytes() + overhead_bytes).saturating_sub(ideal_bytes);
         let index = TIER_DIVISORS.iter().position(|divisor| excess_bytes * divisor > ideal_bytes)?;
-        Some((&mut self.tiers[index], excess_bytes))
+        Some((index, excess_bytes))
     }
 }

@@ -3,7 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use epochstore_index::{GroupIndex, IndexUpdate};
+use epochstore_index::{ArchiveCursor, GroupIndex, IndexUpdate};
 use epochstore_protocol::*;
 
 const CONTAINER: ContainerId = ContainerId(1);
@@ -61,6 +61,34 @@ fn build_put(key_number: u32, byte_count: usize) -> IndexUpdate {
     build_update(Vec::new(), Mutation::PutValue { key, value })
 }
 
+/// Returns an index with one archived checkpoint: `ITEM_COUNT` units of 100 streams, written within 15 s.
+fn build_archived_checkpoint() -> GroupIndex {
+    let (mut index, mut epoch) = (GroupIndex::default(), Epoch::ZERO);
+    for number in 0..ITEM_COUNT {
+        let (client, sequence) = (mix_bits((number % 100).into()), number / 100 * 7);
+        let id = StripeId { generation: Generation(number * 15 / ITEM_COUNT), client, sequence };
+        let make_receipt =
+            |index| ServerInstance { server: ServerId((number + index) % 18), incarnation: Incarnation(1) };
+        let stripe = NewStripe {
+            id,
+            shape: StripeShape { payload_bytes: 4 << 20, data_count: 16 },
+            receipts: (0..18).map(make_receipt).collect(),
+        };
+        let key = ValueKey { object: OBJECT, dkey: vec![1; 5].into(), akey: encode(&(!client, sequence)).into() };
+        let data = ValueData::Striped(vec![StripeSlice { stripe: id, range: Span::from_bounds(0, 4 << 20) }]);
+        let value = Value { data, checksum: mix_bits(number.into()) as u32 };
+        epoch = epoch.add_ticks(1500);
+        index.apply_update(&build_update(vec![stripe], Mutation::PutValue { key, value }), epoch);
+    }
+    let retention = Retention { version: CatalogVersion(1), horizon: epoch.add_ticks(1), pins: vec![epoch] };
+    index.apply_update(&build_update(Vec::new(), Mutation::PunchObject(OBJECT)), retention.horizon);
+    while let Some(step) = index.plan_retention(CONTAINER, &retention, 16) {
+        index.apply_retention(&step);
+    }
+    index.apply_archiving(&index.plan_archiving(CONTAINER, &mut ArchiveCursor::default()).unwrap());
+    index
+}
+
 #[test]
 fn the_estimate_is_close_to_the_allocated_bytes() {
     type BuildUpdate = fn(u32) -> IndexUpdate;
@@ -98,6 +126,10 @@ fn the_estimate_is_close_to_the_allocated_bytes() {
             assert_eq!(index.get_memory_bytes(), 0, "{name}");
         }
     }
+    let (start_bytes, index) = (ALLOCATED_BYTES.load(Ordering::Relaxed), build_archived_checkpoint());
+    let allocated_bytes = ALLOCATED_BYTES.load(Ordering::Relaxed) - start_bytes;
+    assert!(allocated_bytes < 24 * ITEM_COUNT as usize, "{ITEM_COUNT} archived units take {allocated_bytes} bytes");
+    ratios.push(("archived units", false, index.get_memory_bytes() as f64 / allocated_bytes as f64));
     println!("{ratios:.2?}");
     assert!(ratios.iter().all(|(.., ratio)| (0.8..1.6).contains(ratio)));
 }

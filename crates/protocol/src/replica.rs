@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, MapVersion, ServerInstance};
+use crate::{GroupId, MapVersion, Rope, ServerInstance};
 
 /// Count of a group's index replicas, while that many servers are up.
 pub const INDEX_REPLICA_COUNT: usize = 4;
@@ -44,11 +44,25 @@ pub struct ReplicaKey {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReplicaWrite {
     /// Creates the replica, or replaces its checkpoint and all its records.
-    Checkpoint(Bytes),
+    Checkpoint(Rope),
+    /// Replaces the checkpoint and the records so far with a checkpoint that has the same meaning. It takes effect at
+    /// any later time or never, so no write waits for it.
+    Compact(Rope),
     /// Adds a record after the checkpoint.
     Append(Bytes),
     /// Deletes the replica.
     Remove,
+}
+
+impl ReplicaWrite {
+    /// Returns the count of bytes that it stores.
+    pub fn get_length(&self) -> usize {
+        match self {
+            Self::Checkpoint(image) | Self::Compact(image) => image.get_length(),
+            Self::Append(record) => record.len(),
+            Self::Remove => 0,
+        }
+    }
 }
 
 /// A replica's durable state after a restart. A replica with any corrupt or missing part is not recovered at all.

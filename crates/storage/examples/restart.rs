@@ -64,7 +64,7 @@ fn fill_target(arguments: &Arguments, directory: &Path) -> Result<()> {
     let get_key =
         |group| ReplicaKey { group: GroupId(group % REPLICA_COUNT), configuration: ConfigurationId::default() };
     target.write_replicas(
-        (0..REPLICA_COUNT).map(|group| (get_key(group), ReplicaWrite::Checkpoint(Bytes::new()))).collect(),
+        (0..REPLICA_COUNT).map(|group| (get_key(group), ReplicaWrite::Checkpoint(Bytes::new().into()))).collect(),
         || (),
     );
     for sequence in 0..arguments.fragment_count {

@@ -151,7 +151,7 @@ impl Child {
             reads.buffer_unordered(self.concurrency).try_collect::<()>().await?;
         } else {
             self.targets[0].delete_container(SCOPE.container);
-            self.write_replica(ReplicaWrite::Checkpoint(Bytes::new())).await?;
+            self.write_replica(ReplicaWrite::Checkpoint(Bytes::new().into())).await?;
             let pieces = stream::iter(numbers.chunks(FRAGMENTS_PER_RECORD)).map(|numbers| self.write_piece(numbers));
             record_latencies =
                 pieces.buffer_unordered(self.concurrency.div_ceil(FRAGMENTS_PER_RECORD)).try_collect().await?;

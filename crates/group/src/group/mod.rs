@@ -220,9 +220,8 @@ impl Group {
         }
         if let Some(replica) = self.replicas.get_mut(&self.minimum_open)
             && matches!(self.role, Role::Passive)
-            && replica.is_checkpoint_due(context)
         {
-            replica.write_checkpoint(&[], context);
+            replica.compact_if_due([], context);
         }
         if std::mem::take(&mut self.is_acknowledgment_due)
             && let Some(replica) = self.replicas.get(&self.minimum_open)

@@ -248,7 +248,7 @@ impl Group {
             if let TransferStep::Complete(image) = buffer.add_chunk(chunk) {
                 self.incoming_image = None;
                 let key = ReplicaKey { group: self.id, configuration: id };
-                let mut replica = Replica::decode_image(key, &image, &context.options)?;
+                let mut replica = Replica::decode_image(key, image.clone(), &context.options)?;
                 replica.write_image(image, replica.state.position, context);
                 self.replicas.insert(id, replica);
                 self.update_role(context);

@@ -1,12 +1,12 @@
 //! Sends the index to a witness while the group serves.
 //!
-//! Encoding and decoding the index stall both hosts for a time that grows with its size. The transfer therefore waits
-//! for an interval without records, so that it normally falls after the checkpoint in which a server failed.
+//! The transfer competes with clients for both links and the witness's disk, and the part of the index that is not
+//! archived stalls both hosts while it is encoded and decoded. It therefore waits for an interval without records, so
+//! that it normally falls after the checkpoint in which a server failed.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use epochstore_protocol::{Epoch, ServerInstance};
+use epochstore_protocol::{Epoch, Rope, ServerInstance};
 
 use super::{Leader, Waiter};
 use crate::context::Context;
@@ -20,6 +20,8 @@ const IDLE_INTERVAL_COUNT: u32 = 20;
 /// Bounds of the interval at which an unanswered chunk is repeated.
 const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// The transfer waits for the witness's disk after this many full chunks, which bounds the delay of other records.
+const UNSYNCHRONIZED_CHUNK_COUNT_MAX: u64 = 4;
 
 pub(super) struct Backfill {
     witness: ServerInstance,
@@ -34,12 +36,15 @@ enum Step {
         interval_count: u32,
     },
     Send {
-        image: Bytes,
+        image: Rope,
         offset: u64,
         retry: Backoff,
     },
-    /// An entry follows the image on the witness's disk, so its commit proves that the image is durable.
-    Synchronize,
+    /// An entry follows the chunks up to `offset` on the witness's disk, so its commit proves that they are durable.
+    Synchronize {
+        image: Rope,
+        offset: u64,
+    },
 }
 
 impl Backfill {
@@ -51,7 +56,7 @@ impl Backfill {
         match &self.step {
             Step::Wait { deadline, .. } => Some(*deadline),
             Step::Send { retry, .. } => Some(retry.get_deadline()),
-            Step::Synchronize => None,
+            Step::Synchronize { .. } => None,
         }
     }
 }
@@ -62,7 +67,7 @@ impl Step {
         Self::Wait { deadline, position, interval_count }
     }
 
-    fn begin_chunk(image: Bytes, offset: u64, context: &Context) -> Self {
+    fn begin_chunk(image: Rope, offset: u64, context: &Context) -> Self {
         Self::Send { image, offset, retry: Backoff::new(context.now.monotonic, RETRY_INTERVAL_MIN, RETRY_INTERVAL_MAX) }
     }
 }
@@ -81,7 +86,7 @@ impl Leader {
                 };
             }
             Step::Send { retry, .. } => _ = retry.advance_if_due(now),
-            Step::Synchronize => {}
+            Step::Synchronize { .. } => {}
         }
         self.send_backfill_chunk(context);
     }
@@ -90,16 +95,28 @@ impl Leader {
         let Some(Backfill { step, .. }) = self.backfill.as_mut().filter(|backfill| backfill.witness == sender) else {
             return;
         };
+        let window_bytes = UNSYNCHRONIZED_CHUNK_COUNT_MAX * context.options.transfer_chunk_bytes.max(1) as u64;
         match step {
-            Step::Send { .. } if received_bytes == ALL_BYTES_RECEIVED => {
-                *step = Step::Synchronize;
+            Step::Send { image, offset, .. } if received_bytes / window_bytes > *offset / window_bytes => {
+                *step = Step::Synchronize { image: std::mem::take(image), offset: received_bytes };
                 self.append_entry(Entry::Close(Epoch::ZERO), Waiter::Backfill, context);
             }
             Step::Send { image, offset, .. } if received_bytes > *offset => {
-                *step = Step::begin_chunk(image.clone(), received_bytes, context);
+                *step = Step::begin_chunk(std::mem::take(image), received_bytes, context);
                 self.send_backfill_chunk(context);
             }
             _ => {}
+        }
+    }
+
+    /// Continues once the chunks so far are durable.
+    pub(super) fn resume_backfill(&mut self, context: &mut Context) {
+        let Some(Backfill { witness, step: Step::Synchronize { image, offset } }) = self.backfill.take() else {
+            unreachable!("only this waiter ends the step that logged it");
+        };
+        if offset != ALL_BYTES_RECEIVED {
+            self.backfill = Some(Backfill { witness, step: Step::begin_chunk(image, offset, context) });
+            self.send_backfill_chunk(context);
         }
     }
 

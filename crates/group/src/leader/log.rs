@@ -163,15 +163,16 @@ impl ReplicatedLog {
                 self.send_probe(backup.instance.server, context);
             }
         }
-        if replica.is_checkpoint_due(context) {
-            self.write_checkpoint(replica, context);
-        }
+        replica.compact_if_due(self.iter_uncommitted_records(), context);
     }
 
-    /// The image includes the uncommitted records, because this replica may already have counted as storing them.
     pub fn write_checkpoint(&self, replica: &mut Replica, context: &mut Context) {
-        let records: Vec<_> = self.batches.iter().map(|batch| batch.message.slice(self.header_bytes..)).collect();
-        replica.write_checkpoint(&records, context);
+        replica.write_checkpoint(&Vec::from_iter(self.iter_uncommitted_records()), context);
+    }
+
+    /// An image includes these, because this replica may already have counted as storing them.
+    fn iter_uncommitted_records(&self) -> impl Iterator<Item = Bytes> {
+        self.batches.iter().map(|batch| batch.message.slice(self.header_bytes..))
     }
 
     fn send_batch(&mut self, replica: &mut Replica, context: &mut Context) {

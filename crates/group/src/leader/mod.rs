@@ -122,6 +122,7 @@ enum Waiter {
 impl Leader {
     /// Starts to serve. `replica` is installed on all replicas of its recorded configuration but `witness`.
     pub fn new(mut replica: Replica, witness: Option<ServerInstance>, context: &mut Context) -> Self {
+        assert!(!replica.is_witness() && replica.durable_position.is_some(), "a leader has its whole state durably");
         replica.forget_predecessor();
         let mut leader = Self {
             backfill: witness.map(|witness| Backfill::new(witness, replica.state.position, context)),
@@ -311,6 +312,7 @@ impl Leader {
     fn apply_committed_records(&mut self, context: &mut Context) {
         let mut freed = FreedStripes::default();
         while let Some(batch) = self.log.take_committed_batch(self.replica.durable_position) {
+            assert_eq!(batch.position, self.replica.state.position.get_next(), "records commit in order");
             self.replica.state.position = batch.position;
             for (entry, waiter) in batch.entries {
                 self.observe_entry(&entry, context);
@@ -373,7 +375,7 @@ impl Leader {
             Waiter::RetentionStep(container) => self.finish_retention_step(container, context),
             Waiter::DroppedContainers => self.finish_container_drop(context),
             Waiter::Expiry => self.resume_expiry(context),
-            Waiter::Backfill => self.backfill = None,
+            Waiter::Backfill => self.resume_backfill(context),
             Waiter::Nothing => {}
         }
     }

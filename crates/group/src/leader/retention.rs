@@ -1,9 +1,10 @@
-//! Drives aggregation: asks for a higher horizon when the index has work for it, logs the index's retention steps one
-//! at a time per container, and drops deleted containers.
+//! Drives aggregation: asks for a higher horizon when the index has work for it, logs the index's retention and
+//! archiving steps one at a time per container, and drops deleted containers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use epochstore_index::ArchiveCursor;
 use epochstore_protocol::{ContainerId, ContainerRecord, Epoch, PARITY_FRAGMENT_COUNT};
 
 use super::{Leader, Waiter};
@@ -31,6 +32,7 @@ pub(super) struct RetentionSchedule {
     active_containers: BTreeSet<ContainerId>,
     /// The containers with a step in the log that is not applied yet.
     stepping_containers: BTreeSet<ContainerId>,
+    archive_cursors: BTreeMap<ContainerId, ArchiveCursor>,
     is_drop_pending: bool,
 }
 
@@ -119,11 +121,16 @@ impl Leader {
             self.request_horizon(&record, context);
         }
         self.log_retention_step(&record, context);
-        is_pending || has_rewrite_work
+        let is_searching = self.retention.archive_cursors.get(&container).is_some_and(|cursor| !cursor.is_finished);
+        if is_searching {
+            self.retention.schedule_periodic_check(context.now.monotonic);
+        }
+        is_pending || has_rewrite_work || is_searching
     }
 
     pub(super) fn finish_container_drop(&mut self, context: &mut Context) {
         self.retention.is_drop_pending = false;
+        self.retention.archive_cursors.retain(|container, _| self.replica.state.index.has_container(*container));
         self.resume_intents(context);
         self.schedule_retention_check(context.now.monotonic, &[]);
         context.actions.push_back(Action::GroupChanged(self.group));
@@ -147,10 +154,18 @@ impl Leader {
         }
         let data_count_max = context.get_stripe_width_max(self.group).saturating_sub(PARITY_FRAGMENT_COUNT).max(1);
         let data_count_max = record.options.redundancy.data_count.min(data_count_max as u8);
-        if let Some(step) = self.replica.state.index.plan_retention(record.id, &record.retention, data_count_max) {
-            self.retention.stepping_containers.insert(record.id);
-            self.append_entry(Entry::Retain(step), Waiter::RetentionStep(record.id), context);
-        }
+        let index = &self.replica.state.index;
+        let entry = if let Some(step) = index.plan_retention(record.id, &record.retention, data_count_max) {
+            Entry::Retain(step)
+        } else if let Some(step) =
+            index.plan_archiving(record.id, self.retention.archive_cursors.entry(record.id).or_default())
+        {
+            Entry::Archive(step)
+        } else {
+            return;
+        };
+        self.retention.stepping_containers.insert(record.id);
+        self.append_entry(entry, Waiter::RetentionStep(record.id), context);
     }
 
     fn request_horizon(&mut self, record: &ContainerRecord, context: &mut Context) {

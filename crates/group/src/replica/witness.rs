@@ -2,10 +2,13 @@
 //!
 //! It cannot be adopted. But when all replicas have restarted, it counts as a log, and supplies the records that an
 //! old disk has lost.
+//!
+//! The state arrives in chunks, which it appends to its log as markers. No record therefore waits for a whole image, and
+//! a crash before the last chunk leaves a valid witness.
 
 use bytes::Bytes;
 use epochstore_index::GroupIndex;
-use epochstore_protocol::{Error, GroupConfiguration, GroupId, Result};
+use epochstore_protocol::{Error, GroupConfiguration, GroupId, ReplicaWrite, Result, Rope};
 
 use super::{Replica, encode_marker, join_image, split_image};
 use crate::HostOptions;
@@ -31,11 +34,13 @@ impl Witness {
         self.records.push(record);
     }
 
-    pub fn encode_image(&self, group: GroupId, configuration: &GroupConfiguration) -> Bytes {
+    pub fn encode_image(&self, group: GroupId, configuration: &GroupConfiguration) -> Rope {
         let mut state = GroupState::new(group);
         state.position = self.base;
-        let records = [&[encode_marker(self.base, &Entry::OmitState)], &self.records[..]].concat();
-        join_image(configuration, &state, &records, &GroupIndex::default().encode())
+        let chunks = self.incoming_image.get_chunks().iter().cloned().map(Entry::Backfill);
+        let markers = [Entry::OmitState].into_iter().chain(chunks).map(|entry| encode_marker(self.base, &entry));
+        let records = Vec::from_iter(markers.chain(self.records.iter().cloned()));
+        join_image(configuration, &state, &records, GroupIndex::default().encode())
     }
 
     fn get_records_after(&self, position: LogPosition) -> Result<&[Bytes]> {
@@ -48,7 +53,7 @@ impl Witness {
 
 impl Replica {
     /// Returns the image of a witness of this configuration, whose log starts at the end of this one.
-    pub fn encode_witness_image(&self) -> Bytes {
+    pub fn encode_witness_image(&self) -> Rope {
         Witness::new(self.state.position).encode_image(self.state.group, &self.configuration)
     }
 
@@ -73,22 +78,39 @@ impl Replica {
     /// Adds a chunk of the leader's image, and returns the count of received bytes. That is [`ALL_BYTES_RECEIVED`] once
     /// this is no witness, from when on each write follows the image. After an error the replica must be discarded.
     pub fn handle_backfill(&mut self, chunk: &ImageChunk, context: &mut Context) -> Result<u64> {
-        let Some(witness) = &mut self.witness else { return Ok(ALL_BYTES_RECEIVED) };
-        let TransferStep::Complete(image) = witness.incoming_image.add_chunk(chunk) else {
-            return Ok(witness.incoming_image.get_received_bytes());
+        if self.add_image_chunk(chunk, &context.options)? {
+            let marker = encode_marker(self.state.position, &Entry::Backfill(chunk.clone()));
+            // The chunks count as the image, not as log.
+            context.write_replica(
+                self.get_key(),
+                self.get_stored_key(),
+                ReplicaWrite::Append(marker),
+                self.state.position,
+            );
+            if !self.is_witness() {
+                context.count_rare_event("witness backfilled");
+            }
+        }
+        Ok(self.witness.as_ref().map_or(ALL_BYTES_RECEIVED, |witness| witness.incoming_image.get_received_bytes()))
+    }
+
+    /// Returns whether `chunk` was the next one. With the last, this replica gets its state.
+    pub(super) fn add_image_chunk(&mut self, chunk: &ImageChunk, options: &HostOptions) -> Result<bool> {
+        let image = match self.witness.as_mut().map(|witness| witness.incoming_image.add_chunk(chunk)) {
+            None | Some(TransferStep::Ignored) => return Ok(false),
+            Some(TransferStep::Advanced) => return Ok(true),
+            Some(TransferStep::Complete(image)) => image,
         };
-        let ((_, image_state, _), index) = split_image(&image)?;
-        // One write, because a crash between an image and the records after it would lose acknowledged ones.
-        let records = witness.get_records_after(image_state.position)?;
-        let complete_image = join_image(&self.configuration, &image_state, records, index);
-        let complete = Self::decode_image(self.get_key(), &complete_image, &context.options)?;
-        if complete.state.position != self.state.position || complete.is_witness() {
-            let (actual, expected) = (complete.state.position, self.state.position);
+        let image_bytes = image.get_length();
+        let ((_, image_state, _), index) = split_image(image)?;
+        let state =
+            self.continue_state(Some(GroupState { index: GroupIndex::decode(index)?, ..image_state }), options)?;
+        let [actual, expected] = [&state, &self.state].map(|state| (state.group, state.position));
+        if actual != expected {
             return Err(Error::Malformed(format!("a backfill ends at {actual:?}, expected {expected:?}")));
         }
-        context.count_rare_event("witness backfilled");
-        (self.state, self.witness) = (complete.state, None);
-        self.write_image(complete_image, self.state.position, context);
-        Ok(ALL_BYTES_RECEIVED)
+        (self.state, self.witness) = (state, None);
+        self.reset_stored_size(image_bytes);
+        Ok(true)
     }
 }

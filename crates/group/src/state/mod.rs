@@ -108,7 +108,8 @@ impl GroupState {
                 }
             }
             Entry::DropContainers(containers) => self.drop_containers(containers),
-            Entry::Link(_) | Entry::OmitState => {}
+            Entry::Archive(step) => self.index.apply_archiving(&step),
+            Entry::Link(_) | Entry::OmitState | Entry::Backfill(_) => {}
         }
         Outcome::Done
     }

@@ -89,7 +89,7 @@ fn a_replica_restored_between_steps_does_the_same_work() {
     driver.set_retention(make_epoch(11_000), &[make_epoch(4000)]);
     let (mut restored, mut totals) = (driver.clone(), [AggregationTotals::default(), AggregationTotals::default()]);
     while driver.run_aggregation_step(&mut totals[0]) {
-        restored.index = GroupIndex::decode(&restored.index.encode()).unwrap();
+        restored.index = GroupIndex::decode(restored.index.encode()).unwrap();
         assert!(restored.run_aggregation_step(&mut totals[1]));
         assert_eq!(totals[0], totals[1]);
     }

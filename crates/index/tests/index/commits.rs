@@ -211,7 +211,7 @@ fn conditions_rollbacks_and_destructions_block_the_updates_that_depend_on_their_
         let (mut index, id) = (Driver::default().index, make_commit_id(1));
         index.hold_intent(id, make_epoch(5), make_metadata_update(vec![held.clone()]));
         let update = make_update(CommitPart { writes: vec![vec![mutation]], ..make_small_write(1) });
-        let mut index = epochstore_index::GroupIndex::decode(&index.encode()).unwrap();
+        let mut index = epochstore_index::GroupIndex::decode(index.encode()).unwrap();
         assert_eq!(index.find_blocking_intents(&update) == [id], is_blocked, "{held:?} and {update:?}");
         index.abort_intent(id);
         assert_eq!(index.find_blocking_intents(&update), []);

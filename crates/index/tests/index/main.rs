@@ -1,6 +1,7 @@
 //! Tests of the index through its public interface.
 
 mod aggregation;
+mod archive;
 mod commits;
 mod fixtures;
 mod model;

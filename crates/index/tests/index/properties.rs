@@ -172,7 +172,7 @@ impl Simulation {
     }
 
     fn restore_checkpoint(&mut self) {
-        self.indexes[1] = GroupIndex::decode(&self.call_both(|index| index.encode())).unwrap();
+        self.indexes[1] = GroupIndex::decode(self.call_both(|index| index.encode())).unwrap();
         self.call_both(|index| (index.get_memory_bytes(), index.get_inline_bytes()));
         self.call_both(|index| index.get_usage(CONTAINER, None));
     }
@@ -443,7 +443,7 @@ pub fn make_commit_id(sequence: u32) -> CommitId {
 }
 
 /// Set `EPOCHSTORE_SEED_COUNT` for a longer run.
-fn get_seed_count() -> u64 {
+pub fn get_seed_count() -> u64 {
     std::env::var("EPOCHSTORE_SEED_COUNT").map_or(60, |count| count.parse().unwrap())
 }
 
@@ -507,16 +507,17 @@ fn damaged_checkpoints_and_records_never_cause_a_panic() {
     for seed in 0..get_seed_count() / 4 {
         println!("seed={seed}");
         let mut simulation = Simulation::run(seed, 60);
-        let checkpoint = simulation.indexes[0].encode();
+        let checkpoint = simulation.indexes[0].encode().into_bytes().to_vec();
         for _ in 0..200 {
-            let mut index = match GroupIndex::decode(&damage_bytes(checkpoint.clone(), &mut simulation.rng)) {
-                Ok(index) => index,
-                Err(error) => {
-                    assert!(matches!(error, Error::Malformed(_)), "{error}");
-                    refused_count += 1;
-                    continue;
-                }
-            };
+            let mut index =
+                match GroupIndex::decode(Bytes::from(damage_bytes(checkpoint.clone(), &mut simulation.rng)).into()) {
+                    Ok(index) => index,
+                    Err(error) => {
+                        assert!(matches!(error, Error::Malformed(_)), "{error}");
+                        refused_count += 1;
+                        continue;
+                    }
+                };
             accepted_count += 1;
             if let Ok(update) = decode(&damage_bytes(encode(&simulation.draw_update().0), &mut simulation.rng)) {
                 index.apply_update(&update, simulation.draw_readable_epoch());

@@ -39,7 +39,7 @@ fn stripes_are_counted_and_listed_by_holder() {
         cursor = page.cursor;
     }
     assert_eq!(sequences, (1..=180).filter(|sequence| (2..=4).contains(&(sequence % 18))).collect::<Vec<_>>());
-    assert_eq!(driver.index.delete_container(CONTAINER).len(), 180);
+    driver.index.delete_container(CONTAINER);
     assert_eq!(driver.index.list_containers(), []);
 }
 
@@ -95,9 +95,9 @@ fn a_damaged_descriptor_is_not_given_a_new_checksum() {
     let region = make_region(0, &[(0, 10)]);
     let epoch = driver.write(std::slice::from_ref(&region));
     let extent = driver.find_extents(vec![region], epoch).unwrap().remove(0).extent;
-    let mut checkpoint = driver.index.encode();
+    let mut checkpoint = driver.index.encode().into_bytes().to_vec();
     let offset = checkpoint.windows(4).position(|bytes| bytes == extent.checksum.to_le_bytes()).unwrap();
     checkpoint[offset] ^= 1;
-    let damaged = epochstore_index::GroupIndex::decode(&checkpoint).unwrap();
+    let damaged = epochstore_index::GroupIndex::decode(bytes::Bytes::from(checkpoint).into()).unwrap();
     assert!(matches!(damaged.plan_stripe_rewrite(CONTAINER, extent.stripe, 16), Err(Error::Corrupt(_))));
 }

@@ -34,7 +34,7 @@ pub(super) async fn distribute_replicas(
         let (host_index, newest_index) = (locate_host(key.group, hosted.len()), find_newest_replica(&copies));
         let replica = copies.swap_remove(newest_index);
         if device_indexes[newest_index] != host_index {
-            additions[host_index].push((key, ReplicaWrite::Checkpoint(replica.checkpoint.clone())));
+            additions[host_index].push((key, ReplicaWrite::Checkpoint(replica.checkpoint.clone().into())));
             let appends = replica.records.iter().map(|record| (key, ReplicaWrite::Append(record.clone())));
             additions[host_index].extend(appends);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochstore_group::{Action, Event};
-use epochstore_protocol::{Error, PoolRequest, ReplicaWrite, ServerId, ServerInstance};
+use epochstore_protocol::{Error, PoolRequest, ServerId, ServerInstance};
 
 use super::{Cluster, Notification};
 
@@ -172,11 +172,7 @@ impl Cluster {
                 }
             }
             Action::Persist { sequence, writes } => {
-                for (_, write) in &writes {
-                    if let ReplicaWrite::Checkpoint(bytes) | ReplicaWrite::Append(bytes) = write {
-                        self.written_bytes += bytes.len();
-                    }
-                }
+                self.written_bytes += writes.iter().map(|(_, write)| write.get_length()).sum::<usize>();
                 let time = self.now + self.draw_delay();
                 let server = self.get_server(sender.server);
                 server.unsynced.push_back((sequence, writes));

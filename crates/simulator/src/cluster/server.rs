@@ -67,7 +67,8 @@ impl Server {
     fn apply_writes(&mut self, writes: Vec<(ReplicaKey, ReplicaWrite)>) {
         for (key, write) in writes {
             match write {
-                ReplicaWrite::Checkpoint(checkpoint) => {
+                ReplicaWrite::Checkpoint(image) | ReplicaWrite::Compact(image) => {
+                    let checkpoint = image.into_bytes();
                     self.disk.insert(key, RecoveredReplica { key, checkpoint, records: Vec::new() });
                 }
                 ReplicaWrite::Append(record) => {

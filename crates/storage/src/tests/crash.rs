@@ -65,7 +65,7 @@ impl Model {
                 let checkpoint =
                     if choice == 1 { generate_bytes(random.random(), 3 * MIB) } else { generate_payload(random, MIB) };
                 replicas.insert(key, RecoveredReplica { key, checkpoint: checkpoint.clone(), records: Vec::new() });
-                ReplicaWrite::Checkpoint(checkpoint)
+                ReplicaWrite::Checkpoint(checkpoint.into())
             }
         };
         self.replica_history.push(replicas);
@@ -152,4 +152,47 @@ fn power_loss_keeps_acknowledged_writes() {
 #[test]
 fn model_detects_skipped_sync() {
     assert!(run_power_losses(0, true).is_err());
+}
+
+/// The meaning of the replica is the concatenation of its checkpoint and its records.
+#[test]
+fn power_loss_during_compactions_of_a_log_keeps_acknowledged_records() {
+    let (mut random, fixture, key) = (StdRng::seed_from_u64(0), Fixture::new(), get_replica_key(0));
+    let (mut target, mut compacted_count) = (fixture.open_target().0, 0);
+    for _ in 0..get_seed_count(20) {
+        let mut log = create_replica(&target, 0, generate_bytes(random.random(), 2 * MIB)).checkpoint.to_vec();
+        let (disk, mut acknowledged_bytes) = (target.shared.disk.clone(), log.len());
+        disk.faults.simulation.lock().remaining_operation_count = Some(random.random_range(0..60));
+        while acknowledged_bytes == log.len() {
+            let compaction = random.random_bool(0.3).then(|| ReplicaWrite::Compact(Bytes::from(log.clone()).into()));
+            let (record, (sender, receiver)) = (generate_payload(&mut random, 300 << 10), mpsc::channel());
+            log.extend_from_slice(&record);
+            let writes = compaction.into_iter().chain([ReplicaWrite::Append(record)]);
+            target.write_replicas(writes.map(|write| (key, write)).collect(), move || sender.send(()).unwrap());
+            acknowledged_bytes = receiver.recv_timeout(TIMEOUT).map_or(acknowledged_bytes, |()| log.len());
+        }
+        drop(target);
+        mem::take(&mut *disk.faults.simulation.lock()).cut_power(&mut random);
+        let recovered;
+        (target, recovered) = fixture.open_target();
+        let actual = [&recovered[0].checkpoint[..], &recovered[0].records.concat()].concat();
+        assert!(actual.len() >= acknowledged_bytes && log.starts_with(&actual));
+        compacted_count += usize::from(recovered[0].checkpoint.len() > 2 * MIB);
+    }
+    assert!(compacted_count > 0);
+}
+
+#[test]
+fn a_checkpoint_or_a_removal_cancels_the_compaction_of_a_log() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    for number in 0..2 {
+        create_replica(&target, number, Bytes::new());
+        write_replica(&target, number, ReplicaWrite::Compact(generate_bytes(0, 16 * MIB).into()));
+    }
+    let expected = create_replica(&target, 0, generate_bytes(1, 100));
+    write_replica(&target, 1, ReplicaWrite::Remove);
+    assert_eq!(target.get_status().log_bytes, 100);
+    drop(target);
+    assert_eq!(fixture.open_target().1, [expected]);
 }

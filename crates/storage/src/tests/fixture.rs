@@ -140,7 +140,7 @@ pub fn write_replica(target: &Target, number: u16, write: ReplicaWrite) {
 
 /// Creates a replica, and returns what recovery must find.
 pub fn create_replica(target: &Target, number: u16, checkpoint: Bytes) -> RecoveredReplica {
-    write_replica(target, number, ReplicaWrite::Checkpoint(checkpoint.clone()));
+    write_replica(target, number, ReplicaWrite::Checkpoint(checkpoint.clone().into()));
     RecoveredReplica { key: get_replica_key(number), checkpoint, records: Vec::new() }
 }
 

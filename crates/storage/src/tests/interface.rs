@@ -198,7 +198,7 @@ fn large_and_numerous_replicas_are_recovered() {
     let fixture = Fixture::new();
     let (target, _) = fixture.open_target();
     // Their states make the segment header longer than recovery's first read.
-    let writes = (2..1000).map(|number| (get_replica_key(number), ReplicaWrite::Checkpoint(Bytes::new())));
+    let writes = (2..1000).map(|number| (get_replica_key(number), ReplicaWrite::Checkpoint(Bytes::new().into())));
     target.write_replicas(writes.collect(), || ());
     let mut large = create_replica(&target, 0, generate_bytes(1, 30 * MIB));
     append_record(&target, &mut large, Bytes::new());

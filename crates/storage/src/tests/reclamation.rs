@@ -181,7 +181,7 @@ fn enospc_refuses_fragments_and_delays_replica_records() {
     let stored_count = fill_target(&target, 100, Priority::Client);
 
     let (sender, receiver) = mpsc::channel();
-    let write = ReplicaWrite::Checkpoint(generate_bytes(1, MIB));
+    let write = ReplicaWrite::Checkpoint(generate_bytes(1, MIB).into());
     target.write_replicas(vec![(get_replica_key(0), write)], move || sender.send(()).unwrap());
     wait_until(|| target.get_stall_duration() > Duration::from_millis(150));
     assert!(receiver.try_recv().is_err());
