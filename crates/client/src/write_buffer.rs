@@ -103,6 +103,7 @@ impl<R, E: Clone> WriteBuffer<R, E> {
     }
 
     async fn wait_for_failure(&self) -> Result<(), E> {
+        // The future is created before the check, so a failure between the two still wakes it.
         let failure = self.on_failure.notified();
         self.check_failure()?;
         failure.await;
@@ -180,7 +181,8 @@ impl<R: WriteRegion, E: Clone + Send + Sync + 'static> WriteBuffer<R, E> {
             // The caller may free a zero-copy buffer once the write has ended.
             wait_for_all(vec![released]).await;
             let _ = signals.0.record_result(result);
-            buffer.state.lock().pending.remove(&sequence);
+            let removed = buffer.state.lock().pending.remove(&sequence);
+            debug_assert!(removed.is_some(), "only its own task ends a write");
         });
         Ok(has_predecessor)
     }

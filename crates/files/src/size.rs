@@ -46,6 +46,7 @@ impl FileSystem {
         if data_end.epoch < epoch || record.write_epoch != first_write_epoch {
             data_end = self.find_data_end(node, &record, &ReadPosition::Epoch(epoch)).await?;
         }
+        debug_assert!(record.read_epoch.min(data_end.epoch) >= epoch, "both parts of a size must cover its epoch");
         Ok(FileSize { byte_count: data_end.value.max(record.value.size_min), epoch, record_epoch: record.write_epoch })
     }
 

@@ -33,6 +33,7 @@ impl<Batch: Default> Coalescer<Batch> {
                 pending.0 += 1;
                 (pending.0, std::mem::take(&mut pending.1))
             };
+            debug_assert!(round > started_count, "the round must start after the call");
             run_round(batch).await?;
             *completed_round = round;
         }

@@ -219,7 +219,9 @@ impl View {
     pub fn apply_update(&self, update: Update) -> Result<()> {
         let mut result = Ok(false);
         self.state.send_if_modified(|state| {
+            let previous = state.publication.get_versions();
             result = state.publication.apply_update(update);
+            debug_assert!(!previous.has_newer_part(state.publication.get_versions()), "a view only moves forward");
             self.publish_state(state);
             result == Ok(true)
         });

@@ -69,6 +69,7 @@ impl ChunkPiece {
 /// Calls `visit(source_offset, target_offset, length)` for each run of `bounds` that is contiguous in both layouts, in
 /// ascending order.
 pub(super) fn visit_runs(bounds: &ChunkBox, source: &Layout, target: &Layout, mut visit: impl FnMut(u64, u64, u64)) {
+    debug_assert_eq!([source.strides.len(), target.strides.len()], [bounds.0.len(); 2]);
     let mut axes: SmallVec<[Axis; 3]> = (bounds.0.iter().zip(&source.strides).zip(&target.strides))
         .map(|((span, &source_stride), &target_stride)| Axis {
             length: span.length.into(),
@@ -148,6 +149,7 @@ pub(super) fn cut_selections(definition: &ArrayDefinition, selections: &[Selecti
         }
         byte_count += selection.get_element_count() * element_bytes;
     }
+    debug_assert_eq!(pieces.iter().map(|piece| piece.region.bounds.get_byte_count()).sum::<u64>(), byte_count);
     Ok((pieces, byte_count))
 }
 
@@ -182,6 +184,7 @@ fn cut_piece(
         let origin = chunk_coordinates[dimension] * chunk_length;
         let start = selection.start[dimension].max(origin);
         let end = (selection.start[dimension] + selection.count[dimension]).min(origin.saturating_add(chunk_length));
+        debug_assert!(start < end && (end - origin) * unit_bytes <= u32::MAX.into(), "a span lies inside its chunk");
         let span = Span { start: ((start - origin) * unit_bytes) as u32, length: ((end - start) * unit_bytes) as u32 };
         piece.region.chunk = piece.region.chunk * grid[dimension] + chunk_coordinates[dimension];
         piece.region.bounds.0.push(span);

@@ -236,6 +236,10 @@ impl Output {
         let schema = compress_record(table.get_schema());
         let (tickets, piece_count) = (tickets.finish(), table.get_piece_count() as u32);
         let last_ticket = tickets.last().copied();
+        assert!(
+            last_ticket.is_none_or(|(count, _)| count <= piece_count),
+            "a ticket counts a piece that the table lacks"
+        );
         let ((table, layout_digest), StreamSummary { summary, footprints, spill, spilled_bytes }) =
             table.finish(tickets, units.get_length());
         units.append_copy(&spilled_bytes).await?;
@@ -314,6 +318,9 @@ impl OpenStream {
         self.pieces.lock().add_piece((name, definition), id, address, pattern.clone());
         self.table.add_piece(name, definition, pattern);
         self.tickets.add_piece();
-        self.units.append_elements(target, strides, byte_count, data).await
+        self.units.append_elements(target, strides, byte_count, data).await?;
+        // The table stores no addresses: readers add up the lengths of the earlier pieces.
+        assert_eq!(self.units.get_length(), address + byte_count as u64);
+        Ok(())
     }
 }

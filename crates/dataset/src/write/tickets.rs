@@ -52,10 +52,12 @@ async fn draw_tickets(pool: Pool, state: Weak<Mutex<LogState>>) -> Option<()> {
     let mut delay = DRAW_DELAY_MIN;
     loop {
         tokio::time::sleep(delay).await;
+        // The count is read before the request, so the ticket is newer than each of these puts.
         let piece_count = state.upgrade()?.lock().piece_count;
         let ticket = pool.draw_ticket().await.ok()?;
         let state = state.upgrade()?;
         let mut state = state.lock();
+        debug_assert!(state.tickets.last().is_none_or(|&(count, _)| count < piece_count), "each ticket adds pieces");
         state.tickets.push((piece_count, ticket));
         state.has_task = state.piece_count > piece_count;
         if !state.has_task {

@@ -41,6 +41,16 @@ enum UnitPart {
     Deferred(Arc<BorrowedPiece>, Range<usize>),
 }
 
+impl UnitPart {
+    fn get_length(&self) -> usize {
+        match self {
+            Self::Short(bytes) => bytes.len(),
+            Self::Shared(bytes) => bytes.len(),
+            Self::Copied(range) | Self::Deferred(_, range) => range.len(),
+        }
+    }
+}
+
 struct BorrowedPiece {
     target: Target,
     strides: Strides,
@@ -96,6 +106,11 @@ impl UnitWriter {
         if self.parts.is_empty() {
             return Ok(());
         }
+        // Readers compute a byte's unit from its address, so only the last unit may be short.
+        let unit_bytes = Stream::UNIT_BYTES.get_value() as u64;
+        let index = (self.length - 1) / unit_bytes;
+        let part_bytes: usize = self.parts.iter().map(UnitPart::get_length).sum();
+        assert_eq!(index * unit_bytes + part_bytes as u64, self.length, "unit {index} must start at its boundary");
         let (mut short_bytes, mut deferred_bytes) = (0, 0);
         for part in &self.parts {
             match part {
@@ -111,7 +126,6 @@ impl UnitWriter {
         };
         let (budget, stream, parts) =
             (self.queue.get_budget().clone(), self.stream.clone(), std::mem::take(&mut self.parts));
-        let index = (self.length - 1) / Stream::UNIT_BYTES.get_value() as u64;
         self.queue.start_write(None, async move |tracker| {
             let _reservation = reservation;
             // Boxed, so that the tasks of the many units that wait for their turn are small.
@@ -186,6 +200,7 @@ impl UnitWriter {
         let range = copies.used_bytes..copies.used_bytes + byte_count;
         copies.used_bytes = range.end;
         match self.parts.last_mut() {
+            // The last part ends at `used_bytes`, because the buffer is filled in the order of the parts.
             Some(UnitPart::Copied(last)) => last.end = range.end,
             _ => self.parts.push(UnitPart::Copied(range.clone())),
         }
@@ -193,6 +208,7 @@ impl UnitWriter {
     }
 
     async fn advance(&mut self, byte_count: usize) -> Result<()> {
+        debug_assert!((1..=self.get_free_bytes()).contains(&byte_count), "a part must fit into its unit");
         let is_full = byte_count == self.get_free_bytes();
         self.length += byte_count as u64;
         if is_full { self.queue_unit().await } else { Ok(()) }

@@ -54,6 +54,7 @@ impl ServiceState {
             self.pool.rebase_clock(previous_time, time);
         }
         let previous_version = self.pool.get_map().map(|map| map.version);
+        let previous_catalog_version = self.pool.get_catalog().version;
         let mut result = Ok(PoolReply::Done);
         match operation {
             Operation::Execute(request) => result = self.pool.execute_request_as(time, None, &request),
@@ -70,6 +71,9 @@ impl ServiceState {
             Operation::RebaseClock => {}
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
         }
+        // Servers ignore a lower version, so they would never receive such a change.
+        assert!(self.pool.get_map().map(|map| map.version) >= previous_version, "map versions must ascend");
+        assert!(self.pool.get_catalog().version >= previous_catalog_version, "catalog versions must ascend");
         if let Some(map) = self.pool.get_map().filter(|map| Some(map.version) != previous_version) {
             // The first voter's random id identifies this history.
             let lineage = previous_version.map_or(leader, |_| self.stamp.lineage);
@@ -153,7 +157,8 @@ impl RaftStateMachine<Types> for StateMachine {
         let mut responses = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
             let mut applied = self.applied.lock();
-            applied.last_log_id = Some(entry.log_id);
+            let previous = applied.last_log_id.replace(entry.log_id);
+            debug_assert!(previous.is_none_or(|id| id.index < entry.log_id.index), "an entry applies only once");
             let mut result = Ok(PoolReply::Done);
             match entry.payload {
                 EntryPayload::Blank => {}

@@ -89,6 +89,8 @@ impl VersionedCatalog {
             edits.push_back(Arc::new(edit));
         }
         Arc::make_mut(&mut self.changed_versions).insert(record.id, self.catalog.version);
+        // A record without a version would be missing from every delta.
+        debug_assert_eq!(self.changed_versions.len(), self.catalog.containers.len());
         record
     }
 
@@ -96,6 +98,7 @@ impl VersionedCatalog {
         self.begin_version().containers.remove(&container);
         Arc::make_mut(&mut self.changed_versions).remove(&container);
         self.deletion_version = self.catalog.version;
+        debug_assert_eq!(self.changed_versions.len(), self.catalog.containers.len());
     }
 
     pub(super) fn add_revocation(&mut self, credential: CredentialId) {
@@ -130,9 +133,14 @@ impl VersionedCatalog {
     /// Returns `false`, and changes nothing, unless `edit` is that of the next version. All copies of one version are
     /// equal, also across a recovery, so the result equals the sender's.
     pub fn apply_edit(&mut self, edit: &RecordEdit) -> bool {
-        let is_next = self.catalog.version.0.checked_add(1) == Some(edit.version.0);
-        let old = self.catalog.containers.get(&edit.container).filter(|_| is_next);
-        old.and_then(|old| edit.edit_record(old)).map(|record| self.put_record(record)).is_some()
+        if self.catalog.version.0.checked_add(1) != Some(edit.version.0) {
+            return false;
+        }
+        let Some(old) = self.catalog.containers.get(&edit.container) else { return false };
+        let Some(record) = edit.edit_record(old) else { return false };
+        self.put_record(record);
+        debug_assert_eq!(self.catalog.version, edit.version);
+        true
     }
 
     /// Returns what a holder of `base_version` lacks, if anything.

@@ -118,6 +118,7 @@ impl ContainerTable {
             frozen_horizon: horizon.max(freeze.deferred_horizon),
             expiry_time: now.saturating_add(PROVISIONAL_PIN_LIFETIME),
         });
+        debug_assert!(pin.frozen_horizon >= horizon, "the horizon has passed a provisional pin");
         Ok(pin.frozen_horizon)
     }
 
@@ -171,6 +172,7 @@ impl ContainerTable {
         snapshot: Snapshot,
         admission: Result<()>,
     ) -> Result<Snapshot> {
+        // Below the horizon, groups may already have dropped versions that no other snapshot pins.
         if !record.retention.is_readable(snapshot.epoch) {
             return Err(Error::EpochReclaimed { epoch: snapshot.epoch, horizon: record.retention.horizon });
         }

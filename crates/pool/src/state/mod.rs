@@ -1,7 +1,7 @@
 //! The pool service's replicated state machine.
 //!
 //! It has no I/O, clock or randomness: the leader's time is a parameter of every change. A refused request changes
-//! neither the map nor the catalog.
+//! nothing, except that a refused snapshot releases its provisional pin.
 
 mod audit;
 mod catalog;
@@ -127,6 +127,7 @@ impl PoolState {
         if let Some(result) = self.tokens.get_result(key) {
             return result.clone();
         }
+        // A refusal is remembered too, so that a delayed duplicate cannot succeed after the caller has given up.
         let result = self.execute_once(now, caller, request);
         self.tokens.insert_result(key, result.clone());
         result
@@ -287,6 +288,7 @@ impl PoolState {
     }
 
     fn swap_configurations(&mut self, swaps: &[ConfigurationSwap]) -> Result<PoolReply> {
+        // All swaps are checked before any is applied, so that a refusal changes nothing.
         for ConfigurationSwap { group, configuration, .. } in swaps {
             self.get_configuration(*group)?;
             let replica_count = configuration.replicas.len();

@@ -80,6 +80,7 @@ impl PoolState {
             self.usage_bounds.0.entry(scope).or_default()[class as usize] = Some(used_bytes + new_bytes);
             is_exceeded |= used_bytes + new_bytes > limit_bytes;
         }
+        // Only exact counts refuse, so voters with different cached bounds reach the same result.
         if is_exceeded { self.verify_capacity(Some(container), charge) } else { Ok(()) }
     }
 

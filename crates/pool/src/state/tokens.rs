@@ -69,7 +69,7 @@ impl TokenTable {
         {
             self.results.remove(&oldest);
         }
-        self.results.insert(key, result);
+        assert!(self.results.insert(key, result).is_none(), "the request of {key:?} was executed twice");
         self.insertion_order.push_back(key);
     }
 
