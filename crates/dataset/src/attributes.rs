@@ -9,10 +9,10 @@ use indexmap::map::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::DataType;
-use crate::fill_value::FILL_VALUE_ATTRIBUTE;
 use crate::names::{AttemptId, validate_name};
 use crate::record::{decode_record, encode_record, read_records};
 
+pub(crate) const FILL_VALUE_ATTRIBUTE: &str = "_FillValue";
 /// Upper bound of the stored size of one attribute.
 pub const ATTRIBUTE_BYTES_MAX: usize = 16 << 20;
 const SHOWN_ELEMENT_COUNT_MAX: usize = 16;

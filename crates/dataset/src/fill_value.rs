@@ -3,9 +3,8 @@
 use epochstore_client::{Error, Result};
 use half::f16;
 
+use crate::attributes::FILL_VALUE_ATTRIBUTE;
 use crate::{AttributeValue, DataType, VariableDefinition};
-
-pub(crate) const FILL_VALUE_ATTRIBUTE: &str = "_FillValue";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Number {

@@ -12,9 +12,10 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::attributes::FILL_VALUE_ATTRIBUTE;
 use crate::background::CommitWaiter;
 use crate::commit::Ownership;
-use crate::fill_value::{FILL_VALUE_ATTRIBUTE, normalize_fill_attribute};
+use crate::fill_value::normalize_fill_attribute;
 use crate::format::{Schema, open_attempt_object};
 use crate::geometry::DecompositionCache;
 use crate::incremental::{IncrementalAccess, acquire_arrays};

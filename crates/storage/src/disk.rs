@@ -20,7 +20,7 @@ use crate::discarding_device::DiscardingDevice;
 use crate::format::BLOCK_BYTES;
 #[cfg(feature = "discarding-device")]
 use crate::limited_device::{LimitedDevice, SYNC_OPERATION_COUNT, sleep_until};
-use crate::speed::SpeedMeter;
+use crate::speed_meter::SpeedMeter;
 
 /// Entries that belong to the pool service and to the file system.
 const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];

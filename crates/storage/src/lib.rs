@@ -37,6 +37,7 @@ mod segments;
 mod shared;
 mod space;
 mod speed;
+mod speed_meter;
 mod staging;
 mod superblock;
 mod target;

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::{DeviceCounters, SlowCause, TransferCounters};
-use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 
 use crate::buffer::IoBuffer;
@@ -18,36 +17,6 @@ use crate::staging::STAGING_BYTES_MIN;
 
 /// With less room for staging, the next full fragment waits for the device.
 const BACKLOG_ROOM_BYTES: usize = 256 << 10;
-/// A read counts as at least this long, so that a device does not appear slow because its reads are small.
-const READ_CHARGE_BYTES_MIN: usize = 128 << 10;
-
-#[derive(Default)]
-pub struct SpeedMeter {
-    /// The counters without the reads.
-    commits: Mutex<DeviceCounters>,
-    /// With the start of the current backlog.
-    reads: Mutex<(TransferCounters, Option<Instant>)>,
-    /// When the running probing load started, or completed its last transfer.
-    probing_time: Mutex<Option<Instant>>,
-}
-
-impl SpeedMeter {
-    pub fn get_probing_stall(&self) -> Duration {
-        self.probing_time.lock().map_or(Duration::ZERO, |time| time.elapsed())
-    }
-
-    pub fn record_read(&self, byte_count: usize) {
-        self.reads.lock().0.byte_count += byte_count.max(READ_CHARGE_BYTES_MIN) as u64;
-    }
-
-    /// Records whether reads wait for the device from now on, behind `in_flight_bytes`.
-    pub fn record_read_backlog(&self, has_backlog: bool, in_flight_bytes: usize) {
-        let (counters, start_time) = &mut *self.reads.lock();
-        let previous_time = std::mem::replace(start_time, has_backlog.then(Instant::now));
-        counters.backlog_duration += previous_time.map_or(Duration::ZERO, |time| time.elapsed());
-        counters.pending_bytes = if has_backlog { in_flight_bytes as u64 } else { 0 };
-    }
-}
 
 impl Shared {
     /// Call it before the commit's fragments release their staging budget.

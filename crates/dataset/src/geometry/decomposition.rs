@@ -7,8 +7,8 @@ use epochstore_client::{Coordinates, Error, Result, Selection};
 use epochstore_protocol::{Threshold, define_threshold};
 use parking_lot::Mutex;
 
+use super::flat_index::{compute_flat_index, count_elements, split_flat_index};
 use super::memory::copy_run;
-use super::pattern::{compute_flat_index, count_elements, split_flat_index};
 use super::runs::{ElementRun, RunList, SortedRuns};
 use super::{BoxTree, Fingerprint, Hull, Hyperslab, Intervals, Pattern, Strides, convert_scalar_selection};
 

@@ -12,7 +12,7 @@ use epochstore_protocol::mix_bits;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::pattern::split_flat_index;
+use super::flat_index::split_flat_index;
 use super::{Hyperslab, Pattern};
 
 const PRIME: u64 = (1 << 61) - 1;

@@ -10,6 +10,7 @@
 mod box_tree;
 mod decomposition;
 mod fingerprint;
+mod flat_index;
 mod hull;
 mod hyperslab;
 mod memory;

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use epochstore_client::Coordinates;
 
 use super::Hyperslab;
-use super::pattern::{compute_flat_index, count_elements, split_flat_index};
+use super::flat_index::{compute_flat_index, count_elements, split_flat_index};
 
 /// Elements with consecutive flat indexes, which are also consecutive in a buffer or a piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

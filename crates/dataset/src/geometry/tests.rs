@@ -4,7 +4,7 @@ use epochstore_client::Selection;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::pattern::compute_flat_index;
+use super::flat_index::compute_flat_index;
 use super::*;
 
 fn list_flat_indexes(slab: &Hyperslab, shape: &[u64]) -> Vec<u64> {

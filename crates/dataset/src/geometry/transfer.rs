@@ -4,8 +4,8 @@ use epochstore_client::Coordinates;
 use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
 use num_integer::Integer;
 
+use super::flat_index::split_flat_index;
 use super::memory::copy_elements;
-use super::pattern::split_flat_index;
 use super::runs::ElementRun;
 use super::{ByteCursor, Hyperslab, Pattern, Strides, Target};
 

@@ -13,8 +13,7 @@ use parking_lot::Mutex;
 use super::merge::load_schemas;
 use super::publications::{Publisher, load_publications};
 use super::{Output, WriterTable};
-use crate::attributes::AttributeSet;
-use crate::fill_value::FILL_VALUE_ATTRIBUTE;
+use crate::attributes::{AttributeSet, FILL_VALUE_ATTRIBUTE};
 use crate::format::{Schema, WriterState};
 use crate::{Attribute, AttributeValue, VariableDefinition};
 

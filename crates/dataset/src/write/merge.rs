@@ -14,8 +14,7 @@ use super::reclamation::{find_overwritten_units, remove_units, should_search_ove
 use super::replication::{choose_variables, read_variables};
 use super::stream_set::{EarlierManifest, StreamSet};
 use crate::VariableDefinition;
-use crate::attributes::AttributeSet;
-use crate::fill_value::FILL_VALUE_ATTRIBUTE;
+use crate::attributes::{AttributeSet, FILL_VALUE_ATTRIBUTE};
 use crate::format::{
     FlushRecord, FreedUnits, MANIFEST_AKEY, Manifest, ManifestHead, ManifestStream, ManifestVariable,
     SCHEMA_DKEY_PREFIX, Schema, StoredRegion, StreamEntry, WriterState, compress_record, compute_digest,

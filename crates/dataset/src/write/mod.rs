@@ -38,5 +38,6 @@ pub(crate) use array::ArrayWriter;
 pub(crate) use declarations::Declarations;
 pub(crate) use deferred::{remove_deferred_index, store_deferred_index};
 pub(crate) use merge::{merge_records, sort_flush_records};
-pub(crate) use output::{AttachOptions, Output, OutputCall, PutData};
+pub(crate) use output::{AttachOptions, Output, OutputCall};
+pub(crate) use units::PutData;
 pub(crate) use writers::{WriterTable, verify_writers};

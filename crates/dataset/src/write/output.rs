@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochstore_client::{Epoch, Error, Object, Result, Stream};
 use epochstore_protocol::{Threshold, define_threshold};
 use serde::{Deserialize, Serialize};
@@ -19,7 +18,7 @@ use super::reclamation::remove_units;
 use super::summary::StreamSummary;
 use super::table::TableBuilder;
 use super::tickets::TicketLog;
-use super::units::UnitWriter;
+use super::units::{PutData, UnitWriter};
 use super::writers::StateWriter;
 use crate::VariableDefinition;
 use crate::format::{FlushRecord, Schema, StreamLocation, WriterState, compress_record, compute_digest};
@@ -32,9 +31,6 @@ const SEARCH_INTERVAL_UNIT_COUNT: u64 = 8;
 const REASON_BYTES_MAX: usize = 512;
 /// Pooled buffers are freed this long after a flush, unless the handle is writing again.
 const RELEASE_DELAY: Duration = Duration::from_millis(200);
-
-/// A put's buffer, and the same bytes again if they need no copy.
-pub(crate) type PutData<'a> = (&'a [u8], Option<&'a Bytes>);
 
 pub(crate) struct Output {
     /// The attempt's object, with its fence token.

@@ -11,7 +11,6 @@ use epochstore_client::{DataTracker, Reservation, Result, STREAM_UNIT_BYTES, Str
 use epochstore_protocol::{Threshold, define_threshold};
 use epochstore_stripe::Buffer;
 
-use super::PutData;
 use super::queue::{WriteQueue, reserve_write};
 use crate::geometry::{Strides, Target};
 
@@ -21,6 +20,9 @@ const BORROWED_BYTES_MIN: Threshold<usize> = define_threshold!(2 << 10, 1..=24);
 const SHARED_BYTES_MIN: Threshold<usize> = define_threshold!(32 << 10, 1..=200);
 /// This many copied bytes do not take a whole unit's buffer: at the start of a stream, and between borrowed bytes.
 const SHORT_COPY_BYTES_MAX: Threshold<usize> = define_threshold!(256 << 10, 0..=500);
+
+/// A put's buffer, and the same bytes again if they need no copy.
+pub(crate) type PutData<'a> = (&'a [u8], Option<&'a Bytes>);
 
 pub(super) struct UnitWriter {
     pub(super) stream: Stream,

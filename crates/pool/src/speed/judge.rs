@@ -10,6 +10,7 @@ use epochstore_protocol::{ServerId, SlowCause, SlowEvidence};
 use serde::{Deserialize, Serialize};
 
 use super::ServerCounters;
+use super::quartiles::compute_quartiles;
 use super::rates::{DeviceHistory, LinkHistory, RATE_WINDOW, Rate};
 use super::trains::TrainTable;
 
@@ -328,12 +329,4 @@ impl Judge {
         let duration_min = duration_min.max(transfer_duration.saturating_sub(RATE_WINDOW));
         Some(Suspicion { evidence: SlowEvidence { cause, value, peer_value }, duration_min, progress_count_min })
     }
-}
-
-/// Returns the lower quartile, the median and the upper quartile, or `None` with fewer than `count_min` values, or none.
-pub(super) fn compute_quartiles<T: Copy + Ord>(values: impl Iterator<Item = T>, count_min: usize) -> Option<[T; 3]> {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    let count = Some(values.len()).filter(|&count| count >= count_min.max(1))?;
-    Some([count / 4, count / 2, count - 1 - count / 4].map(|index| values[index]))
 }

@@ -5,6 +5,7 @@
 //! Probes and requests are datagrams, because TCP takes seconds on a lossy link.
 
 mod judge;
+mod quartiles;
 mod rates;
 mod recovery;
 #[cfg(test)]

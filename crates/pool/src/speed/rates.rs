@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochstore_protocol::{DeviceCounters, TransferCounters};
 use serde::{Deserialize, Serialize};
 
-use super::judge::compute_quartiles;
+use super::quartiles::compute_quartiles;
 
 /// A rate covers at least this long, and at least one completed transfer if the history has one.
 pub(super) const RATE_WINDOW: Duration = Duration::from_millis(300);

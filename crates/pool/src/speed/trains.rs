@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochstore_protocol::ServerId;
 
-use super::judge::compute_quartiles;
+use super::quartiles::compute_quartiles;
 
 const TRAIN_COUNT_MAX: usize = 32;
 const ROUND_TRIP_COUNT: usize = 7;

@@ -4,6 +4,7 @@
 //! nothing, except that a refused snapshot releases its provisional pin.
 
 mod audit;
+mod caller;
 mod catalog;
 mod containers;
 mod credentials;
@@ -25,6 +26,8 @@ use epochstore_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::AuditRecord;
+pub use caller::Caller;
+use caller::OwnerTable;
 pub(crate) use catalog::{CatalogDelta, VersionedCatalog};
 use containers::ContainerTable;
 pub(crate) use containers::validate_name;
@@ -35,8 +38,6 @@ use quota::UsageBounds;
 pub use servers::MembershipChange;
 use servers::ServerTable;
 pub(crate) use servers::is_another_slow_server_allowed;
-pub use snapshots::Caller;
-use snapshots::OwnerTable;
 use tokens::{TokenKey, TokenTable};
 
 /// The pool map, the catalog and the recorded group configurations.

@@ -8,7 +8,7 @@ use epochstore_protocol::{
 };
 
 use super::PoolState;
-use super::snapshots::Owner;
+use super::caller::Owner;
 
 /// The only bound before disk format 3.
 const UNATTRIBUTED_BYTES_MAX: u64 = 8 << 20;

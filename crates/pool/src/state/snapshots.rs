@@ -2,57 +2,16 @@
 //!
 //! A `caller` of `None` is a log entry from before disk format 3, to which no rule about kinds or owners applies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Catalog, CheckpointId, Claims, ContainerId, CredentialId, Epoch, Error, LeaseKey, Result, Role, RunMarker,
-    Snapshot, SnapshotKind,
+    CheckpointId, ContainerId, Epoch, Error, LeaseKey, Result, RunMarker, Snapshot, SnapshotKind,
 };
-use serde::{Deserialize, Serialize};
 
 use super::PoolState;
+use super::caller::{Caller, Owner};
 use super::quota::compute_charge;
-
-/// The sender of a request, as the server that authenticated it reports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Caller {
-    pub(super) credential: CredentialId,
-    pub(super) issuer: Option<CredentialId>,
-    pub(super) is_read_only: bool,
-}
-
-impl Caller {
-    /// A server of the pool.
-    pub const SERVER: Self = Self { credential: CredentialId(0), issuer: None, is_read_only: false };
-
-    /// Returns the holder of `claims`, which the administrator credential `issuer` or else the root key derived.
-    pub fn new(claims: &Claims, issuer: Option<CredentialId>) -> Self {
-        match claims.role {
-            Role::Server => Self::SERVER,
-            role => Self { credential: claims.id, issuer, is_read_only: matches!(role, Role::ReadOnly(_)) },
-        }
-    }
-
-    /// Repeats the check of the server that received the request, whose catalog can be older than `catalog`.
-    pub(crate) fn verify_not_revoked(self, catalog: &Catalog) -> Result<()> {
-        let mut credentials = self.issuer.into_iter().chain([self.credential]).filter(|_| self != Self::SERVER);
-        match credentials.find(|id| catalog.revoked_credentials.contains(id)) {
-            Some(id) => Err(Error::PermissionDenied(format!("credential {id} was revoked"))),
-            None => Ok(()),
-        }
-    }
-}
-
-/// The creator of an expiring snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Owner {
-    pub caller: Caller,
-    lease_secret: Option<u64>,
-}
-
-/// By container and snapshot name. It holds secrets, so it is not part of the catalog, which clients can read.
-pub(super) type OwnerTable = BTreeMap<ContainerId, BTreeMap<String, Owner>>;
 
 impl PoolState {
     pub(super) fn get_owner(&self, container: ContainerId, name: &str) -> Option<&Owner> {
