@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
+use epochstore_protocol::Backoff;
 use serde::{Deserialize, Serialize};
 
 use crate::attempt_record::{AttemptStatus, load_attempt_records};
@@ -215,7 +216,7 @@ pub(crate) async fn discard_arrays(container: &Container, attempt: AttemptId, na
 pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) -> Result<()> {
     let timeout = container.get_pool().get_session().get_options().timeout;
     // The sum of the delays excludes any time for which the job is suspended.
-    let (mut wait_duration, mut delay) = (Duration::ZERO, POLL_DELAY_MIN);
+    let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
     while let Some(older) = load_attempt_records(&open_run_object(container)).await?.into_iter().find(|record| {
         record.attempt < attempt && matches!(record.status, AttemptStatus::Open | AttemptStatus::OpenOverlapping)
     }) {
@@ -225,9 +226,9 @@ pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) ->
                 attempt.step, older.attempt.step
             )));
         }
+        let delay = backoff.take_mean_delay();
         tokio::time::sleep(delay).await;
         wait_duration += delay;
-        delay = POLL_DELAY_MAX.min(delay * 2);
     }
     // Keeps a repeated abort or a deletion of an older attempt from discarding this one's arrays.
     let mut batch = container.begin_batch();

@@ -15,13 +15,13 @@ pub(crate) fn take_if_due(deadline: &mut Option<Duration>, now: Duration) -> boo
 /// A periodic timer whose interval doubles up to a bound.
 pub(crate) struct Backoff {
     deadline: Duration,
-    interval: Duration,
-    interval_max: Duration,
+    intervals: epochstore_protocol::Backoff,
 }
 
 impl Backoff {
     pub fn new(now: Duration, interval: Duration, interval_max: Duration) -> Self {
-        Self { deadline: now + interval, interval, interval_max }
+        let mut intervals = epochstore_protocol::Backoff::new(interval, interval_max);
+        Self { deadline: now + intervals.take_mean_delay(), intervals }
     }
 
     pub fn get_deadline(&self) -> Duration {
@@ -32,8 +32,7 @@ impl Backoff {
     pub fn advance_if_due(&mut self, now: Duration) -> bool {
         let is_due = self.deadline <= now;
         if is_due {
-            self.interval = (self.interval * 2).min(self.interval_max);
-            self.deadline = now + self.interval;
+            self.deadline = now + self.intervals.take_mean_delay();
         }
         is_due
     }

@@ -27,9 +27,14 @@ impl Backoff {
 
     /// Returns the next delay. `random_number` is uniformly distributed.
     pub fn take_delay(&mut self, random_number: u64) -> Duration {
+        add_jitter(self.take_mean_delay(), random_number)
+    }
+
+    /// Returns the next delay without jitter.
+    pub fn take_mean_delay(&mut self) -> Duration {
         let mean_delay = self.get_mean_delay();
         self.mean_delay = mean_delay * 2;
-        add_jitter(mean_delay, random_number)
+        mean_delay
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_client::{Epoch, Error, Object, ReadPosition, Result};
-use epochstore_protocol::{Threshold, define_threshold, draw_random_id};
+use epochstore_protocol::{Backoff, Threshold, define_threshold, draw_random_id};
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -114,7 +114,7 @@ pub(super) async fn load_publications(output: &Output, learn_schemas: impl Fn(Ve
         }
     }
     let timeout = object.get_container().get_pool().get_session().get_options().timeout;
-    let (deadline, mut delay) = (Instant::now() + timeout, LOOKUP_DELAY_MIN);
+    let (deadline, mut backoff) = (Instant::now() + timeout, Backoff::new(LOOKUP_DELAY_MIN, LOOKUP_DELAY_MAX));
     while Instant::now() < deadline {
         let records = read_records::<Option<Schema>>(object, PUBLICATIONS_DKEY, "", &ReadPosition::Latest).await?;
         let has_marker = records.iter().any(|(_, record)| record.value.is_none());
@@ -122,8 +122,7 @@ pub(super) async fn load_publications(output: &Output, learn_schemas: impl Fn(Ve
         if is_found || !has_marker {
             return Ok(is_found);
         }
-        tokio::time::sleep(delay).await;
-        delay = LOOKUP_DELAY_MAX.min(delay * 2);
+        tokio::time::sleep(backoff.take_mean_delay()).await;
     }
     let step = output.step;
     Err(Error::Unavailable(format!(

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochstore_client::Pool;
-use epochstore_protocol::Ticket;
+use epochstore_protocol::{Backoff, Ticket};
 use parking_lot::Mutex;
 
 /// The delay from a put to its ticket doubles from the minimum to the maximum while further puts follow.
@@ -49,9 +49,9 @@ impl TicketLog {
 
 /// Ends when every piece has a ticket, the log is finished, or a draw fails and leaves the remainder to the flush.
 async fn draw_tickets(pool: Pool, state: Weak<Mutex<LogState>>) -> Option<()> {
-    let mut delay = DRAW_DELAY_MIN;
+    let mut backoff = Backoff::new(DRAW_DELAY_MIN, DRAW_DELAY_MAX);
     loop {
-        tokio::time::sleep(delay).await;
+        tokio::time::sleep(backoff.take_mean_delay()).await;
         // The count is read before the request, so the ticket is newer than each of these puts.
         let piece_count = state.upgrade()?.lock().piece_count;
         let ticket = pool.draw_ticket().await.ok()?;
@@ -63,6 +63,5 @@ async fn draw_tickets(pool: Pool, state: Weak<Mutex<LogState>>) -> Option<()> {
         if !state.has_task {
             return None;
         }
-        delay = DRAW_DELAY_MAX.min(delay * 2);
     }
 }

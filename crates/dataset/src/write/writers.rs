@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Stream};
+use epochstore_protocol::Backoff;
 use futures::future::try_join_all;
 
 use crate::format::{
@@ -16,6 +17,7 @@ const ACCEPTING_AKEY: &[u8] = b"accepting";
 /// How long a commit waits for writers that have flushed to leave their blocks. A barrier at the end of the block releases
 /// them and the committing process at the same time.
 const BLOCK_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_DELAY_MIN: Duration = Duration::from_millis(1);
 const POLL_DELAY_MAX: Duration = Duration::from_millis(100);
 
 pub(crate) struct WriterTable {
@@ -160,11 +162,11 @@ impl WriterTable {
             result => result?,
         };
         // The sum of the delays excludes failovers, and any time for which the job is suspended.
-        let (mut wait_duration, mut delay) = (Duration::ZERO, Duration::from_millis(1));
+        let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
         while states.contains(&WriterState::InBlock) && wait_duration < BLOCK_EXIT_TIMEOUT {
+            let delay = backoff.take_mean_delay();
             tokio::time::sleep(delay).await;
             wait_duration += delay;
-            delay = POLL_DELAY_MAX.min(delay * 2);
             states = self.load_group(dkey, ReadPosition::Latest).await?;
         }
         Ok(states)

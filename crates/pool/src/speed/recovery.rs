@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, Result, SlowCause, SlowEvidence};
+use epochstore_protocol::{Backoff, Error, Result, SlowCause, SlowEvidence};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -66,15 +66,15 @@ pub(super) async fn wait_for_recovery(
     first_delay: Duration,
 ) {
     sleep(first_delay).await;
-    let mut delay = FIRST_DELAY_MIN;
+    let mut backoff = Backoff::new(FIRST_DELAY_MIN, TEST_DELAY_MAX);
     loop {
+        let delay = backoff.take_mean_delay();
         match test_recovery(node, device_index.unwrap_or(0), evidence, delay == TEST_DELAY_MAX).await {
             Ok(true) => return,
             Ok(false) => sleep(delay).await,
             // Without a probing load, the next real one decides, and a relapse doubles `first_delay`.
             Err(error) => return tracing::warn!(%error, "cannot run a probing load"),
         }
-        delay = (2 * delay).min(TEST_DELAY_MAX);
     }
 }
 
