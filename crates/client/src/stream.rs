@@ -14,7 +14,7 @@ use epochstore_protocol::{
     Threshold, ValueData, ValueKey, VersionedValue, clip_spans, compute_crc32c, define_threshold, draw_random_id,
     encode,
 };
-use epochstore_session::WriteOperation;
+use epochstore_session::{StripeGather, WriteOperation};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,16 @@ enum Unit {
     Inline(Bytes),
     Striped(SmallVec<[(StripeLocation, Span); 1]>),
     Removed,
+}
+
+/// The part of a read that lies in one unit.
+struct UnitRead<'a> {
+    reader: &'a StreamReader,
+    read_index: usize,
+    /// The index of the unit.
+    index: u64,
+    spans: Vec<StridedSpan>,
+    cached: Option<Arc<Unit>>,
 }
 
 impl Pool {
@@ -249,49 +259,71 @@ impl StreamReader {
         if length == 0 || start.checked_add(length).is_none() {
             return Err(self.reject_range(start, length));
         }
-        let parts = self.gather_spans(&[StridedSpan::new_contiguous(start, length)]).await?;
-        Ok(parts.concat().into())
+        let parts = Self::gather_spans(&[(self, &[StridedSpan::new_contiguous(start, length)])]).await?;
+        Ok(parts[0].concat().into())
     }
 
-    /// Returns the concatenation of ascending, disjoint `spans`, in parts.
-    pub async fn gather_spans(&self, spans: &[StridedSpan]) -> Result<Vec<Bytes>> {
-        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return Ok(Vec::new()) };
+    /// Returns, for each of `reads`, the concatenation of its ascending, disjoint spans, in parts. The readers have one
+    /// object and position. Units that have been looked up share their requests; see [`Self::look_up_ranges`].
+    pub async fn gather_spans(reads: &[(&Self, &[StridedSpan])]) -> Result<Vec<Vec<Bytes>>> {
+        let Some(&(first, _)) = reads.first() else { return Ok(Vec::new()) };
+        let mut units = Vec::with_capacity(reads.len());
+        for (read_index, &(reader, spans)) in reads.iter().enumerate() {
+            assert!(
+                reader.stream.object.id == first.stream.object.id && reader.position == first.position,
+                "the readers of one gather differ in their object or position"
+            );
+            reader.append_unit_reads(read_index, spans, &mut units)?;
+        }
+        // Hundreds of these futures exist at once, so their rare steps are boxed.
+        let view =
+            Box::pin(View::open(first.stream.object.get_container(), &first.position, Default::default())).await?;
+        if let [unit] = &units[..]
+            && reads.len() == 1
+        {
+            return Ok(vec![unit.gather_alone(view).await?]);
+        }
+        let (located, others): (Vec<_>, Vec<_>) = units.iter().partition(|unit| unit.find_stripe().is_some());
+        let others = Vec::from_iter(others.into_iter().map(|unit| unit.gather_alone(view.clone())));
+        let (located, others) =
+            tokio::try_join!(Box::pin(gather_located_units(&located, &view)), try_join_all(others))?;
+        let (mut located, mut others, mut results) =
+            (located.into_iter(), others.into_iter(), vec![Vec::new(); reads.len()]);
+        for unit in &units {
+            let parts = if unit.find_stripe().is_some() { located.next() } else { others.next() };
+            match (&mut results[unit.read_index], parts.expect("each unit has a result")) {
+                (result, parts) if result.is_empty() => *result = parts,
+                (result, parts) => result.extend(parts),
+            }
+        }
+        Ok(results)
+    }
+
+    fn append_unit_reads<'a>(
+        &'a self,
+        read_index: usize,
+        spans: &[StridedSpan],
+        output: &mut Vec<UnitRead<'a>>,
+    ) -> Result<()> {
+        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return Ok(()) };
         if last.get_end() > self.length {
             return Err(self.reject_range(first.start, last.get_end() - first.start));
         }
-        let unit_bytes = Stream::UNIT_BYTES.get_value_for(self.length as usize) as u64;
-        let reads = (first.start / unit_bytes..last.get_end().div_ceil(unit_bytes))
-            .map(|index| (index, clip_spans(spans, index * unit_bytes..(index + 1) * unit_bytes)))
-            .filter(|(_, spans)| !spans.is_empty())
-            .map(|(index, spans)| self.gather_unit(index, spans));
-        Ok(try_join_all(Vec::from_iter(reads)).await?.concat())
-    }
-
-    async fn gather_unit(&self, index: u64, spans: Vec<StridedSpan>) -> Result<Vec<Bytes>> {
-        let (container, batch) = (self.stream.object.get_container(), index / BATCH_UNIT_COUNT.get_value());
-        let (group, unit_index) = (self.stream.locate_batch(batch), (index % BATCH_UNIT_COUNT.get_value()) as usize);
-        // Thousands of these futures exist at once, so their rare steps are boxed.
-        let mut view = Box::pin(View::open(container, &self.position, Default::default())).await?;
-        let cached = self.locations.lock().find_unit(index).cloned();
-        let mut unit = match cached {
-            Some(unit) => unit,
-            None => {
-                let cell = self.locations.lock().batches.entry(batch).or_default().clone();
-                Box::pin(cell.get_or_try_init(|| self.look_up_batch(&mut view, batch))).await?[unit_index].clone()
-            }
-        };
-        loop {
-            match unit.gather_spans(container, group, &spans).await {
-                // Rebuild or aggregation may have moved the unit since the lookup.
-                Err(error @ Error::DataUnreadable(_)) => {
-                    let units = Box::pin(self.look_up_batch(&mut view, batch)).await?;
-                    let old_unit = std::mem::replace(&mut unit, units[unit_index].clone());
-                    self.locations.lock().batches.insert(batch, Arc::new(units.into()));
-                    view.wait_to_fetch_again(unit != old_unit, error).await?;
-                }
-                result => return result,
+        let (unit_bytes, locations) =
+            (Stream::UNIT_BYTES.get_value_for(self.length as usize) as u64, self.locations.lock());
+        for index in first.start / unit_bytes..last.get_end().div_ceil(unit_bytes) {
+            let spans = clip_spans(spans, index * unit_bytes..(index + 1) * unit_bytes);
+            if !spans.is_empty() {
+                output.push(UnitRead {
+                    reader: self,
+                    read_index,
+                    index,
+                    spans,
+                    cached: locations.find_unit(index).cloned(),
+                });
             }
         }
+        Ok(())
     }
 
     /// `units` are sorted, and not empty.
@@ -368,6 +400,75 @@ impl StreamReader {
         let (name, stream_bytes) = (self.stream.id.name, self.length);
         Error::Malformed(format!("start={start} length={length} is outside stream {name:016x} of {stream_bytes} bytes"))
     }
+}
+
+impl UnitRead<'_> {
+    fn get_batch(&self) -> u64 {
+        self.index / BATCH_UNIT_COUNT.get_value()
+    }
+
+    fn locate_group(&self) -> GroupId {
+        self.reader.stream.locate_batch(self.get_batch())
+    }
+
+    /// Returns the stripe that starts with the whole unit, if one is known. Aggregation may have packed it otherwise.
+    fn find_stripe(&self) -> Option<&StripeLocation> {
+        let Unit::Striped(slices) = self.cached.as_deref()? else { return None };
+        if let [(location, Span { start: 0, .. })] = &slices[..] { Some(location) } else { None }
+    }
+
+    fn select_unit(&self, batch_units: &[Arc<Unit>]) -> Arc<Unit> {
+        batch_units[(self.index % BATCH_UNIT_COUNT.get_value()) as usize].clone()
+    }
+
+    async fn gather_alone(&self, mut view: View<'_>) -> Result<Vec<Bytes>> {
+        let unit = match &self.cached {
+            Some(unit) => unit.clone(),
+            None => {
+                let (reader, batch) = (self.reader, self.get_batch());
+                let cell = reader.locations.lock().batches.entry(batch).or_default().clone();
+                self.select_unit(Box::pin(cell.get_or_try_init(|| reader.look_up_batch(&mut view, batch))).await?)
+            }
+        };
+        match unit.gather_spans(view.container, self.locate_group(), &self.spans).await {
+            Err(error) => Box::pin(self.retry_gather(view, unit, error)).await,
+            parts => parts,
+        }
+    }
+
+    /// Continues after `error` in a read of `unit`, which rebuild or aggregation may have moved since its lookup.
+    async fn retry_gather(&self, mut view: View<'_>, mut unit: Arc<Unit>, error: Error) -> Result<Vec<Bytes>> {
+        let (mut result, batch) = (Err(error), self.get_batch());
+        while let Err(error @ Error::DataUnreadable(_)) = result {
+            let units = self.reader.look_up_batch(&mut view, batch).await?;
+            let old_unit = std::mem::replace(&mut unit, self.select_unit(&units));
+            self.reader.locations.lock().batches.insert(batch, Arc::new(units.into()));
+            view.wait_to_fetch_again(unit != old_unit, error).await?;
+            result = unit.gather_spans(view.container, self.locate_group(), &self.spans).await;
+        }
+        result
+    }
+}
+
+/// Returns the bytes of each of `units`, for which [`UnitRead::find_stripe`] succeeds.
+async fn gather_located_units(units: &[&UnitRead<'_>], view: &View<'_>) -> Result<Vec<Vec<Bytes>>> {
+    let gathers = Vec::from_iter(units.iter().map(|unit| {
+        let location = unit.find_stripe().expect("the caller has selected the located units");
+        StripeGather { group: unit.locate_group(), location, spans: &unit.spans }
+    }));
+    let results = view.container.get_session().gather_stripes(view.container.get_id(), &gathers).await;
+    let (mut parts, mut retries) = (vec![Vec::new(); units.len()], Vec::new());
+    for (index, (unit, result)) in units.iter().zip(results).enumerate() {
+        match result {
+            Ok(unit_parts) => parts[index] = unit_parts,
+            Err(error) => {
+                let retry = unit.retry_gather(view.clone(), unit.cached.clone().expect("the unit is located"), error);
+                retries.push(async move { retry.await.map(|unit_parts| (index, unit_parts)) });
+            }
+        }
+    }
+    try_join_all(retries).await?.into_iter().for_each(|(index, unit_parts)| parts[index] = unit_parts);
+    Ok(parts)
 }
 
 /// Returns the values of `key_count` keys, and their stripes in ascending order.

@@ -15,6 +15,7 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 
 /// Exponential delays between the attempts of an operation with a timeout.
+#[derive(Clone)]
 pub struct RetryTimer {
     start_time: Instant,
     timeout: Duration,

@@ -45,6 +45,7 @@ pub struct Versioned<T> {
 }
 
 /// One read in progress.
+#[derive(Clone)]
 pub(crate) struct View<'a> {
     pub(crate) container: &'a Container,
     epoch: ReadEpoch,

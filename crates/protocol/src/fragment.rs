@@ -166,6 +166,11 @@ impl GatherRequest {
     }
 }
 
+/// Returns an upper bound of the payload size of the reply to a [`FragmentRequest::GatherBatch`].
+pub fn sum_reply_bytes_max(requests: &[(GroupId, GatherRequest)]) -> usize {
+    requests.iter().map(|(_, request)| request.get_reply_bytes_max()).sum()
+}
+
 /// A request to a holder of fragments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FragmentRequest {
@@ -186,4 +191,14 @@ pub enum FragmentRequest {
     /// Answered by `Response::Done`, with the selected bytes and their checksums as the frame's payload. Unlike `Fetch`,
     /// it may be answered from the holder's cache.
     Gather(GatherRequest),
+    /// Gathers from stripes of the scope's container, each with its own group. Answered by `Response::Gathered`.
+    /// [`sum_reply_bytes_max`] must fit in a frame's payload.
+    GatherBatch(Vec<(GroupId, GatherRequest)>),
+}
+
+impl FragmentRequest {
+    /// Returns whether the reply has bytes of fragments as its payload.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Fetch { .. } | Self::Gather(_) | Self::GatherBatch(_))
+    }
 }

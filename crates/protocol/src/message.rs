@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Commit, ContainerId, CopyId, Epoch, FragmentId, FragmentRequest, Generation, GroupId, MapDelta, MapVersion,
-    PoolReply, PoolRequest, Query, QueryResult, ReadEpoch, ServerInstance, ServerStatus, StripeScope,
+    PoolReply, PoolRequest, Query, QueryResult, ReadEpoch, Result, ServerInstance, ServerStatus, Span, StripeScope,
 };
 
 /// Upper bound of a serialized request or response.
@@ -176,4 +176,6 @@ pub enum Response {
     Status(Box<ServerStatus>),
     /// In the format of the `pool` crate.
     PoolPeer(Bytes),
+    /// For each gather of a batch, the range of the frame's payload that has its reply, or its error.
+    Gathered(Vec<Result<Span>>),
 }

@@ -42,6 +42,9 @@ impl DataPlane {
                 }
                 Err(error) => responder.send(Err(error)),
             },
+            FragmentRequest::GatherBatch(requests) => {
+                self.submit_gather_batch(is_client, scope.container, requests, responder).await;
+            }
             FragmentRequest::Delete(copies) => {
                 // A target ignores the copies that it does not hold.
                 self.selector.get_targets().iter().for_each(|target| target.delete_copies(scope, &copies));

@@ -120,9 +120,10 @@ impl ReadReceiver for Gather {
 
     fn handle_result(self, result: Result<ReadBytes>) {
         let Self { context, gather } = self;
-        let build_reply = |stored: ReadBytes| {
-            if gather.is_verbatim() { stored.into_bytes() } else { gather.build_reply(stored.as_ref()) }
-        };
-        context.send_reply(result.map(build_reply));
+        context.send_reply(result.map(|stored| build_gather_reply(&gather, stored)));
     }
+}
+
+pub(crate) fn build_gather_reply(gather: &HolderGather, stored: ReadBytes) -> Bytes {
+    if gather.is_verbatim() { stored.into_bytes() } else { gather.build_reply(stored.as_ref()) }
 }

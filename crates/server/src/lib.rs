@@ -10,6 +10,7 @@ mod config;
 mod data_plane;
 mod devices;
 mod file_system;
+mod gather_batch;
 mod grants;
 mod group_driver;
 mod group_hosts;

@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::{FragmentRequest, GroupRequest, Request};
+use epochstore_protocol::{GroupRequest, Request};
 use epochstore_transport::{Connector, Credential};
 
 pub(crate) struct DataConnections {
@@ -28,11 +28,11 @@ impl DataConnections {
     }
 
     pub fn choose_connector(&self, request: &Request, address: &str) -> &Connector {
-        let is_read = matches!(
-            request,
-            Request::Fragment { request: FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_), .. }
-                | Request::Group { request: GroupRequest::Read { .. } | GroupRequest::GetLastEpoch, .. }
-        );
+        let is_read = matches!(request, Request::Fragment { request, .. } if request.is_read())
+            || matches!(
+                request,
+                Request::Group { request: GroupRequest::Read { .. } | GroupRequest::GetLastEpoch, .. }
+            );
         let may_bypass =
             is_read || matches!(request, Request::Group { .. }) && self.target_count_max.load(Ordering::Relaxed) != 1;
         if may_bypass && self.main.has_outstanding_payload(address) { &self.bypass } else { &self.main }

@@ -38,7 +38,7 @@ impl HolderRequest for FetchPlan {
 
 enum PendingReply<'a> {
     Sent(Call),
-    /// An error, or the repetitions of a request whose map was stale.
+    /// An error, a part of a batch, or the repetitions of a request whose map was stale.
     Other(BoxFuture<'a, Result<Reply>>),
 }
 
@@ -67,6 +67,11 @@ impl<'a, P: HolderRequest> Fetches<'a, P> {
         let call = Call::start(self.session, placement, holder, &request, Payload::new());
         let reply = call.map_or_else(|error| PendingReply::Other(ready(Err(error)).boxed()), PendingReply::Sent);
         self.pending.push_back((plan, reply));
+    }
+
+    /// Adds a fetch that was sent as a part of another request, which has its own timeout.
+    pub fn add_sent_fetch(&mut self, plan: P, reply: BoxFuture<'a, Result<Reply>>) {
+        self.pending.push_back((plan, PendingReply::Other(reply)));
     }
 
     /// From now on, takes the replies in any order. Returns whether that is a change.

@@ -3,12 +3,19 @@
 //! Holders select the runs, so only those cross the network, also when a fragment has to be decoded. Whatever such requests
 //! do not deliver is read in whole blocks, which bypasses the holders' caches and finds the corrupt fragments.
 
+mod batch;
+
+use std::pin::Pin;
+
 use bytes::Bytes;
 use epochstore_protocol::{
     FragmentRequest, GatherRequest, PARITY_FRAGMENT_COUNT, Result, StridedSpan, StripeId, StripeLocation, StripeScope,
 };
 use epochstore_stripe::{BLOCK_BYTES, FragmentGather, GatherDecoding};
+use epochstore_transport::Reply;
+use tokio::sync::SemaphorePermit;
 
+pub use self::batch::StripeGather;
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::fetches::{Fetches, HolderRequest};
@@ -27,38 +34,81 @@ impl Session {
         location: &StripeLocation,
         spans: &[StridedSpan],
     ) -> Result<Vec<Bytes>> {
-        let mut read = StripeRead::new(self, scope, location)?;
-        let gathers = FragmentGather::split_spans(location.id, location.shape, spans)?;
-        let mut parts = Vec::from_iter(gathers.into_iter().map(GatherPart::new));
         let _activity = self.begin_activity();
-        if !parts.is_empty() {
-            read.run_gathers(&mut parts).await?;
+        StripeGathering::new(self, scope, location, spans)?.gather_parts().await
+    }
+
+    async fn acquire_fetch_permit(&self, byte_count: u32) -> Result<SemaphorePermit<'_>> {
+        let budgets = &self.shared.budgets;
+        let queue_head = QueueHead::wait_in_queue(self, &budgets.read_queue).await;
+        queue_head.acquire_bytes(&budgets.fetch, byte_count.max(BLOCK_BYTES as u32)).await
+    }
+}
+
+/// A gather from one stripe in progress. Its owner keeps the watchdog ticking.
+struct StripeGathering<'a> {
+    read: StripeRead<'a>,
+    parts: Vec<GatherPart<'a>>,
+}
+
+impl<'a> StripeGathering<'a> {
+    fn new(
+        session: &'a Session,
+        scope: StripeScope,
+        location: &'a StripeLocation,
+        spans: &[StridedSpan],
+    ) -> Result<Self> {
+        let read = StripeRead::new(session, scope, location)?;
+        let gathers = FragmentGather::split_spans(location.id, location.shape, spans)?;
+        Ok(Self { read, parts: gathers.into_iter().map(GatherPart::new).collect() })
+    }
+
+    async fn gather_parts(mut self) -> Result<Vec<Bytes>> {
+        if !self.parts.is_empty() {
+            let _permit = self.read.session.acquire_fetch_permit(self.count_reply_bytes()).await?;
+            self.read.run_gathers(&mut self.parts).await?;
         }
-        let missing_parts = parts.iter().filter(|part| part.result.is_none());
+        self.read_missing_parts().await
+    }
+
+    fn count_reply_bytes(&self) -> u32 {
+        self.parts.iter().map(|part| part.gather.count_reply_bytes() as u32).sum()
+    }
+
+    /// Reads the parts without a result in whole blocks, and returns the bytes of all.
+    async fn read_missing_parts(mut self) -> Result<Vec<Bytes>> {
+        let missing_parts = self.parts.iter().filter(|part| part.result.is_none());
         let ranges = Vec::from_iter(missing_parts.flat_map(|part| part.gather.iter_block_ranges()));
-        let blocks = if ranges.is_empty() { Vec::new() } else { Box::pin(read.read_ranges(&ranges)).await? };
+        let blocks = if ranges.is_empty() { Vec::new() } else { Box::pin(self.read.read_ranges(&ranges)).await? };
+        Ok(self.select_bytes(blocks))
+    }
+
+    /// `blocks` are those of the parts without a result.
+    fn select_bytes(self, blocks: Vec<Vec<Bytes>>) -> Vec<Bytes> {
         // Each range lies in one block, so it arrives in one piece.
         let mut blocks = blocks.into_iter().flatten();
         let select_bytes = |GatherPart { gather, result, .. }| match result {
             Some(sent_blocks) => gather.select_from_reply(sent_blocks),
             None => gather.select_from_blocks(&mut blocks),
         };
-        Ok(parts.into_iter().flat_map(select_bytes).collect())
+        self.parts.into_iter().flat_map(select_bytes).collect()
     }
 }
 
 /// The selected bytes of one data fragment.
-struct GatherPart {
+struct GatherPart<'a> {
     gather: FragmentGather,
+    /// Present if the request has been sent in a batch, and has failed or is pending.
+    batched_reply: Option<Pin<Box<dyn Future<Output = Result<Reply>> + Send + Sync + 'a>>>,
     decoding: Option<GatherDecoding>,
     result: Option<Vec<Bytes>>,
     /// Whether it has failed verification. The read of whole blocks then finds out which fragment is corrupt, if any.
     has_mismatch: bool,
 }
 
-impl GatherPart {
+impl GatherPart<'_> {
     fn new(gather: FragmentGather) -> Self {
-        Self { gather, decoding: None, result: None, has_mismatch: false }
+        Self { gather, batched_reply: None, decoding: None, result: None, has_mismatch: false }
     }
 
     fn set_result(&mut self, result: Result<Vec<Bytes>>) {
@@ -66,11 +116,11 @@ impl GatherPart {
     }
 }
 
-fn find_part(parts: &[GatherPart], index: u8) -> Option<&GatherPart> {
+fn find_part<'p, 'a>(parts: &'p [GatherPart<'a>], index: u8) -> Option<&'p GatherPart<'a>> {
     parts.iter().find(|part| part.gather.get_index() == index)
 }
 
-fn get_completed_indexes(parts: &[GatherPart]) -> u32 {
+fn get_completed_indexes(parts: &[GatherPart<'_>]) -> u32 {
     parts.iter().fold(0, |mask, part| mask | u32::from(part.result.is_some()) << part.gather.get_index())
 }
 
@@ -90,26 +140,16 @@ impl HolderRequest for PartRequest {
     }
 }
 
-impl StripeRead<'_> {
+impl<'a> StripeRead<'a> {
     /// Sets the results of `parts`, except after a checksum mismatch, or if more holders are bypassed than there are parities.
-    async fn run_gathers(&mut self, parts: &mut [GatherPart]) -> Result<()> {
+    /// The caller has a permit of the fetch budget.
+    async fn run_gathers(&mut self, parts: &mut [GatherPart<'a>]) -> Result<()> {
         let (session, budgets) = (self.session, &self.session.shared.budgets);
         let cost = self.estimate_cost(parts);
         // A read waits for the decode budget only once, so its permit must cover any later failure too.
         let decode_bytes = cost.hedge_bytes * parts.len().min(PARITY_FRAGMENT_COUNT) as u32;
-        let queue_head = QueueHead::wait_in_queue(session, &budgets.read_queue).await;
-        let _permit = queue_head.acquire_bytes(&budgets.fetch, cost.required_bytes.max(BLOCK_BYTES as u32)).await?;
-        drop(queue_head);
-
         let mut monitor = HolderMonitor::new(session, self.location, cost, 0);
-        let direct_parts =
-            parts.iter().enumerate().filter(|(_, part)| monitor.bypassed_indexes & 1 << part.gather.get_index() == 0);
-        let requests = direct_parts.map(|(part_index, part)| PartRequest {
-            part_index,
-            is_for_decoding: false,
-            request: part.gather.create_request(),
-        });
-        let mut fetches = Fetches::start(session, self.scope, self.location, requests.collect());
+        let mut fetches = self.start_fetches(parts, monitor.bypassed_indexes);
         let (mut new_indexes, mut decode_permit) = (monitor.bypassed_indexes, None);
         loop {
             if new_indexes != 0 {
@@ -137,7 +177,24 @@ impl StripeRead<'_> {
         Ok(())
     }
 
-    fn estimate_cost(&self, parts: &[GatherPart]) -> ReadCost {
+    fn start_fetches(&self, parts: &mut [GatherPart<'a>], bypassed_indexes: u32) -> Fetches<'a, PartRequest> {
+        let (mut requests, mut batched) = (Vec::new(), Vec::new());
+        for (part_index, part) in parts.iter_mut().enumerate() {
+            let batched_reply = part.batched_reply.take();
+            if part.result.is_none() && !part.has_mismatch && bypassed_indexes & 1 << part.gather.get_index() == 0 {
+                let request = PartRequest { part_index, is_for_decoding: false, request: part.gather.create_request() };
+                match batched_reply {
+                    Some(reply) => batched.push((request, reply)),
+                    None => requests.push(request),
+                }
+            }
+        }
+        let mut fetches = Fetches::start(self.session, self.scope, self.location, requests);
+        batched.into_iter().for_each(|(request, reply)| fetches.add_sent_fetch(request, reply));
+        fetches
+    }
+
+    fn estimate_cost(&self, parts: &[GatherPart<'_>]) -> ReadCost {
         let reply_sizes = parts.iter().map(|part| part.gather.count_reply_bytes() as u32);
         let (required_bytes, part_bytes_max) = (reply_sizes.clone().sum(), reply_sizes.max().unwrap_or(0));
         let shape = self.location.shape;
@@ -151,7 +208,7 @@ impl StripeRead<'_> {
 
 /// Returns the requests that decode the parts of the bypassed holders, and cancels those that they replace.
 fn plan_decodings(
-    parts: &mut [GatherPart],
+    parts: &mut [GatherPart<'_>],
     monitor: &HolderMonitor<'_>,
     fetches: &mut Fetches<'_, PartRequest>,
 ) -> Vec<PartRequest> {
@@ -183,7 +240,12 @@ fn plan_decodings(
     requests
 }
 
-fn handle_reply(parts: &mut [GatherPart], sent: &PartRequest, payload: Bytes, fetches: &mut Fetches<'_, PartRequest>) {
+fn handle_reply(
+    parts: &mut [GatherPart<'_>],
+    sent: &PartRequest,
+    payload: Bytes,
+    fetches: &mut Fetches<'_, PartRequest>,
+) {
     let part = &mut parts[sent.part_index];
     if sent.is_for_decoding {
         let decoding = part.decoding.as_mut().expect("the requests of a discarded decoding are cancelled");

@@ -73,6 +73,23 @@ impl History {
     }
 }
 
+impl Session {
+    /// Returns the servers that are down or slow.
+    pub(crate) fn list_avoided_holders(&self) -> Vec<ServerId> {
+        let placement = self.get_placement();
+        let (map, history) = (placement.get_map(), self.shared.hedge_history.0.lock());
+        let listed = map.iter_servers().filter(|&(server, entry)| !entry.is_reachable() || map.is_slow(server));
+        listed.map(|(server, _)| server).chain(history.slow_holders.iter().map(|&(holder, _)| holder)).collect()
+    }
+
+    /// Like [`HolderMonitor::record_completion`], for stripes that were read without a monitor.
+    pub(crate) fn record_batched_read(&self, latency: Option<Duration>, byte_count: u32) {
+        let history = &mut *self.shared.hedge_history.0.lock();
+        latency.into_iter().for_each(|latency| history.record_latency(latency));
+        history.record_read(byte_count);
+    }
+}
+
 /// The sizes of a read.
 pub(crate) struct ReadCost {
     /// The bytes that it fetches if it decodes nothing.

@@ -33,6 +33,7 @@ mod session;
 mod watchdog;
 mod write;
 
+pub use gather::StripeGather;
 #[cfg(feature = "fault-injection")]
 pub use injection::{INJECTED_BUG_VARIABLE, SKIP_RECEIPT_CHECK};
 pub use options::SessionOptions;

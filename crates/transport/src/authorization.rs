@@ -89,7 +89,7 @@ fn classify_fragment_request(scope: StripeScope, request: &FragmentRequest) -> (
             ("storing a fragment", Right::Write(scope.container))
         }
         FragmentRequest::Store(_) => ("storing a rebuilt fragment", Right::Serve),
-        FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_) => {
+        FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_) | FragmentRequest::GatherBatch(_) => {
             ("fetching a fragment", Right::Read(scope.container))
         }
         FragmentRequest::Delete(_) => ("deleting fragments", Right::Serve),

@@ -14,9 +14,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{
-    Error, FragmentRequest, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request, Response, Result, decode,
-};
+use epochstore_protocol::{Error, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request, Response, Result, decode};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpStream;
@@ -133,7 +131,7 @@ impl Connector {
         connection.queue_request(request_id, request, payload, sender);
         let is_fetch = matches!(
             request,
-            Request::Fragment { request: FragmentRequest::Fetch { .. } | FragmentRequest::Gather(_), .. }
+            Request::Fragment { request, .. } if request.is_read()
         );
         let _connector = self.clone();
         ReplyFuture { receiver, request_id, connection, has_payload, is_fetch, is_complete: false, _connector }

@@ -267,8 +267,13 @@ impl Responder {
     }
 
     /// Sends a reply with `payload`, which is not copied.
-    pub fn send_payload(mut self, response: Response, payload: Bytes) {
-        self.queue_reply(Ok(response), Payload::from_iter([payload]));
+    pub fn send_payload(self, response: Response, payload: Bytes) {
+        self.send_parts(response, Payload::from_iter([payload]));
+    }
+
+    /// Like [`Self::send_payload`], for the concatenation of several parts.
+    pub fn send_parts(mut self, response: Response, payload: Payload) {
+        self.queue_reply(Ok(response), payload);
     }
 
     fn queue_reply(&mut self, result: Result<Response>, payload: Payload) {

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use epochstore_client::{Coordinates, Result};
+use epochstore_client::{Coordinates, Result, StreamReader};
 use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
-use futures::future::{BoxFuture, RemoteHandle, try_join_all};
+use futures::future::{BoxFuture, RemoteHandle};
 use futures::{FutureExt, StreamExt, stream};
 use smallvec::SmallVec;
 
@@ -139,8 +139,8 @@ pub(super) async fn fetch_steps(steps: &[&Step]) -> Result<Vec<StepData>> {
             _ => gathers.push((vec![index], std::mem::take(&mut spans))),
         }
     }
-    let reads = gathers.iter().map(|(members, spans)| steps[members[0]].table.reader.gather_spans(spans));
-    let results = try_join_all(Vec::from_iter(reads)).await?;
+    let reads = gathers.iter().map(|(members, spans)| (&steps[members[0]].table.reader, &spans[..]));
+    let results = StreamReader::gather_spans(&Vec::from_iter(reads)).await?;
     let mut data = vec![StepData::new(); steps.len()];
     for ((members, _), parts) in gathers.iter().zip(results) {
         let mut parts = VecDeque::from(parts);

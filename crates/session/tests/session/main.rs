@@ -1,5 +1,6 @@
 //! Tests a session against mock servers that speak the real transport and enforce the protocol's commit rules.
 
+mod batched_gathers;
 mod commits;
 mod connecting;
 mod failures;

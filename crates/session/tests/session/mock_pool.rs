@@ -57,6 +57,7 @@ pub struct PoolState {
     pub stalled_connection_server: Option<ServerId>,
     /// The total size of the replies to gathers.
     pub gathered_bytes: usize,
+    pub gather_batch_count: usize,
     pub commit_faults: VecDeque<CommitFault>,
     pub commit_attempts: Vec<Commit>,
     /// The applied commits with their first epochs.
@@ -139,13 +140,20 @@ impl PoolState {
                 return responder.send_payload(Response::Done, pieces.concat().into());
             }
             Request::Fragment { request: FragmentRequest::Gather(request), .. } => {
-                let Some(stored) = self.fragments.get(&(server, request.fragment)) else {
-                    return responder.send(Err(Error::FragmentNotFound));
-                };
-                let gather = epochstore_stripe::HolderGather::new(request).unwrap();
-                let reply = gather.build_reply(&stored[gather.get_stored_range().start as usize..]);
-                self.gathered_bytes += reply.len();
-                return responder.send_payload(Response::Done, reply);
+                match self.gather_bytes(server, request) {
+                    Ok(reply) => return responder.send_payload(Response::Done, reply),
+                    Err(error) => Err(error),
+                }
+            }
+            Request::Fragment { request: FragmentRequest::GatherBatch(requests), .. } => {
+                let mut payload = Vec::new();
+                let results = Vec::from_iter(requests.into_iter().map(|(_, request)| {
+                    let start = payload.len() as u32;
+                    payload.extend_from_slice(&self.gather_bytes(server, request)?);
+                    Ok(Span::from_bounds(start, payload.len() as u32))
+                }));
+                self.gather_batch_count += 1;
+                return responder.send_payload(Response::Gathered(results), payload.into());
             }
             Request::Group { group, request: GroupRequest::Commit(commit), .. } => {
                 assert_eq!(self.placement.get_layout(group).get_leader(), Some(server));
@@ -169,6 +177,14 @@ impl PoolState {
             request => panic!("unexpected {request:?}"),
         };
         responder.send(result);
+    }
+
+    fn gather_bytes(&mut self, server: ServerId, request: GatherRequest) -> Result<Bytes> {
+        let stored = self.fragments.get(&(server, request.fragment)).ok_or(Error::FragmentNotFound)?;
+        let gather = epochstore_stripe::HolderGather::new(request).unwrap();
+        let reply = gather.build_reply(&stored[gather.get_stored_range().start as usize..]);
+        self.gathered_bytes += reply.len();
+        Ok(reply)
     }
 
     fn handle_report(&mut self, server: ServerId, is_refused: bool) {
@@ -332,6 +348,7 @@ impl MockPool {
             map_request_count: 0,
             stalled_connection_server: None,
             gathered_bytes: 0,
+            gather_batch_count: 0,
             commit_faults: VecDeque::new(),
             commit_attempts: Vec::new(),
             commits: Vec::new(),

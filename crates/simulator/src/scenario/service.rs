@@ -98,6 +98,11 @@ pub(super) async fn handle_fragment_request(
     payload: Bytes,
 ) -> Result<Reply> {
     let holder = instance.server;
+    let gather_bytes = |scope, request: epochstore_protocol::GatherRequest| -> Result<Bytes> {
+        let stored = world.get_store(holder).get_bytes(scope, request.fragment).cloned();
+        let (stored, gather) = (stored.ok_or(Error::FragmentNotFound)?, HolderGather::new(request)?);
+        Ok(gather.build_reply(get_span(&stored, gather.get_stored_range())))
+    };
     let response = match request {
         FragmentRequest::Store(copy) => {
             store_copy(world, is_client, instance, scope, copy, payload).await?;
@@ -112,10 +117,16 @@ pub(super) async fn handle_fragment_request(
             return Ok(Reply { response: Response::Done, payload });
         }
         FragmentRequest::Gather(request) => {
-            let stored = world.get_store(holder).get_bytes(scope, request.fragment).cloned();
-            let (stored, gather) = (stored.ok_or(Error::FragmentNotFound)?, HolderGather::new(request)?);
-            let payload = gather.build_reply(get_span(&stored, gather.get_stored_range()));
-            return Ok(Reply { response: Response::Done, payload });
+            return Ok(Reply { response: Response::Done, payload: gather_bytes(scope, request)? });
+        }
+        FragmentRequest::GatherBatch(requests) => {
+            let mut payload = Vec::new();
+            let results = Vec::from_iter(requests.into_iter().map(|(group, request)| {
+                let start = payload.len() as u32;
+                payload.extend(gather_bytes(StripeScope { group, ..scope }, request)?);
+                Ok(Span::from_bounds(start, payload.len() as u32))
+            }));
+            return Ok(Reply { response: Response::Gathered(results), payload: payload.into() });
         }
         FragmentRequest::Delete(copies) => {
             delete_copies(world, holder, scope, &copies, "copy deleted by a push");

@@ -347,6 +347,9 @@ fn estimate_reply_payload_bytes(request: &Request) -> Option<usize> {
         Request::Fragment { request: FragmentRequest::Gather(gather), .. } => {
             return Some(gather.get_reply_bytes_max());
         }
+        Request::Fragment { request: FragmentRequest::GatherBatch(gathers), .. } => {
+            return Some(epochstore_protocol::sum_reply_bytes_max(gathers));
+        }
         _ => return None,
     };
     if ranges.is_empty() {
