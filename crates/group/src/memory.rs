@@ -14,8 +14,8 @@ const INLINE_SPACE_DIVISOR: u64 = 128;
 const INLINE_BYTES_MAX: u64 = 64 << 20;
 /// Applies until the available space is known.
 const INLINE_BYTES_INITIAL: u64 = 256 << 10;
-/// The memory of one entry in a target's fragment index.
-const FRAGMENT_ENTRY_BYTES: u64 = 48;
+/// The memory of one entry in a target's fragment index, with its share of the segment table.
+const FRAGMENT_ENTRY_BYTES: u64 = 16;
 /// The memory of one client record or result in a deduplication table.
 const OUTCOME_BYTES: u64 = 64;
 

@@ -175,7 +175,7 @@ impl GroupIndex {
         self.containers.contains_key(&container)
     }
 
-    /// Returns the sum of the containers' `index_entry_count`.
+    /// Returns the count of the entries that are not archived.
     pub fn count_entries(&self) -> u64 {
         self.containers.values().map(Container::count_entries).sum()
     }

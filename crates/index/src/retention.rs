@@ -75,7 +75,7 @@ impl Container {
         ];
         ContainerUsage {
             container,
-            index_entry_count: self.count_entries(),
+            index_entry_count: self.count_entries() + self.archive.totals.stripe_count,
             stripe_count: self.stripes.get_stripe_count() as u64 + self.archive.totals.stripe_count,
             live_bytes: self.stripes.waste.live_bytes + self.archive.totals.live_bytes,
             stored_bytes: self.stripes.waste.stored_bytes + self.archive.totals.stored_bytes,
@@ -93,7 +93,7 @@ impl Container {
 
     pub fn count_entries(&self) -> u64 {
         let tombstone_count = self.punches.len() + self.destroyed_objects.len();
-        self.piece_count + self.values.version_count + self.archive.totals.stripe_count + tombstone_count as u64
+        self.piece_count + self.values.version_count + tombstone_count as u64
     }
 
     fn has_unfinished_step(&self) -> bool {

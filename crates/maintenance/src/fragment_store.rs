@@ -1,6 +1,6 @@
 //! The part of a target that sweeps and the pressure monitor use. The simulator implements it in memory.
 
-use epochstore_protocol::{ContainerId, CopyId, RetentionPressure, StorageStatus, StripeScope};
+use epochstore_protocol::{ContainerId, CopyId, Generation, RetentionPressure, StorageStatus, StripeScope};
 use epochstore_storage::Target;
 
 /// The stored fragments of one target.
@@ -8,8 +8,12 @@ pub trait FragmentStore: Send + Sync {
     /// Returns the scopes that have fragments.
     fn list_scopes(&self) -> Vec<StripeScope>;
 
-    /// Returns the durable copies of `scope`.
-    fn list_copies(&self, scope: StripeScope) -> Vec<CopyId>;
+    /// Returns the durable copies of `scope` from `first_generation` on.
+    fn iter_copies(
+        &self,
+        scope: StripeScope,
+        first_generation: Generation,
+    ) -> Box<dyn Iterator<Item = CopyId> + Send + '_>;
 
     /// Deletes each of `copies` unless its stored generation is higher.
     fn delete_copies(&self, scope: StripeScope, copies: &[CopyId]);
@@ -29,8 +33,12 @@ impl FragmentStore for Target {
         Target::list_scopes(self)
     }
 
-    fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
-        Target::list_copies(self, scope)
+    fn iter_copies(
+        &self,
+        scope: StripeScope,
+        first_generation: Generation,
+    ) -> Box<dyn Iterator<Item = CopyId> + Send + '_> {
+        Box::new(Target::iter_copies(self, scope, first_generation))
     }
 
     fn delete_copies(&self, scope: StripeScope, copies: &[CopyId]) {

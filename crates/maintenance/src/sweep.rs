@@ -12,6 +12,9 @@
 //! | this server is not a member of a group | relocations replaced its copies | all of the group, until none is left |
 //! | [`FULL_SWEEP_INTERVAL`] passed | anything else | all |
 //! | a client waits for an idle pool to settle | any of these | all, with an early expiry fence |
+//!
+//! A server with many fragments sweeps all copies of a scope slowly and on a schedule of its own, so that those sweeps
+//! delay neither a checkpoint nor the sweeps of new copies.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +22,8 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope, Threshold, define_threshold,
+    CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, RetentionPressure, StripeScope, Threshold,
+    define_threshold,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -38,6 +42,11 @@ const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// Upper bound of the copies in one request, which the leader classifies while commits wait.
 pub(crate) const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(2048, 1..=4);
 const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
+/// With this many fragments, those of one full-size checkpoint, a server's sweeps of all copies are slow ones.
+const SLOW_SWEEP_FRAGMENT_COUNT_MIN: u64 = 1 << 20;
+/// The pause before each full request of a slow sweep, unless space is short. A server then sweeps up to 240 million copies
+/// per hour, which takes the leaders a few percent of a core.
+const SLOW_BATCH_DELAY: Duration = Duration::from_millis(250);
 /// Upper bound of the scheduled scopes. The full sweep covers those that do not fit.
 const SCOPE_COUNT_MAX: usize = 1 << 20;
 /// A requested sweep repeats at this interval while copies are undecided, for longer than an early fence takes.
@@ -58,26 +67,34 @@ struct Sweep {
 }
 
 #[derive(Default)]
-pub(crate) struct SweepSchedule {
+struct SweepQueue {
     sweeps: Mutex<BTreeMap<StripeScope, Sweep>>,
     new_deadline: Notify,
+}
+
+#[derive(Default)]
+pub(crate) struct SweepSchedule {
+    fast: SweepQueue,
+    slow: SweepQueue,
     store_refused: Notify,
 }
 
 impl SweepSchedule {
     /// Costs one map lookup if `scope` is already scheduled.
     pub fn insert_new_copy(&self, scope: StripeScope, generation: Generation) {
-        if let Some(sweep) = self.sweeps.lock().get_mut(&scope) {
+        if let Some(sweep) = self.fast.sweeps.lock().get_mut(&scope) {
             sweep.first_generation = sweep.first_generation.min(generation);
             return;
         }
-        self.schedule_sweep(scope, generation, REPEAT_DELAY);
+        self.fast.schedule_sweep(scope, generation, REPEAT_DELAY);
     }
 
     pub fn record_refusal(&self) {
         self.store_refused.notify_one();
     }
+}
 
+impl SweepQueue {
     fn schedule_sweep(&self, scope: StripeScope, first_generation: Generation, delay: Duration) {
         let deadline = Instant::now() + delay;
         let mut sweeps = self.sweeps.lock();
@@ -90,10 +107,17 @@ impl SweepSchedule {
     }
 }
 
+fn choose_queue(context: &Context, first_generation: Generation) -> &SweepQueue {
+    let count_fragments = || context.stores.iter().map(|store| store.get_status().fragment_count).sum::<u64>();
+    let is_slow = first_generation == ALL_GENERATIONS && count_fragments() >= SLOW_SWEEP_FRAGMENT_COUNT_MIN;
+    if is_slow { &context.sweeps.slow } else { &context.sweeps.fast }
+}
+
 /// Schedules a sweep of all copies in the groups that satisfy `is_selected`.
 pub(crate) fn schedule_groups(context: &Context, is_selected: impl Fn(GroupId) -> bool) {
+    let queue = choose_queue(context, ALL_GENERATIONS);
     for scope in context.stores.iter().flat_map(|store| store.list_scopes()).filter(|scope| is_selected(scope.group)) {
-        context.sweeps.schedule_sweep(scope, ALL_GENERATIONS, MAP_CHANGE_DELAY);
+        queue.schedule_sweep(scope, ALL_GENERATIONS, MAP_CHANGE_DELAY);
     }
 }
 
@@ -150,31 +174,36 @@ pub(crate) async fn follow_catalogs(context: Arc<Context>) {
 
 /// Executes the scheduled sweeps.
 pub(crate) async fn run_sweeps(context: Arc<Context>) {
-    let schedule = &context.sweeps;
+    let SweepSchedule { fast, slow, .. } = &context.sweeps;
+    futures::future::join(run_queue(&context, fast, None), run_queue(&context, slow, Some(SLOW_BATCH_DELAY))).await;
+}
+
+async fn run_queue(context: &Context, queue: &SweepQueue, batch_delay: Option<Duration>) {
     loop {
         let now = Instant::now();
-        let due: Vec<_> = schedule.sweeps.lock().extract_if(.., |_, sweep| sweep.deadline <= now).collect();
+        let due: Vec<_> = queue.sweeps.lock().extract_if(.., |_, sweep| sweep.deadline <= now).collect();
         if !due.is_empty() {
             sleep(DURABILITY_DELAY).await;
         }
         let sweep_due_scope = async |(scope, sweep): (StripeScope, Sweep)| {
-            let repeated_generation = match sweep_scope(&context, scope, sweep.first_generation, &|_| true).await {
-                Ok(remainder) if remainder.has_misplaced_copies => Some(ALL_GENERATIONS),
-                Ok(remainder) => remainder.first_undecided,
-                Err(error) => {
-                    tracing::debug!(group = %scope.group, %error, "a sweep failed and will be retried");
-                    Some(sweep.first_generation)
-                }
-            };
+            let repeated_generation =
+                match sweep_scope(context, scope, sweep.first_generation, &|_| true, batch_delay).await {
+                    Ok(remainder) if remainder.has_misplaced_copies => Some(ALL_GENERATIONS),
+                    Ok(remainder) => remainder.first_undecided,
+                    Err(error) => {
+                        tracing::debug!(group = %scope.group, %error, "a sweep failed and will be retried");
+                        Some(sweep.first_generation)
+                    }
+                };
             if let Some(generation) = repeated_generation {
-                schedule.schedule_sweep(scope, generation, REPEAT_DELAY);
+                choose_queue(context, generation).schedule_sweep(scope, generation, REPEAT_DELAY);
             }
         };
         stream::iter(due).for_each_concurrent(CONCURRENT_SCOPE_COUNT_MAX, sweep_due_scope).await;
-        let deadline = schedule.sweeps.lock().values().map(|sweep| sweep.deadline).min();
+        let deadline = queue.sweeps.lock().values().map(|sweep| sweep.deadline).min();
         tokio::select! {
             biased;
-            () = schedule.new_deadline.notified() => {}
+            () = queue.new_deadline.notified() => {}
             () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
         }
     }
@@ -203,7 +232,7 @@ pub(crate) async fn sweep_after_refusals(context: Arc<Context>) {
 
 /// Sweeps the scheduled scopes now, with an early fence past the undecided copies that satisfy `is_abandoned`.
 pub(crate) async fn sweep_new_copies(context: &Context, is_abandoned: &CopyFilter<'_>) {
-    let scheduled = context.sweeps.sweeps.lock().clone();
+    let scheduled = context.sweeps.fast.sweeps.lock().clone();
     let sweep_early = |(scope, sweep): (StripeScope, Sweep)| async move {
         if let Err(error) = sweep_with_early_fence(context, scope, sweep.first_generation, is_abandoned).await {
             tracing::debug!(group = %scope.group, %error, "an early sweep failed; the scheduled one follows");
@@ -218,13 +247,13 @@ async fn sweep_with_early_fence(
     first_generation: Generation,
     is_abandoned: &CopyFilter<'_>,
 ) -> Result<()> {
-    let mut remainder = sweep_scope(context, scope, first_generation, is_abandoned).await?;
+    let mut remainder = sweep_scope(context, scope, first_generation, is_abandoned, None).await?;
     let Some(last_undecided) = remainder.last_undecided else { return Ok(()) };
     for _ in 0..REQUESTED_ROUND_COUNT_MAX {
         let Some(first_undecided) = remainder.first_undecided.filter(|&first| first <= last_undecided) else { break };
         context.session.call_group(scope.group, GroupRequest::Expire(last_undecided)).await?;
         sleep(REQUESTED_REPEAT_DELAY).await;
-        remainder = sweep_scope(context, scope, first_undecided, is_abandoned).await?;
+        remainder = sweep_scope(context, scope, first_undecided, is_abandoned, None).await?;
     }
     Ok(())
 }
@@ -246,6 +275,7 @@ async fn sweep_scope(
     scope: StripeScope,
     first_generation: Generation,
     is_selected: &CopyFilter<'_>,
+    batch_delay: Option<Duration>,
 ) -> Result<Remainder> {
     let mut remainder = Remainder::default();
     if context.get_catalog().is_deleted(scope.container) {
@@ -256,10 +286,16 @@ async fn sweep_scope(
     let Some(layout) = placement.find_layout(scope.group) else { return Ok(remainder) };
     let is_member = layout.members.contains(&context.instance.server);
     for store in &context.stores {
-        let mut copies = store.list_copies(scope);
-        copies.retain(|copy| copy.generation >= first_generation);
-        for batch in copies.chunks(BATCH_COUNT_MAX.get_value_for(copies.len())) {
-            let (garbage, mut undecided) = classify_copies(context, scope, batch).await?;
+        let mut copies = store.iter_copies(scope, first_generation).peekable();
+        while let Some(first) = copies.next() {
+            let mut batch = vec![first];
+            while let Some(copy) = copies.next_if(|_| !BATCH_COUNT_MAX.is_reached_by(batch.len())) {
+                batch.push(copy);
+            }
+            if let Some(delay) = batch_delay.filter(|_| store.get_retention_pressure() < RetentionPressure::Severe) {
+                sleep(delay.mul_f64(batch.len() as f64 / BATCH_COUNT_MAX.get_default() as f64)).await;
+            }
+            let (garbage, mut undecided) = classify_copies(context, scope, &batch).await?;
             undecided.retain(is_selected);
             store.delete_copies(scope, &garbage);
             let generations = || undecided.iter().map(|copy| copy.generation);

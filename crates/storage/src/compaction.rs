@@ -27,7 +27,7 @@ use crate::space::Pressure;
 const BUFFERED_BYTES_MAX: usize = 4 << 20;
 /// The bytes of relocations in a batch that client fragments also wait for, while space is plentiful.
 const YIELDING_BYTES_MAX: usize = 256 << 10;
-/// One pass scans the whole index, so it takes many segments: until they have this many live records.
+/// One pass can scan the whole index, so it takes many segments: until they have this many live records.
 const PLANNED_RECORD_COUNT_MAX: u32 = 1 << 16;
 /// A pass takes at most this fraction of the segments, so that the sparsest go first and pins are short.
 const PLANNED_SEGMENT_DIVISOR: usize = 8;
@@ -150,8 +150,11 @@ impl Compactor {
         let inventory = &self.shared.inventory;
         let is_selected = |slot| slots.contains(&slot);
         let scopes = inventory.lock().fragments.list_scopes();
+        let generations = inventory.lock().segments.list_stripe_generations(slots.iter().copied());
         let lineages: Vec<u64> = inventory.lock().lineages.keys().copied().collect();
-        self.planned.extend(scopes.into_iter().flat_map(|scope| inventory.lock().pin_fragments(scope, is_selected)));
+        self.planned.extend(
+            scopes.into_iter().flat_map(|scope| inventory.lock().pin_fragments(scope, &generations, is_selected)),
+        );
         self.planned.extend(lineages.into_iter().flat_map(|lineage| inventory.lock().pin_parts(lineage, is_selected)));
         self.planned.make_contiguous().sort_by_key(|record| record.location);
     }

@@ -3,11 +3,14 @@
 //! The writer changes the inventory only after `fdatasync`, so a replaced record stays live until its successor is
 //! durable, and everything that a reader finds is on the disk.
 
-use epochstore_protocol::{CopyId, ReplicaKey, StripeScope};
+use std::ops::RangeInclusive;
+
+use epochstore_protocol::{CopyId, Generation, ReplicaKey, StripeScope};
 use foldhash::HashMap;
 
 use crate::format::{DataEntry, Record};
 use crate::fragment_index::FragmentIndex;
+use crate::fragment_page::StoredCopy;
 use crate::segments::{Location, SegmentPin, SegmentTable};
 
 /// A piece of a replica.
@@ -54,14 +57,10 @@ impl Inventory {
     /// Adds a record in segment `slot`, replacing its earlier copy.
     pub fn add_record(&mut self, slot: u32, entry: &DataEntry) {
         let location = Location { slot, span: entry.span };
-        self.segments.add_record(location);
         match entry.record {
-            Record::Fragment { scope, copy } => {
-                if let Some(replaced) = self.fragments.insert_copy(scope, copy, location) {
-                    self.segments.remove_record(replaced);
-                }
-            }
+            Record::Fragment { scope, copy } => self.add_fragments(scope, &mut [StoredCopy { id: copy, location }]),
             Record::ReplicaPart { lineage, index, ends_record } => {
+                self.segments.add_record(location, None);
                 self.remove_record(entry.record);
                 self.replica_bytes += u64::from(location.span.length);
                 let parts = &mut self.lineages.get_mut(&lineage).expect("a lineage is added before its parts").parts;
@@ -72,6 +71,18 @@ impl Inventory {
                 }
             }
         }
+    }
+
+    /// Adds at least one fragment, in the order of the log. Each replaces its earlier copy.
+    pub fn add_fragments(&mut self, scope: StripeScope, copies: &mut [StoredCopy]) {
+        // Additions come first, so that a segment with both an old and a new copy does not become free in between.
+        copies
+            .iter()
+            .for_each(|copy| self.segments.add_record(copy.location, Some(copy.id.fragment.stripe.generation)));
+        self.fragments
+            .insert_copies(scope, copies)
+            .into_iter()
+            .for_each(|replaced| self.segments.remove_record(replaced));
     }
 
     /// Removes a fragment up to the record's generation, or marks a part as damaged.
@@ -101,8 +112,11 @@ impl Inventory {
         self.segments.remove_record(location);
     }
 
-    pub fn remove_scope(&mut self, scope: StripeScope) {
-        self.fragments.remove_scope(scope, |location| self.segments.remove_record(location));
+    /// Removes some fragments of `scope`, and returns whether it had any.
+    pub fn remove_fragment_page(&mut self, scope: StripeScope) -> bool {
+        let locations = self.fragments.remove_page(scope);
+        locations.iter().for_each(|&location| self.segments.remove_record(location));
+        !locations.is_empty()
     }
 
     /// Returns whether `pinned` is still the live copy of its record.
@@ -122,13 +136,21 @@ impl Inventory {
             return copy;
         }
         let stored = self.fragments.get_copy(scope, copy.fragment);
-        CopyId { generation: stored.map_or(copy.generation, |stored| stored.generation.max(copy.generation)), ..copy }
+        CopyId {
+            generation: stored.map_or(copy.generation, |stored| stored.id.generation.max(copy.generation)),
+            ..copy
+        }
     }
 
-    /// Returns the fragments of `scope` in the segments that `is_selected` accepts.
-    pub fn pin_fragments(&self, scope: StripeScope, is_selected: impl Fn(u32) -> bool) -> Vec<PinnedRecord> {
-        let copies = self.fragments.iter_copies(scope).filter(|(_, location)| is_selected(location.slot));
-        copies.map(|(copy, location)| self.pin_record(Record::Fragment { scope, copy }, location, None)).collect()
+    /// Returns the fragments of `scope` in the segments that `is_selected` accepts, whose stripes have `generations`.
+    pub fn pin_fragments(
+        &self,
+        scope: StripeScope,
+        generations: &[RangeInclusive<Generation>],
+        is_selected: impl Fn(u32) -> bool + Copy,
+    ) -> Vec<PinnedRecord> {
+        let copies = self.fragments.iter_segment_copies(scope, generations, is_selected);
+        copies.map(|copy| self.pin_record(Record::Fragment { scope, copy: copy.id }, copy.location, None)).collect()
     }
 
     /// Returns the undamaged parts of `lineage` in the segments that `is_selected` accepts.

@@ -18,6 +18,7 @@ mod disk;
 mod faults;
 mod format;
 mod fragment_index;
+mod fragment_page;
 mod inventory;
 #[cfg(feature = "discarding-device")]
 mod limited_device;

@@ -10,7 +10,9 @@ use std::mem;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, PoolId, RecoveredReplica, ReplicaKey, Result, Span, compute_crc32c, draw_random_id};
+use epochstore_protocol::{
+    Error, PoolId, RecoveredReplica, ReplicaKey, Result, Span, StripeScope, compute_crc32c, draw_random_id,
+};
 use foldhash::{HashMap, HashSet};
 
 use crate::disk::{Disk, FileId, tolerate_damage};
@@ -18,18 +20,21 @@ use crate::format::{
     DataEntry, Identity, LogPosition, Record, ReplicaState, SegmentHeader, Superblock, decode_summary,
     get_summary_bytes, is_segment_size_valid,
 };
+use crate::fragment_page::StoredCopy;
 use crate::inventory::Inventory;
 use crate::log::{RecoveredLog, write_summary};
 use crate::options::TargetOptions;
 use crate::reader::{READ_BYTES_MAX, Reader};
 use crate::scan::{SegmentScan, scan_segment};
-use crate::segments::{FreeSegment, SegmentPin};
+use crate::segments::{FreeSegment, Location, SegmentPin};
 use crate::superblock::{SuperblockFile, read_superblock};
 
 /// The first read of a header or a summary. It holds 400 entries; longer ones take a second read.
 const PROBE_BYTES: u32 = 16 << 10;
 /// How many files are probed at once.
 const PROBE_FILE_COUNT: usize = 64;
+/// This many fragments of a scope enter the index at once, so that most pages are packed only once.
+const LOADED_COPY_COUNT_MAX: usize = 1 << 15;
 
 /// The result of recovery.
 pub struct Recovered {
@@ -185,7 +190,13 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
     let is_unanimous = headers.iter().flatten().all(|header| header.identity == superblock.identity);
     let was_consistent = stored_superblock.is_some() && is_unanimous;
 
-    let mut recovery = Recovery { disk, reader, inventory: Inventory::default(), parts: HashMap::default() };
+    let mut recovery = Recovery {
+        disk,
+        reader,
+        inventory: Inventory::default(),
+        parts: HashMap::default(),
+        fragments: HashMap::default(),
+    };
     let mut segments = Vec::new();
     for ((pin, file_bytes), header) in files.into_iter().zip(headers) {
         match header {
@@ -220,6 +231,8 @@ struct Recovery<'a> {
     inventory: Inventory,
     /// The slot and entry of the newest copy of each part of the live lineages, by lineage and index.
     parts: HashMap<(u64, u32), (u32, DataEntry)>,
+    /// The fragments that are not in the inventory yet, in the order of the log.
+    fragments: HashMap<StripeScope, Vec<StoredCopy>>,
 }
 
 impl Recovery<'_> {
@@ -268,6 +281,9 @@ impl Recovery<'_> {
             }
         }
         self.add_segment(head, &head_scan.entries, &lineages);
+        for (scope, mut copies) in self.fragments.drain().filter(|(_, copies)| !copies.is_empty()) {
+            self.inventory.add_fragments(scope, &mut copies);
+        }
         Ok(head_scan.states)
     }
 
@@ -291,7 +307,14 @@ impl Recovery<'_> {
         self.inventory.segments.add_segment(segment.pin.clone(), segment.header.segment_bytes, segment.header.salt);
         for entry in entries {
             match entry.record {
-                Record::Fragment { .. } => self.inventory.add_record(slot, entry),
+                Record::Fragment { scope, copy } => {
+                    let copies = self.fragments.entry(scope).or_default();
+                    copies.push(StoredCopy { id: copy, location: Location { slot, span: entry.span } });
+                    if copies.len() == LOADED_COPY_COUNT_MAX {
+                        self.inventory.add_fragments(scope, copies);
+                        copies.clear();
+                    }
+                }
                 Record::ReplicaPart { lineage, index, .. } if lineages.contains(&lineage) => {
                     self.parts.insert((lineage, index), (slot, *entry));
                 }

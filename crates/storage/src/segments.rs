@@ -4,11 +4,13 @@
 //! looks up a location, and a pinned segment is neither reused nor deleted, so no read returns another record's bytes.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
-use epochstore_protocol::Span;
+use epochstore_protocol::{Generation, Span};
 use foldhash::HashMap;
+use itertools::Itertools;
 
 use crate::format::ENTRY_BYTES;
 use crate::space::Pressure;
@@ -52,6 +54,8 @@ pub struct UsedSegment {
     pub filled_bytes: Option<u32>,
     pub live_bytes: u64,
     pub live_record_count: u32,
+    /// The lowest and highest generation in the stripe ids of the fragments that it ever had.
+    stripe_generations: Option<(Generation, Generation)>,
     /// Whether the last planning pass of compaction found it sparse.
     pub was_sparse: bool,
     /// Whether recovery might not find its records, so that compaction must move them whatever it costs.
@@ -120,6 +124,7 @@ impl SegmentTable {
             filled_bytes: None,
             live_bytes: 0,
             live_record_count: 0,
+            stripe_generations: None,
             was_sparse: false,
             is_damaged: false,
             is_postponed: false,
@@ -158,8 +163,25 @@ impl SegmentTable {
         self.used[&slot].pin.clone()
     }
 
-    pub fn add_record(&mut self, location: Location) {
+    /// Returns ascending, disjoint ranges that contain the generations of the stripes in the segments `slots`.
+    pub fn list_stripe_generations(&self, slots: impl Iterator<Item = u32>) -> Vec<RangeInclusive<Generation>> {
+        let ranges = slots.filter_map(|slot| self.used.get(&slot)?.stripe_generations).sorted_unstable();
+        let merged =
+            ranges.coalesce(
+                |lower, upper| {
+                    if upper.0 <= lower.1 { Ok((lower.0, lower.1.max(upper.1))) } else { Err((lower, upper)) }
+                },
+            );
+        merged.map(|(first, last)| first..=last).collect()
+    }
+
+    /// `stripe_generation` is present for a fragment.
+    pub fn add_record(&mut self, location: Location, stripe_generation: Option<Generation>) {
         self.update_segment(location.slot, |segment| {
+            if let Some(generation) = stripe_generation {
+                let (first, last) = segment.stripe_generations.unwrap_or((generation, generation));
+                segment.stripe_generations = Some((first.min(generation), last.max(generation)));
+            }
             segment.live_bytes += get_footprint(location.span.length as usize) as u64;
             segment.live_record_count += 1;
         });

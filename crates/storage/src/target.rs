@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    ContainerId, CopyId, DeviceCounters, Error, FragmentId, RecoveredReplica, ReplicaKey, ReplicaWrite, Result,
-    RetentionPressure, SlowCause, Span, StorageStatus, StripeScope, UsageLevel, compute_crc32c, describe_io_error,
+    ContainerId, CopyId, DeviceCounters, Error, FragmentId, Generation, RecoveredReplica, ReplicaKey, ReplicaWrite,
+    Result, RetentionPressure, SlowCause, Span, StorageStatus, StripeScope, UsageLevel, compute_crc32c,
+    describe_io_error,
 };
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -33,6 +34,8 @@ use crate::writer::Writer;
 
 /// Upper bound of the queued fragment reads. They take no buffer until they start, and a longer queue merges better.
 const QUEUED_READ_COUNT_MAX: usize = 1 << 15;
+/// Upper bound of the copies that a listing reads under one hold of the inventory's lock.
+const LISTED_COPY_COUNT_MAX: usize = 8192;
 /// How long a fragment that does not fit waits for compaction before it gets `NoSpace`.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -322,7 +325,8 @@ impl Target {
     pub fn delete_container(&self, container: ContainerId) {
         let scopes = self.shared.inventory.lock().fragments.list_scopes();
         for scope in scopes.into_iter().filter(|scope| scope.container == container) {
-            self.shared.inventory.lock().remove_scope(scope);
+            // The lock is released after each page.
+            while self.shared.inventory.lock().remove_fragment_page(scope) {}
         }
         self.start_reclamation();
     }
@@ -344,10 +348,22 @@ impl Target {
 
     /// Returns the durable copies of a scope, in ascending order.
     pub fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
-        if self.are_fragments_hidden() {
-            return Vec::new();
-        }
-        self.shared.inventory.lock().fragments.iter_copies(scope).map(|(copy, _)| copy).collect()
+        self.iter_copies(scope, Generation(0)).collect()
+    }
+
+    /// Like [`Self::list_copies`], from `first_generation` on. It reads the index in batches, so it returns each copy
+    /// that exists throughout, and perhaps others.
+    pub fn iter_copies(&self, scope: StripeScope, first_generation: Generation) -> impl Iterator<Item = CopyId> {
+        let mut after = None;
+        let read_batch = move || {
+            let inventory = (!self.are_fragments_hidden()).then(|| self.shared.inventory.lock())?;
+            let copies = Vec::from_iter(
+                inventory.fragments.iter_copies(scope, first_generation, after).take(LISTED_COPY_COUNT_MAX),
+            );
+            after = Some(copies.last()?.fragment);
+            Some(copies)
+        };
+        std::iter::from_fn(read_batch).flatten()
     }
 
     /// Queues replica writes, and calls `on_durable` once they and all earlier ones are durable. It is never called if

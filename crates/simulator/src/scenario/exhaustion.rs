@@ -63,12 +63,12 @@ pub(super) fn report_log_level(world: &World, server: ServerId) {
     world.get_cluster().deliver_event(server, Event::Usage(protocol::Resource::LogSpace, level));
 }
 
-/// Returns a count of fragments whose index entries, of 48 bytes each, give the server its level of index memory.
+/// Returns a count of fragments whose index entries, of 16 bytes each, give the server its level of index memory.
 pub(super) fn count_injected_fragments(world: &World, server: ServerId) -> u64 {
     match world.get_store(server).get_level(Resource::IndexMemory) {
         UsageLevel::Available => 0,
-        UsageLevel::Exhausted => INDEX_MEMORY_BYTES / 44,
-        UsageLevel::ReserveExhausted => INDEX_MEMORY_BYTES / 24,
+        UsageLevel::Exhausted => INDEX_MEMORY_BYTES / 44 * 3,
+        UsageLevel::ReserveExhausted => INDEX_MEMORY_BYTES / 24 * 3,
     }
 }
 

@@ -7,8 +7,8 @@ use epochstore_group::{Event, LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_maintenance::{FragmentStore, GroupHosts, Maintenance, MaintenanceOptions, RepairPlan};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, ContainerId, CopyId, GroupId, PoolMap, ReplicaKey, Result, RetentionPressure, ServerId, ServerInstance,
-    SharedClock, StorageStatus, StripeScope,
+    Catalog, ContainerId, CopyId, Generation, GroupId, PoolMap, ReplicaKey, Result, RetentionPressure, ServerId,
+    ServerInstance, SharedClock, StorageStatus, StripeScope,
 };
 use epochstore_session::{Session, SessionOptions};
 use futures::channel::oneshot;
@@ -158,8 +158,13 @@ impl FragmentStore for LocalServer {
         World::get_current().get_store(self.0.server).list_scopes()
     }
 
-    fn list_copies(&self, scope: StripeScope) -> Vec<CopyId> {
-        World::get_current().get_store(self.0.server).list_copies(scope)
+    fn iter_copies(
+        &self,
+        scope: StripeScope,
+        first_generation: Generation,
+    ) -> Box<dyn Iterator<Item = CopyId> + Send + '_> {
+        let copies = World::get_current().get_store(self.0.server).list_copies(scope);
+        Box::new(copies.into_iter().filter(move |copy| copy.generation >= first_generation))
     }
 
     fn delete_copies(&self, scope: StripeScope, copies: &[CopyId]) {
@@ -170,8 +175,7 @@ impl FragmentStore for LocalServer {
         let world = World::get_current();
         assert!(world.get_cluster().get_pool().get_catalog().is_deleted(container), "I8: container {container} exists");
         for scope in self.list_scopes().into_iter().filter(|scope| scope.container == container) {
-            self.list_copies(scope)
-                .into_iter()
+            self.iter_copies(scope, Generation(0))
                 .for_each(|copy| _ = world.get_store(self.0.server).delete_copy(scope, copy));
         }
     }

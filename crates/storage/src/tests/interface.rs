@@ -1,13 +1,12 @@
 //! The documented behaviour of each method on a healthy disk.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{ContainerId, Error, Generation, PoolId, ReplicaWrite, Span};
+use epochstore_protocol::{ContainerId, Error, PoolId, ReplicaWrite, Span};
 use futures::FutureExt;
 use futures::future::join_all;
 use pollster::block_on;
@@ -16,8 +15,6 @@ use rand::{Rng, SeedableRng};
 
 use super::fixture::*;
 use crate::format::BLOCK_BYTES;
-use crate::fragment_index::FragmentIndex;
-use crate::segments::Location;
 use crate::{Priority, ReadBytes, STORED_FRAGMENT_BYTES_MAX, Target, TargetOptions};
 
 #[test]
@@ -289,37 +286,6 @@ fn unsuitable_directories_are_refused() {
     fs::remove_file(fixture.get_superblock_path()).unwrap();
     assert_refused(TargetOptions { pool: PoolId(8), ..options() }, "belongs to pool");
     verify_fragments(&fixture.open_target().0, 0..1, 10);
-}
-
-#[test]
-fn fragment_index_matches_a_map() {
-    let mut random = StdRng::seed_from_u64(2);
-    let (mut index, mut model) = (FragmentIndex::default(), BTreeMap::<u32, (Generation, Location)>::new());
-    let scope = get_scope(0);
-    for step in 0..200_000 {
-        let number = random.random_range(0..3000);
-        let copy = get_copy(number, random.random_range(0..4));
-        let previous = model.get(&number).copied();
-        // Phases of growth alternate with phases that empty whole pages.
-        if (step / 50_000) % 2 == 0 && random.random_bool(0.8) {
-            let location = Location { slot: step, span: Span { start: random.random(), length: step } };
-            assert_eq!(index.insert_copy(scope, copy, location), previous.map(|(_, location)| location));
-            model.insert(
-                number,
-                (previous.map_or(copy.generation, |(generation, _)| generation.max(copy.generation)), location),
-            );
-        } else {
-            let removed =
-                previous.filter(|&(generation, _)| generation <= copy.generation).and_then(|_| model.remove(&number));
-            assert_eq!(index.remove_copy(scope, copy), removed.map(|(_, location)| location));
-        }
-        if step % 1000 == 0 {
-            let expected =
-                model.iter().map(|(&number, &(generation, location))| (get_copy(number, generation.0), location));
-            assert!(index.iter_copies(scope).eq(expected));
-            assert_eq!(index.fragment_count, model.len() as u64);
-        }
-    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, ReplicaWrite, RetentionPressure, UsageLevel};
+use epochstore_protocol::{Error, Generation, ReplicaWrite, RetentionPressure, UsageLevel};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -165,7 +165,12 @@ fn a_pinned_segment_is_not_reused() {
     let fixture = Fixture::new();
     let (target, _) = fixture.open_target();
     store_fragments(&target, 0..30, FRAGMENT_BYTES);
-    let pinned = target.shared.inventory.lock().pin_fragments(get_scope(0), |_| true).remove(0);
+    let pinned = target
+        .shared
+        .inventory
+        .lock()
+        .pin_fragments(get_scope(0), &[Generation(1)..=Generation(1)], |_| true)
+        .remove(0);
     (0..30).for_each(|number| delete_fragment(&target, number));
     store_fragments(&target, 30..130, FRAGMENT_BYTES);
     let results = pollster::block_on(target.shared.reader.read_spans([(pinned.pin, pinned.location.span)]));
