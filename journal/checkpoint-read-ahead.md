@@ -38,7 +38,4 @@ To touch less memory, the window was limited to 16 MiB or half of what it had se
 125 ranks that read 63 MiB each on an idle machine then peaked at 37 MiB instead of 69, and used 2.6 to 2.8 CPU s/GiB instead of 3.0 to
 3.3. But they took 3.00, 2.71 and 2.83 s instead of 2.83, 2.51 and 2.60 s, so the limit was removed.
 
-## Not merged
-
-Arrays and files keep their own read-ahead. Their data can change, so their windows repeat or revalidate lookups, and they predict
-offsets, not variables.
+[read-pipeline](read-pipeline.md) has the executor and the budget that this shares with arrays and files.

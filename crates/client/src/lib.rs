@@ -31,6 +31,7 @@ mod history;
 mod host;
 mod object;
 mod pool;
+mod read_window;
 mod replacement;
 pub mod run_settings;
 mod snapshot;
@@ -43,7 +44,8 @@ mod wait;
 mod write_buffer;
 
 pub use array::{
-    Array, ArrayDefinition, ArrayHandle, Coordinates, DEFAULT_CHUNK_BYTES, OwnedArray, ReadSummary, Segment, Selection,
+    Array, ArrayDefinition, ArrayHandle, CachedRead, Coordinates, DEFAULT_CHUNK_BYTES, OwnedArray, ReadAhead,
+    ReadSummary, Segment, Selection,
 };
 pub use batch::Batch;
 pub use blocking::Blocking;
@@ -59,6 +61,7 @@ pub use history::Difference;
 pub use host::{HostStateGuard, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;
+pub use read_window::{ReadExecutor, ReadWindow, WindowPlan};
 pub use replacement::{ArrayReplacement, UnfinishedReplacement};
 pub use status::{ContainerSpace, Health, PoolStatus, ServerSummary};
 pub use stream::{STREAM_UNIT_BYTES, Stream, StreamId, StreamReader};

@@ -5,6 +5,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, GroupReply, GroupRequest, PoolId, PoolReply,
@@ -19,6 +20,7 @@ use crate::array::SharedFetches;
 use crate::coalescer::Coalescer;
 use crate::directory::DirectoryLookups;
 use crate::host::check_setting;
+use crate::read_window::{ReadBudget, ReadExecutor};
 use crate::support::{RetryTimer, reject_reply, run_requests, validate_name};
 use crate::{Container, ContainerHandle, WriteBudget};
 
@@ -39,6 +41,7 @@ pub(crate) struct SharedPool {
     pub(crate) group_count: u16,
     pub(crate) directory_lookups: DirectoryLookups,
     pub(crate) fetches: SharedFetches,
+    read_budget: Arc<ReadBudget>,
     /// Consecutive among the pool's connections. Nothing waits for the task that sets it.
     pub(crate) client_index: Arc<OnceLock<u32>>,
     index_draw: OnceLock<AbortOnDropHandle<()>>,
@@ -73,10 +76,16 @@ impl Pool {
         Ok(pool)
     }
 
+    /// Returns an executor for one reader, whose windows are released after `idle_timeout` without a read.
+    pub fn create_read_executor(&self, idle_timeout: Duration) -> Arc<ReadExecutor> {
+        self.shared.read_budget.create_executor(idle_timeout)
+    }
+
     /// Uses a session that already has the pool map, such as a server's.
     pub fn from_session(session: Session) -> Self {
         let group_count = session.get_placement().get_map().parameters.group_count;
         let shared = SharedPool {
+            read_budget: ReadBudget::new(session.get_options()),
             session,
             group_count,
             directory_lookups: DirectoryLookups::default(),

@@ -101,6 +101,11 @@ impl<'a> View<'a> {
         (!self.is_latest).then(|| self.get_epoch())
     }
 
+    /// Continues at the `epoch` of an earlier lookup, whose result the read uses.
+    pub(crate) fn adopt_epoch(&mut self, epoch: Epoch) {
+        self.epoch = ReadEpoch::Issued(epoch);
+    }
+
     /// Chooses the epoch of a latest read that is going to query `groups`, unless it has one.
     pub(crate) async fn fix_epoch(&mut self, mut groups: Vec<GroupId>) -> Result<()> {
         if let ReadEpoch::Latest { minimum } = self.epoch {

@@ -17,13 +17,11 @@ pub struct BufferLimits {
     /// Upper bound of the written bytes in flight, at which writers wait. The blocks that files are still filling have
     /// the same bound.
     pub write_bytes: usize,
-    /// Upper bound of the bytes that have been read ahead.
-    pub read_bytes: usize,
 }
 
 impl Default for BufferLimits {
     fn default() -> Self {
-        Self { write_bytes: 32 << 20, read_bytes: 64 << 20 }
+        Self { write_bytes: 32 << 20 }
     }
 }
 
@@ -34,7 +32,6 @@ pub struct FileSystem {
     pub(crate) snapshot_epoch: Option<Epoch>,
     pub(crate) filling_budget: Arc<Semaphore>,
     pub(crate) in_flight_budget: Arc<WriteBudget>,
-    pub(crate) read_budget: Arc<Semaphore>,
     pub(crate) open_files: Arc<OpenFiles>,
 }
 
@@ -55,7 +52,6 @@ impl FileSystem {
             snapshot_epoch,
             filling_budget: create_budget(limits.write_bytes),
             in_flight_budget: WriteBudget::new(limits.write_bytes.max(BLOCK_COST_MAX)),
-            read_budget: create_budget(limits.read_bytes),
             open_files: Arc::default(),
         }
     }

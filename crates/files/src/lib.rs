@@ -28,7 +28,6 @@ mod mount_source;
 mod open_files;
 mod paths;
 mod read;
-mod read_ahead;
 mod size;
 mod transaction;
 mod unlinked;

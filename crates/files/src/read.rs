@@ -5,17 +5,17 @@
 //! since, which one group confirms. Without one, the read determines the size and fetches again at that epoch.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochstore_client::{Epoch, Error, ReadPosition, Selection, Versioned};
+use epochstore_client::{CachedRead, Epoch, Error, ReadAhead, ReadPosition, Selection, Versioned};
 use parking_lot::MutexGuard;
 use tokio::time::Instant;
 
 use crate::metadata::convert_data_error;
-use crate::read_ahead::ReadAhead;
 use crate::size::FileSize;
-use crate::{File, FileError, Result};
+use crate::{FILE_BYTES_MAX, File, FileError, Result};
 
 /// A read sees every commit that was acknowledged this long before it began.
 pub const CACHE_LIFETIME: Duration = Duration::from_secs(1);
@@ -26,7 +26,7 @@ const RANGE_COUNT_MAX: usize = 1 << 16;
 pub(crate) struct ReadCache {
     version: u64,
     size: Option<CachedSize>,
-    pub(crate) ahead: ReadAhead,
+    ahead: Arc<ReadAhead>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,8 +44,12 @@ pub(crate) struct CacheToken(u64, Instant);
 
 impl ReadCache {
     pub(crate) fn new(version: u64, size: Option<FileSize>) -> Self {
-        Self { version, size: size.map(|size| CachedSize::new(size, Instant::now())), ahead: ReadAhead::default() }
+        Self { version, size: size.map(|size| CachedSize::new(size, Instant::now())), ahead: create_read_ahead() }
     }
+}
+
+fn create_read_ahead() -> Arc<ReadAhead> {
+    Arc::new(ReadAhead::new_eager(CACHE_LIFETIME))
 }
 
 impl CachedSize {
@@ -103,21 +107,21 @@ impl File {
         // Each commit increments the cache version before it counts as complete.
         self.wait_for_writes().await?;
         let read_time = Instant::now();
-        let (cached, windows) = {
-            let cache = &mut *self.lock_cache();
-            let size = cache.size.map(|cached| cached.size.byte_count);
-            (cache.size, if let [range] = ranges { cache.ahead.plan_read(self, range, size) } else { None })
+        let (cached, read_ahead) = {
+            let cache = self.lock_cache();
+            (cache.size, cache.ahead.clone())
         };
-        if let Some(windows) = windows
-            && let Some(data_end) = self.read_windows(&windows, ranges[0].start, buffer).await
-        {
+        let position = self.0.file_system.get_position();
+        let read_ahead = (&*read_ahead, cached.map_or(FILE_BYTES_MAX, |cached| cached.size.byte_count));
+        let CachedRead { mut data_end, is_lookup_reused } =
+            self.read_data(read_ahead, ranges, &position, buffer).await?;
+        if is_lookup_reused {
             let earlier_size = cached.filter(|cached| cached.size.epoch <= data_end.epoch);
             if let Some(size) = self.infer_size(&data_end, end, earlier_size, read_time).await? {
                 return Ok(size);
             }
+            data_end = self.fetch_ranges(ranges, &position, buffer).await?;
         }
-        let position = self.0.file_system.get_position();
-        let data_end = self.fetch_ranges(ranges, &position, buffer).await?;
         if let Some(size) = self.infer_size(&data_end, end, cached, read_time).await? {
             return Ok(size);
         }
@@ -176,18 +180,27 @@ impl File {
         Ok(record.write_epoch == cached.size.record_epoch)
     }
 
-    /// Returns the epoch of the read, and the highest end of the written bytes in `ranges`, or 0.
+    /// Reads with a new lookup. Returns its epoch, and the highest end of the written bytes in `ranges`, or 0.
     async fn fetch_ranges(
         &self,
         ranges: &[Range<u64>],
         position: &ReadPosition,
         buffer: &mut [u8],
     ) -> Result<Versioned<u64>> {
+        // A new read-ahead has no windows, and starts none at its first read.
+        Ok(self.read_data((&create_read_ahead(), 0), ranges, position, buffer).await?.data_end)
+    }
+
+    async fn read_data(
+        &self,
+        read_ahead: (&ReadAhead, u64),
+        ranges: &[Range<u64>],
+        position: &ReadPosition,
+        buffer: &mut [u8],
+    ) -> Result<CachedRead> {
         let (data, selections) = (&self.0.data, Vec::from_iter(ranges.iter().cloned().map(Selection::from)));
-        let result = data.read_into(&selections, position, buffer, &[0]).await;
-        let summary = result.map_err(|error| convert_data_error(data, error))?;
-        let data_end = summary.written.iter().map(|written| written.start[0] + written.count[0]).max();
-        Ok(Versioned { epoch: summary.epoch, value: data_end.unwrap_or(0) })
+        let result = data.read_cached_into(read_ahead, &selections, position, buffer).await;
+        result.map_err(|error| convert_data_error(data, error))
     }
 
     /// Determines the committed size, and caches it.
@@ -207,7 +220,7 @@ impl File {
         let previous = cache.size.take();
         // The windows may have truncated bytes.
         if previous.is_some_and(|previous| previous.size.record_epoch != size.record_epoch) {
-            cache.ahead = ReadAhead::default();
+            cache.ahead = create_read_ahead();
         }
         // Of two concurrent lookups, the one with the lower epoch may end last.
         let newer = previous.filter(|previous| previous.size.epoch > size.epoch);

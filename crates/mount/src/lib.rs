@@ -25,7 +25,7 @@ use crate::state::MountState;
 /// These threads only copy requests from the kernel, and start a task for each.
 const THREAD_COUNT: usize = 8;
 /// One mount serves all processes of a host.
-const BUFFER_LIMITS: BufferLimits = BufferLimits { write_bytes: 128 << 20, read_bytes: 256 << 20 };
+const BUFFER_LIMITS: BufferLimits = BufferLimits { write_bytes: 128 << 20 };
 
 /// What to mount, and for whom.
 #[derive(Clone, Debug, Default)]

@@ -15,8 +15,8 @@ pub struct SessionOptions {
     /// nor does time for which this process is suspended.
     pub timeout: Duration,
     /// Upper bound of the buffers that the session allocates: half for fetched fragments, and a quarter each for decoding
-    /// and for parity. Written data is not copied, so it does not count. A stripe that exceeds the bound is processed
-    /// alone. Servers merge more reads if more are outstanding; see `journal/restart-reads.md`.
+    /// and for parity. Read-ahead may hold another quarter. Written data is not copied, so it does not count. A stripe that
+    /// exceeds the bound is processed alone. Servers merge more reads if more are outstanding; see `journal/restart-reads.md`.
     pub memory_bytes_max: usize,
     /// Upper bound of the copies of put buffers that one checkpoint handle holds. At least 8 MiB.
     pub put_buffer_bytes: usize,

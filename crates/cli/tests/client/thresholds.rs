@@ -12,8 +12,8 @@ use crate::deferred_index::run_patch_job;
 const SEED_COUNT: u64 = 8;
 const JOB_COUNT_PER_SEED: u64 = 3;
 const ARRAY_STEP_COUNT: usize = 30;
-/// The simulator and the tests of files cover these crates.
-const EXCLUDED_PREFIXES: [&str; 4] = ["group::", "index::", "maintenance::", "files::"];
+/// The simulator and the tests of files cover these.
+const EXCLUDED_PREFIXES: [&str; 5] = ["group::", "index::", "maintenance::", "files::", "client::array::prediction::"];
 
 #[test]
 fn five_ranks_match_the_model_on_both_sides_of_every_threshold() {

@@ -25,7 +25,7 @@ async fn files_match_a_model_and_survive_races() {
     let open_tree = async |name, write_bytes| {
         let options = ContainerOptions { history_window: Duration::ZERO, ..Default::default() };
         let container = pool.create_container(name, options).await.unwrap();
-        FileSystem::open(container, None, BufferLimits { write_bytes, ..Default::default() }).await.unwrap()
+        FileSystem::open(container, None, BufferLimits { write_bytes }).await.unwrap()
     };
     check_removal_frees_space(&open_tree("space", 32 << 20).await).await;
     check_model(&open_tree("model", 32 << 20).await, 1).await;
@@ -44,7 +44,7 @@ async fn files_match_a_model_and_survive_races() {
 
 #[test]
 fn files_match_the_model_on_both_sides_of_their_thresholds() {
-    let is_required = |side: &str| side.starts_with("files::");
+    let is_required = |side: &str| side.starts_with("files::") || side.starts_with("client::array::prediction::");
     run_with_tiny_thresholds(2, is_required, async |cluster, seed| {
         let pool = Pool::connect(cluster.get_pool_path()).await.unwrap();
         let container = pool.create_container("model", Default::default()).await.unwrap();

@@ -1,7 +1,8 @@
 //! Fetches what a read needs from one stripe, and hands it to a sink without an intermediate copy.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{Result, Span, StridedSpan, StripeLocation, StripeScope, Threshold, define_threshold};
@@ -9,6 +10,7 @@ use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::lookup::{StoredPiece, StripeRead};
@@ -19,6 +21,9 @@ use crate::support::reject_reply;
 
 /// Runs closer than this are fetched as one range. A smaller gap lies in checksum blocks that are read anyway.
 const RANGE_GAP_BYTES_MIN: Threshold<u32> = define_threshold!(BLOCK_BYTES as u32, 1..=64);
+/// Reads wait for a prefetch for the session's timeout divided by this, because it may need servers that they do not.
+const PREFETCH_TIMEOUT_DIVISOR: u32 = 4;
+const PREFETCH_TIMEOUT_MAX: Duration = Duration::from_secs(30);
 
 /// Receives the bytes of a read, in any order. Offsets refer to the concatenation of the selections.
 pub(super) trait Sink {
@@ -38,6 +43,8 @@ pub(super) struct Prefetch {
     ranges: Vec<Span>,
     /// `None` after a failure, which the read's own fetch then reports.
     result: Shared<BoxFuture<'static, Option<Arc<Fetched>>>>,
+    /// Set by the first read that waits for the result.
+    wait_deadline: OnceLock<Instant>,
 }
 
 impl Prefetch {
@@ -45,7 +52,7 @@ impl Prefetch {
     pub(super) fn from_payload(payload: Bytes) -> Arc<Self> {
         let ranges = vec![Span { start: 0, length: payload.len() as u32 }];
         let result = std::future::ready(Some(Arc::new(Fetched(vec![(0, payload)]))));
-        Arc::new(Self { ranges, result: result.boxed().shared() })
+        Arc::new(Self { ranges, result: result.boxed().shared(), wait_deadline: OnceLock::new() })
     }
 
     /// Returns a fetch of the parts of `read`, which starts when it is first awaited, and the memory that it will take.
@@ -59,18 +66,27 @@ impl Prefetch {
         let load = async move { Fetched::load(&session, scope, &location, &loaded_ranges).await.ok().map(Arc::new) };
         // A started fetch has a position in the session's queue, so it must run even while no read polls it.
         let result = async move { AbortOnDropHandle::new(tokio::spawn(load)).await.ok().flatten() };
-        Ok((Arc::new(Self { ranges, result: result.boxed().shared() }), memory_bytes))
+        Ok((Arc::new(Self { ranges, result: result.boxed().shared(), wait_deadline: OnceLock::new() }), memory_bytes))
     }
 
-    pub(super) async fn wait_for_result(&self) -> Option<Arc<Fetched>> {
-        self.result.clone().await
+    pub(super) async fn run_fetch(&self) {
+        self.result.clone().await;
     }
+
+    async fn wait_for_result(&self, timeout: Duration) -> Option<Arc<Fetched>> {
+        let deadline = *self.wait_deadline.get_or_init(|| Instant::now() + timeout);
+        timeout_at(deadline, self.result.clone()).await.ok().flatten()
+    }
+}
+
+pub(super) fn compute_prefetch_timeout(container: &Container) -> Duration {
+    (container.get_session().get_options().timeout / PREFETCH_TIMEOUT_DIVISOR).min(PREFETCH_TIMEOUT_MAX)
 }
 
 impl StripeRead {
     pub(super) async fn fetch_parts(&self, container: &Container) -> Result<Fetched> {
         let ranges = plan_ranges(&self.parts);
-        if let Some(fetched) = self.collect_prefetched(&ranges).await {
+        if let Some(fetched) = self.collect_prefetched(&ranges, compute_prefetch_timeout(container)).await {
             return Ok(fetched);
         }
         let (session, scope) = (container.get_session(), container.get_scope(self.group));
@@ -82,7 +98,7 @@ impl StripeRead {
     }
 
     /// Returns `None` unless the prefetches deliver all of `ranges`.
-    async fn collect_prefetched(&self, ranges: &[Span]) -> Option<Fetched> {
+    async fn collect_prefetched(&self, ranges: &[Span], timeout: Duration) -> Option<Fetched> {
         if self.prefetches.is_empty() {
             return None;
         }
@@ -91,7 +107,7 @@ impl StripeRead {
             let mut found_ranges = missing_ranges.clone();
             if subtract_ranges(&mut missing_ranges, &prefetch.ranges) {
                 subtract_ranges(&mut found_ranges, &missing_ranges);
-                parts.push(prefetch.wait_for_result().await?.select_ranges(&found_ranges));
+                parts.push(prefetch.wait_for_result(timeout).await?.select_ranges(&found_ranges));
             }
         }
         missing_ranges.is_empty().then(|| Fetched::merge(parts))

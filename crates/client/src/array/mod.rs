@@ -8,6 +8,7 @@ mod fetch;
 mod lookup;
 mod owned;
 mod pieces;
+mod plan;
 mod prediction;
 mod read;
 mod read_ahead;
@@ -25,8 +26,8 @@ use serde::{Deserialize, Serialize};
 pub use self::definition::{ArrayDefinition, DEFAULT_CHUNK_BYTES};
 pub use self::owned::OwnedArray;
 use self::pieces::{ChunkPiece, cut_selections};
-pub use self::read::{ReadSummary, Segment};
-use self::read_ahead::ReadAhead;
+pub use self::read::{CachedRead, ReadSummary, Segment};
+pub use self::read_ahead::ReadAhead;
 pub use self::selection::{Coordinates, Selection};
 pub(crate) use self::sharing::SharedFetches;
 pub(crate) use self::write::ArrayWrite;
@@ -91,7 +92,7 @@ impl Array {
             owner: None,
             creation_epoch: entry.epoch,
             validated_epoch: AtomicU64::new(validated_epoch.0),
-            read_ahead: ReadAhead::default(),
+            read_ahead: ReadAhead::new_conservative(),
         };
         Self { shared: Arc::new(shared) }
     }

@@ -48,7 +48,7 @@ impl Container {
             owner: Some(owner),
             creation_epoch: Epoch::ZERO,
             validated_epoch: AtomicU64::new(validated_epoch.0),
-            read_ahead: ReadAhead::default(),
+            read_ahead: ReadAhead::new_conservative(),
         };
         Array { shared: Arc::new(shared) }
     }

@@ -6,14 +6,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{Epoch, Error, Result};
-use futures::future::try_join_all;
+use epochstore_protocol::{ChunkRegion, Epoch, Error, Result};
 use futures::{StreamExt, stream};
 
 use super::fetch::Sink;
 use super::lookup::StripeRead;
 use super::pieces::ChunkPiece;
-use super::read_ahead::Windows;
+use super::read_ahead::{ReadAhead, Windows};
 use super::{Array, Selection};
 use crate::support::{add_context, reject_reply};
 use crate::view::{View, retry_read};
@@ -31,6 +30,15 @@ pub struct ReadSummary {
     pub written_bytes: u64,
     /// The written parts of the selections, in no particular order. Those of one selection are disjoint.
     pub written: Vec<Selection>,
+}
+
+/// The outcome of [`Array::read_cached_into`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CachedRead {
+    /// The epoch of the read, and the highest end of the written bytes that its lookup has found, or 0.
+    pub data_end: Versioned<u64>,
+    /// Whether the lookup was that of a window, which began earlier and covers more than the read.
+    pub is_lookup_reused: bool,
 }
 
 /// Consecutive written bytes, as they arrived from a server.
@@ -99,30 +107,22 @@ impl Array {
         self.read_pieces(selections, &pieces, position, None::<&mut BufferSink>).await
     }
 
-    /// Returns an epoch of the latest state if, at that epoch, each of `reads` has the same stored extents as at its
-    /// own. It fetches no data. The result is also `None` if aggregation has moved the data or reclaimed an epoch.
-    pub async fn revalidate_reads(&self, reads: &[Versioned<Vec<Selection>>]) -> Result<Option<Epoch>> {
-        let look_up = |selections: Vec<Selection>, position: ReadPosition| async move {
-            let mut view = self.open_view(&position).await?;
-            let stripes = self.look_up_pieces(&mut view, self.cut_selections(&selections, None)?.0).await?;
-            let mut sources = Vec::new();
-            for StripeRead { location, parts, .. } in stripes {
-                let regions = parts.into_iter().map(|part| (part.piece.region, part.source.offset));
-                sources.extend(regions.map(|(region, offset)| (region.chunk, region.bounds, location.id, offset)));
-            }
-            Ok(Versioned { epoch: view.get_epoch(), value: sources })
-        };
-        let selections = reads.iter().flat_map(|read| read.value.clone()).collect();
-        let earlier =
-            try_join_all(reads.iter().map(|read| look_up(read.value.clone(), ReadPosition::Epoch(read.epoch))));
-        let (mut latest, earlier) = match tokio::try_join!(look_up(selections, ReadPosition::Latest), earlier) {
-            Err(Error::EpochReclaimed { .. }) => return Ok(None),
-            result => result?,
-        };
-        let mut expected = Vec::from_iter(earlier.into_iter().flat_map(|sources| sources.value));
-        expected.sort_unstable();
-        latest.value.sort_unstable();
-        Ok((latest.value == expected).then_some(latest.epoch))
+    /// Like [`Self::read_into`] with a fill of zeros, for a byte array without a name. `read_ahead` replaces that of this
+    /// handle, and must serve no other array. It reads nothing beyond `size`.
+    pub async fn read_cached_into(
+        &self,
+        (read_ahead, size): (&ReadAhead, u64),
+        selections: &[Selection],
+        position: &ReadPosition,
+        buffer: &mut [u8],
+    ) -> Result<CachedRead> {
+        let (pieces, _) = self.cut_selections(selections, Some(buffer.len()))?;
+        let sink = Some(&mut BufferSink { buffer, fill: &[0] });
+        let (summary, reused_end) =
+            self.read_object_pieces((read_ahead, size), selections, &pieces, position, sink).await?;
+        let ends = summary.written.iter().map(|written| written.start[0] + written.count[0]).chain(reused_end);
+        let data_end = Versioned { epoch: summary.epoch, value: ends.max().unwrap_or(0) };
+        Ok(CachedRead { data_end, is_lookup_reused: reused_end.is_some() })
     }
 
     /// Returns one more than the highest written index of the first dimension, or 0. For a byte array that is its size.
@@ -175,32 +175,49 @@ impl Array {
     ) -> Result<ReadSummary> {
         let mut array = self.clone();
         loop {
-            let result = array.read_object_pieces(selections, pieces, position, sink.as_deref_mut()).await;
+            let read_ahead = (&array.shared.read_ahead, u64::MAX);
+            let result = array.read_object_pieces(read_ahead, selections, pieces, position, sink.as_deref_mut()).await;
+            let result = result.map(|(summary, _)| summary);
             let outcome = result.as_ref().map(|summary| (summary.epoch, summary.written_bytes > 0));
             let Some(other) = array.resolve_replacement(position, outcome).await? else { return result };
             array = other;
         }
     }
 
+    /// If the read has used the lookups of windows, it also returns the end of their written data in the first dimension.
     async fn read_object_pieces(
         &self,
+        (read_ahead, size): (&ReadAhead, u64),
         selections: &[Selection],
         pieces: &[ChunkPiece],
         position: &ReadPosition,
         mut sink: Option<&mut impl Sink>,
-    ) -> Result<ReadSummary> {
+    ) -> Result<(ReadSummary, Option<u64>)> {
         let mut view = self.open_view(position).await?;
         let windows = match selections {
-            [selection] if sink.is_some() => self.advance_read_ahead(selection, view.get_fixed_epoch()),
+            [selection] if sink.is_some() => read_ahead.record_read(self, selection, view.get_fixed_epoch(), size),
             _ => Windows::default(),
         };
-        let Versioned { epoch, value: (written, written_bytes) } =
-            retry_read!(view, self.try_read_pieces(&mut view, pieces, &windows, sink.as_deref_mut()).await)
-                .map_err(|error| add_context(error, &self.describe_read(selections)))?;
+        let (mut reused_reads, mut reused_end) = (None, None);
+        for lookup in windows.find_lookups(self).await.unwrap_or_default() {
+            view.adopt_epoch(lookup.epoch);
+            lookup.select_reads(pieces, reused_reads.get_or_insert_default());
+            let convert =
+                |region: &ChunkRegion| self.get_definition().convert_to_selection(region.chunk, &region.bounds);
+            let last = lookup.find_last_region().map(convert).transpose()?.flatten();
+            reused_end = reused_end.max(Some((lookup.epoch, last.map_or(0, |last| last.start[0] + last.count[0]))));
+        }
+        // Only the first attempt uses those lookups. A restart has a later epoch.
+        let Versioned { epoch, value: (written, written_bytes) } = retry_read!(
+            view,
+            self.try_read_pieces(&mut view, pieces, reused_reads.take(), &windows, sink.as_deref_mut()).await
+        )
+        .map_err(|error| add_context(error, &self.describe_read(selections)))?;
         if written_bytes == 0 && !pieces.is_empty() {
             self.validate_existence(position, epoch).await?;
         }
-        Ok(ReadSummary { epoch, written_bytes, written })
+        let reused_end = reused_end.filter(|&(lookup_epoch, _)| lookup_epoch == epoch).map(|(_, end)| end);
+        Ok((ReadSummary { epoch, written_bytes, written }, reused_end))
     }
 
     /// Returns the written parts and their size in bytes.
@@ -208,13 +225,15 @@ impl Array {
         &self,
         view: &mut View<'_>,
         pieces: &[ChunkPiece],
+        reused_reads: Option<Vec<StripeRead>>,
         windows: &Windows,
         sink: Option<&mut impl Sink>,
     ) -> Result<(Vec<Selection>, u64)> {
-        let reads = match windows.reuse_lookups(pieces).await {
+        let mut reads = match reused_reads {
             Some(reads) => reads,
-            None => windows.attach_prefetches(self.look_up_pieces(view, pieces.to_vec()).await?).await,
+            None => self.look_up_pieces(view, pieces.to_vec()).await?,
         };
+        windows.attach_prefetches(&mut reads).await;
         let written_bytes = count_bytes(iter_pieces(&reads));
         let mut written = Vec::new();
         for ChunkPiece { region, .. } in iter_pieces(&reads) {

@@ -1,227 +1,203 @@
-//! Looks up and fetches the reads that `prediction` expects on an array handle, in *windows* of a few MiB.
+//! Starts a window for each prediction of a reader of an array or a file, and finds the windows of its reads.
 //!
-//! Stripes are immutable, so any read may use a window's bytes. The state at an epoch is immutable too, so a read at the
-//! window's epoch also uses its lookup. A read of the latest state always makes its own lookup, and therefore sees every
-//! acknowledged write. A window that fails is ignored. `journal/array-read-ahead.md` has the measurements.
+//! Any read may use a window's bytes. The state at an epoch is immutable, so a read at the window's epoch also uses its
+//! lookup. A read of the latest state makes its own lookup, and therefore sees every acknowledged write, unless its
+//! reader accepts lookups of a bounded age. `journal/array-read-ahead.md` has the measurements.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock, Weak};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, GroupId, Result, StripeId, Threshold, define_threshold};
-use epochstore_session::SessionOptions;
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all};
+use epochstore_protocol::Epoch;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use smallvec::SmallVec;
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::fetch::Prefetch;
-use super::lookup::{StoredPiece, StripeRead};
-use super::pieces::ChunkPiece;
-use super::prediction::{Prediction, Sequence, count_common_elements};
-use super::{Array, Selection};
-use crate::ReadPosition;
+use super::fetch::compute_prefetch_timeout;
+use super::lookup::StripeRead;
+use super::plan::{ArrayPlan, Lookup};
+use super::prediction::{Prediction, Ramp, Sequence};
+use super::{Array, Coordinates, Selection};
+use crate::{ReadExecutor, ReadPosition, ReadWindow};
 
-/// Upper bound of the sequences that one handle tracks. The least recently used is replaced.
+/// Upper bound of the sequences that one reader tracks. The least recently used is replaced.
 const SEQUENCE_COUNT_MAX: usize = 16;
-/// A larger read gains little, because its bytes cost more than its round trips.
-const READ_BYTES_MAX: Threshold<u64> = define_threshold!(2 << 20, 16..=512);
-/// The windows of a process may hold the session's memory bound divided by this.
-const MEMORY_DIVISOR: usize = 8;
-/// A window is released this long after its bytes have arrived, even if its reads never come.
-const WINDOW_LIFETIME: Duration = Duration::from_secs(2);
+/// The windows of a conservative sequence, and of an eager one, are released after this time without a read.
+const CONSERVATIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const EAGER_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Reads stop waiting for a window's lookup after this time, because it may involve groups that they do not need.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+/// A window with unread elements is kept this far behind the last read.
+const REORDER_BYTES: u64 = 4 << 20;
 
-/// Bounds the bytes in the windows of all arrays of a connection.
-#[derive(Default)]
-pub(super) struct ReadAheadBudget(OnceLock<Arc<Semaphore>>);
-
-impl ReadAheadBudget {
-    fn try_reserve(&self, byte_count: u64, options: &SessionOptions) -> Option<OwnedSemaphorePermit> {
-        let semaphore = self.0.get_or_init(|| Arc::new(Semaphore::new(options.memory_bytes_max / MEMORY_DIVISOR)));
-        Arc::clone(semaphore).try_acquire_many_owned(byte_count.try_into().ok()?).ok()
-    }
+/// The sequences of reads of one reader of one array. Each array handle has one; see also [`Array::read_cached_into`].
+pub struct ReadAhead {
+    ramp: Ramp,
+    lookup_lifetime: Duration,
+    /// The most recently used is first.
+    sequences: Mutex<VecDeque<TrackedSequence>>,
 }
 
-/// The sequences of one handle, most recently used first.
-#[derive(Debug, Default)]
-pub(super) struct ReadAhead(Mutex<VecDeque<TrackedSequence>>);
-
-#[derive(Debug)]
 struct TrackedSequence {
     sequence: Sequence,
     /// `None` for reads of the latest state.
     epoch: Option<Epoch>,
-    windows: VecDeque<WindowTask>,
+    executor: Arc<ReadExecutor>,
+    /// Their offsets are disjoint.
+    windows: Vec<SequenceWindow>,
 }
 
-/// The task owns the window, and dropping this ends it.
-#[derive(Debug)]
-struct WindowTask {
-    window: Weak<ArrayReadWindow>,
-    end_offset: u64,
-    task: AbortHandle,
-}
-
-impl Drop for WindowTask {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
-struct ArrayReadWindow {
-    selections: Vec<Selection>,
-    lookup: Shared<BoxFuture<'static, Option<Arc<WindowContents>>>>,
+#[derive(Clone)]
+struct SequenceWindow {
+    window: Arc<ReadWindow<ArrayPlan>>,
+    offsets: Range<u64>,
+    unread_count: u64,
     lookup_deadline: Instant,
-}
-
-struct WindowContents {
-    /// In ascending order of [`get_stripe_key`], each with a prefetch of its parts.
-    reads: Vec<StripeRead>,
-    _permit: OwnedSemaphorePermit,
 }
 
 /// The windows that overlap one read.
 #[derive(Default)]
 pub(super) struct Windows {
-    windows: Vec<Arc<ArrayReadWindow>>,
-    /// Whether they contain the whole read, and were looked up at its epoch.
-    has_lookup: bool,
+    windows: SmallVec<[SequenceWindow; 2]>,
+    /// The age up to which their lookups serve the read. It is zero unless they contain the whole read.
+    lookup_lifetime: Duration,
 }
 
-impl Array {
-    /// Records a read of the valid `selection` at `epoch`, or of the latest state, and starts any window that is due.
-    pub(super) fn advance_read_ahead(&self, selection: &Selection, epoch: Option<Epoch>) -> Windows {
-        let (definition, element_count) = (self.get_definition(), selection.get_element_count());
-        if element_count == 0
-            || READ_BYTES_MAX.is_exceeded_by(element_count * u64::from(definition.get_element_bytes()))
-        {
+impl ReadAhead {
+    /// Returns that of an array handle.
+    pub(super) fn new_conservative() -> Self {
+        Self { ramp: Ramp::Conservative, lookup_lifetime: Duration::ZERO, sequences: Mutex::default() }
+    }
+
+    /// Returns one that reads ahead from the second read of a pattern on. Its reads of the latest state may use a lookup
+    /// that began less than `lookup_lifetime` before them.
+    pub fn new_eager(lookup_lifetime: Duration) -> Self {
+        Self { ramp: Ramp::Eager, lookup_lifetime, sequences: Mutex::default() }
+    }
+
+    /// Records a read of the valid `selection` at `epoch`, or of the latest state, and starts the windows that are due.
+    /// They end at `size` in the first dimension.
+    pub(super) fn record_read(&self, array: &Array, selection: &Selection, epoch: Option<Epoch>, size: u64) -> Windows {
+        if selection.get_element_count() == 0 {
             return Windows::default();
         }
-        let mut sequences = self.shared.read_ahead.0.lock();
-        let index =
-            sequences.iter_mut().position(|tracked| tracked.epoch == epoch && tracked.sequence.try_append(selection));
-        let mut tracked = index.and_then(|index| sequences.remove(index)).unwrap_or_else(|| {
-            let sequence = Sequence::new(
-                selection,
-                sequences.iter().find(|tracked| tracked.epoch == epoch).map(|tracked| &tracked.sequence),
-            );
-            TrackedSequence { sequence, epoch, windows: VecDeque::new() }
+        let mut sequences = self.sequences.lock();
+        let candidates = sequences.iter_mut().enumerate().filter(|(_, tracked)| tracked.epoch == epoch);
+        let found = { candidates }.find_map(|(index, TrackedSequence { sequence, windows, .. })| {
+            Some((index, sequence.try_append(selection, |offsets| are_offsets_covered(windows, offsets))?))
         });
-        let windows = tracked.find_windows(selection);
-        tracked.windows.retain(|task| task.end_offset > tracked.sequence.get_read_offset());
-        if let Some(prediction) = tracked.sequence.predict_reads(definition.get_shape(), definition.get_element_bytes())
-        {
-            tracked.windows.push_back(self.start_window(prediction, epoch));
-        }
-        sequences.truncate(SEQUENCE_COUNT_MAX - 1);
-        sequences.push_front(tracked);
-        windows
+        let Some((index, offsets)) = found else {
+            self.add_sequence(&mut sequences, array, selection, epoch);
+            return Windows::default();
+        };
+        sequences.make_contiguous()[..=index].rotate_right(1);
+        let tracked = &mut sequences[0];
+        let lookup_lifetime = match epoch {
+            _ if !are_offsets_covered(&tracked.windows, &offsets) => Duration::ZERO,
+            Some(_) => Duration::MAX,
+            None => self.lookup_lifetime,
+        };
+        let windows = tracked.consume_offsets(&offsets, array.get_definition().get_element_bytes());
+        tracked.start_windows(array, size);
+        Windows { windows, lookup_lifetime }
     }
 
-    fn start_window(&self, Prediction { selections, end_offset }: Prediction, epoch: Option<Epoch>) -> WindowTask {
-        let (array, queried) = (self.clone(), selections.clone());
-        let lookup = async move { array.look_up_window(&queried, epoch).await.ok().flatten().map(Arc::new) };
-        let window = Arc::new(ArrayReadWindow {
-            selections,
-            lookup: lookup.boxed().shared(),
-            lookup_deadline: Instant::now() + LOOKUP_TIMEOUT,
-        });
-        let weak_window = Arc::downgrade(&window);
-        let task = tokio::spawn(async move {
-            let Some(contents) = window.lookup.clone().await else { return };
-            let prefetches = contents.reads.iter().flat_map(|read| &read.prefetches);
-            join_all(Vec::from_iter(prefetches.map(|prefetch| prefetch.wait_for_result()))).await;
-            sleep(WINDOW_LIFETIME).await;
-        });
-        WindowTask { window: weak_window, end_offset, task: task.abort_handle() }
-    }
-
-    /// Returns `None` if the budget lacks the memory for the window.
-    async fn look_up_window(&self, selections: &[Selection], epoch: Option<Epoch>) -> Result<Option<WindowContents>> {
-        let mut view = self.open_view(&epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch)).await?;
-        let mut reads = self.look_up_pieces(&mut view, self.cut_selections(selections, None)?.0).await?;
-        reads.sort_unstable_by_key(get_stripe_key);
-        let mut memory_bytes = 0;
-        for read in &mut reads {
-            memory_bytes += size_of_val(&read.parts[..]) as u64;
-            if read.prefetches.is_empty() {
-                let (prefetch, fetch_bytes) = Prefetch::plan_fetch(self.get_container(), read)?;
-                read.prefetches.push(prefetch);
-                memory_bytes += fetch_bytes;
-            } else {
-                memory_bytes += u64::from(read.location.shape.payload_bytes);
+    fn add_sequence(
+        &self,
+        sequences: &mut VecDeque<TrackedSequence>,
+        array: &Array,
+        selection: &Selection,
+        epoch: Option<Epoch>,
+    ) {
+        // A program that seeks has usually left its last sequence, so only the newest one holds eager windows.
+        for tracked in sequences.iter_mut() {
+            if tracked.sequence.end_eager_ramp() {
+                tracked.windows.clear();
             }
         }
-        let pool = self.get_container().get_pool();
-        let permit = pool.shared.fetches.read_ahead_budget.try_reserve(memory_bytes, pool.get_session().get_options());
-        Ok(permit.map(|_permit| WindowContents { reads, _permit }))
+        let previous = sequences.iter().find(|tracked| tracked.epoch == epoch).map(|tracked| &tracked.sequence);
+        let sequence = Sequence::new(selection, previous, self.ramp);
+        let idle_timeout = if self.ramp == Ramp::Eager { EAGER_IDLE_TIMEOUT } else { CONSERVATIVE_IDLE_TIMEOUT };
+        let executor = array.get_container().get_pool().create_read_executor(idle_timeout);
+        sequences.truncate(SEQUENCE_COUNT_MAX - 1);
+        sequences.push_front(TrackedSequence { sequence, epoch, executor, windows: Vec::new() });
+    }
+}
+
+impl fmt::Debug for ReadAhead {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ReadAhead").field("ramp", &self.ramp).finish_non_exhaustive()
     }
 }
 
 impl TrackedSequence {
-    fn find_windows(&self, selection: &Selection) -> Windows {
-        let (mut windows, mut covered_count) = (Vec::new(), 0);
-        for window in self.windows.iter().filter_map(|task| task.window.upgrade()) {
-            let common_count: u64 = window.selections.iter().map(|other| count_common_elements(other, selection)).sum();
-            covered_count += common_count;
-            windows.extend((common_count > 0).then_some(window));
+    /// Returns the windows of a read of `offsets`, and removes those that no later read is expected to need.
+    fn consume_offsets(&mut self, offsets: &Range<u64>, element_bytes: u32) -> SmallVec<[SequenceWindow; 2]> {
+        self.executor.record_read();
+        let (read_offset, mut overlapping) = (self.sequence.get_read_offset(), SmallVec::new());
+        self.windows.retain_mut(|window| {
+            let common_count = window.count_common_offsets(offsets);
+            overlapping.extend((common_count > 0).then(|| window.clone()));
+            window.unread_count = window.unread_count.saturating_sub(common_count);
+            let margin = if window.unread_count > 0 { REORDER_BYTES / u64::from(element_bytes) } else { 0 };
+            window.offsets.end.saturating_add(margin) > read_offset
+        });
+        overlapping
+    }
+
+    /// A prediction for which the budget has no room is proposed again at the next read.
+    fn start_windows(&mut self, array: &Array, size: u64) {
+        let definition = array.get_definition();
+        let mut shape = Coordinates::from_slice(definition.get_shape());
+        shape[0] = shape[0].min(size);
+        while let Some(prediction) = self.sequence.predict_reads(&shape, definition.get_element_bytes()) {
+            let Prediction { selections, offsets, estimated_bytes } = prediction;
+            let position = self.epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch);
+            let planning = ArrayPlan::create(array.clone(), selections, position);
+            let Some(window) = self.executor.try_start_window(estimated_bytes, planning) else { return };
+            self.sequence.accept_prediction(&offsets);
+            let (unread_count, lookup_deadline) = (offsets.end - offsets.start, Instant::now() + LOOKUP_TIMEOUT);
+            self.windows.push(SequenceWindow { window, offsets, unread_count, lookup_deadline });
         }
-        // The selections of a sequence's windows are disjoint, so no element is counted twice.
-        Windows { windows, has_lookup: self.epoch.is_some() && covered_count == selection.get_element_count() }
     }
 }
 
-impl ArrayReadWindow {
-    async fn wait_for_contents(&self) -> Option<Arc<WindowContents>> {
-        timeout_at(self.lookup_deadline, self.lookup.clone()).await.ok().flatten()
+impl SequenceWindow {
+    fn count_common_offsets(&self, offsets: &Range<u64>) -> u64 {
+        self.offsets.end.min(offsets.end).saturating_sub(self.offsets.start.max(offsets.start))
     }
+
+    async fn wait_for_plan(&self) -> Option<Arc<ArrayPlan>> {
+        // After the deadline, tokio's budget must not hide a plan that is ready.
+        timeout_at(self.lookup_deadline, tokio::task::unconstrained(self.window.wait_for_plan())).await.ok().flatten()
+    }
+}
+
+fn are_offsets_covered(windows: &[SequenceWindow], offsets: &Range<u64>) -> bool {
+    windows.iter().map(|window| window.count_common_offsets(offsets)).sum::<u64>() == offsets.end - offsets.start
 }
 
 impl Windows {
-    /// Returns the stored parts of the read's `pieces`, unless the read needs a lookup of its own.
-    pub(super) async fn reuse_lookups(&self, pieces: &[ChunkPiece]) -> Option<Vec<StripeRead>> {
-        if !self.has_lookup {
+    /// Returns lookups at one epoch that contain the read, or `None` if it needs a lookup of its own.
+    pub(super) async fn find_lookups(&self, array: &Array) -> Option<SmallVec<[Arc<Lookup>; 2]>> {
+        if self.lookup_lifetime.is_zero() {
             return None;
         }
-        let mut reads = Vec::new();
+        let mut lookups = SmallVec::<[Arc<Lookup>; 2]>::new();
         for window in &self.windows {
-            for read in &window.wait_for_contents().await?.reads {
-                let parts: Vec<_> = read.parts.iter().filter_map(|part| intersect_part(part, pieces)).collect();
-                if !parts.is_empty() {
-                    let (location, prefetches) = (read.location.clone(), read.prefetches.clone());
-                    reads.push(StripeRead { group: read.group, location, parts, prefetches });
-                }
-            }
+            let plan = window.wait_for_plan().await?;
+            let renewal = plan.renew_lookup(array, self.lookup_lifetime);
+            lookups.push(timeout(compute_prefetch_timeout(array.get_container()), renewal).await.ok()??);
         }
-        Some(reads)
+        lookups.iter().all(|lookup| lookup.epoch == lookups[0].epoch).then_some(lookups)
     }
 
     /// Gives each of `reads` the bytes that the windows have of its stripe.
-    pub(super) async fn attach_prefetches(&self, mut reads: Vec<StripeRead>) -> Vec<StripeRead> {
+    pub(super) async fn attach_prefetches(&self, reads: &mut [StripeRead]) {
         for window in &self.windows {
-            let Some(contents) = window.wait_for_contents().await else { continue };
-            for read in &mut reads {
-                if let Ok(index) = contents.reads.binary_search_by_key(&get_stripe_key(read), get_stripe_key) {
-                    read.prefetches.extend_from_slice(&contents.reads[index].prefetches);
-                }
-            }
+            window.wait_for_plan().await.inspect(|plan| plan.attach_prefetches(reads));
         }
-        reads
     }
-}
-
-fn get_stripe_key(read: &StripeRead) -> (GroupId, StripeId) {
-    (read.group, read.location.id)
-}
-
-/// Returns what `part` has of `pieces`, which are those of one selection and so have ascending chunks.
-fn intersect_part(part: &StoredPiece, pieces: &[ChunkPiece]) -> Option<StoredPiece> {
-    let stored = &part.piece.region;
-    let piece = &pieces[pieces.binary_search_by_key(&stored.chunk, |piece| piece.region.chunk).ok()?];
-    let common = stored.bounds.intersect(&piece.region.bounds)?;
-    Some(StoredPiece { source: part.source.narrow(&stored.bounds, &common), piece: piece.narrow(common) })
 }

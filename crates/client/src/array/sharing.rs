@@ -17,7 +17,6 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 
 use super::fetch::Fetched;
-use super::read_ahead::ReadAheadBudget;
 
 /// The table is cleared of ended fetches when it has doubled, and has at least this many stripes.
 const SWEEP_STRIPE_COUNT_MIN: Threshold<usize> = define_threshold!(1024, 1..=4);
@@ -25,7 +24,6 @@ const SWEEP_STRIPE_COUNT_MIN: Threshold<usize> = define_threshold!(1024, 1..=4);
 #[derive(Default)]
 pub(crate) struct SharedFetches {
     table: Mutex<Table>,
-    pub(super) read_ahead_budget: ReadAheadBudget,
 }
 
 #[derive(Default)]

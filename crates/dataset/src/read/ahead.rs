@@ -10,16 +10,15 @@ mod tests;
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
-use epochstore_client::{Error, Result};
+use epochstore_client::{Error, ReadExecutor, ReadWindow, Result, WindowPlan};
 use epochstore_protocol::{Threshold, define_threshold};
 use foldhash::HashMap;
-use futures::future::RemoteHandle;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
 use self::prediction::{GetId, Predictor, TrackKey, VariableTable};
-use super::fetch::{BATCH_BYTES_MAX, Destination, StepData, fetch_steps, spawn_task};
+use super::fetch::{BATCH_BYTES_MAX, Destination, StepData, fetch_steps};
 use super::index::CheckpointIndex;
 use super::plan::{Planner, ReadPlan};
 use crate::Decomposition;
@@ -29,6 +28,8 @@ use crate::geometry::Target;
 const PLANNER_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 /// The track of a list of boxes counts as those of this many hyperslabs.
 const LIST_TRACK_WEIGHT: usize = 32;
+/// The windows are released after this time without a get.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A checkpoint whose variables are stored in streams.
 pub(crate) struct StreamedCheckpoint {
@@ -36,19 +37,24 @@ pub(crate) struct StreamedCheckpoint {
     /// Upper bound of the bytes that have been read ahead.
     pub(super) ahead_bytes_max: u64,
     /// Created by the first blocking get.
-    window: Mutex<Option<VariableReadWindow>>,
+    read_ahead: Mutex<Option<GetReadAhead>>,
 }
 
-struct VariableReadWindow {
+struct GetReadAhead {
     predictor: Predictor<DecompositionKey>,
     planners: PlannerCache,
+    executor: Arc<ReadExecutor>,
     reads: HashMap<GetId, PendingRead>,
 }
 
-struct PendingRead {
-    result: oneshot::Receiver<Result<(ReadPlan, Vec<StepData>)>>,
-    /// Cancels the fetch once none of its gets is in the window.
-    _task: Arc<RemoteHandle<()>>,
+/// A window, and the index of a get in its plan.
+type PendingRead = (Arc<ReadWindow<GetBatch>>, usize);
+
+/// The plans of consecutive gets, which share their requests.
+struct GetBatch {
+    plans: Vec<ReadPlan>,
+    /// The bytes of each plan's steps, until its get takes them.
+    data: Mutex<Vec<Vec<StepData>>>,
 }
 
 /// The most recently used planner is first.
@@ -63,7 +69,7 @@ impl StreamedCheckpoint {
     pub(crate) fn new(index: CheckpointIndex) -> Self {
         let ahead_bytes_max =
             index.object.get_container().get_pool().get_session().get_options().get_buffer_bytes as u64;
-        Self { index: Arc::new(index), ahead_bytes_max, window: Mutex::default() }
+        Self { index: Arc::new(index), ahead_bytes_max, read_ahead: Mutex::default() }
     }
 
     /// Reads the non-empty `decomposition` of `variable`.
@@ -74,16 +80,16 @@ impl StreamedCheckpoint {
         mut destination: Destination<'_>,
     ) -> Result<()> {
         let (planner, pending) = self.record_get(variable, decomposition);
-        if let Some(mut pending) = pending {
-            let has_ended = !pending.result.is_empty();
-            match (&mut pending.result).await {
-                Ok(Ok((plan, data))) => {
-                    destination.fill_if_needed(&plan);
-                    destination.deliver_steps(&plan.steps, &data);
+        if let Some((window, index)) = pending {
+            match window.wait_for_bytes().await {
+                Ok(Some(batch)) if index < batch.plans.len() => {
+                    let data = std::mem::take(&mut batch.data.lock()[index]);
+                    destination.fill_if_needed(&batch.plans[index]);
+                    destination.deliver_steps(&batch.plans[index].steps, &data);
                     return Ok(());
                 }
-                Ok(Err(error @ Error::Unavailable(_))) if !has_ended => return Err(error),
-                // The failure may be over, or may concern another get of the batch.
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                // Another failure may concern another get of the batch.
                 _ => {}
             }
         }
@@ -92,8 +98,10 @@ impl StreamedCheckpoint {
 
     /// Takes the get from the window, and starts the reads that are now predicted.
     fn record_get(&self, variable: u32, decomposition: &Decomposition) -> (Arc<Planner>, Option<PendingRead>) {
-        let mut window = self.window.lock();
-        let VariableReadWindow { predictor, planners, reads } = window.get_or_insert_with(|| self.create_window());
+        let mut read_ahead = self.read_ahead.lock();
+        let GetReadAhead { predictor, planners, executor, reads } =
+            read_ahead.get_or_insert_with(|| self.create_read_ahead());
+        executor.record_read();
         let prediction = predictor.record_get(variable, &DecompositionKey(decomposition.clone()));
         let pending = reads.remove(&prediction.current);
         prediction.evicted.iter().for_each(|id| drop(reads.remove(id)));
@@ -102,14 +110,19 @@ impl StreamedCheckpoint {
             batch.push((id, planners.find_planner(&self.index, &key.0)));
             batch_bytes += byte_count;
             if BATCH_BYTES_MAX.is_reached_by(batch_bytes) || started.len() == 0 {
-                reads.extend(start_batch(std::mem::take(&mut batch), self.ahead_bytes_max));
+                let ids = Vec::from_iter(batch.iter().map(|(id, _)| *id));
+                let planning = GetBatch::plan_gets(std::mem::take(&mut batch), self.ahead_bytes_max);
+                // The gets of a refused window run by themselves.
+                if let Some(window) = executor.try_start_window(batch_bytes, planning) {
+                    reads.extend(ids.into_iter().enumerate().map(|(index, id)| (id, (window.clone(), index))));
+                }
                 batch_bytes = 0;
             }
         }
         (planners.find_planner(&self.index, decomposition), pending)
     }
 
-    fn create_window(&self) -> VariableReadWindow {
+    fn create_read_ahead(&self) -> GetReadAhead {
         let definitions = self.index.manifest.variables.iter().map(|variable| &variable.definition);
         // Incremental variables are read from their arrays, so no track enters their classes.
         let table =
@@ -117,7 +130,8 @@ impl StreamedCheckpoint {
                 ((&definition.shape, definition.is_incremental), definition.get_element_bytes() as u64)
             }));
         let (planners, reads) = Default::default();
-        VariableReadWindow { predictor: Predictor::new(table, self.ahead_bytes_max), planners, reads }
+        let executor = self.index.object.get_container().get_pool().create_read_executor(IDLE_TIMEOUT);
+        GetReadAhead { predictor: Predictor::new(table, self.ahead_bytes_max), planners, executor, reads }
     }
 }
 
@@ -158,36 +172,36 @@ impl TrackKey for DecompositionKey {
     }
 }
 
-/// Fetches `gets` in one task.
-fn start_batch(gets: Vec<(GetId, Arc<Planner>)>, limit_bytes: u64) -> impl Iterator<Item = (GetId, PendingRead)> {
-    let (senders, receivers): (Vec<_>, Vec<_>) = gets.iter().map(|_| oneshot::channel()).unzip();
-    let ids = Vec::from_iter(gets.iter().map(|(id, _)| *id));
-    let task = Arc::new(spawn_task(async move {
-        match fetch_gets(&gets, limit_bytes).await {
-            Ok(results) => senders.into_iter().zip(results).for_each(|(sender, result)| drop(sender.send(Ok(result)))),
-            Err(error) => senders.into_iter().for_each(|sender| drop(sender.send(Err(error.clone())))),
+impl GetBatch {
+    /// Plans a prefix of `gets`. The others then run by themselves.
+    async fn plan_gets(gets: Vec<(GetId, Arc<Planner>)>, limit_bytes: u64) -> Result<Self> {
+        let (mut plans, mut fetched_bytes) = (Vec::new(), 0);
+        for ((variable, _), planner) in gets {
+            let plan = planner.plan_read(variable).await?;
+            // Overlapping or scattered pieces can make a fetch far larger than its gets.
+            fetched_bytes += count_fetched_bytes(&plan);
+            if plan.remainder.is_some() || fetched_bytes > limit_bytes {
+                break;
+            }
+            plans.push(plan);
         }
-    }));
-    ids.into_iter().zip(receivers.into_iter().map(move |result| PendingRead { result, _task: task.clone() }))
+        Ok(Self { plans, data: Mutex::default() })
+    }
 }
 
-/// Returns the results of a prefix of `gets`. The others then run by themselves.
-async fn fetch_gets(gets: &[(GetId, Arc<Planner>)], limit_bytes: u64) -> Result<Vec<(ReadPlan, Vec<StepData>)>> {
-    let (mut plans, mut fetched_bytes) = (Vec::new(), 0);
-    for ((variable, _), planner) in gets {
-        let plan = planner.plan_read(*variable).await?;
-        // Overlapping or scattered pieces can make a fetch far larger than its gets.
-        fetched_bytes += plan.steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum::<u64>();
-        if plan.remainder.is_some() || fetched_bytes > limit_bytes {
-            break;
-        }
-        plans.push(plan);
+impl WindowPlan for GetBatch {
+    fn count_memory_bytes(&self) -> u64 {
+        self.plans.iter().map(count_fetched_bytes).sum()
     }
-    let steps = Vec::from_iter(plans.iter().flat_map(|plan| &plan.steps));
-    let mut data = fetch_steps(&steps).await?.into_iter();
-    let take_data = |plan: ReadPlan| {
-        let data = data.by_ref().take(plan.steps.len()).collect();
-        (plan, data)
-    };
-    Ok(plans.into_iter().map(take_data).collect())
+
+    async fn fetch_bytes(&self) -> Result<()> {
+        let steps = Vec::from_iter(self.plans.iter().flat_map(|plan| &plan.steps));
+        let mut data = fetch_steps(&steps).await?.into_iter();
+        *self.data.lock() = self.plans.iter().map(|plan| data.by_ref().take(plan.steps.len()).collect()).collect();
+        Ok(())
+    }
+}
+
+fn count_fetched_bytes(plan: &ReadPlan) -> u64 {
+    plan.steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum()
 }
