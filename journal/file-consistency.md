@@ -40,6 +40,16 @@ A truncation is one commit, whose `PunchChunks` hides every chunk from an index 
 late. The first design avoided a new mutation: it punched each chunk up to 1,024 beyond the end, and repeated if data lay
 beyond. Until the repetition, a reader could see a torn concurrent write. An append is conditional on the record and on a key that every append puts.
 
+## Long writes
+
+A write above 16 MiB used to be several commits, so a truncation could erase its head and leave its tail. Only the last option was built.
+
+| option | assessment |
+|---|---|
+| make each commit conditional on the record | Every block of every rank would pass through the record's group. |
+| detect the truncation at the next sync | The writer gets an error, but readers see the hole. |
+| one commit from the caller's memory, for which the call waits | Chosen. It also saves a copy. Only 32 MiB could be queued before, so little overlap is lost. |
+
 ## What the simulator found
 
 - A size query failed with `Malformed` if another client extended the reservation meanwhile.

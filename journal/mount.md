@@ -74,8 +74,43 @@ caller is blocked. Such page reads are refused, because the race with padding is
 `copy_file_range` itself. The kernel clamps that call to its size without any request, so only polling bounds its staleness.
 The load of that polling on a large pool is unmeasured.
 
-Where the system call is unreadable, `RWF_APPEND` equals a `pwrite` at the kernel's size. Refusing such writes over existing
-data would break parallel HDF5, which overwrites another host's fill values.
+## Writes whose flags are unknown
+
+Where the system call is unreadable, `RWF_APPEND` sends the same request as a `pwrite` at the kernel's size. If another host has
+moved the end, the two need different results, so only an error is right for both. The kernel accepts no `ERESTARTSYS` from a
+file system, and sends no request before it takes the offset.
+
+| option | assessment |
+|---|---|
+| give the kernel a huge size, so that appends stand out | Not built. `lseek(SEEK_END)` and the position after an append would return it. |
+| refuse only writes over existing data | Not built. An append could land in a hole. |
+| reply with a count of 0 | Not built. stdio repeats the call, but a program that ignores the count loses data without an error. |
+| a conditional commit at the end; otherwise raise the kernel's size and return `EINTR` | Chosen. The repetition is unambiguous, and many libraries make it by themselves. |
+
+The mount cannot read the kernel's size, so it tracks the set of possible ones. Writes at any other offset now skip `/proc`. The
+cost falls on an unprivileged mount under Yama's `ptrace_scope=1`: hosts that extend one file can get `EINTR`.
+
+One case is left. With `O_APPEND`, an unidentified `RWF_NOAPPEND` at exactly a stale end of the file is appended. Refusing it would
+refuse every ordinary append that follows another host's.
+
+The new test found an older fault. After any failed extending write through AIO or io_uring, the kernel truncates the file to its own
+stale size, which erases other hosts' bytes or adds zeros. Two guesses were wrong: that request does not differ from `ftruncate`,
+and on Linux 7.3 it does not need `O_DIRECT`. The mount now recognizes it by the failed write before it.
+
+## `sendfile` from mapped pages
+
+On Linux 7.3, `splice` takes a cached page without any request, and reads the size afterwards. So no order of invalidations can keep
+it from returning padding while a mapping caches the last page. Debian's 6.12.124 already bypasses the cache for direct descriptors.
+
+| option | assessment |
+|---|---|
+| refuse mappings | Not built. Executables and `numpy.load` would fail. |
+| wait between the invalidation and the larger size | Not built. It rests on a time bound, like the rules above. |
+| forbid size changes while such pages exist | Exact, but it fails programs that extend a file which they map. Used without `CAP_SYS_ADMIN`. |
+| FUSE passthrough to a backing file in a second, detached FUSE file system | Chosen where permitted. Only `mmap` uses the backing file, so the file's own cache stays empty. |
+
+A backing file has the maximum size, so it needs no size updates. Its first lookup makes the mount wait for itself. A SIGKILL at that
+moment leaves the process until its second connection is aborted in `/sys/fs/fuse/connections`, so backing files are reused.
 
 ## Signals
 

@@ -19,6 +19,7 @@ from fsspec import AbstractFileSystem, register_implementation
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.spec import make_instance
 from fsspec.utils import tokenize
@@ -40,6 +41,10 @@ class _Tree(Handle[_native.FileSystem]):
         self.container = container
         self.snapshot = snapshot
         self._get_native()
+
+    def compute_identity(self) -> tuple[object, ...]:
+        """Return what tells this tree from all others, also from one that is later created under its name."""
+        return self.container._handle, self._get_native().get_snapshot_epoch()
 
     def _attach_native(self) -> _native.FileSystem:
         return _native.FileSystem(self.container._get_native(), self.snapshot)
@@ -356,4 +361,24 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         return self._tree._get_native()
 
 
+def _set_cache_attribute(cache: CachingFileSystem, name: str, value: Any) -> None:
+    """Move a cache of a tree into that tree's own subdirectory, because fsspec names its entries by path alone.
+
+    This intercepts the constructor's assignment of `fs`. A wrapper of the constructor would miss the call that imports
+    this module.
+    """
+    _set_original_attribute(cache, name, value)
+    target, prefixes = value if name == "fs" else None, []
+    while isinstance(target, AbstractFileSystem) and not isinstance(target, FileSystem):
+        # `dir::` and further caches wrap a file system.
+        attributes = object.__getattribute__(target, "__dict__")
+        prefixes.append(attributes.get("path"))
+        target = attributes.get("fs")
+    if isinstance(target, FileSystem):
+        directory_name = f"epochstore-{tokenize(target._tree.compute_identity(), prefixes)}"
+        cache.storage = cache._metadata._storage = [os.path.join(path, directory_name) for path in cache.storage]
+        cache.load_cache()
+
+
+_set_original_attribute, CachingFileSystem.__setattr__ = CachingFileSystem.__setattr__, _set_cache_attribute
 register_implementation(FileSystem.protocol, FileSystem, clobber=True)

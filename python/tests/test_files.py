@@ -12,6 +12,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -314,6 +315,39 @@ def test_block_cache_reads_ranges(run: epochstore.Run, tmp_path: Path) -> None:
         with cached.open("file", block_size=16384) as file:
             file.seek(offset)
             assert file.read() == data[offset:]
+
+
+@pytest.mark.parametrize("protocol", ["blockcache", "filecache", "simplecache"])
+def test_trees_share_a_cache_directory(run: epochstore.Run, tmp_path: Path, protocol: str) -> None:
+    other_run = run.pool.container(f"{run.name}-other", create=True)
+    FileSystem(other_run).pipe_file("file", b"other")
+    FileSystem(run).pipe_file("file", b"old")
+    run.create_snapshot("old")
+    FileSystem(run).pipe_file("file", b"new")
+    for container, snapshot, expected in [(run, None, b"new"), (run, "old", b"old"), (other_run, None, b"other")] * 2:
+        options = {
+            protocol: {"cache_storage": str(tmp_path)},
+            "epochstore": {"pool": run.pool.path, "snapshot": snapshot},
+        }
+        with fsspec.open(f"{protocol}::epochstore://{container.name}/file", **options) as file:
+            assert file.read() == expected
+    assert len(list(tmp_path.iterdir())) == 3
+
+
+def test_truncation_is_ordered_before_or_after_a_long_write(run: epochstore.Run) -> None:
+    data = b"x" * (40 << 20)
+    with (
+        FileSystem(run).open("file", "wb") as writer,
+        FileSystem(run).open("file", "r+b") as other_host,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        write = executor.submit(lambda: (writer.write(data), writer.flush()))
+        while not write.done() and other_host.size == 0:
+            pass
+        assert other_host.size == len(data)
+        other_host.truncate(100)
+        write.result()
+        assert other_host.read() == data[:100]
 
 
 def test_closing_a_compressed_file_stores_it_or_raises(run: epochstore.Run) -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -15,7 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -29,6 +30,11 @@ from epochstore.files import FileSystem
 from local_pool import BINARY_PATH, LocalPool, start_local_pool
 
 SERVER_COUNT = 6
+# A mount after this command cannot see its callers.
+OTHER_NAMESPACE_PREFIX = ("unshare", "--pid", "--fork")
+CAN_UNSHARE = (
+    subprocess.run(["sh", "-c", "unshare --pid --fork true"], capture_output=True, check=False).returncode == 0
+)
 
 pytestmark = pytest.mark.skipif(
     not os.access("/dev/fuse", os.R_OK | os.W_OK) or (os.geteuid() != 0 and not shutil.which("fusermount3")),
@@ -37,12 +43,12 @@ pytestmark = pytest.mark.skipif(
 
 
 @contextlib.contextmanager
-def mount_container(run: epochstore.Run, directory: Path, *options: str) -> Iterator[Path]:
+def mount_container(run: epochstore.Run, directory: Path, *options: str, prefix: Sequence[str] = ()) -> Iterator[Path]:
     directory.mkdir()
-    command = [BINARY_PATH, "--pool", run.pool.path, "mount", run.name, directory, *options]
+    command = [*prefix, BINARY_PATH, "--pool", run.pool.path, "mount", run.name, directory, *options]
     log_path = directory.with_suffix(".log")
     with log_path.open("wb") as log:
-        process = subprocess.Popen(command, stderr=log)
+        process = subprocess.Popen(command, stderr=log, process_group=0)
     try:
         while not directory.is_mount():
             if process.poll() is not None and "Operation not permitted" in log_path.read_text():
@@ -51,7 +57,9 @@ def mount_container(run: epochstore.Run, directory: Path, *options: str) -> Iter
             time.sleep(0.01)
         yield directory
     finally:
-        process.terminate()
+        if process.poll() is None:
+            # `unshare` forwards no signal.
+            os.killpg(process.pid, signal.SIGTERM)
         process.wait()
     assert process.returncode == 0, log_path.read_text()
     assert str(directory) not in Path("/proc/self/mountinfo").read_text()
@@ -295,6 +303,97 @@ def test_append_flag_of_one_call_overwrites_nothing(first: Path, second: Path) -
     assert (first / "log").read_bytes() == b"012345678x"
 
 
+@pytest.fixture(params=["aio", "io_uring", "untraceable"])
+def unidentified_writer(
+    request: pytest.FixtureRequest, run: epochstore.Run, tmp_path: Path
+) -> Iterator[tuple[Path, Callable[[int, bytes, int, int], int]]]:
+    """Yield a mount, and a `pwritev2` whose flags it cannot find. That returns the count or a negated error number."""
+    if request.param == "untraceable":
+        if not CAN_UNSHARE:
+            pytest.skip("creating a PID namespace needs CAP_SYS_ADMIN")
+        library = ctypes.CDLL(None, use_errno=True)
+
+        def write_data(descriptor: int, data: bytes, offset: int, flags: int) -> int:
+            vector = (ctypes.c_size_t * 2)(ctypes.cast(data, ctypes.c_void_p).value, len(data))
+            result = library.pwritev2(descriptor, vector, 1, ctypes.c_long(offset), flags)
+            return result if result >= 0 else -ctypes.get_errno()
+    else:
+        source_path = Path(__file__).with_name("asynchronous_writes.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source_path, "-o", tmp_path / "writes.so"], check=True)
+        function = ctypes.CDLL(str(tmp_path / "writes.so"))[f"write_with_{request.param}"]
+        if function(-1, b"", 0, 0, 0) == -errno.ENOSYS:
+            pytest.skip(f"this host does not permit {request.param}")
+
+        def write_data(descriptor: int, data: bytes, offset: int, flags: int) -> int:
+            return function(descriptor, data, len(data), offset, flags)
+
+    prefix = OTHER_NAMESPACE_PREFIX if request.param == "untraceable" else ()
+    with mount_container(run, tmp_path / "unidentified", prefix=prefix) as directory:
+        yield directory, write_data
+
+
+def test_unidentified_write_is_right_or_fails(
+    first: Path, unidentified_writer: tuple[Path, Callable[[int, bytes, int, int], int]]
+) -> None:
+    directory, write_data = unidentified_writer
+    for open_flags in (0, os.O_DIRECT):
+        path = first / f"log {open_flags}"
+        with (
+            path.open("ab", buffering=0) as other_host,
+            open(os.open(directory / path.name, os.O_WRONLY | open_flags), "wb") as file,
+        ):
+            expected = bytearray()
+            for flags in (os.RWF_APPEND, 0, os.RWF_APPEND):
+                stale_size = len(expected)
+                expected += b"-" * other_host.write(b"-" * (mmap.PAGESIZE + 1))
+                offset = len(expected) if flags else stale_size
+                expected[offset : offset + 3] = b"new"
+                arguments = (file.fileno(), b"new", stale_size, flags)
+                result = write_data(*arguments)
+                assert (write_data(*arguments) if result == -errno.EINTR else result) == 3
+                assert path.read_bytes() == expected
+            assert [write_data(file.fileno(), b"x", len(expected) + index, 0) for index in range(3)] == [1] * 3
+            other_host.truncate(1)
+            assert write_data(file.fileno(), b"new", 0, os.RWF_APPEND) == -errno.ESTALE
+            with (directory / path.name).open("ab") as appender:
+                other_host.write(b"+")
+                assert write_data(appender.fileno(), b"new", 0, 0) == 3
+            assert path.read_bytes() == b"-+new"
+
+
+def test_sendfile_returns_no_zeros_while_the_size_of_a_mapped_file_changes(
+    run: epochstore.Run, first: Path, tmp_path: Path
+) -> None:
+    with (
+        mount_container(run, tmp_path / "second", prefix=OTHER_NAMESPACE_PREFIX * CAN_UNSHARE) as second,
+        (first / "file").open("ab", buffering=0) as writer,
+        (second / "file").open("rb") as reader,
+        (tmp_path / "copy").open("wb") as copy,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        writer.write(b"x" * 100)
+
+        def change_size() -> None:
+            generator = random.Random(1)
+            for _ in range(60):
+                writer.truncate(generator.randint(1, 100))
+                writer.write(b"x" * generator.randint(100, 200))
+
+        with mmap.mmap(reader.fileno(), 1, access=mmap.ACCESS_READ) as mapping:
+            changes = executor.submit(change_size)
+            while not changes.done():
+                # A failed page fault in a system call is an error instead of SIGBUS.
+                for call in (
+                    lambda: os.write(copy.fileno(), mapping),
+                    lambda: os.fstat(reader.fileno()),
+                    lambda: os.sendfile(copy.fileno(), reader.fileno(), 0, 1000),
+                ):
+                    with contextlib.suppress(OSError):
+                        call()
+            changes.result()
+    assert set((tmp_path / "copy").read_bytes()) <= set(b"x")
+
+
 def test_writable_shared_mapping_fails_and_changes_nothing(first: Path, second: Path) -> None:
     path = first / "file"
     path.write_bytes(b"data")
@@ -314,7 +413,64 @@ mapping.flush()
     assert (second / "file").read_bytes() == b"data"
 
 
+def has_passthrough(directory: Path) -> bool:
+    (directory / "probe").write_bytes(b"x")
+    with (directory / "probe").open("r+b") as file, mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_READ) as mapping:
+        try:
+            return os.pwrite(file.fileno(), mapping[:], 1) == 1
+        except OSError as error:
+            assert error.errno == errno.ETXTBSY
+            return False
+
+
+UNPRIVILEGED_MAPPING_SOURCE = """
+import errno, mmap, os, pathlib, pytest, sys, epochstore, test_mount
+run, first = epochstore.connect(sys.argv[1]).container(sys.argv[2]), pathlib.Path(sys.argv[3])
+with test_mount.mount_container(run, first.with_name("unprivileged")) as directory:
+    assert not test_mount.has_passthrough(directory)
+    for changed in (b"a longer one", b"short"):
+        expected = (first / "file").read_bytes()
+        with (directory / "file").open("r+b") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
+            assert mapping[:] == expected
+            assert pytest.raises(OSError, file.truncate, 1).value.errno == errno.ETXTBSY
+            (first / "file").write_bytes(changed)
+            assert pytest.raises(OSError, os.fstat, file.fileno()).value.errno == errno.ESTALE
+            assert file.read(100) == changed
+
+        def read_mapping():
+            try:
+                with (directory / "file").open("rb") as file, first.with_name("copy").open("wb", buffering=0) as copy:
+                    copy.write(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+                return first.with_name("copy").read_bytes()
+            except OSError:
+                return None
+
+        test_mount.wait_until(read_mapping)
+        assert read_mapping() == changed
+"""
+
+
+def test_mapping_without_passthrough_excludes_size_changes(run: epochstore.Run, first: Path) -> None:
+    prefix = ["unshare", "--user", "--map-root-user", "--mount"]
+    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
+        pytest.skip("this host does not permit user namespaces")
+    (first / "file").write_bytes(b"contents")
+    command = [*prefix, sys.executable, "-c", UNPRIVILEGED_MAPPING_SOURCE, run.pool.path, run.name, first]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True)
+
+
+def test_mapping_outlives_its_descriptor_and_name(first: Path) -> None:
+    program = shutil.copy(shutil.which("cat"), first)
+    with subprocess.Popen([program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        with open(program, "rb") as file:
+            os.unlink(program)
+            os.fsync(file)
+        assert process.communicate(b"data")[0] == b"data"
+
+
 def test_mappings_follow_the_size(first: Path, second: Path) -> None:
+    if not has_passthrough(second):
+        pytest.skip("FUSE passthrough needs CAP_SYS_ADMIN and Linux 6.9")
     with (first / "file").open("ab", buffering=0) as writer, (second / "file").open("rb") as reader:
         for size in (1, 11, mmap.PAGESIZE + 1, mmap.PAGESIZE + 11, 3 * mmap.PAGESIZE):
             writer.write(b"x" * (size - writer.tell()))

@@ -110,7 +110,8 @@ int epochstore_export_file(epochstore_handle file, void *buffer, size_t capacity
 int epochstore_attach_file(epochstore_handle file_system, const void *buffer, size_t length, epochstore_handle *file);
 
 // Queues a copy of `data`, which is the concatenation of the runs of `spans`. Of overlapping runs the later wins. It
-// waits only while the buffers are full. After a queued write has failed, every later transfer and sync fails too.
+// waits while the buffers are full, and for the commit of a run above 16 MiB, which is not copied. After a write has
+// failed, every later transfer and sync fails too.
 int epochstore_write_file(epochstore_handle file,
                           const struct epochstore_file_span *spans,
                           size_t span_count,

@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::time::UNIX_EPOCH;
 
-use epochstore_client::Blocking;
+use epochstore_client::{Blocking, Bytes};
 use epochstore_files::{
     BufferLimits, Creation, FILE_BYTES_MAX, File, FileError, FileHandle, FileSystem, MountSource, Node, NodeKind,
     OpenOptions,
@@ -274,7 +274,8 @@ pub unsafe extern "C" fn epochstore_attach_file(
 }
 
 /// Queues a copy of `data`, which is the concatenation of the runs of `spans`. Of overlapping runs the later wins. It
-/// waits only while the buffers are full. After a queued write has failed, every later transfer and sync fails too.
+/// waits while the buffers are full, and for the commit of a run above 16 MiB, which is not copied. After a write has
+/// failed, every later transfer and sync fails too.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn epochstore_write_file(
     file: Handle,
@@ -285,9 +286,11 @@ pub unsafe extern "C" fn epochstore_write_file(
     run_call(|| {
         // SAFETY: the crate's contract.
         let (file, spans) = (get_file(file)?, unsafe { read_slice("spans", spans, span_count) }?);
-        // SAFETY: the spans state the length of `data`.
+        // SAFETY: the spans state the length of `data`, and the write keeps no reference to it.
         let data = unsafe { read_slice("data", data.cast::<u8>(), count_bytes(spans)?) }?;
-        visit_runs(spans, |ranges, part| Ok(file.block_on(file.write_ranges(ranges, &data[part]))?))
+        visit_runs(spans, |ranges, part| {
+            Ok(file.block_on(file.write_ranges_zero_copy(ranges, Bytes::from_static(&data[part])))?)
+        })
     })
 }
 

@@ -12,23 +12,32 @@ impl File {
     /// Writes `data` at the end of the file in one commit, and returns the offset after it. It overwrites no other
     /// append, no committed write, and no write that this file system has queued.
     pub async fn append(&self, data: &[u8]) -> Result<u64> {
+        let (Ok(end) | Err(end)) = self.append_at_size(None, copy_bytes(data)).await?;
+        Ok(end)
+    }
+
+    /// Like [`Self::append`], without a copy. If the size differs from `expected_size`, it writes nothing, and the inner
+    /// error is the size.
+    pub async fn append_at_size(&self, expected_size: Option<u64>, data: Bytes) -> Result<Result<u64, u64>> {
         self.check_writable()?;
         self.wait_for_all_handles().await?;
         if data.is_empty() {
-            return self.get_size().await;
+            return self.get_size().await.map(Ok);
         }
         self.clear_set_id_bits().await?;
         let _guard = self.0.shared.append_lock.lock().await;
-        let bytes = copy_bytes(data);
-        let result = self.0.file_system.retry_conflicts(|| self.try_append(bytes.clone())).await;
+        let result = self.0.file_system.retry_conflicts(|| self.try_append(expected_size, data.clone())).await;
         self.invalidate_cache();
         result
     }
 
-    async fn try_append(&self, bytes: Bytes) -> Result<u64> {
+    async fn try_append(&self, expected_size: Option<u64>, bytes: Bytes) -> Result<Result<u64, u64>> {
         let (node, data) = (self.get_node(), &self.0.data);
         let mut transaction = self.0.file_system.begin_transaction()?;
         let (mut record, append_epoch, size) = transaction.read_size(node).await?;
+        if expected_size.is_some_and(|expected_size| expected_size != size.byte_count) {
+            return Ok(Err(size.byte_count));
+        }
         let range = size.byte_count..size.byte_count.saturating_add(bytes.len() as u64);
         self.check_ranges(std::slice::from_ref(&range), bytes.len())?;
         transaction.require_value(&node.build_append_key(), append_epoch)?;
@@ -41,7 +50,7 @@ impl File {
         transaction.write_array(data, range.clone().into(), bytes)?;
         match transaction.commit().await {
             Err(crate::FileError::Store(error)) => Err(convert_data_error(data, error)),
-            result => result.and(Ok(range.end)),
+            result => result.and(Ok(Ok(range.end))),
         }
     }
 }

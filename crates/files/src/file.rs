@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use epochstore_client::{Array, ContainerHandle, Epoch, Pool};
 use serde::{Deserialize, Serialize};
 
@@ -252,7 +253,8 @@ impl File {
         result
     }
 
-    /// Queues a copy of `data` for `offset`. It waits only while the buffers are full.
+    /// Queues a copy of `data` for `offset`. It waits while the buffers are full, and for the commit of more than
+    /// [`QUEUED_WRITE_BYTES_MAX`](crate::QUEUED_WRITE_BYTES_MAX) bytes.
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
         let range = offset..offset.saturating_add(data.len() as u64);
         self.write_ranges(std::slice::from_ref(&range), data).await
@@ -260,12 +262,27 @@ impl File {
 
     /// Like [`Self::write_at`] for many ranges, whose bytes are concatenated in `data`. Of overlapping ones the later wins.
     pub async fn write_ranges(&self, ranges: &[Range<u64>], data: &[u8]) -> Result<()> {
+        self.write_source(ranges, data, copy_bytes).await
+    }
+
+    /// Like [`Self::write_ranges`], but a range that is too long for the queue is sent from `data` itself. No reference
+    /// to `data` remains when this returns.
+    pub async fn write_ranges_zero_copy(&self, ranges: &[Range<u64>], data: Bytes) -> Result<()> {
+        self.write_source(ranges, &data, |part| data.slice_ref(part)).await
+    }
+
+    async fn write_source(
+        &self,
+        ranges: &[Range<u64>],
+        data: &[u8],
+        share_bytes: impl Fn(&[u8]) -> Bytes,
+    ) -> Result<()> {
         self.check_writable()?;
         self.check_ranges(ranges, data.len())?;
         if data.is_empty() {
             return Ok(());
         }
-        let result = self.queue_writes(ranges, data).await;
+        let result = self.queue_writes(ranges, data, share_bytes).await;
         self.0.is_modified.store(result.is_ok(), Ordering::SeqCst);
         result
     }
@@ -278,6 +295,11 @@ impl File {
     /// Writes `data` at `offset` in one commit, which is durable and visible when this returns. Unlike that of a queued
     /// write, a failure does not affect later calls.
     pub async fn write_through(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.write_through_zero_copy(offset, copy_bytes(data)).await
+    }
+
+    /// Like [`Self::write_through`], without a copy.
+    pub async fn write_through_zero_copy(&self, offset: u64, data: Bytes) -> Result<()> {
         let range = offset..offset.saturating_add(data.len() as u64);
         self.check_writable()?;
         self.check_ranges(std::slice::from_ref(&range), data.len())?;
@@ -286,7 +308,7 @@ impl File {
         }
         self.wait_for_writes().await?;
         self.prepare_write(range.end).await?;
-        let result = self.commit_pieces(vec![(offset, copy_bytes(data))], None).await;
+        let result = self.commit_pieces(vec![(offset, data)], None).await;
         self.0.is_modified.fetch_or(result.is_ok(), Ordering::SeqCst);
         result
     }

@@ -61,6 +61,11 @@ impl FileSystem {
         self.tree.get_container()
     }
 
+    /// Returns the epoch of the snapshot, or `None` for the latest state.
+    pub fn get_snapshot_epoch(&self) -> Option<Epoch> {
+        self.snapshot_epoch
+    }
+
     pub(crate) fn get_position(&self) -> ReadPosition {
         self.snapshot_epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch)
     }

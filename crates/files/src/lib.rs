@@ -42,4 +42,4 @@ pub use format::{FILE_BYTES_MAX, NAME_BYTES_MAX, Node, NodeKind};
 pub use metadata::{AttributeChanges, Metadata};
 pub use mount_source::MountSource;
 pub use read::CACHE_LIFETIME;
-pub use write_queue::ATOMIC_WRITE_BYTES_MAX;
+pub use write_queue::QUEUED_WRITE_BYTES_MAX;

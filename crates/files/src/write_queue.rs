@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use epochstore_client::{Error, Predecessor, WriteBudget, WriteBuffer, WriteRegion};
+use epochstore_client::{DataTracker, Error, Predecessor, Reservation, WriteBudget, WriteBuffer, WriteRegion};
 use epochstore_stripe::Buffer;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
@@ -18,8 +18,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::metadata::convert_data_error;
 use crate::{File, FileError, Result};
 
-/// A queued range of up to this length is never divided between commits.
-pub const ATOMIC_WRITE_BYTES_MAX: usize = 16 << 20;
+/// A range is never divided between commits. One above this length is not queued, and its call waits for the commit.
+pub const QUEUED_WRITE_BYTES_MAX: usize = 16 << 20;
 const BLOCK_BYTES: usize = 4 << 20;
 /// Sequential blocks commit one at a time, so they are longer while this many are in flight. See
 /// `journal/file-consistency.md`.
@@ -31,7 +31,7 @@ const BLOCK_BYTES_MIN: usize = 16 << 10;
 const BLOCK_RANGE_COUNT_MAX: usize = 8192;
 /// An estimate of the memory for each further range of a block in flight.
 const RANGE_COST_BYTES: usize = 256;
-pub(crate) const BLOCK_COST_MAX: usize = ATOMIC_WRITE_BYTES_MAX;
+pub(crate) const BLOCK_COST_MAX: usize = QUEUED_WRITE_BYTES_MAX;
 /// Upper bound of the commits that one block has in flight.
 const COMMIT_CONCURRENCY_MAX: usize = 256;
 
@@ -48,7 +48,7 @@ pub(crate) struct BlockBuilder {
 struct Block {
     buffer: Buffer,
     length: usize,
-    /// Only a single atomic range exceeds it.
+    /// Only a single range exceeds it.
     length_max: usize,
     /// Where the buffer's bytes go, in the order of the calls.
     ranges: Vec<Range<u64>>,
@@ -97,59 +97,67 @@ impl Block {
             _ => self.ranges.push(offset..offset + byte_count as u64),
         }
     }
+}
 
-    /// Returns the offsets and bytes of each commit, in the order of the calls.
-    fn partition_by_commit(self, chunk_bytes: u64) -> Vec<Vec<(u64, Bytes)>> {
-        let mut chunk_spans =
-            Vec::from_iter(self.ranges.iter().map(|range| range.start / chunk_bytes..range.end.div_ceil(chunk_bytes)));
-        chunk_spans.sort_unstable_by_key(|span| span.start);
-        chunk_spans.dedup_by(|span, merged| {
-            let shares_chunk = span.start < merged.end;
-            if shares_chunk {
-                merged.end = merged.end.max(span.end);
-            }
-            shares_chunk
-        });
-        let (mut bytes, mut commits) = (self.buffer.freeze(), vec![Vec::new(); chunk_spans.len()]);
-        for Range { start, end } in self.ranges {
-            let index = chunk_spans.partition_point(|span| span.end <= start / chunk_bytes);
-            commits[index].push((start, bytes.split_to((end - start) as usize)));
+/// Returns the offsets and bytes of each commit, in the order of the calls.
+fn partition_by_commit(ranges: Vec<Range<u64>>, mut bytes: Bytes, chunk_bytes: u64) -> Vec<Vec<(u64, Bytes)>> {
+    let mut chunk_spans =
+        Vec::from_iter(ranges.iter().map(|range| range.start / chunk_bytes..range.end.div_ceil(chunk_bytes)));
+    chunk_spans.sort_unstable_by_key(|span| span.start);
+    chunk_spans.dedup_by(|span, merged| {
+        let shares_chunk = span.start < merged.end;
+        if shares_chunk {
+            merged.end = merged.end.max(span.end);
         }
-        commits
+        shares_chunk
+    });
+    let mut commits = vec![Vec::new(); chunk_spans.len()];
+    for Range { start, end } in ranges {
+        let index = chunk_spans.partition_point(|span| span.end <= start / chunk_bytes);
+        commits[index].push((start, bytes.split_to((end - start) as usize)));
     }
+    commits
 }
 
 impl File {
-    pub(crate) async fn queue_writes(&self, ranges: &[Range<u64>], mut data: &[u8]) -> Result<()> {
-        let queue = &mut *self.0.queue.lock().await;
-        for &Range { mut start, end } in ranges {
-            let is_atomic = end - start <= ATOMIC_WRITE_BYTES_MAX as u64;
-            while start < end {
-                self.0.writes.check_failure()?;
-                let mut byte_count = (end - start) as usize;
-                if is_atomic && queue.filling.as_ref().is_some_and(|block| block.length + byte_count > block.length_max)
-                {
-                    self.submit_block(queue).await;
-                }
+    /// `share_bytes` makes a part of `data` available to a task.
+    pub(crate) async fn queue_writes(
+        &self,
+        ranges: &[Range<u64>],
+        mut data: &[u8],
+        share_bytes: impl Fn(&[u8]) -> Bytes,
+    ) -> Result<()> {
+        let (mut queue_guard, mut has_shared_bytes) = (self.0.queue.lock().await, false);
+        let queue = &mut *queue_guard;
+        for range in ranges.iter().filter(|range| !range.is_empty()) {
+            if self.0.writes.check_failure().is_err() {
+                break;
+            }
+            let (part, remainder) = data.split_at((range.end - range.start) as usize);
+            if queue.filling.as_ref().is_some_and(|block| block.length + part.len() > block.length_max) {
+                self.submit_block(queue).await;
+            }
+            if part.len() > QUEUED_WRITE_BYTES_MAX {
+                let reservation = self.0.writes.get_budget().reserve_bytes(BLOCK_COST_MAX).await;
+                self.start_commit(queue, vec![range.clone()], share_bytes(part), reservation);
+                has_shared_bytes = true;
+            } else {
                 let block = match &mut queue.filling {
                     Some(block) => block,
                     empty => {
                         let length_max = if queue.has_backlog { BACKLOG_BLOCK_BYTES } else { BLOCK_BYTES };
                         let expected_bytes =
                             data.len().max(queue.previous_block_bytes).clamp(BLOCK_BYTES_MIN, length_max);
-                        let capacity = expected_bytes.next_power_of_two().max(if is_atomic { byte_count } else { 0 });
+                        let capacity = expected_bytes.next_power_of_two().max(part.len());
                         empty.insert(Block::new(self.0.writes.get_budget().allocate_buffer(capacity).await, length_max))
                     }
                 };
-                if !is_atomic {
-                    byte_count = byte_count.min(block.length_max - block.length);
-                }
-                block.append_bytes(start, &data[..byte_count]);
-                (start, data) = (start + byte_count as u64, &data[byte_count..]);
+                block.append_bytes(range.start, part);
                 if block.length >= block.length_max || block.ranges.len() == BLOCK_RANGE_COUNT_MAX {
                     self.submit_block(queue).await;
                 }
             }
+            data = remainder;
         }
         if let Some(block) = queue.filling.as_mut().filter(|block| block.permit.is_none()) {
             // Waiting here could last for ever, because idle files hold this budget.
@@ -159,7 +167,13 @@ impl File {
                 Err(_) => self.submit_block(queue).await,
             }
         }
-        Ok(())
+        drop(queue_guard);
+        if !has_shared_bytes {
+            return self.0.writes.check_failure();
+        }
+        // Even after a failure, this waits until the tasks have released the caller's bytes. After a cancellation the caller
+        // may change them, so the handle fails.
+        self.0.writes.create_guard().record_result(self.0.writes.wait_for_writes().await)
     }
 
     /// Starts to send the queued writes, without waiting for them.
@@ -188,8 +202,18 @@ impl File {
         let reservation = self.0.writes.get_budget().reserve_bytes(cost).await;
         let Some(mut block) = queue.filling.take() else { return };
         (block.permit, queue.previous_block_bytes) = (None, block.length);
+        self.start_commit(queue, block.ranges, block.buffer.freeze(), reservation);
+    }
 
-        let mut ranges = block.ranges.clone();
+    /// Commits `bytes`, the concatenation of `call_ranges`, in the background.
+    fn start_commit(
+        &self,
+        queue: &mut BlockBuilder,
+        call_ranges: Vec<Range<u64>>,
+        bytes: Bytes,
+        reservation: Reservation,
+    ) {
+        let mut ranges = call_ranges.clone();
         ranges.sort_unstable_by_key(|range| range.start);
         // The parts of a shared file leave holes until all ranks are done. So writes form a prefix only in the process that
         // opened the file, and in one that continues it.
@@ -198,18 +222,23 @@ impl File {
         let is_sequential =
             self.0.shared.has_sequential_commits.fetch_or(continues_file, Ordering::SeqCst) || continues_file;
         let (file, pending_count) = (self.clone(), self.0.writes.count_pending_writes());
-        let write = async move |_, predecessor| {
+        let write = async move |tracker: DataTracker, predecessor| {
             let _reservation = reservation;
-            file.commit_block(block, predecessor).await
+            file.commit_ranges(call_ranges, tracker.track_data(bytes), predecessor).await
         };
         // The only error is the permanent one, which the next check returns.
         let has_predecessor = self.0.writes.start_pipelined_write(Some(BlockRanges { ranges, is_sequential }), write);
         queue.has_backlog = has_predecessor == Ok(true) && pending_count >= BACKLOG_BLOCK_COUNT_MIN;
     }
 
-    async fn commit_block(&self, block: Block, predecessor: Option<Predecessor>) -> Result<()> {
-        self.prepare_write(find_end(&block.ranges)).await?;
-        let partitions = block.partition_by_commit(self.0.data.get_definition().get_chunk_shape()[0]);
+    async fn commit_ranges(
+        &self,
+        ranges: Vec<Range<u64>>,
+        bytes: Bytes,
+        predecessor: Option<Predecessor>,
+    ) -> Result<()> {
+        self.prepare_write(find_end(&ranges)).await?;
+        let partitions = partition_by_commit(ranges, bytes, self.0.data.get_definition().get_chunk_shape()[0]);
         let commits = stream::iter(partitions).map(|pieces| self.commit_pieces(pieces, predecessor.clone()));
         commits.buffer_unordered(COMMIT_CONCURRENCY_MAX).try_collect().await
     }

@@ -2,6 +2,7 @@
 //!
 //! The caller is blocked until the reply, so its system call cannot change meanwhile.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use fuser::asynchronous::{RequestContext, Result};
@@ -17,6 +18,16 @@ const MAPPINGS_TIMEOUT: Duration = Duration::from_secs(1);
 /// These fill the page cache without a mapping.
 const PAGE_READING_CALLS: [libc::c_long; 5] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range, libc::SYS_readahead, libc::SYS_fadvise64];
+/// These write without any `RWF_*` flag.
+const FLAGLESS_WRITING_CALLS: [libc::c_long; 7] = [
+    libc::SYS_write,
+    libc::SYS_pwrite64,
+    libc::SYS_writev,
+    libc::SYS_pwritev,
+    libc::SYS_sendfile,
+    libc::SYS_splice,
+    libc::SYS_copy_file_range,
+];
 
 struct SystemCall {
     /// -1 for a page fault outside any system call.
@@ -24,17 +35,17 @@ struct SystemCall {
     sixth_argument: u64,
 }
 
-/// Returns whether a write goes to the end of the file. For `RWF_APPEND` the kernel passes only its stale size as the offset.
-pub(crate) async fn is_append(context: &RequestContext, open_flags: OpenFlags) -> bool {
-    let call = read_system_call(context).await.filter(|call| call.number == libc::SYS_pwritev2);
-    let call_flags = call.map_or(0, |call| call.sixth_argument as libc::c_int);
-    call_flags & libc::RWF_APPEND != 0 || (open_flags.0 & libc::O_APPEND != 0 && call_flags & libc::RWF_NOAPPEND == 0)
+/// Returns the `RWF_*` flags of a write. They are unknown for io_uring, AIO and a caller that this process may not trace.
+pub(crate) async fn read_write_flags(context: &RequestContext) -> Option<libc::c_int> {
+    match read_system_call(context).await? {
+        SystemCall { number: libc::SYS_pwritev2, sixth_argument } => Some(sixth_argument as libc::c_int),
+        SystemCall { number, .. } => FLAGLESS_WRITING_CALLS.contains(&number).then_some(0),
+    }
 }
 
 /// Admits a read into the page cache only for a mapping that cannot change the file.
 ///
-/// `sendfile` and `splice` would return the padding of the last page if the size changed during the call. `EINVAL` makes
-/// programs use `read` instead.
+/// Pages that `sendfile` or `splice` read would restrict the file's size. `EINVAL` makes programs use `read` instead.
 pub(crate) async fn check_page_read(context: &RequestContext, number: INodeNo, open_flags: OpenFlags) -> Result<()> {
     let (call, is_writable) = (read_system_call(context).await, open_flags.acc_mode() != OpenAccMode::O_RDONLY);
     match &call {
@@ -61,7 +72,11 @@ pub(crate) fn reject_writable_mapping(number: INodeNo) -> Errno {
 
 /// Returns `None` if the caller is in another PID namespace, or this process may not read the file.
 pub(crate) async fn read_process_file(context: &RequestContext, name: &str) -> Option<String> {
-    let path = format!("/proc/{}/{name}", context.pid());
+    /// A `/proc` of another PID namespace has unrelated processes under the callers' ids.
+    static HAS_OWN_NAMESPACE: LazyLock<bool> = LazyLock::new(|| {
+        std::fs::read_link("/proc/self").is_ok_and(|name| name.as_os_str() == std::process::id().to_string().as_str())
+    });
+    let path = HAS_OWN_NAMESPACE.then(|| format!("/proc/{}/{name}", context.pid()))?;
     let bytes = tokio::task::spawn_blocking(|| std::fs::read(path)).await.ok()?.ok()?;
     Some(String::from_utf8_lossy(&bytes).into_owned())
 }
@@ -69,6 +84,10 @@ pub(crate) async fn read_process_file(context: &RequestContext, name: &str) -> O
 async fn read_system_call(context: &RequestContext) -> Option<SystemCall> {
     loop {
         let text = read_process_file(context, "syscall").await?;
+        if text.trim_end().ends_with(" 0x0") {
+            // A worker of io_uring has no program counter, and shows the call during which it was created.
+            return None;
+        }
         if !text.starts_with("running") {
             let mut fields = text.split_whitespace();
             let number = fields.next()?.parse().ok()?;

@@ -1,16 +1,23 @@
 //! A node that the kernel references, and the transfers through its descriptors.
 
 use std::collections::HashMap;
+use std::ffi::OsString;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use epochstore_files::{AttributeChanges, FILE_BYTES_MAX, File, FileSystem, Node};
 use fuser::asynchronous::Result;
-use fuser::{Errno, FileAttr, FileHandle};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
+use crate::caller::reject_writable_mapping;
+use crate::kernel_size::KernelSize;
+use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
-use crate::state::report_error;
+use crate::state::{print_error, report_error};
+use crate::transfers::{ReadTarget, WriteTarget};
 
 /// A read of pages that arrives within this time of a failed one is taken for its repetition, and fails too.
 const REPETITION_INTERVAL: Duration = Duration::from_millis(200);
@@ -19,10 +26,16 @@ pub(crate) struct Inode {
     pub(crate) node: Node,
     /// The directory in which it was last found.
     pub(crate) parent: Mutex<Node>,
+    pub(crate) name: Mutex<OsString>,
     /// The latest attributes, with the time of their read.
     pub(crate) attributes: Mutex<Option<(Instant, FileAttr)>>,
     /// `None` for directories, links and snapshots, which have no pages that change.
-    page_cache: Option<PageCache>,
+    pub(crate) notifier: Option<KernelNotifier>,
+    pub(crate) kernel_size: Mutex<KernelSize>,
+    /// Held from a change of `kernel_size` to the end of its notifications, so that no reply overtakes those.
+    notification_lock: tokio::sync::Mutex<()>,
+    /// The descriptor of the last write, if the kernel may follow its failure with a truncation.
+    pub(crate) rollback_handle: Mutex<Option<FileHandle>>,
     open_state: Mutex<OpenState>,
     /// Held during the periodic tasks, so that an outage does not accumulate them.
     expiry_lock: tokio::sync::Mutex<()>,
@@ -32,6 +45,9 @@ pub(crate) struct Inode {
 #[derive(Default)]
 struct OpenState {
     descriptors: HashMap<FileHandle, Descriptor>,
+    page_cache: Option<Arc<PageCache>>,
+    /// Whether the write of a mapped page has been refused since the last sync or close.
+    has_rejected_pages: bool,
     /// Whether pages have been read. After the last close none is accessible, and the next open drops them all.
     has_pages: bool,
     /// Whether there has been an open since the last read of pages.
@@ -48,42 +64,82 @@ struct Descriptor {
 }
 
 impl Inode {
-    pub(crate) fn new(node: Node, page_cache: Option<PageCache>) -> Self {
+    pub(crate) fn new(node: Node, notifier: Option<KernelNotifier>) -> Self {
         Self {
             node,
             parent: Node::ROOT.into(),
             attributes: Mutex::default(),
-            page_cache,
+            name: Mutex::default(),
+            notifier,
+            kernel_size: Mutex::default(),
+            notification_lock: Default::default(),
+            rollback_handle: Mutex::default(),
             open_state: Mutex::default(),
             expiry_lock: Default::default(),
             size_refresh_lock: Default::default(),
         }
     }
 
-    pub(crate) fn add_descriptor(&self, handle: FileHandle, reader: File) {
+    pub(crate) fn get_number(&self) -> INodeNo {
+        INodeNo(self.node.get_inode_number())
+    }
+
+    pub(crate) fn is_immutable(&self) -> bool {
+        self.notifier.is_none()
+    }
+
+    /// Returns the page cache of all descriptors, which is the `page_cache` of the first.
+    pub(crate) fn add_descriptor(
+        &self,
+        handle: FileHandle,
+        reader: File,
+        page_cache: Option<Arc<PageCache>>,
+    ) -> Option<Arc<PageCache>> {
         let mut state = self.open_state.lock();
-        state.writer.get_or_insert_with(|| reader.clone());
+        if state.descriptors.is_empty() {
+            (state.writer, state.page_cache) = (Some(reader.clone()), page_cache);
+        }
         state.has_new_descriptor = true;
         state.descriptors.insert(handle, Descriptor { reader, read_failure: None });
+        state.page_cache.clone()
     }
 
     /// Returns whether no descriptor remains.
     pub(crate) fn remove_descriptor(&self, handle: FileHandle) -> bool {
         let mut state = self.open_state.lock();
         state.descriptors.remove(&handle);
-        if state.descriptors.is_empty() {
-            *state = OpenState::default();
+        if !state.descriptors.is_empty() {
+            return false;
         }
-        state.descriptors.is_empty()
+        let OpenState { has_pages, page_cache, .. } = std::mem::take(&mut *state);
+        if let Some(notifier) = self.notifier.clone()
+            && has_pages
+            && page_cache.is_some_and(|page_cache| page_cache.backing_file.is_none())
+        {
+            self.kernel_size.lock().permit_all_sizes();
+            // A new inode has a certain size, so it can be mapped even if the file has been shortened.
+            let (parent, name) = (INodeNo(self.parent.lock().get_inode_number()), self.name.lock().clone());
+            tokio::spawn(async move { notifier.invalidate_name(parent, name).await });
+        }
+        true
     }
 
-    fn get_writer(&self) -> Option<File> {
+    pub(crate) fn get_writer(&self) -> Option<File> {
         self.open_state.lock().writer.clone()
     }
 
+    pub(crate) fn get_page_cache(&self) -> Option<Arc<PageCache>> {
+        self.open_state.lock().page_cache.clone()
+    }
+
+    pub(crate) fn has_backing_file(&self) -> bool {
+        self.get_page_cache().is_some_and(|page_cache| page_cache.backing_file.is_some())
+    }
+
     /// Returns the page cache if it may have accessible pages.
-    fn get_used_page_cache(&self) -> Option<&PageCache> {
-        self.page_cache.as_ref().filter(|_| self.open_state.lock().has_pages)
+    fn get_used_page_cache(&self) -> Option<Arc<PageCache>> {
+        let state = self.open_state.lock();
+        state.page_cache.clone().filter(|_| state.has_pages)
     }
 
     /// The handles of one file drop their caches together.
@@ -91,30 +147,78 @@ impl Inode {
         self.get_writer().inspect(File::invalidate_cache);
     }
 
-    /// Precedes every reply with `attributes`.
-    pub(crate) async fn announce_attributes(&self, read_time: Instant, attributes: FileAttr) -> Result<()> {
-        let previous = match &mut *self.attributes.lock() {
-            // Of two concurrent reads, the earlier may end last.
-            Some(later) if later.0 > read_time => Some(*later),
-            latest => latest.replace((read_time, attributes)),
-        };
-        let Some(page_cache) = &self.page_cache else { return Ok(()) };
-        if previous.is_none_or(|(_, previous)| previous != attributes) {
-            self.invalidate_readers();
+    /// Precedes every reply with attributes, and returns those to send.
+    pub(crate) async fn announce_attributes(
+        &self,
+        read_time: Instant,
+        attributes: FileAttr,
+        is_truncation: bool,
+    ) -> Result<FileAttr> {
+        let _guard = self.notification_lock.lock().await;
+        let previous = *self.attributes.lock();
+        // Of two concurrent reads, the earlier may end last.
+        let (read_time, attributes) = previous.filter(|later| later.0 > read_time).unwrap_or((read_time, attributes));
+        let previous_size = self.kernel_size.lock().get_latest();
+        if !self.kernel_size.lock().record_reply(read_time, attributes.size) {
+            return Err(self.reject_size_change(Errno::ESTALE));
         }
-        let previous_size = page_cache.update_size(|_| attributes.size);
-        if attributes.size > previous_size && self.get_used_page_cache().is_some() {
-            // The previous last page is padded with zeros. After this invalidation the kernel ignores the reply's size.
-            page_cache.invalidate_range(previous_size..FILE_BYTES_MAX).await;
-            self.store_size().await?;
+        if is_truncation {
+            self.kernel_size.lock().record_truncation(attributes.size);
         }
+        let is_changed =
+            previous_size != attributes.size || previous.is_none_or(|(_, previous)| previous != attributes);
+        if is_changed && !self.is_immutable() {
+            self.invalidate_caches().await;
+        }
+        *self.attributes.lock() = Some((read_time, attributes));
+        Ok(attributes)
+    }
+
+    /// Raises the kernel's size to that of the latest attributes.
+    pub(crate) async fn store_size(&self) {
+        let _guard = self.notification_lock.lock().await;
+        let size = self.kernel_size.lock().take_unstored_size();
+        if let (Some(notifier), Some(size)) = (&self.notifier, size) {
+            notifier.raise_size(self.get_number(), size).await;
+        }
+    }
+
+    pub(crate) async fn raise_size_during_write(&self, size: u64) -> Result<()> {
+        let (_guard, notifier) = (self.notification_lock.lock().await, self.notifier.as_ref().ok_or(Errno::EROFS)?);
+        self.begin_size_increase(size)?;
+        self.invalidate_caches().await;
+        notifier.raise_size(self.get_number(), size).await;
+        self.kernel_size.lock().finish_increase(size);
         Ok(())
     }
 
-    /// Raises the kernel's size of an open file to that of the latest attributes.
-    pub(crate) async fn store_size(&self) -> Result<()> {
-        let (Some(page_cache), Some(reader)) = (&self.page_cache, self.get_writer()) else { return Ok(()) };
-        page_cache.store_size(&reader).await
+    pub(crate) fn begin_size_increase(&self, end: u64) -> Result<()> {
+        if self.kernel_size.lock().begin_increase(end) { Ok(()) } else { Err(self.reject_size_change(Errno::ETXTBSY)) }
+    }
+
+    pub(crate) fn check_truncation(&self, size: u64) -> Result<()> {
+        if self.kernel_size.lock().is_permitted(size) { Ok(()) } else { Err(self.reject_size_change(Errno::ETXTBSY)) }
+    }
+
+    fn reject_size_change(&self, errno: Errno) -> Errno {
+        print_error(format_args!(
+            "inode {} cannot be mapped while its size changes, because this mount lacks CAP_SYS_ADMIN or FUSE passthrough; \
+             close the file and open it again",
+            self.get_number().0
+        ));
+        errno
+    }
+
+    /// Refuses the write of a mapped page. Only `msync` gets that error from a backing file, so it is also kept here.
+    pub(crate) fn reject_page_write(&self) -> Errno {
+        self.open_state.lock().has_rejected_pages = true;
+        reject_writable_mapping(self.get_number())
+    }
+
+    /// Drops the cached pages, and fails if a mapping has changed one.
+    pub(crate) async fn check_mappings(&self) -> Result<()> {
+        self.invalidate_pages(0..FILE_BYTES_MAX).await;
+        if std::mem::take(&mut self.open_state.lock().has_rejected_pages) { Err(Errno::EIO) } else { Ok(()) }
     }
 
     /// Returns a short count only at the current end of the file.
@@ -128,12 +232,18 @@ impl Inode {
     }
 
     /// Like [`Self::read_bytes`] for bytes that the kernel is going to cache.
-    pub(crate) async fn read_pages(&self, handle: FileHandle, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+    pub(crate) async fn read_pages(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        buffer: &mut [u8],
+        target: ReadTarget,
+    ) -> Result<usize> {
         let read_failure = {
             let state = &mut *self.open_state.lock();
             let descriptor = state.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
             state.has_pages = true;
-            if std::mem::take(&mut state.has_new_descriptor) && self.page_cache.is_some() {
+            if std::mem::take(&mut state.has_new_descriptor) && !self.is_immutable() {
                 // An older descriptor's read-ahead could otherwise refill the pages that the open has dropped.
                 descriptor.reader.invalidate_cache();
             }
@@ -151,39 +261,45 @@ impl Inode {
                 descriptor.read_failure = Some((Instant::now(), range.clone(), errno));
             }
         })?;
-        if let Some(page_cache) = &self.page_cache {
-            if buffer.len() - byte_count >= rustix::param::page_size() {
-                // The kernel would map zeros for truncated pages. It now reads single pages, and raises SIGBUS for those.
-                return Err(Errno::ESTALE);
-            }
-            page_cache.record_range(range);
+        let Some(page_cache) = self.get_page_cache() else { return Ok(byte_count) };
+        if buffer.len() - byte_count >= rustix::param::page_size() {
+            // The kernel would map zeros beyond the end. It now reads single pages, and raises SIGBUS for those.
+            return Err(Errno::ESTALE);
         }
-        Ok(byte_count)
+        page_cache.record_range(range);
+        if target == ReadTarget::BackingPages {
+            // The rest is zero. A short count would lower the backing file's size.
+            return Ok(buffer.len());
+        }
+        let padding_start = (byte_count < buffer.len()).then_some(offset + byte_count as u64);
+        let is_admitted = self.kernel_size.lock().admit_pages(padding_start);
+        if is_admitted { Ok(byte_count) } else { Err(self.reject_size_change(Errno::ESTALE)) }
     }
 
-    /// Commits `data` at `offset`, or for `None` at the end of the file.
+    /// Commits `data`. The inner error is the file's size, if that is not the `offset` of an unknown `target`.
     pub(crate) async fn write_bytes(
         &self,
         file_system: &FileSystem,
-        offset: Option<u64>,
-        data: &[u8],
+        (target, offset): (WriteTarget, u64),
+        data: Bytes,
         clears_set_id_bits: bool,
-    ) -> Result<()> {
+    ) -> Result<std::result::Result<(), u64>> {
         let (writer, length) = (self.get_writer().ok_or(Errno::EBADF)?, data.len() as u64);
         if clears_set_id_bits {
             self.clear_set_id_bits(file_system).await.map_err(report_error)?;
         }
-        let result = match offset {
-            Some(offset) => writer.write_through(offset, data).await.and(Ok(offset + length)),
-            None => writer.append(data).await,
+        let previous_size = self.kernel_size.lock().get_latest();
+        let result = match target {
+            WriteTarget::Offset => writer.write_through_zero_copy(offset, data).await.and(Ok(Ok(offset + length))),
+            WriteTarget::End => writer.append_at_size(None, data).await,
+            WriteTarget::Unknown => writer.append_at_size(Some(offset), data).await,
         };
         let end = result.map_err(report_error)?;
-        let Some(page_cache) = &self.page_cache else { return Ok(()) };
-        let previous_size = page_cache.update_size(|size| size.max(end));
-        if self.get_used_page_cache().is_some() {
-            page_cache.invalidate_range(previous_size.min(end - length)..end).await;
+        if let Ok(end) = end {
+            // The previous last page is padded with zeros.
+            self.invalidate_pages(previous_size.min(end - length)..end).await;
         }
-        Ok(())
+        Ok(end.map(drop))
     }
 
     async fn clear_set_id_bits(&self, file_system: &FileSystem) -> epochstore_files::Result<()> {
@@ -211,13 +327,17 @@ impl Inode {
 
     pub(crate) async fn invalidate_caches(&self) {
         self.invalidate_readers();
+        self.invalidate_pages(0..FILE_BYTES_MAX).await;
+    }
+
+    async fn invalidate_pages(&self, range: Range<u64>) {
         if let Some(page_cache) = self.get_used_page_cache() {
-            page_cache.invalidate_range(0..FILE_BYTES_MAX).await;
+            page_cache.invalidate_range(range).await;
         }
     }
 
     pub(crate) async fn expire_pages(&self) {
-        if let (Some(page_cache), Ok(_guard)) = (&self.page_cache, self.expiry_lock.try_lock()) {
+        if let (Some(page_cache), Ok(_guard)) = (self.get_page_cache(), self.expiry_lock.try_lock()) {
             page_cache.expire_pages().await;
         }
     }

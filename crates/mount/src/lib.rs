@@ -1,12 +1,16 @@
 //! Serves an [`epochstore_files::FileSystem`] through FUSE. `docs/files.md` is the manual.
 
+mod backing_files;
 mod caller;
 mod inode;
 mod interrupts;
+mod kernel_size;
 mod maintenance;
+mod notifications;
 mod operations;
 mod page_cache;
 mod state;
+mod transfers;
 
 use std::io;
 use std::path::Path;
@@ -19,6 +23,8 @@ use fuser::{Config, MountOption, Session, SessionACL};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use crate::backing_files::BackingFiles;
+use crate::notifications::KernelNotifier;
 use crate::operations::Operations;
 use crate::state::MountState;
 
@@ -55,11 +61,18 @@ pub async fn serve_mount(
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
+    if snapshot.is_none() {
+        // Without backing files, a mapping restricts its file's size instead.
+        let start_session = |state| tokio::task::spawn_blocking(move || BackingFiles::start_session(state).ok());
+        let backing_files = start_session(state.clone()).await?;
+        *state.backing_files.lock() = backing_files;
+    }
     let operations = Operations { state: state.clone(), has_local_locks: options.has_local_locks };
     let (adapter, directory) = (AsyncAdapter::with_runtime(operations, Handle::current()), directory.to_owned());
     let mut session = tokio::task::spawn_blocking(move || Session::new(adapter, directory, &config)).await??;
     if snapshot.is_none() {
-        state.notifier.get_or_init(|| session.notifier());
+        let notifier = KernelNotifier::new(&session)?;
+        state.notifier.get_or_init(|| notifier);
     }
     let mut unmounter = session.unmount_callable();
     let (result_sender, result_receiver) = oneshot::channel();
@@ -71,6 +84,7 @@ pub async fn serve_mount(
         never = state.run_maintenance() => match never {},
     };
     state.close_files().await;
+    state.backing_files.lock().take();
     result
 }
 

@@ -10,8 +10,9 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use epochstore_files::{AttributeChanges, Creator, DirectoryEntry, NAME_BYTES_MAX, NewNode, Node};
 use epochstore_stripe::Buffer;
 use fuser::asynchronous::{
@@ -25,10 +26,11 @@ use fuser::{
 };
 use futures::FutureExt;
 
-use crate::caller::{check_page_read, is_append, reject_writable_mapping};
+use crate::caller::{read_write_flags, reject_writable_mapping};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_query, wait_for_interruption};
 use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, report_error};
+use crate::transfers::{ReadTarget, WriteTarget};
 
 const NAME_LIFETIME: Duration = Duration::ZERO;
 /// Upper bound of the times that a lookup follows a name which other hosts keep replacing.
@@ -44,20 +46,11 @@ pub(crate) struct Operations {
 }
 
 impl Operations {
-    async fn run_change<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
-        &self,
-        context: &RequestContext,
-        repetition: Repetition,
-        change: impl FnOnce(Arc<MountState>) -> F,
-    ) -> Result<T> {
-        let interruption = wait_for_interruption(context, repetition);
-        self.state.detached_changes.run_change(interruption, change(self.state.clone()).boxed()).await
-    }
-
     async fn look_up_name(&self, parent: Node, name: &OsStr) -> Result<EntryResponse> {
         for _ in 0..LOOKUP_ATTEMPT_COUNT_MAX {
             let node = self.state.file_system.look_up_entry(parent, name.as_bytes()).await.map_err(report_error)?;
             let reference = self.state.add_reference(parent, node)?;
+            name.clone_into(&mut reference.inode.name.lock());
             match self.state.get_cached_attributes(&reference.inode).await {
                 Err(errno) if errno == Errno::ESTALE => {}
                 result => return Ok(build_entry(result?, reference)),
@@ -75,18 +68,19 @@ impl Operations {
         creator: Creator,
         flags: Option<OpenFlags>,
     ) -> Result<(EntryResponse, Option<OpenResponse>)> {
-        let (parent, name) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
+        let (parent, name_bytes) = (self.state.get_node(parent)?, name.as_bytes().to_vec());
         let create = |state: Arc<MountState>| async move {
-            let result = state.file_system.create_entry(parent, &name, new_node, creator).await;
+            let result = state.file_system.create_entry(parent, &name_bytes, new_node, creator).await;
             state.invalidate_attributes(parent);
             result.map_err(report_error)
         };
-        let node = self.run_change(context, Repetition::Unsafe, create).await?;
+        let node = self.state.run_change(context, Repetition::Unsafe, create).await?;
         let build_reply = async {
             let reference = self.state.add_reference(parent, node)?;
+            name.clone_into(&mut reference.inode.name.lock());
             let attributes = self.state.read_attributes(&reference.inode).await?;
             let descriptor = match flags {
-                Some(flags) => Some(self.open_descriptor(&reference.inode, flags).await?),
+                Some(flags) => Some(self.open_descriptor(context, &reference.inode, flags).await?),
                 None => None,
             };
             Ok((build_entry(attributes, reference), descriptor))
@@ -97,22 +91,25 @@ impl Operations {
         }
     }
 
-    async fn open_descriptor(&self, inode: &Arc<Inode>, flags: OpenFlags) -> Result<OpenResponse> {
+    async fn open_descriptor(
+        &self,
+        context: &RequestContext,
+        inode: &Arc<Inode>,
+        flags: OpenFlags,
+    ) -> Result<OpenResponse> {
         let file_system = &self.state.file_system;
         let file = file_system.open_node(inode.node, file_system.is_writable()).await.map_err(report_error)?;
-        let handle = self.state.allocate_handle();
         let reply_flags = match flags.acc_mode() {
             _ if self.state.is_snapshot() => FopenFlags::FOPEN_NOFLUSH | FopenFlags::FOPEN_KEEP_CACHE,
             OpenAccMode::O_RDONLY => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH,
             _ => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
         };
-        let mut open_files = self.state.open_files.lock();
-        inode.add_descriptor(handle, file);
-        open_files.insert(inode.node, inode.clone());
-        // The task of the kernel's last `forget` can overtake that of `release`.
-        let parent = *inode.parent.lock();
-        self.state.add_reference(parent, inode.node)?.transfer_to_kernel();
-        Ok(OpenResponse::new(handle, reply_flags))
+        let page_cache = self.state.find_page_cache(context, inode).await?;
+        let (handle, page_cache) = self.state.add_descriptor(inode, file, page_cache)?;
+        Ok(match page_cache.as_ref().and_then(|page_cache| page_cache.backing_file.as_ref()) {
+            Some(backing_file) => OpenResponse::passthrough(handle, reply_flags, &backing_file.id),
+            None => OpenResponse::new(handle, reply_flags),
+        })
     }
 
     async fn remove_name(
@@ -134,7 +131,7 @@ impl Operations {
             }
             Ok(())
         };
-        self.run_change(context, Repetition::Unsafe, remove).await
+        self.state.run_change(context, Repetition::Unsafe, remove).await
     }
 }
 
@@ -145,9 +142,13 @@ impl AsyncFilesystem for Operations {
             // Lock requests then come here to be refused. The kernel's own locks exclude no other host.
             flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
         }
+        if self.state.backing_files.lock().is_some() && config.set_max_stack_depth(1).is_ok() {
+            flags |= InitFlags::FUSE_PASSTHROUGH;
+        }
         // Asynchronous requests arrive in any order, no signal interrupts them, and all processes share 16 of them.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ASYNC_READ);
         let flags = flags & config.capabilities();
+        self.state.backing_files.lock().take_if(|_| !flags.contains(InitFlags::FUSE_PASSTHROUGH));
         config.add_capabilities(flags).map_err(|flags| io::Error::other(format!("FUSE refused {flags:?}")))
     }
 
@@ -173,10 +174,17 @@ impl AsyncFilesystem for Operations {
         context: &RequestContext,
         number: INodeNo,
         changes: SetAttr,
-        _: Option<FileHandle>,
+        handle: Option<FileHandle>,
         _: bool,
     ) -> Result<AttrResponse> {
         let (inode, size) = (self.state.get_inode(number)?, changes.size);
+        if let (Some(handle), Some(size)) = (handle, size)
+            && inode.is_rollback(handle, size)
+        {
+            let attributes = run_query(context, self.state.read_attributes(&inode)).await?;
+            let response = AttrResponse::new(get_lifetime(&attributes), attributes);
+            return if attributes.size == size { Ok(response) } else { Err(Errno::ESTALE) };
+        }
         let attributes = AttributeChanges {
             mode: changes.mode.map(|mode| mode.bits()),
             user_id: changes.uid,
@@ -190,6 +198,7 @@ impl AsyncFilesystem for Operations {
         };
         let change = |state: Arc<MountState>| async move {
             if let Some(size) = size {
+                inode.check_truncation(size)?;
                 let file = state.file_system.open_node(inode.node, true).await.map_err(report_error)?;
                 file.set_size(size).await.map_err(report_error)?;
             }
@@ -200,9 +209,10 @@ impl AsyncFilesystem for Operations {
             if attributes != AttributeChanges::default() {
                 state.file_system.set_attributes(inode.node, attributes).await.map_err(report_error)?;
             }
-            state.read_attributes(&inode).await
+            Ok((Instant::now(), state.fetch_attributes(inode.node).await?, inode))
         };
-        let updated = self.run_change(context, Repetition::Safe, change).await?;
+        let (read_time, updated, inode) = self.state.run_change(context, Repetition::Safe, change).await?;
+        let updated = inode.announce_attributes(read_time, updated, size.is_some()).await?;
         Ok(AttrResponse::new(get_lifetime(&updated), updated))
     }
 
@@ -292,7 +302,7 @@ impl AsyncFilesystem for Operations {
             state.unlinked_files.lock().extend(replaced);
             Ok(())
         };
-        self.run_change(context, Repetition::Unsafe, rename).await
+        self.state.run_change(context, Repetition::Unsafe, rename).await
     }
 
     async fn create(
@@ -316,7 +326,7 @@ impl AsyncFilesystem for Operations {
     }
 
     async fn open(&self, context: &RequestContext, number: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
-        run_query(context, self.open_descriptor(&self.state.get_inode(number)?, flags)).await
+        run_query(context, self.open_descriptor(context, &self.state.get_inode(number)?, flags)).await
     }
 
     async fn read(
@@ -329,48 +339,35 @@ impl AsyncFilesystem for Operations {
         open_flags: OpenFlags,
         lock_owner: Option<LockOwner>,
     ) -> Result<ReadResponse> {
-        let (inode, mut buffer) = (self.state.get_inode(number)?, Buffer::allocate(length as usize));
-        let target = &mut buffer.as_mut()[..length as usize];
-        let read = async {
-            // Only a read that bypasses the page cache has a `lock_owner`.
-            if lock_owner.is_some() {
-                return inode.read_bytes(handle, offset, target).await;
-            }
-            if !self.state.is_snapshot() {
-                check_page_read(context, number, open_flags).await?;
-            }
-            inode.read_pages(handle, offset, target).await
-        };
-        let byte_count = run_query(context, read).await?;
-        Ok(ReadResponse::new(buffer.freeze().slice(..byte_count)))
+        // Only a read that bypasses the page cache has a `lock_owner`.
+        let target = if lock_owner.is_some() { ReadTarget::CallerBuffer } else { ReadTarget::OwnPages };
+        self.state.get_inode(number)?.serve_read(context, (handle, open_flags), offset, length, target).await
     }
 
     async fn write(
         &self,
         context: &RequestContext,
         number: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         data: WriteData,
         write_flags: WriteFlags,
         open_flags: OpenFlags,
         _: Option<LockOwner>,
     ) -> Result<u32> {
+        let (inode, byte_count) = (self.state.get_inode(number)?, data.len() as u32);
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return Err(reject_writable_mapping(number));
         }
-        let inode = self.state.get_inode(number)?;
-        // The kernel's `offset` of an append misses other hosts' writes.
-        let (offset, repetition) = match run_query(context, is_append(context, open_flags).map(Ok)).await? {
-            true => (None, Repetition::Unsafe),
-            false => (Some(offset), Repetition::Safe),
+        let write = async {
+            let position = (inode.find_write_target(context, open_flags, offset).await?, offset);
+            let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+            self.state.serve_write(context, &inode, position, Bytes::from_owner(data), clears_set_id_bits).await
         };
-        let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        let write = |state: Arc<MountState>| async move {
-            inode.write_bytes(&state.file_system, offset, &data, clears_set_id_bits).await?;
-            Ok(data.len() as u32)
-        };
-        self.run_change(context, repetition, write).await
+        let result = write.await;
+        let may_roll_back = result.is_err() && read_write_flags(context).await.is_none();
+        *inode.rollback_handle.lock() = may_roll_back.then_some(handle);
+        result.and(Ok(byte_count))
     }
 
     /// Without this the kernel would copy through its page cache.
@@ -394,17 +391,16 @@ impl AsyncFilesystem for Operations {
         if byte_count == 0 {
             return Ok(0);
         }
-        let write = |state: Arc<MountState>| async move {
-            let data = &buffer.as_ref()[..byte_count];
-            target.write_bytes(&state.file_system, Some(target_offset), data, clears_set_id_bits).await?;
-            Ok(byte_count as u64)
-        };
-        self.run_change(context, Repetition::Safe, write).await
+        let (position, data) = ((WriteTarget::Offset, target_offset), buffer.freeze().slice(..byte_count));
+        self.state.serve_write(context, &target, position, data, clears_set_id_bits).await?;
+        Ok(byte_count as u64)
     }
 
     async fn flush(&self, _: &RequestContext, number: INodeNo, _: FileHandle, _: LockOwner) -> Result<()> {
+        let inode = self.state.get_inode(number)?;
         // The task starts at once, so the time is stored even if the timeout expires behind other detached changes.
-        let task = tokio::spawn(self.state.get_inode(number)?.store_modification_time());
+        let store_time = inode.store_modification_time();
+        let task = tokio::spawn(async move { inode.check_mappings().await.and(store_time.await) });
         let change = task.map(|result| result.unwrap_or(Err(Errno::EIO)));
         self.state.detached_changes.run_change(tokio::time::sleep(CLOSE_TIMEOUT).map(Ok), change).await
     }
@@ -417,15 +413,7 @@ impl AsyncFilesystem for Operations {
         _: Option<LockOwner>,
         _: bool,
     ) -> Result<()> {
-        let inode = self.state.get_inode(number)?;
-        {
-            let mut open_files = self.state.open_files.lock();
-            if inode.remove_descriptor(handle) {
-                open_files.remove(&inode.node);
-            }
-        }
-        self.state.remove_references(number, 1);
-        self.state.destroy_if_unused(inode.node).await;
+        self.state.remove_descriptor(&*self.state.get_inode(number)?, handle).await;
         Ok(())
     }
 
@@ -434,9 +422,10 @@ impl AsyncFilesystem for Operations {
         let sync = |state: Arc<MountState>| async move {
             inode.invalidate_caches().await;
             state.refresh_size(&inode).await?;
-            inode.store_modification_time().await
+            inode.store_modification_time().await?;
+            inode.check_mappings().await
         };
-        self.run_change(context, Repetition::Safe, sync).await
+        self.state.run_change(context, Repetition::Safe, sync).await
     }
 
     async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {

@@ -6,14 +6,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochstore_client::Error;
-use epochstore_files::{DirectoryEntry, FileError, FileSystem, Node, NodeKind};
-use fuser::asynchronous::Result;
-use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, Notifier};
+use epochstore_files::{DirectoryEntry, File, FileError, FileSystem, Node, NodeKind};
+use fuser::asynchronous::{RequestContext, Result};
+use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
 
+use crate::backing_files::BackingFiles;
 use crate::inode::Inode;
-use crate::interrupts::DetachedChanges;
+use crate::interrupts::{DetachedChanges, Repetition, wait_for_interruption};
+use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
 
 /// The transfer size that `stat` recommends, which is the kernel's default limit of one request.
@@ -26,7 +29,9 @@ const SPACE_LIFETIME: Duration = Duration::from_secs(10);
 pub(crate) struct MountState {
     pub(crate) file_system: FileSystem,
     /// Set before the first request, except for a snapshot, whose pages never change.
-    pub(crate) notifier: OnceLock<Notifier>,
+    pub(crate) notifier: OnceLock<KernelNotifier>,
+    /// `None` if this mount may not use passthrough.
+    pub(crate) backing_files: Mutex<Option<Arc<BackingFiles>>>,
     pub(crate) open_files: Mutex<HashMap<Node, Arc<Inode>>>,
     /// The files that have lost their names, and that this mount destroys once it no longer uses them.
     pub(crate) unlinked_files: Mutex<HashSet<Node>>,
@@ -72,6 +77,7 @@ impl MountState {
         Self {
             file_system,
             notifier: OnceLock::new(),
+            backing_files: Mutex::default(),
             open_files: Mutex::default(),
             unlinked_files: Mutex::default(),
             listings: Mutex::default(),
@@ -103,7 +109,7 @@ impl MountState {
         let mut inodes = self.inodes.lock();
         let (inode, reference_count) = inodes.entry(number).or_insert_with(|| {
             let notifier = self.notifier.get().filter(|_| node.get_kind() == NodeKind::File);
-            (Arc::new(Inode::new(node, notifier.map(|notifier| PageCache::new(notifier.clone(), number)))), 0)
+            (Arc::new(Inode::new(node, notifier.cloned())), 0)
         });
         if inode.node != node {
             // Two random 63-bit inode numbers are equal.
@@ -122,6 +128,60 @@ impl MountState {
         if *reference_count > 0 { None } else { inodes.remove(&number).map(|(inode, _)| inode.node) }
     }
 
+    /// Runs a call that changes the pool, until it ends or a signal interrupts it.
+    pub(crate) async fn run_change<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        repetition: Repetition,
+        change: impl FnOnce(Arc<Self>) -> F,
+    ) -> Result<T> {
+        let interruption = wait_for_interruption(context, repetition);
+        self.detached_changes.run_change(interruption, change(self.clone()).boxed()).await
+    }
+
+    /// Returns the page cache for a new descriptor of `inode`, or `None` in a snapshot.
+    pub(crate) async fn find_page_cache(
+        &self,
+        context: &RequestContext,
+        inode: &Arc<Inode>,
+    ) -> Result<Option<Arc<PageCache>>> {
+        let (page_cache, backing_files) = (inode.get_page_cache(), self.backing_files.lock().clone());
+        let (None, Some(notifier)) = (&page_cache, &inode.notifier) else { return Ok(page_cache) };
+        if let Some(backing_files) = backing_files {
+            match backing_files.assign_file(context, inode).await? {
+                Some(page_cache) => return Ok(Some(page_cache.into())),
+                None => *self.backing_files.lock() = None,
+            }
+        }
+        Ok(Some(PageCache::new(notifier.clone(), inode.get_number(), None).into()))
+    }
+
+    /// Returns the new handle, and the result of [`Inode::add_descriptor`].
+    pub(crate) fn add_descriptor(
+        &self,
+        inode: &Arc<Inode>,
+        reader: File,
+        page_cache: Option<Arc<PageCache>>,
+    ) -> Result<(FileHandle, Option<Arc<PageCache>>)> {
+        // The task of the kernel's last `forget` can overtake that of `release`.
+        let (handle, parent) = (self.allocate_handle(), *inode.parent.lock());
+        self.add_reference(parent, inode.node)?.transfer_to_kernel();
+        let mut open_files = self.open_files.lock();
+        open_files.insert(inode.node, inode.clone());
+        Ok((handle, inode.add_descriptor(handle, reader, page_cache)))
+    }
+
+    pub(crate) async fn remove_descriptor(&self, inode: &Inode, handle: FileHandle) {
+        {
+            let mut open_files = self.open_files.lock();
+            if inode.remove_descriptor(handle) {
+                open_files.remove(&inode.node);
+            }
+        }
+        self.remove_references(inode.get_number(), 1);
+        self.destroy_if_unused(inode.node).await;
+    }
+
     pub(crate) fn invalidate_attributes(&self, directory: Node) {
         if let Ok(inode) = self.get_inode(INodeNo(directory.get_inode_number())) {
             *inode.attributes.lock() = None;
@@ -138,19 +198,17 @@ impl MountState {
 
     /// Returns the current attributes for a reply.
     pub(crate) async fn read_attributes(&self, inode: &Inode) -> Result<FileAttr> {
-        let read_time = Instant::now();
-        let attributes = self.fetch_attributes(inode.node).await?;
-        inode.announce_attributes(read_time, attributes).await?;
-        Ok(attributes)
+        inode.announce_attributes(Instant::now(), self.fetch_attributes(inode.node).await?, false).await
     }
 
     /// Updates the kernel's size, at which `copy_file_range` ends without asking for a current one.
     pub(crate) async fn refresh_size(&self, inode: &Inode) -> Result<()> {
         self.read_attributes(inode).await?;
-        inode.store_size().await
+        inode.store_size().await;
+        Ok(())
     }
 
-    async fn fetch_attributes(&self, node: Node) -> Result<FileAttr> {
+    pub(crate) async fn fetch_attributes(&self, node: Node) -> Result<FileAttr> {
         let metadata = self.file_system.get_metadata(node).await.map_err(report_error)?;
         Ok(FileAttr {
             ino: INodeNo(node.get_inode_number()),

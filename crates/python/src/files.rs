@@ -6,7 +6,7 @@ use epochstore_files::{BufferLimits, Creation, File, FileError, FileSystem, Meta
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 
-use crate::buffer::Memory;
+use crate::buffer::{Memory, share_bytes};
 use crate::container::NativeContainer;
 use crate::convert::convert_error;
 use crate::runtime::{ProcessLocal, block_on};
@@ -46,6 +46,10 @@ impl NativeFileSystem {
     fn new(py: Python<'_>, container: &NativeContainer, snapshot: Option<&str>) -> PyResult<Self> {
         let opening = FileSystem::open(container.get_container().clone(), snapshot, BufferLimits::default());
         Ok(Self(run_file_call(py, opening)?.into()))
+    }
+
+    fn get_snapshot_epoch(&self) -> Option<u64> {
+        self.0.get_snapshot_epoch().map(|epoch| epoch.0)
     }
 
     fn open_file(&self, py: Python<'_>, path: &[u8], flags: (bool, bool, bool, bool)) -> PyResult<NativeFile> {
@@ -94,8 +98,9 @@ pub(crate) struct NativeFile(ProcessLocal<File>);
 #[pymethods]
 impl NativeFile {
     fn write_at(&self, py: Python<'_>, offset: u64, data: &Bound<'_, PyAny>) -> PyResult<usize> {
-        let memory = Memory::export_contiguous(data)?;
-        run_file_call(py, self.0.write_at(offset, memory.as_ref())).and(Ok(memory.as_ref().len()))
+        let bytes = share_bytes(data)?;
+        let (byte_count, range) = (bytes.len(), offset..offset.saturating_add(bytes.len() as u64));
+        run_file_call(py, self.0.write_ranges_zero_copy(std::slice::from_ref(&range), bytes)).and(Ok(byte_count))
     }
 
     fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<u64> {

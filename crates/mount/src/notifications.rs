@@ -1,0 +1,72 @@
+//! Messages to the kernel that answer no request.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::Arc;
+
+use fuser::{Filesystem, INodeNo, Notifier, Session};
+
+const FUSE_NOTIFY_STORE: i32 = 4;
+
+/// A `fuse_out_header` and a `fuse_notify_store_out`.
+#[repr(C)]
+struct StoreHeader {
+    message_bytes: u32,
+    code: i32,
+    request_id: u64,
+    inode_number: u64,
+    offset: u64,
+    data_bytes: u32,
+    padding: u32,
+}
+
+#[derive(Clone)]
+pub(crate) struct KernelNotifier {
+    notifier: Notifier,
+    device: Arc<OwnedFd>,
+}
+
+impl KernelNotifier {
+    pub(crate) fn new(session: &Session<impl Filesystem>) -> io::Result<Self> {
+        Ok(Self { notifier: session.notifier(), device: session.as_fd().try_clone_to_owned()?.into() })
+    }
+
+    /// Raises the kernel's size of a file to at least `size`, and makes it ignore the replies that are in flight.
+    pub(crate) async fn raise_size(&self, number: INodeNo, size: u64) {
+        let Some(offset) = size.checked_sub(1) else { return };
+        let device = self.device.clone();
+        self.send_notifications(move |notifier| {
+            let _ = notifier.inval_inode(number, -1, 0);
+            // Only storing the last byte raises the size, but that can leave a padded page for `sendfile`. The kernel
+            // raises the size before it copies the byte, so a null pointer ends the store in time, with `EFAULT`.
+            let mut header = StoreHeader {
+                message_bytes: size_of::<StoreHeader>() as u32 + 1,
+                code: FUSE_NOTIFY_STORE,
+                request_id: 0,
+                inode_number: number.0,
+                offset,
+                data_bytes: 1,
+                padding: 0,
+            };
+            let vectors = [
+                libc::iovec { iov_base: (&raw mut header).cast(), iov_len: size_of::<StoreHeader>() },
+                libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+            ];
+            // SAFETY: `writev` only reads, and the kernel checks each address.
+            unsafe { libc::writev(device.as_raw_fd(), vectors.as_ptr(), vectors.len() as libc::c_int) };
+        })
+        .await;
+    }
+
+    /// Drops a name from the kernel's cache, and with it an unused inode.
+    pub(crate) async fn invalidate_name(&self, parent: INodeNo, name: OsString) {
+        self.send_notifications(move |notifier| drop(notifier.inval_entry(parent, &name))).await;
+    }
+
+    /// A notification blocks its thread while a request holds the lock of one of its pages, or of its directory.
+    pub(crate) async fn send_notifications(&self, send: impl FnOnce(Notifier) + Send + 'static) {
+        let notifier = self.notifier.clone();
+        let _ = tokio::task::spawn_blocking(move || send(notifier)).await;
+    }
+}

@@ -1,0 +1,123 @@
+//! Serves reads and writes. What a request means depends on the system call that caused it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochstore_stripe::Buffer;
+use fuser::asynchronous::{ReadResponse, RequestContext, Result};
+use fuser::{Errno, FileHandle, OpenFlags};
+use futures::FutureExt;
+
+use crate::caller::{check_page_read, read_write_flags};
+use crate::inode::Inode;
+use crate::interrupts::{Repetition, run_query};
+use crate::state::{MountState, print_error};
+
+/// Where the kernel puts the bytes of a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadTarget {
+    CallerBuffer,
+    /// The page cache of the file's own inode, which `sendfile` and `splice` use too.
+    OwnPages,
+    BackingPages,
+}
+
+/// Where a write goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteTarget {
+    Offset,
+    /// The request's offset is the kernel's size, which misses other hosts' writes.
+    End,
+    /// Either of those, so the offset must be the end of the file.
+    Unknown,
+}
+
+impl Inode {
+    pub(crate) async fn serve_read(
+        &self,
+        context: &RequestContext,
+        (handle, open_flags): (FileHandle, OpenFlags),
+        offset: u64,
+        length: u32,
+        target: ReadTarget,
+    ) -> Result<ReadResponse> {
+        let mut buffer = Buffer::allocate(length as usize);
+        let bytes = &mut buffer.as_mut()[..length as usize];
+        let read = async {
+            match target {
+                ReadTarget::CallerBuffer => return self.read_bytes(handle, offset, bytes).await,
+                _ if self.is_immutable() => {}
+                // No mapping causes this read. `EINVAL` makes programs use `read` instead.
+                ReadTarget::OwnPages if self.has_backing_file() => return Err(Errno::EINVAL),
+                _ => check_page_read(context, self.get_number(), open_flags).await?,
+            }
+            self.read_pages(handle, offset, bytes, target).await
+        };
+        let byte_count = run_query(context, read).await?;
+        Ok(ReadResponse::new(buffer.freeze().slice(..byte_count)))
+    }
+
+    /// After a failed write of AIO or io_uring, the kernel truncates to its own size, which would erase other hosts'
+    /// writes. Returns whether a truncation to `size` may be that one. The kernel ignores its failure.
+    pub(crate) fn is_rollback(&self, handle: FileHandle, size: u64) -> bool {
+        self.rollback_handle.lock().take() == Some(handle) && self.kernel_size.lock().is_candidate(size)
+    }
+
+    /// FUSE omits the flags of a single call, and sends `RWF_APPEND` as a write at the kernel's size.
+    pub(crate) async fn find_write_target(
+        &self,
+        context: &RequestContext,
+        open_flags: OpenFlags,
+        offset: u64,
+    ) -> Result<WriteTarget> {
+        let has_append_mode = open_flags.0 & libc::O_APPEND != 0;
+        let may_be_kernel_size = self.kernel_size.lock().is_candidate(offset);
+        if !has_append_mode && !may_be_kernel_size {
+            return Ok(WriteTarget::Offset);
+        }
+        match run_query(context, read_write_flags(context).map(Ok)).await? {
+            Some(flags) if flags & libc::RWF_APPEND != 0 => Ok(WriteTarget::End),
+            Some(flags) if !has_append_mode || flags & libc::RWF_NOAPPEND != 0 => Ok(WriteTarget::Offset),
+            None if !has_append_mode => Ok(WriteTarget::Unknown),
+            // This is `RWF_NOAPPEND`, which older kernels refuse in the same way.
+            None if !may_be_kernel_size => Err(Errno::EOPNOTSUPP),
+            _ => Ok(WriteTarget::End),
+        }
+    }
+}
+
+impl MountState {
+    /// Commits `data`, for which the kernel has passed `offset`.
+    pub(crate) async fn serve_write(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        inode: &Arc<Inode>,
+        (target, offset): (WriteTarget, u64),
+        data: Bytes,
+        clears_set_id_bits: bool,
+    ) -> Result<()> {
+        let end = offset + data.len() as u64;
+        inode.begin_size_increase(end)?;
+        let repetition = if target == WriteTarget::Offset { Repetition::Safe } else { Repetition::Unsafe };
+        let write = |state: Arc<Self>| {
+            let inode = inode.clone();
+            async move { inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await }
+        };
+        let Err(size) = self.run_change(context, repetition, write).await? else {
+            inode.kernel_size.lock().finish_increase(end);
+            return Ok(());
+        };
+        print_error(format_args!(
+            "a write at offset={offset} of inode {} may be an append, but another host has changed the size to {size}. \
+             The write came through io_uring or AIO, or this mount may not trace its caller",
+            inode.get_number().0
+        ));
+        if size < offset {
+            // No notification lowers the kernel's size, so a repetition would fail too.
+            return Err(Errno::ESTALE);
+        }
+        // A repeated append then has the offset `size`, and any other write keeps its own.
+        inode.raise_size_during_write(size).await?;
+        Err(Errno::EINTR)
+    }
+}
