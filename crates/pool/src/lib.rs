@@ -25,9 +25,11 @@ mod relay;
 mod speed;
 mod state;
 mod timekeeping;
+mod upgrade;
 mod view;
 
 pub use files::probe_directory;
 pub use handle::{PoolNode, PoolNodeOptions};
 pub use speed::{ServerCounters, SpeedSource};
 pub use state::{Caller, MembershipChange, PoolState};
+pub use upgrade::wait_for_pool_upgrade;

@@ -7,13 +7,17 @@ use std::time::Duration;
 
 use encoding_rs_io::DecodeReaderBytes;
 use epochstore_maintenance::DEFAULT_SCRUB_INTERVAL;
+use epochstore_pool::PoolNodeOptions;
 use epochstore_protocol::{Error, Result, describe_io_error};
+use epochstore_transport::PoolFile;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// The port of a server whose configuration names none.
 pub const DEFAULT_PORT: u16 = 7400;
 /// Upper bound of a server's target count.
 pub const TARGET_COUNT_MAX: usize = 256;
+/// The subdirectory of a data directory that can hold the pool service's files.
+pub(crate) const POOL_DIRECTORY_NAME: &str = "pool";
 /// Lower bound of `index_memory`.
 const INDEX_MEMORY_BYTES_MIN: u64 = 1 << 20;
 
@@ -121,6 +125,25 @@ impl ServerConfig {
     /// Returns the address under which the pool map lists this server.
     pub fn get_advertised_address(&self) -> String {
         self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
+    }
+
+    /// Returns the options of a pool node that has its files in `data_directory`, and monitors no disk.
+    pub(crate) fn create_node_options(
+        &self,
+        key: &PoolFile,
+        data_directory: &Path,
+        directory_id: u64,
+    ) -> PoolNodeOptions {
+        PoolNodeOptions {
+            directory: data_directory.join(POOL_DIRECTORY_NAME),
+            directory_id,
+            is_directory_consistent: true,
+            credential: key.credential.clone(),
+            bind_address: self.listen,
+            advertised_address: self.get_advertised_address(),
+            seeds: self.seeds.iter().chain(&key.servers).cloned().collect(),
+            get_disk_stall: Box::new(Duration::default),
+        }
     }
 
     /// Returns the time between the starts of two background scrubs.

@@ -25,7 +25,7 @@ pub(crate) use self::drain::Drain;
 pub(crate) use self::inventory_reports::InventoryReporter;
 pub(crate) use self::replicas::ReplicaStore;
 pub(crate) use self::selection::TargetSelector;
-use crate::ServerConfig;
+use crate::config::{POOL_DIRECTORY_NAME, ServerConfig};
 
 /// An open data directory.
 #[derive(Clone)]
@@ -36,7 +36,7 @@ pub(crate) struct Device {
 
 impl Device {
     pub(crate) fn get_pool_directory(&self) -> PathBuf {
-        self.directory.join("pool")
+        self.directory.join(POOL_DIRECTORY_NAME)
     }
 
     pub(crate) fn get_status(&self, state: DeviceState) -> DeviceStatus {

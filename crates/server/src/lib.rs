@@ -23,6 +23,7 @@ mod metrics;
 mod process;
 mod service;
 mod speed;
+mod upgrade;
 mod view;
 
 pub use command::{ServerArguments, run_server_command};

@@ -17,6 +17,7 @@ use crate::data_plane::DataPlane;
 use crate::devices::{Device, Devices, Failure, RecoveredDevices, contains_directory, log_failure};
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
+use crate::upgrade::wait_for_upgrade;
 
 /// One thread cannot receive as fast as a device writes. A server with one target has one thread nevertheless, because
 /// hundreds of those share a host.
@@ -46,6 +47,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
             key.credential.claims.role
         )));
     }
+    wait_for_upgrade(&config, &key)?;
     let mut failed = Vec::new();
     loop {
         let Err(Failure { error, directory }) = run_without_devices(&config, &key, &failed) else { return Ok(()) };
@@ -87,18 +89,13 @@ fn create_node_options(
     monitored_targets: Vec<Target>,
 ) -> PoolNodeOptions {
     PoolNodeOptions {
-        directory: device.get_pool_directory(),
-        directory_id: device.target.get_directory_id(),
         is_directory_consistent: device.target.was_directory_consistent(),
-        credential: key.credential.clone(),
-        bind_address: config.listen,
-        advertised_address: config.get_advertised_address(),
-        seeds: config.seeds.iter().chain(&key.servers).cloned().collect(),
         get_disk_stall: Box::new(move || {
             let stalls = monitored_targets.iter().filter(|target| target.is_open()).map(Target::get_stall_duration);
             let longest_stall = stalls.clone().max().unwrap_or_default();
             stalls.min().unwrap_or(DEVICE_FAILURE_TIMEOUT).max(longest_stall.saturating_sub(DEVICE_FAILURE_TIMEOUT))
         }),
+        ..config.create_node_options(key, &device.directory, device.target.get_directory_id())
     }
 }
 

@@ -51,4 +51,5 @@ pub use access::Access;
 pub use format::STORED_FRAGMENT_BYTES_MAX;
 pub use options::{Priority, TargetOptions, Tuning};
 pub use read_request::{ReadBytes, ReadReceiver};
+pub use superblock::{DirectoryFormat, read_directory_format};
 pub use target::Target;

@@ -1,8 +1,11 @@
 //! The superblock file: two copies that are overwritten alternately, so that a torn update leaves the other one.
 
+use std::fs::File;
 use std::io::IoSlice;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
-use epochstore_protocol::{DISK_FORMAT_VERSION, Error, Result};
+use epochstore_protocol::{DISK_FORMAT_VERSION, Error, PoolId, Result};
 
 use crate::buffer::IoBuffer;
 use crate::disk::{Disk, DiskFile, FileId, tolerate_damage};
@@ -29,6 +32,30 @@ pub fn read_superblock(disk: &Disk) -> Result<Option<Superblock>> {
         copies.extend(Superblock::decode(&block));
     }
     Ok(copies.into_iter().max_by_key(|copy| copy.watermark))
+}
+
+/// What a server needs to know of a directory before it opens it.
+pub struct DirectoryFormat {
+    /// The highest version of an intact superblock copy.
+    pub version: u16,
+    /// As [`Target::get_directory_id`](crate::Target::get_directory_id).
+    pub directory_id: u64,
+    /// Whether the log has ever had a record.
+    pub has_data: bool,
+}
+
+/// Reads the superblock in `directory`, and writes nothing. Returns `None` unless it is intact and belongs to `pool`.
+pub fn read_directory_format(directory: &Path, pool: PoolId) -> Option<DirectoryFormat> {
+    let file = File::open(directory.join(FileId::Superblock.get_name())).ok()?;
+    let read_copy = |copy_index: usize| {
+        let mut block = [0; BLOCK_BYTES];
+        file.read_exact_at(&mut block, (copy_index * BLOCK_BYTES) as u64).ok()?;
+        let Superblock { identity, watermark } =
+            Superblock::decode(&block).filter(|copy| copy.identity.pool == pool)?;
+        let version = Superblock::decode_version(&block)?;
+        Some(DirectoryFormat { version, directory_id: identity.directory_id, has_data: watermark.generation > 0 })
+    };
+    (0..COPY_COUNT).filter_map(read_copy).max_by_key(|format| (format.version, format.has_data))
 }
 
 /// The open superblock file.

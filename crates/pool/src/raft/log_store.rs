@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -43,6 +44,22 @@ enum Record {
 }
 
 impl Image {
+    fn read_file(directory: &Path) -> Result<Option<Self>> {
+        let mut records = read_records(&directory.join(LOG_FILE_NAME))?.into_iter();
+        let Some(Record::Image(mut image)) = records.next() else { return Ok(None) };
+        records.for_each(|record| image.apply_record(record));
+        Ok(Some(*image))
+    }
+
+    fn get_membership(&self) -> Membership {
+        let logged = self.entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(Membership::new(Some(entry.log_id), membership.clone())),
+            _ => None,
+        });
+        let compacted = self.snapshot.as_ref().map(|(meta, _)| meta.last_membership.clone());
+        logged.into_iter().chain(compacted).max_by_key(|membership| *membership.log_id()).unwrap_or_default()
+    }
+
     fn apply_record(&mut self, record: Record) {
         match record {
             Record::Image(image) => *self = *image,
@@ -65,6 +82,11 @@ impl Image {
     }
 }
 
+/// Returns the latest membership in the log in `directory`, if it has one. It writes nothing.
+pub(crate) fn read_membership(directory: &Path) -> Result<Option<Membership>> {
+    Ok(Image::read_file(directory)?.map(|image| image.get_membership()))
+}
+
 #[derive(Clone)]
 pub(super) struct LogStore {
     /// Writes are submitted while it is locked, so the file has the changes in the same order.
@@ -80,10 +102,7 @@ impl LogStore {
 
     /// Returns `None` if the directory has no valid image. `rewrite_file` must precede any other change.
     pub fn load(directory: &NodeDirectory) -> Result<Option<Self>> {
-        let mut records = read_records(&directory.get_path().join(LOG_FILE_NAME))?.into_iter();
-        let Some(Record::Image(mut image)) = records.next() else { return Ok(None) };
-        records.for_each(|record| image.apply_record(record));
-        Self::from_image(directory, *image).map(Some)
+        Image::read_file(&directory.get_path())?.map(|image| Self::from_image(directory, image)).transpose()
     }
 
     fn from_image(directory: &NodeDirectory, image: Image) -> Result<Self> {
@@ -126,13 +145,7 @@ impl LogStore {
 
     /// Returns the latest membership, committed or not.
     pub fn get_membership(&self) -> Membership {
-        let image = self.image.lock();
-        let logged = image.entries.values().rev().find_map(|entry| match &entry.payload {
-            EntryPayload::Membership(membership) => Some(Membership::new(Some(entry.log_id), membership.clone())),
-            _ => None,
-        });
-        let compacted = image.snapshot.as_ref().map(|(meta, _)| meta.last_membership.clone());
-        logged.into_iter().chain(compacted).max_by_key(|membership| *membership.log_id()).unwrap_or_default()
+        self.image.lock().get_membership()
     }
 
     /// Writes a new image whose vote is at least `minimum_vote`.

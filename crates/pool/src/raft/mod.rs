@@ -20,6 +20,7 @@ use epochstore_protocol::{Error, PoolReply, PoolRequest, ServerId};
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use log_store::read_membership;
 pub(crate) use network::{PeerHealth, VoterRequest};
 pub(crate) use quorum_loss::{RecoveryPlan, describe_server, recover_service};
 pub(crate) use state_machine::StateMachine;
@@ -105,7 +106,7 @@ pub(crate) fn convert_raft_error(error: impl fmt::Display) -> Error {
 }
 
 /// Returns whether the voters that satisfy `is_counted` are a majority of every configuration in `membership`.
-fn is_quorum(membership: &Membership, is_counted: impl Fn(VoterId) -> bool) -> bool {
+pub(crate) fn is_quorum(membership: &Membership, is_counted: impl Fn(VoterId) -> bool) -> bool {
     let configurations = membership.get_joint_config();
     !configurations.is_empty()
         && configurations.iter().all(|voters| voters.iter().filter(|&&id| is_counted(id)).count() * 2 > voters.len())

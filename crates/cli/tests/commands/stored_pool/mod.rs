@@ -2,6 +2,7 @@
 
 mod format_3;
 mod format_4;
+mod upgrade;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};

@@ -1,0 +1,179 @@
+//! Decides when a server may convert directories of an earlier disk format, which the earlier release then refuses.
+//!
+//! Until then the server writes nothing, and answers only pings. A voter counts the servers of each release, because it
+//! alone knows the quorum. Every other server follows the first converted one that it finds, so a pool of N servers makes
+//! O(N) probes per round. See `journal/upgrades.md`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochstore_protocol::{
+    Claims, CredentialId, Error, PARITY_FRAGMENT_COUNT, Request, Response, Result, ServerState, decode,
+    get_version_text,
+};
+use epochstore_transport::{Connector, Credential, Responder, Service, bind_listener, serve};
+use futures::{StreamExt, stream};
+use rand::seq::IndexedRandom;
+
+use crate::PoolNodeOptions;
+use crate::message::{PeerRequest, call_peer, encode_reply};
+use crate::raft::{Membership, is_quorum, read_membership};
+use crate::registration::load_publication;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval while servers of another release answer, which log every refused handshake.
+const MISMATCH_ROUND_INTERVAL: Duration = Duration::from_secs(2);
+const CONCURRENT_PROBE_COUNT_MAX: usize = 128;
+/// How many random servers a non-voter probes in one round.
+const SAMPLE_SERVER_COUNT: usize = 16;
+
+/// Returns once the pool moves to this release. `directories` has one entry for each data directory of an earlier format.
+/// `has_data` tells whether any of them has a record in its log.
+pub async fn wait_for_pool_upgrade(directories: &[PoolNodeOptions], has_data: bool) -> Result<()> {
+    let mut stored_maps = Vec::new();
+    for options in directories {
+        match load_publication(options) {
+            Err(error @ Error::InvalidArgument(_)) => return Err(error),
+            // Recovery deals with a failed device.
+            result => stored_maps.push((options, result.ok().and_then(|publication| publication.map))),
+        }
+    }
+    let newest = stored_maps.into_iter().max_by_key(|(_, map)| map.as_ref().map(|map| map.version));
+    let (options, addresses, membership) = match newest {
+        Some((options, Some(map))) => {
+            let entries =
+                map.servers.iter().filter(|entry| entry.has_started() && entry.state != ServerState::Excluded);
+            let membership = read_membership(&options.directory).ok().flatten();
+            (options, entries.map(|entry| entry.address.clone()).collect(), membership)
+        }
+        Some((options, None)) if has_data => (options, options.seeds.clone(), None),
+        // The server has never joined a pool, and `Format` may be waiting for it.
+        _ => return Ok(()),
+    };
+    let service = Arc::new(WaitingService { address: options.advertised_address.clone() });
+    let listener = bind_listener(options.bind_address)?;
+    tracing::warn!("{}", service.describe_state());
+    tokio::select! {
+        () = serve(listener, options.credential.clone(), service) => unreachable!("a listener serves until it is dropped"),
+        () = poll_servers(&options.credential, &addresses, membership.as_ref()) => Ok(()),
+    }
+}
+
+async fn poll_servers(credential: &Credential, addresses: &[String], membership: Option<&Membership>) {
+    let probe_count = if membership.is_some() { addresses.len() } else { SAMPLE_SERVER_COUNT };
+    let mut is_mismatch_logged = false;
+    loop {
+        let sample = Vec::from_iter(addresses.choose_multiple(&mut rand::rng(), probe_count));
+        let probes = stream::iter(sample).map(async |address| (address, probe_server(credential, address).await));
+        let mut probes = probes.buffer_unordered(CONCURRENT_PROBE_COUNT_MAX);
+        let mut counts = ReleaseCounts::default();
+        while let Some((address, result)) = probes.next().await {
+            match result {
+                Ok(true) => return,
+                Ok(false) => drop(counts.upgraded_addresses.insert(address)),
+                Err(error @ Error::VersionMismatch(_)) => {
+                    counts.mismatch_count += 1;
+                    if !std::mem::replace(&mut is_mismatch_logged, true) {
+                        tracing::warn!(address, %error, "a server of the pool runs another release");
+                    }
+                }
+                Err(_) => {}
+            }
+        }
+        if membership.is_some_and(|membership| counts.permits_conversion(addresses.len(), membership)) {
+            return;
+        }
+        tokio::time::sleep(if counts.mismatch_count == 0 { ROUND_INTERVAL } else { MISMATCH_ROUND_INTERVAL }).await;
+    }
+}
+
+/// Fails unless the server at `address` runs this release. Returns whether it has converted its directories.
+async fn probe_server(credential: &Credential, address: &str) -> Result<bool> {
+    let connector = Connector::new(credential.clone());
+    call_peer::<()>(&connector, address, &PeerRequest::Ping, PROBE_TIMEOUT).await?;
+    // A server with an empty disk answers false, and a waiting one refuses.
+    let request = PeerRequest::Inspect { address: address.to_owned() };
+    Ok(call_peer(&connector, address, &request, PROBE_TIMEOUT).await.unwrap_or(false))
+}
+
+/// The answers of one round.
+#[derive(Default)]
+struct ReleaseCounts<'a> {
+    upgraded_addresses: BTreeSet<&'a str>,
+    mismatch_count: usize,
+}
+
+impl ReleaseCounts<'_> {
+    /// The converted servers must be able to elect a leader, and to serve without those that keep another release.
+    fn permits_conversion(&self, server_count: usize, membership: &Membership) -> bool {
+        let is_upgraded =
+            |id| membership.get_node(&id).is_some_and(|host| self.upgraded_addresses.contains(&*host.address));
+        2 * self.upgraded_addresses.len() > server_count
+            && self.mismatch_count <= PARITY_FRAGMENT_COUNT
+            && is_quorum(membership, is_upgraded)
+    }
+}
+
+struct WaitingService {
+    address: String,
+}
+
+impl WaitingService {
+    fn describe_state(&self) -> String {
+        format!(
+            "server {} leaves its directories in an earlier disk format until most servers and most voters run release \
+             {}, and at most {PARITY_FRAGMENT_COUNT} servers run another",
+            self.address,
+            get_version_text()
+        )
+    }
+}
+
+impl Service for WaitingService {
+    /// `Inspect` must be refused: the answer false would let `Format` create a second pool.
+    async fn handle_request(&self, _: &Claims, request: Request, _: &[u8], responder: Responder) {
+        responder.send(match request {
+            Request::PoolPeer(message) if matches!(decode(&message), Ok(PeerRequest::Ping)) => {
+                Ok(Response::PoolPeer(encode_reply(&())))
+            }
+            _ => Err(Error::Unavailable(self.describe_state())),
+        });
+    }
+
+    fn get_advertised_address(&self) -> Option<&str> {
+        Some(&self.address)
+    }
+
+    /// No request of a client is served.
+    fn is_revoked(&self, _: CredentialId) -> bool {
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::ops::Range;
+
+    use super::*;
+    use crate::raft::VoterHost;
+
+    #[test]
+    fn conversion_needs_most_servers_and_most_voters_and_at_most_two_mismatches() {
+        let addresses = Vec::from_iter((0..12).map(|index| format!("server-{index}:1")));
+        let create_voter =
+            |id: u64| (id, VoterHost { address: addresses[id as usize].clone(), ..VoterHost::default() });
+        let voters = openraft::Membership::new(vec![(0..5).collect()], BTreeMap::from_iter((0..5).map(create_voter)));
+        let membership = Membership::new(None, voters.unwrap());
+        let permits_conversion = |upgraded: Range<usize>, mismatch_count| {
+            let upgraded_addresses = addresses[upgraded].iter().map(String::as_str).collect();
+            ReleaseCounts { upgraded_addresses, mismatch_count }.permits_conversion(addresses.len(), &membership)
+        };
+        assert!(permits_conversion(2..9, 2));
+        assert!(!permits_conversion(2..8, 0), "half of the servers");
+        assert!(!permits_conversion(3..12, 0), "two of five voters");
+        assert!(!permits_conversion(0..9, 3), "three servers of another release");
+    }
+}

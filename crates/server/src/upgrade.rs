@@ -1,0 +1,51 @@
+//! Keeps directories of an earlier disk format unchanged until the pool moves to this release.
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use epochstore_pool::wait_for_pool_upgrade;
+use epochstore_protocol::{DISK_FORMAT_VERSION, Error, PoolId, Result};
+use epochstore_storage::{DirectoryFormat, read_directory_format};
+use epochstore_transport::PoolFile;
+
+use crate::ServerConfig;
+
+/// A device counts as hung if it takes this much longer than the others to return its superblock.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Blocks until the server may open its directories, which converts them. It writes nothing.
+pub(crate) fn wait_for_upgrade(config: &ServerConfig, key: &PoolFile) -> Result<()> {
+    let (mut earlier_directories, mut has_data) = (Vec::new(), false);
+    for (directory, format) in read_formats(config, key.credential.claims.pool) {
+        if format.version == DISK_FORMAT_VERSION {
+            // An earlier start has passed this wait.
+            return Ok(());
+        }
+        has_data |= format.has_data;
+        earlier_directories.push(config.create_node_options(key, &directory, format.directory_id));
+    }
+    if earlier_directories.is_empty() {
+        return Ok(());
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.map_err(|error| Error::Io(format!("cannot start a runtime: {error}")))?;
+    runtime.block_on(wait_for_pool_upgrade(&earlier_directories, has_data))?;
+    runtime.shutdown_background();
+    tracing::info!(version = DISK_FORMAT_VERSION, "converting the directories to the current disk format");
+    Ok(())
+}
+
+/// Yields the directories that have an intact superblock. Each has a thread, so a hung device cannot prevent the start.
+fn read_formats(config: &ServerConfig, pool: PoolId) -> impl Iterator<Item = (PathBuf, DirectoryFormat)> {
+    let (sender, receiver) = mpsc::channel();
+    for directory in config.iter_directories().cloned() {
+        let sender = sender.clone();
+        std::thread::spawn(move || {
+            sender.send(read_directory_format(&directory, pool).map(|format| (directory, format)))
+        });
+    }
+    drop(sender);
+    let first = receiver.recv().ok();
+    first.into_iter().chain(std::iter::from_fn(move || receiver.recv_timeout(READ_TIMEOUT).ok())).flatten()
+}
