@@ -22,7 +22,9 @@ use tokio::sync::{Notify, watch};
 
 use crate::dead_clients::ClientActivity;
 use crate::delete::DeleteQueue;
+use crate::downtime::DowntimeTable;
 use crate::led_group::LedGroup;
+use crate::outstanding::OutstandingRequests;
 use crate::pressure::PressureMonitor;
 use crate::scrub::ScrubState;
 use crate::status::Counters;
@@ -45,6 +47,12 @@ pub(crate) struct Context {
     pub catalogs: watch::Receiver<Arc<Catalog>>,
     pub throttle: Throttle,
     pub counters: Counters,
+    pub downtimes: Mutex<DowntimeTable>,
+    /// The orders that this server has sent as a leader, by executor.
+    pub repair_orders: OutstandingRequests,
+    /// The fetches of the orders that this server executes, by holder.
+    pub source_fetches: OutstandingRequests,
+    pub order_finished: Notify,
     pub deletes: DeleteQueue,
     pub sweeps: SweepSchedule,
     pub client_activity: ClientActivity,
@@ -54,7 +62,7 @@ pub(crate) struct Context {
     pub scrub: ScrubState,
     /// The groups that this process has ever led.
     groups: Mutex<BTreeMap<GroupId, Arc<LedGroup>>>,
-    runtime: Handle,
+    pub runtime: Handle,
 }
 
 impl Context {
@@ -70,6 +78,10 @@ impl Context {
             new_placement: Notify::new(),
             catalogs: options.catalogs,
             counters: Counters::default(),
+            downtimes: Mutex::default(),
+            repair_orders: OutstandingRequests::default(),
+            source_fetches: OutstandingRequests::default(),
+            order_finished: Notify::new(),
             deletes: DeleteQueue::default(),
             sweeps: SweepSchedule::default(),
             client_activity: ClientActivity::default(),

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use epochstore_protocol::{ContainerId, FragmentId, Incarnation, ServerId, ServerInstance, StripeId};
+use epochstore_protocol::{ContainerId, Error, FragmentId, Incarnation, ServerId, ServerInstance, StripeId};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use crate::context::PAGE_STRIPE_COUNT_MAX;
 
@@ -19,6 +20,16 @@ pub(crate) type StripeKey = (ContainerId, StripeId);
 /// The holders of one stripe that have no intact copy of their fragment.
 pub(crate) type DamagedHolders = SmallVec<[ServerId; 2]>;
 
+/// Why rebuild has left work.
+pub(crate) enum Obstacle {
+    Failure(Error),
+    /// The fragments on `server` stay there until `deadline`.
+    Delay {
+        server: ServerId,
+        deadline: Instant,
+    },
+}
+
 #[derive(Default)]
 pub(crate) struct DamageTable {
     verified: BTreeMap<ServerId, Incarnation>,
@@ -27,8 +38,10 @@ pub(crate) struct DamageTable {
     /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
     damaged_holders: BTreeMap<StripeKey, DamagedHolders>,
     reports: BTreeSet<(ContainerId, FragmentId)>,
-    /// Why the last round of rebuild left work.
-    pub rebuild_obstacle: Option<String>,
+    /// Why the last repair of damage left work.
+    pub repair_obstacle: Option<Obstacle>,
+    /// Why fragments remain on former members.
+    pub relocation_obstacle: Option<Obstacle>,
 }
 
 impl DamageTable {
@@ -95,6 +108,16 @@ impl DamageTable {
 
     pub fn list_reports(&self) -> Vec<(ContainerId, FragmentId)> {
         self.reports.iter().copied().collect()
+    }
+
+    pub fn describe_obstacle(&self) -> Option<String> {
+        match self.repair_obstacle.as_ref().or(self.relocation_obstacle.as_ref())? {
+            Obstacle::Failure(error) => Some(format!("it failed and is being retried: {error}")),
+            Obstacle::Delay { server, deadline } => {
+                let seconds = deadline.checked_duration_since(Instant::now())?.as_secs_f64().ceil();
+                Some(format!("server {server} has {seconds} s left to return before its data moves"))
+            }
+        }
     }
 
     pub fn has_reports(&self) -> bool {

@@ -89,9 +89,9 @@ impl GroupServers {
         &self.placement.get_layout(self.group).members
     }
 
-    /// Returns whether some fragments were on servers that are not members when this was created.
-    pub fn has_former_members(&self) -> bool {
-        self.servers.len() > self.get_members().len()
+    /// Iterates over the servers that are no members, and had fragments when this was created.
+    pub fn iter_former_members(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.iter().copied().filter(|server| !self.get_members().contains(server))
     }
 
     /// Returns the reachable servers whose current instance has not been compared with the index.

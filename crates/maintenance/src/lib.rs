@@ -7,7 +7,9 @@
 //! |---|---|---|
 //! | `plan` | | the pure decision of what to rebuild, and where to |
 //! | `damage`, `verify` | leader | which holders lack fragments that the index assigns to them |
-//! | `rebuild`, `repair` | leader | the loop over a group's stripes, and the work on one stripe |
+//! | `rebuild`, `dispatch` | leader | the loops over a group's stripes, and the orders to other servers |
+//! | `downtime` | leader | how long rebuild waits for a server that is down |
+//! | `repair` | holder | executes an order: copies or decodes fragments of one stripe |
 //! | `rewrite` | leader | executes the index's rewrite plans |
 //! | `delete` | leader | pushes deletes of freed stripes to their holders |
 //! | `sweep` | holder | finds the garbage that no delete reached |
@@ -23,9 +25,12 @@ mod context;
 mod damage;
 mod dead_clients;
 mod delete;
+mod dispatch;
+mod downtime;
 mod fragment_store;
 mod inventory_change;
 mod led_group;
+mod outstanding;
 mod plan;
 mod pressure;
 mod rebuild;
@@ -45,8 +50,8 @@ use std::time::Duration;
 use epochstore_group::{LeaderView, MaintenanceCommand, MemoryBudget};
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, ReplicaKey, Result, RetentionPressure,
-    ServerId, ServerInstance, StripeLocation, StripeScope,
+    Catalog, CopyId, FragmentId, GroupId, GroupStatus, MaintenanceStatus, RepairOrder, RepairReply, ReplicaKey, Result,
+    RetentionPressure, ServerId, ServerInstance, StripeLocation, StripeScope,
 };
 use epochstore_session::Session;
 use epochstore_storage::Target;
@@ -56,7 +61,7 @@ use tokio::sync::watch;
 use crate::context::Context;
 pub use crate::fragment_store::FragmentStore;
 pub use crate::inventory_change::LostCopies;
-pub use crate::plan::{FragmentMove, RepairPlan, count_unreadable_fragments, plan_repair};
+pub use crate::plan::{RepairPlan, count_unreadable_fragments, plan_repair};
 
 /// The default time between the starts of two background scrubs.
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
@@ -130,6 +135,8 @@ impl Maintenance {
         tokio::spawn(dead_clients::run_observations(context.clone()));
         tokio::spawn(replacements::expire_replacements(context.clone()));
         tokio::spawn(pressure::monitor_pressure(context.clone()));
+        tokio::spawn(downtime::follow_downtimes(context.clone()));
+        tokio::spawn(repair::release_idle_buffers(context.clone()));
         tokio::spawn(scrub::run_background_scrubs(context.clone()));
         let maintenance = Self { context };
         let spawned = maintenance.clone();
@@ -179,6 +186,17 @@ impl Maintenance {
         on_reported: impl FnOnce(),
     ) {
         inventory_change::report_inventory_change(&self.context, groups, lost_devices, on_reported).await;
+    }
+
+    /// Handles `FragmentRequest::Repair` in a new task.
+    pub fn handle_repair_order(
+        &self,
+        scope: StripeScope,
+        order: Box<RepairOrder>,
+        send_reply: impl FnOnce(Result<RepairReply>) + Send + 'static,
+    ) {
+        let context = self.context.clone();
+        self.context.runtime.spawn(async move { send_reply(repair::execute_order(&context, scope, &order).await) });
     }
 
     /// Notes a request to store `copy`, whatever its outcome.

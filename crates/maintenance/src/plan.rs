@@ -1,19 +1,9 @@
 //! Decides what one stripe needs. Failure, return, drain, extension and damage all take this path.
 
 use epochstore_placement::Placement;
-use epochstore_protocol::{GroupId, PARITY_FRAGMENT_COUNT, PoolMap, ServerEntry, ServerId, StripeLocation};
-
-/// A fragment to store on a member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FragmentMove {
-    /// The fragment index.
-    pub index: u8,
-    /// A member that holds no other fragment of the stripe. If it is the recorded holder, the repair is in place and
-    /// needs no log entry.
-    pub destination: ServerId,
-    /// Whether the recorded holder can supply a copy. Otherwise the fragment is decoded.
-    pub is_readable: bool,
-}
+use epochstore_protocol::{
+    FragmentMove, GroupId, PARITY_FRAGMENT_COUNT, PoolMap, ServerEntry, ServerId, StripeLocation,
+};
 
 /// The work that gives a stripe full redundancy on the group's members.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,9 +50,8 @@ pub fn plan_repair(
     let mut holders = stripe.holders.clone();
     let mut moves = Vec::new();
     for (index, &holder) in (0..).zip(&stripe.holders) {
-        let is_readable = is_readable(map, holder, damaged_holders);
         let destination = match layout.members.contains(&holder) {
-            true if is_readable => continue,
+            true if is_readable(map, holder, damaged_holders) => continue,
             true => Some(holder),
             false => layout.choose_replacement(stripe.id, &holders),
         };
@@ -72,7 +61,7 @@ pub fn plan_repair(
             };
         };
         holders[usize::from(index)] = destination;
-        moves.push(FragmentMove { index, destination, is_readable });
+        moves.push(FragmentMove { index, destination });
     }
     if moves.is_empty() { RepairPlan::Healthy } else { RepairPlan::Move(moves) }
 }
@@ -117,7 +106,7 @@ mod tests {
     fn a_damaged_member_is_repaired_in_place() {
         let (placement, stripe) = (create_placement(18, &[]), create_stripe(18, 16));
         assert_eq!(plan_repair(&placement, GROUP, &stripe, &[]), RepairPlan::Healthy);
-        let expected = FragmentMove { index: 4, destination: stripe.holders[4], is_readable: false };
+        let expected = FragmentMove { index: 4, destination: stripe.holders[4] };
         assert_eq!(plan_repair(&placement, GROUP, &stripe, &stripe.holders[4..5]), RepairPlan::Move(vec![expected]));
     }
 
@@ -130,10 +119,7 @@ mod tests {
             let RepairPlan::Move(moves) = plan_repair(&placement, GROUP, &stripe, &[]) else {
                 panic!("expected moves")
             };
-            assert_eq!(
-                moves.iter().map(|item| (item.index, item.is_readable)).collect::<Vec<_>>(),
-                [(0, false), (2, true)]
-            );
+            assert_eq!(moves.iter().map(|item| item.index).collect::<Vec<_>>(), [0, 2]);
             assert_ne!(moves[0].destination, moves[1].destination);
             for FragmentMove { destination, .. } in moves {
                 assert!(placement.get_layout(GROUP).members.contains(&destination));

@@ -1,8 +1,9 @@
-//! The rebuild loop of one group.
+//! The rebuild of one group.
 //!
-//! A round verifies restarted holders, then repairs the stripes that have no redundancy left, then all others. Progress
-//! is the group's log, so a change of the group's servers simply cancels the round and starts another, which no longer
-//! finds the stripes that were relocated.
+//! Two loops run side by side, so that a long pass of one never delays the stripes without redundancy of the other. One
+//! verifies restarted holders and repairs damaged stripes. The other relocates the fragments of former members. Progress
+//! is the group's log, so a change of the group's servers simply cancels both and starts them again. If both work on one
+//! stripe, the log refuses the later relocation.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,24 +15,23 @@ use epochstore_protocol::{
     define_threshold,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{Instant, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::context::Context;
-use crate::damage::{DamageTable, StripeKey};
+use crate::damage::{DamageTable, Obstacle, StripeKey};
+use crate::dispatch::{Dispatcher, ORDER_COUNT_MAX};
+use crate::downtime::update_downtimes;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::{RepairPlan, count_unreadable_fragments, is_reachable, plan_repair};
-use crate::repair::move_fragments;
+use crate::plan::{RepairPlan, count_unreadable_fragments, is_reachable, is_readable, plan_repair};
 use crate::rewrite::rewrite_stripe;
 use crate::throttle::WorkClass;
 use crate::verify::{check_reports, verify_holders};
 
-/// How long fragments stay on a former member while their stripes have redundancy left. A server that restarts within
-/// this time costs no copying.
+/// The least time for which fragments stay on a former member while their stripes have redundancy left. A server that is
+/// down can get more from `downtime`.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// Upper bound of one group's stripes in flight. The throttle bounds their bytes.
-const CONCURRENT_STRIPE_COUNT_MAX: usize = 256;
 /// Upper bound of the stripes whose relocations share a log entry.
 const BATCH_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 /// How long a relocation waits for others to share its log entry, which costs a flush on every index replica.
@@ -54,13 +54,16 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
         }
         match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
             Ok(Some(servers)) => {
-                let rebuild = Rebuild { context: &context, group: &group, servers: &servers };
+                let dispatcher = &Dispatcher::new(&context, &group);
+                let rebuild = Rebuild { context: &context, group: &group, servers: &servers, dispatcher };
+                let damage_checked = Notify::new();
                 tokio::select! {
                     biased;
                     () = context.wait_for_placement(|placement| !servers.is_valid_under(placement)) => {}
                     () = group.inventory_changed.notified() => {}
                     () = rebuild.wait_for_new_holder(&mut changes) => {}
-                    () = rebuild.run_rounds(&mut grace_deadline) => {}
+                    () = rebuild.repair_damage(&damage_checked) => {}
+                    () = rebuild.relocate_fragments(&mut grace_deadline, &damage_checked) => {}
                 }
             }
             _ => tokio::select! {
@@ -72,20 +75,13 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
     }
 }
 
-/// The stripes that a pass repairs.
-#[derive(Clone, Copy)]
-struct RepairFilter {
-    class: WorkClass,
-    /// Whether it includes stripes without damage records that have a fragment on a former member.
-    has_former_members: bool,
-}
-
 /// The rebuild of one group while its servers do not change.
 #[derive(Clone, Copy)]
 struct Rebuild<'a> {
     context: &'a Context,
     group: &'a LedGroup,
     servers: &'a GroupServers,
+    dispatcher: &'a Dispatcher<'a>,
 }
 
 /// A stripe whose new copies are stored, and the relocations that remain to be logged for it.
@@ -96,42 +92,78 @@ struct StoredRepair {
 
 impl<'a> Rebuild<'a> {
     /// Returns only when this server has stopped serving the group.
-    async fn run_rounds(self, grace_deadline: &mut Option<Instant>) {
-        let mut has_former_members = self.servers.has_former_members();
-        *grace_deadline = has_former_members.then(|| grace_deadline.unwrap_or_else(|| Instant::now() + GRACE_PERIOD));
+    async fn repair_damage(self, damage_checked: &Notify) {
         let mut backoff = Backoff::default();
-        loop {
-            let is_grace_over = grace_deadline.is_some_and(|deadline| deadline <= Instant::now());
-            let outcome = self.run_round(has_former_members, is_grace_over).await;
+        while self.context.read_group(self.group.id, |_| ()).is_ok() {
+            // Every step runs even if an earlier one fails.
+            let outcome = verify_holders(self.context, self.group, self.servers)
+                .await
+                .and(check_reports(self.context, self.group, self.servers).await)
+                .and(self.repair_stripes(WorkClass::Critical, self.scan_damaged_stripes()).await)
+                .and(self.repair_stripes(WorkClass::Rebuild, self.scan_damaged_stripes()).await);
             epochstore_stripe::release_buffers();
-            if self.context.read_group(self.group.id, |_| ()).is_err() {
-                return;
-            }
-            self.group.damage.lock().rebuild_obstacle = match &outcome {
-                Err(error) => Some(format!("it failed and is being retried: {error}")),
-                Ok(()) if has_former_members && !is_grace_over => {
-                    Some(format!("a server gets {GRACE_PERIOD:?} to return before its data moves"))
-                }
-                Ok(()) => None,
-            };
-            if let Err(error) = outcome {
-                backoff.log_failure(format_args!("rebuild of group {}", self.group.id), &error);
-                backoff.wait_after_failure().await;
-                continue;
-            }
-            backoff = Backoff::default();
-            if is_grace_over {
-                // Whatever remains on former members is blocked until the group's servers change.
-                (has_former_members, *grace_deadline) = (false, None);
-            }
-            tokio::select! {
-                biased;
-                () = self.group.new_damage.notified() => {}
-                () = sleep_until(grace_deadline.unwrap_or_else(Instant::now)), if grace_deadline.is_some() => {
-                    self.group.damage.lock().rebuild_obstacle = None;
-                }
+            damage_checked.notify_one();
+            self.group.damage.lock().repair_obstacle = outcome.as_ref().err().cloned().map(Obstacle::Failure);
+            if self.back_off_after_failure(outcome, &mut backoff).await.is_ok() {
+                self.group.new_damage.notified().await;
             }
         }
+    }
+
+    /// Returns only when this server has stopped serving the group.
+    async fn relocate_fragments(self, grace_deadline: &mut Option<Instant>, damage_checked: &Notify) {
+        update_downtimes(self.context);
+        let mut backoff = Backoff::default();
+        let start_time = *grace_deadline.get_or_insert_with(|| Instant::now() + GRACE_PERIOD);
+        while self.context.read_group(self.group.id, |_| ()).is_ok() {
+            let delays = self.list_delays(start_time);
+            let count_unreadable =
+                |holders: &[_]| count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
+            let is_critical = |holders: &[ServerId]| count_unreadable(holders) == PARITY_FRAGMENT_COUNT;
+            let is_due = |holders: &[ServerId]| {
+                count_unreadable(holders) <= PARITY_FRAGMENT_COUNT
+                    && holders.iter().any(|holder| !self.servers.get_members().contains(holder))
+                    && delays.iter().all(|(_, server)| !holders.contains(server))
+            };
+            let outcome = (self.relocate_stripes(WorkClass::Critical, is_critical).await)
+                .and(self.relocate_stripes(WorkClass::Rebuild, is_due).await);
+            let next_delay = delays.into_iter().min();
+            self.group.damage.lock().relocation_obstacle = outcome
+                .as_ref()
+                .err()
+                .map(|error| Obstacle::Failure(error.clone()))
+                .or(next_delay.map(|(deadline, server)| Obstacle::Delay { server, deadline }));
+            if self.back_off_after_failure(outcome, &mut backoff).await.is_err() {
+                continue;
+            }
+            if let Some((deadline, _)) = next_delay {
+                _ = timeout_at(deadline, damage_checked.notified()).await;
+            } else {
+                *grace_deadline = None;
+                // Whatever remains on former members is blocked until the damage or the group's servers change.
+                damage_checked.notified().await;
+            }
+        }
+    }
+
+    /// Returns the former members whose fragments must not move yet, each with the time at which they may.
+    fn list_delays(self, start_time: Instant) -> Vec<(Instant, ServerId)> {
+        let (downtimes, now) = (self.context.downtimes.lock(), Instant::now());
+        let get_deadline = |server| downtimes.get_rebuild_time(server).map_or(start_time, |time| time.max(start_time));
+        let delays = self.servers.iter_former_members().map(|server| (get_deadline(server), server));
+        delays.filter(|(deadline, _)| *deadline > now).collect()
+    }
+
+    /// Returns `outcome`, after a delay if it is an error and this server still serves the group.
+    async fn back_off_after_failure(self, outcome: Result<()>, backoff: &mut Backoff) -> Result<()> {
+        match &outcome {
+            Err(error) if self.context.read_group(self.group.id, |_| ()).is_ok() => {
+                backoff.log_failure(format_args!("rebuild of group {}", self.group.id), error);
+                backoff.wait_after_failure().await;
+            }
+            _ => *backoff = Backoff::default(),
+        }
+        outcome
     }
 
     async fn wait_for_new_holder(self, changes: &mut watch::Receiver<()>) {
@@ -140,29 +172,23 @@ impl<'a> Rebuild<'a> {
         {}
     }
 
-    /// Runs every step even if an earlier one fails, and returns the first error.
-    async fn run_round(self, has_former_members: bool, is_grace_over: bool) -> Result<()> {
-        let results = [
-            verify_holders(self.context, self.group, self.servers).await,
-            check_reports(self.context, self.group, self.servers).await,
-            self.run_pass(RepairFilter { class: WorkClass::Critical, has_former_members }).await,
-            self.run_pass(RepairFilter { class: WorkClass::Rebuild, has_former_members: is_grace_over }).await,
-        ];
-        results.into_iter().collect()
-    }
-
-    async fn run_pass(self, filter: RepairFilter) -> Result<()> {
-        let mut outcome = self.repair_stripes(filter, self.scan_damaged_stripes()).await;
-        if filter.has_former_members {
-            let is_selected = move |holders: &[ServerId]| {
-                let unreadable_count = count_unreadable_fragments(self.servers.placement.get_map(), holders, &[]);
-                holders.iter().any(|holder| !self.servers.get_members().contains(holder))
-                    && (filter.class != WorkClass::Critical || unreadable_count == PARITY_FRAGMENT_COUNT)
-            };
-            let pages = self.context.scan_stripes(self.group.id, is_selected);
-            let pages = pages.map_ok(|(scope, stripes)| stripes.into_iter().map(|stripe| (scope, stripe)).collect());
-            outcome = outcome.and(self.repair_stripes(filter, pages).await);
+    /// Repairs the stripes whose holders satisfy `is_selected`. It scans the index only if there are any.
+    async fn relocate_stripes(
+        self,
+        class: WorkClass,
+        is_selected: impl Fn(&[ServerId]) -> bool + Copy + Send,
+    ) -> Result<()> {
+        let group = self.group.id;
+        if !self
+            .context
+            .read_group(group, |view| view.index.iter_holder_lists().any(|(_, holders, _)| is_selected(holders)))?
+        {
+            return Ok(());
         }
+        let pages = self.context.scan_stripes(group, is_selected);
+        let pages = pages.map_ok(|(scope, stripes)| stripes.into_iter().map(|stripe| (scope, stripe)).collect());
+        let outcome = self.repair_stripes(class, pages).await;
+        epochstore_stripe::release_buffers();
         outcome
     }
 
@@ -191,16 +217,16 @@ impl<'a> Rebuild<'a> {
     /// Repairs the stripes in a pipeline: read and store, then log the relocations in batches.
     async fn repair_stripes(
         self,
-        filter: RepairFilter,
+        class: WorkClass,
         pages: impl Stream<Item = Result<Vec<(StripeScope, StripeLocation)>>> + Send,
     ) -> Result<()> {
         let stripes = pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
         let repairs = stripes
             .map(|item: Result<_>| async move {
                 let (scope, stripe) = item?;
-                self.store_repair(filter.class, scope, stripe).await
+                self.store_repair(class, scope, stripe).await
             })
-            .buffer_unordered(CONCURRENT_STRIPE_COUNT_MAX)
+            .buffer_unordered(ORDER_COUNT_MAX)
             .filter_map(|result| future::ready(result.transpose()));
         let (sender, mut receiver) = mpsc::channel(BATCH_STRIPE_COUNT_MAX.get_value());
         let store_all = async move {
@@ -245,7 +271,13 @@ impl<'a> Rebuild<'a> {
         let result = match plan_repair(placement, scope.group, &stripe, &damaged_holders) {
             RepairPlan::Healthy => return Ok(None),
             RepairPlan::Blocked => return self.recheck_damage(scope, &stripe, &damaged_holders).await.map(|()| None),
-            RepairPlan::Move(moves) => move_fragments(self.context, self.group, class, scope, &stripe, &moves).await,
+            RepairPlan::Move(moves) => {
+                let sources = (0..)
+                    .zip(&stripe.holders)
+                    .filter(|(_, holder)| is_readable(placement.get_map(), **holder, &damaged_holders));
+                let source_indexes = sources.map(|(index, _)| index).collect();
+                self.dispatcher.move_fragments(scope, &stripe, source_indexes, moves).await
+            }
             RepairPlan::Rewrite { data_count_max } => {
                 rewrite_stripe(self.context, class, scope, stripe.id, data_count_max).await.map(|()| Vec::new())
             }

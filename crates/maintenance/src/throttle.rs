@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Upper bound of the bytes in flight, per target. Holders merge more of the reads if more are queued.
 const TARGET_BYTES_MAX: usize = 128 << 20;
@@ -31,6 +31,8 @@ const REBUILD_BUDGET_BYTES: usize = 4 << 20;
 /// The same for stripes without redundancy.
 const CRITICAL_BUDGET_BYTES: usize = 16 << 20;
 const ADMISSION_DELAY_MAX: Duration = Duration::from_secs(1);
+/// Far below the timeouts of the session that waits for the reply.
+const ORDER_ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often the first operation in line checks whether it may start.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -149,12 +151,25 @@ impl Throttle {
         permit
     }
 
+    /// Like [`Self::admit_work`], for an operation whose sender waits. Returns `None` instead of waiting for critical
+    /// work, or for longer than [`ORDER_ADMISSION_TIMEOUT`].
+    pub async fn admit_order(&self, class: WorkClass, byte_count: usize) -> Option<WorkPermit<'_>> {
+        if class != WorkClass::Critical && self.state.lock().critical_count > 0 {
+            return None;
+        }
+        timeout(ORDER_ADMISSION_TIMEOUT, self.admit_work(class, byte_count)).await.ok()
+    }
+
+    pub fn is_client_load_heavy(&self) -> bool {
+        let backlog_end = Duration::from_nanos(self.client_backlog_end.load(Ordering::Relaxed));
+        backlog_end > self.origin.elapsed() + CLIENT_ACTIVITY_WINDOW
+    }
+
     fn may_start(&self, class: WorkClass) -> bool {
         let (state, now) = (self.state.lock(), Instant::now());
         let is_client_idle =
             now - self.origin >= Duration::from_millis(self.client_activity_end.load(Ordering::Relaxed));
-        let backlog_end = Duration::from_nanos(self.client_backlog_end.load(Ordering::Relaxed));
-        let is_load_light = backlog_end <= now - self.origin + CLIENT_ACTIVITY_WINDOW;
+        let is_load_light = !self.is_client_load_heavy();
         let target_bytes = state.running_bytes / self.target_count;
         match class {
             WorkClass::Reclamation => true,
@@ -260,6 +275,8 @@ mod tests {
     async fn critical_work_goes_first_but_starves_nothing() {
         let (throttle, origin) = (Throttle::new(1), Instant::now());
         let critical = throttle.admit_work(WorkClass::Critical, 1).await;
+        assert!(throttle.admit_order(WorkClass::Rebuild, 1).await.is_none());
+        assert!(throttle.admit_order(WorkClass::Critical, 1).await.is_some());
         assert_eq!(run_operation(&throttle, WorkClass::Scrub, 1, origin).await, ADMISSION_DELAY_MAX);
         drop(critical);
         assert_eq!(run_operation(&throttle, WorkClass::Scrub, usize::MAX, Instant::now()).await, Duration::ZERO);

@@ -10,14 +10,16 @@ use epochstore_protocol::{
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use smallvec::SmallVec;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::context::{Context, create_response_error};
+use crate::context::{Context, PAGE_STRIPE_COUNT_MAX, create_response_error};
 use crate::led_group::{GroupServers, LedGroup};
 use crate::plan::is_readable;
 
 /// Upper bound of the reports of one group that are checked concurrently.
 const CONCURRENT_CHECK_COUNT_MAX: usize = 8;
+/// The pause per page of compared stripes under heavy client load. A group of five million stripes then takes two minutes.
+const LOADED_PAGE_DELAY: Duration = Duration::from_millis(20);
 const CATALOG_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Compares every unverified holder with the index, in one scan. A holder that fails does not stop the others.
@@ -29,8 +31,13 @@ pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers:
     unverified.iter().for_each(|holder| group.damage.lock().begin_verification(holder.server));
     let is_selected = |holders: &[ServerId]| unverified.iter().any(|holder| holders.contains(&holder.server));
     let mut pages = pin!(context.scan_stripes(group.id, is_selected));
-    let (mut remaining, mut outcome) = (unverified.clone(), Ok(()));
+    let (mut remaining, mut outcome, mut compared_count) = (unverified.clone(), Ok(()), 0);
     while let Some((scope, stripes)) = pages.try_next().await? {
+        compared_count += stripes.len();
+        if compared_count >= PAGE_STRIPE_COUNT_MAX && context.throttle.is_client_load_heavy() {
+            compared_count = 0;
+            sleep(LOADED_PAGE_DELAY).await;
+        }
         let calls = remaining.iter().map(|holder| find_missing(context, group, scope, &stripes, holder.server));
         let mut results = join_all(calls).await.into_iter();
         remaining.retain(|_| results.next().is_some_and(|result| result.map_err(|error| outcome = Err(error)).is_ok()));

@@ -6,7 +6,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ContainerId, Error, Generation, GroupId, Result, ServerId, ServerInstance, Span, StridedSpan, StripeId};
+use crate::{
+    ContainerId, Error, Generation, GroupId, RepairOrder, Result, ServerId, ServerInstance, Span, StridedSpan, StripeId,
+};
 
 /// Upper bound of a stripe's data fragment count.
 pub const DATA_FRAGMENT_COUNT_MAX: usize = 16;
@@ -194,6 +196,8 @@ pub enum FragmentRequest {
     /// Gathers from stripes of the scope's container, each with its own group. Answered by `Response::Gathered`.
     /// [`sum_reply_bytes_max`] must fit in a frame's payload.
     GatherBatch(Vec<(GroupId, GatherRequest)>),
+    /// Answered by `Response::Repair`.
+    Repair(Box<RepairOrder>),
 }
 
 impl FragmentRequest {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Commit, ContainerId, CopyId, Epoch, FragmentId, FragmentRequest, Generation, GroupId, MapDelta, MapVersion,
-    PoolReply, PoolRequest, Query, QueryResult, ReadEpoch, Result, ServerInstance, ServerStatus, Span, StripeScope,
+    PoolReply, PoolRequest, Query, QueryResult, ReadEpoch, RepairReply, Result, ServerInstance, ServerStatus, Span,
+    StripeScope,
 };
 
 /// Upper bound of a serialized request or response.
@@ -178,4 +179,6 @@ pub enum Response {
     PoolPeer(Bytes),
     /// For each gather of a batch, the range of the frame's payload that has its reply, or its error.
     Gathered(Vec<Result<Span>>),
+    /// The outcome of a repair order.
+    Repair(RepairReply),
 }

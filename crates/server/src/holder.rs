@@ -51,6 +51,9 @@ impl DataPlane {
                 self.maintenance.handle_deleted_copies();
                 responder.send(Ok(Response::Done));
             }
+            FragmentRequest::Repair(order) => {
+                self.maintenance.handle_repair_order(scope, order, |reply| responder.send(reply.map(Response::Repair)));
+            }
             FragmentRequest::FindMissing(mut fragments) => {
                 fragments
                     .retain(|&fragment| !self.selector.find_target(scope, fragment).contains_fragment(scope, fragment));

@@ -93,6 +93,7 @@ fn classify_fragment_request(scope: StripeScope, request: &FragmentRequest) -> (
             ("fetching a fragment", Right::Read(scope.container))
         }
         FragmentRequest::Delete(_) => ("deleting fragments", Right::Serve),
+        FragmentRequest::Repair(_) => ("ordering a repair", Right::Serve),
         FragmentRequest::FindMissing(_) => ("checking an inventory", Right::Serve),
     }
 }

@@ -26,6 +26,8 @@ use crate::Notification;
 const COMMAND_DELAY_PROBABILITY: f64 = 0.1;
 /// Only an injected fault makes a disk refuse anything.
 const AVAILABLE_BYTES: u64 = 1 << 30;
+/// Every second server reports this much, so it waits longer than the grace period for a server that is down.
+const REPORTED_STORED_BYTES: u64 = 128 << 20;
 
 /// The background work of one server process.
 pub(super) struct ServerProcess {
@@ -182,7 +184,8 @@ impl FragmentStore for LocalServer {
 
     fn get_status(&self) -> StorageStatus {
         let fragment_count = count_injected_fragments(&World::get_current(), self.0.server);
-        StorageStatus { fragment_count, available_bytes: AVAILABLE_BYTES, ..StorageStatus::default() }
+        let stored_bytes = u64::from(self.0.server.0 % 2) * REPORTED_STORED_BYTES;
+        StorageStatus { fragment_count, stored_bytes, available_bytes: AVAILABLE_BYTES, ..StorageStatus::default() }
     }
 
     fn get_retention_pressure(&self) -> RetentionPressure {

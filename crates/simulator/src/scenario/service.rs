@@ -4,13 +4,15 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    CopyId, Epoch, Error, FragmentRequest, GroupRequest, MAP_WAIT_TIMEOUT, MapVersion, PoolReply, PoolRequest, Request,
-    Response, Result, ServerId, ServerInstance, Span, StripeScope, Ticket, UsageLevel,
+    CopyId, Epoch, Error, FragmentRequest, GroupRequest, MAP_WAIT_TIMEOUT, MapVersion, PoolReply, PoolRequest,
+    RepairReply, Request, Response, Result, ServerId, ServerInstance, Span, StripeScope, Ticket, UsageLevel,
 };
 use epochstore_stripe::{HolderGather, verify_fragment};
 use epochstore_transport::Reply;
+use futures::channel::oneshot;
 
 use super::exhaustion::Resource;
+use super::network::build_reset_error;
 use super::observer::has_stale_receipt;
 use super::process::Process;
 use super::server::delete_copies;
@@ -131,6 +133,22 @@ pub(super) async fn handle_fragment_request(
         FragmentRequest::Delete(copies) => {
             delete_copies(world, holder, scope, &copies, "copy deleted by a push");
             Response::Done
+        }
+        FragmentRequest::Repair(order) => {
+            let is_leader = world.get_placement(holder).get_layout(scope.group).get_leader() == Some(holder);
+            let (is_copy, (sender, receiver)) = (order.is_copy(), oneshot::channel());
+            world.call_maintenance(holder, |maintenance| {
+                maintenance.handle_repair_order(scope, order, |reply| _ = sender.send(reply));
+            });
+            let reply = receiver.await.map_err(|_| build_reset_error())?.expect("a leader's order is valid");
+            match reply {
+                RepairReply::Deferred => world.count_event("repair order deferred"),
+                RepairReply::Executed { receipts: Ok(_), .. } if !is_copy && !is_leader => {
+                    world.count_event("fragment decoded by another server than the leader");
+                }
+                RepairReply::Executed { .. } => {}
+            }
+            Response::Repair(reply)
         }
         FragmentRequest::FindMissing(mut fragments) => {
             fragments.retain(|&fragment| world.get_store(holder).get_bytes(scope, fragment).is_none());
