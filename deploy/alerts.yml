@@ -40,7 +40,7 @@ groups:
         expr: >-
           sum by (job) (epochstore_degraded_stripes) > 0
           and sum by (job) (rate(epochstore_rebuilt_stripes_total[10m])) == 0
-        for: 10m
+        for: 15m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} stripes of {{ $labels.job }} are degraded, and none is being rebuilt."
@@ -85,6 +85,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A share of the catalog of {{ $labels.job }} is {{ $value | humanizePercentage }} full. See `epochstore status --json`."
+      - alert: EpochstoreScrubOverdue
+        expr: epochstore_scrub_age_seconds > 3 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not completed a scrub for {{ $value | humanizeDuration }}. See its log."
       - alert: EpochstoreWrongClock
         expr: abs(epochstore_clock_offset_seconds) > 5
         for: 5m

@@ -110,6 +110,10 @@ pub struct PoolStatus {
     pub rewritten_bytes: u64,
     /// Bytes that the scrub verified since the servers started.
     pub scrubbed_bytes: u64,
+    /// The highest `scrub_age_seconds` among the servers that have one.
+    pub scrub_age_seconds: Option<u64>,
+    /// Count of the servers that have not completed a scrub since they started.
+    pub unscrubbed_server_count: usize,
     /// Count of fragments that failed verification since the servers started.
     pub corrupt_fragment_count: u64,
     /// The space of each container.
@@ -171,6 +175,8 @@ pub struct ServerSummary {
     pub index_memory_limit_bytes: Option<u64>,
     /// Its wall clock minus the median of the servers' clocks, if it answered.
     pub clock_offset_seconds: Option<i64>,
+    /// The time since its last complete scrub ended, if it answered and has completed one since it started.
+    pub scrub_age_seconds: Option<u64>,
     /// The address of its Prometheus endpoint, if it answered and has one.
     pub metrics_address: Option<String>,
 }
@@ -274,6 +280,7 @@ fn aggregate_status(
             index_memory_bytes: report.map(|report| report.index_memory_bytes),
             index_memory_limit_bytes: report.map(|report| report.index_memory_limit_bytes),
             clock_offset_seconds: report.map(|report| report.clock_offset_seconds),
+            scrub_age_seconds: report.and_then(|report| get_scrub_age_seconds(report)),
             metrics_address: report.and_then(|report| resolve_metrics_address(&report.metrics_address, &entry.address)),
         });
     }
@@ -333,6 +340,8 @@ impl PoolStatus {
         self.rebuilt_stripes_per_second += report.maintenance.rebuilt_stripes_per_second;
         self.rewritten_bytes += report.maintenance.rewritten_bytes;
         self.scrubbed_bytes += report.maintenance.scrubbed_bytes;
+        self.scrub_age_seconds = self.scrub_age_seconds.max(get_scrub_age_seconds(report));
+        self.unscrubbed_server_count += usize::from(report.maintenance.complete_scrub_count == 0);
         self.corrupt_fragment_count += report.maintenance.corrupt_fragment_count;
     }
 
@@ -375,6 +384,10 @@ impl PoolStatus {
         self.rebuild_seconds_remaining = (remaining_count > 0 && self.rebuilt_stripes_per_second > 0)
             .then(|| remaining_count as f64 / self.rebuilt_stripes_per_second as f64);
     }
+}
+
+fn get_scrub_age_seconds(report: &ServerStatus) -> Option<u64> {
+    (report.maintenance.complete_scrub_count > 0).then_some(report.maintenance.scrub_age_seconds)
 }
 
 /// Replaces a wildcard in `metrics_address` with the host of `server_address`, so that it can be scraped as shown.

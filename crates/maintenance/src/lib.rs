@@ -16,7 +16,7 @@
 //! | `inventory_change` | holder | reports a lost or regained device to the leaders |
 //! | `dead_clients` | holder | deletes the uncommitted fragments of dead clients when another one needs the space |
 //! | `replacements` | leader | deletes the staging arrays of dead clients |
-//! | `scrub` | both | verifies stored fragments, index replicas and parity |
+//! | `scrub`, `scrub_pacer` | both | verifies stored fragments, index replicas and parity |
 //! | `pressure` | both | reports a shortage of space or index memory |
 //! | `throttle` | both | bounds memory, and yields to clients |
 
@@ -38,6 +38,7 @@ mod repair;
 mod replacements;
 mod rewrite;
 mod scrub;
+mod scrub_pacer;
 mod status;
 mod sweep;
 mod throttle;
@@ -107,7 +108,7 @@ pub struct MaintenanceOptions {
     pub placements: watch::Receiver<Arc<Placement>>,
     /// Its newest catalog.
     pub catalogs: watch::Receiver<Arc<Catalog>>,
-    /// The time between the starts of two background scrubs. Each spreads its reads over this time. `None` disables them.
+    /// The time between the starts of two background scrubs. Each ends within this time. `None` disables them.
     pub scrub_interval: Option<Duration>,
     /// Writes the pool service's files again from memory. Every scrub calls it.
     pub rewrite_pool_files: FileRewriter,

@@ -5,29 +5,35 @@
 //! finds a writer that stored wrong parity under a valid checksum. Rebuild repairs what either finds.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, FRAGMENT_BYTES_MAX, FragmentId, GroupId, Request, Result, StripeId, StripeLocation, StripeScope,
+    Error, FRAGMENT_BYTES_MAX, FragmentId, Request, Result, StripeId, StripeLocation, StripeScope,
 };
 use epochstore_storage::Target;
 use epochstore_stripe::{rebuild_fragments, verify_fragment};
-use futures::future::try_join_all;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::future::{join_all, try_join_all};
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::FileRewriter;
+use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::plan::is_reachable;
+use crate::scrub_pacer::{ScrubPacer, ScrubSize};
 use crate::throttle::WorkClass;
 
 /// The first background scrub starts this long after the process, or after one interval if that is shorter.
 const START_DELAY: Duration = Duration::from_secs(10 * 60);
-/// Upper bound of the pause between two items, so that a nearly empty server finishes early.
-const PAUSE_MAX: Duration = Duration::from_secs(10);
-/// Upper bound of the items that a requested scrub verifies concurrently.
-const CONCURRENT_ITEM_COUNT_MAX: usize = 16;
+/// Upper bound of the fragments of one target that are verified concurrently.
+const CONCURRENT_FRAGMENT_COUNT_MAX: usize = 16;
+/// The same for the stripes that a server leads, per target.
+const CONCURRENT_STRIPE_COUNT_MAX: usize = 4;
+/// A pass takes hours, in which some holder or leader fails. These attempts at an item outlast its failover.
+const ATTEMPT_COUNT_MAX: usize = 8;
 /// A requested scrub waits this long for compaction to empty the damaged segments.
 const EVACUATION_TIMEOUT: Duration = Duration::from_secs(60);
 const EVACUATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,10 +56,7 @@ pub(crate) async fn run_background_scrubs(context: Arc<Context>) {
     sleep(START_DELAY.min(interval)).await;
     loop {
         let start = Instant::now();
-        // A server leads at most a third as many stripes as it holds fragments, so both parts fit in the interval.
-        let fragment_count: u64 = context.targets.iter().map(|target| target.get_status().fragment_count).sum();
-        let pause = interval.div_f64(2.0 * fragment_count.max(1) as f64).min(PAUSE_MAX);
-        if let Err(error) = (Scrub { context: &context, pause: Some(pause) }).verify_all().await {
+        if let Err(error) = Scrub::new(&context, Some(interval)).verify_all().await {
             tracing::warn!(%error, "the background scrub could not verify everything");
         }
         sleep_until(start + interval).await;
@@ -62,7 +65,7 @@ pub(crate) async fn run_background_scrubs(context: Arc<Context>) {
 
 pub(crate) async fn run_requested_scrub(context: &Context) -> Result<()> {
     let _exclusive = context.scrub.requested.lock().await;
-    let outcome = Scrub { context, pause: None }.verify_all().await;
+    let outcome = Scrub::new(context, None).verify_all().await;
     let deadline = Instant::now() + EVACUATION_TIMEOUT;
     while context.targets.iter().any(Target::has_damaged_segments) {
         if Instant::now() >= deadline {
@@ -73,82 +76,130 @@ pub(crate) async fn run_requested_scrub(context: &Context) -> Result<()> {
     outcome
 }
 
-#[derive(Clone, Copy)]
+/// One pass.
 struct Scrub<'a> {
     context: &'a Context,
-    /// The pause before each item of a background scrub.
-    pause: Option<Duration>,
+    /// The time that a background scrub may take.
+    interval: Option<Duration>,
+    /// Once an item has failed, the pass is incomplete, and no other is attempted twice.
+    has_failed: AtomicBool,
 }
 
-impl Scrub<'_> {
-    /// Continues after errors, and returns the first.
-    async fn verify_all(self) -> Result<()> {
-        let mut outcome = (self.context.scrub.rewrite_pool_files)().await;
-        for target in &self.context.targets {
-            for replica in target.verify_replicas().await {
-                tracing::warn!(group = %replica.group, "an index replica is corrupt on disk and will be rewritten");
-                self.context.hosts.rewrite_replica(replica);
-            }
-            for scope in self.rotate_items(target.list_scopes()) {
-                let copies = stream::iter(target.list_copies(scope));
-                let checks = copies.map(|copy| self.verify_copy(target, scope, copy.fragment));
-                outcome = outcome.and(self.run_checks(checks).await);
-            }
-        }
-        for group in self.rotate_items(self.context.hosts.list_served_groups()) {
-            outcome = outcome.and(self.verify_group(group).await);
-        }
+impl<'a> Scrub<'a> {
+    fn new(context: &'a Context, interval: Option<Duration>) -> Self {
+        Self { context, interval, has_failed: AtomicBool::new(false) }
+    }
+
+    /// Verifies all targets and the parity concurrently. It continues after errors, and returns the first.
+    async fn verify_all(&self) -> Result<()> {
+        let outcome = (self.context.scrub.rewrite_pool_files)().await;
+        let targets = join_all(self.context.targets.iter().map(|target| self.verify_target(target)));
+        let (target_outcomes, parity_outcome) = tokio::join!(targets, self.verify_groups());
         epochstore_stripe::release_buffers();
-        outcome
+        target_outcomes.into_iter().fold(outcome, Result::and).and(parity_outcome)?;
+        self.context.counters.record_complete_scrub();
+        Ok(())
+    }
+
+    async fn verify_target(&self, target: &Target) -> Result<()> {
+        for replica in target.verify_replicas().await {
+            tracing::warn!(group = %replica.group, "an index replica is corrupt on disk and will be rewritten");
+            self.context.hosts.rewrite_replica(replica);
+        }
+        let get_size = || {
+            let status = target.get_status();
+            ScrubSize { item_count: status.fragment_count, byte_count: status.stored_bytes }
+        };
+        let scopes = stream::iter(self.rotate_items(target.list_scopes()));
+        let copies =
+            scopes.flat_map(|scope| stream::iter(target.list_copies(scope)).map(move |copy| (scope, copy.fragment)));
+        let verify_item = |(scope, fragment)| self.verify_copy(target, scope, fragment);
+        self.verify_items(copies.boxed(), CONCURRENT_FRAGMENT_COUNT_MAX, get_size, verify_item).await
+    }
+
+    async fn verify_groups(&self) -> Result<()> {
+        let groups = self.rotate_items(self.context.hosts.list_served_groups());
+        let get_size = || {
+            let mut size = ScrubSize::default();
+            for &group in &groups {
+                self.context.hosts.inspect_group(group, &mut |view| {
+                    for usage in view.index.list_containers().into_iter().map(|id| view.index.get_usage(id, None)) {
+                        size.item_count += usage.stripe_count;
+                        size.byte_count += usage.stored_bytes;
+                    }
+                });
+            }
+            size
+        };
+        // A scan fails only if the group has a new leader, whose next pass covers it.
+        let pages = stream::iter(groups.clone()).flat_map(|group| self.context.scan_stripes(group, |_| true));
+        let stripes = pages
+            .flat_map(stream::iter)
+            .flat_map(|(scope, stripes)| stream::iter(stripes).map(move |stripe| (scope, stripe.id)));
+        let concurrent_count = CONCURRENT_STRIPE_COUNT_MAX * self.context.targets.len().max(1);
+        self.verify_items(stripes.boxed(), concurrent_count, get_size, |(scope, stripe)| {
+            self.verify_parity(scope, stripe)
+        })
+        .await
     }
 
     /// Starts at another item in each incarnation, so that frequent restarts leave no item unverified forever.
-    fn rotate_items<T>(self, mut items: Vec<T>) -> Vec<T> {
+    fn rotate_items<T>(&self, mut items: Vec<T>) -> Vec<T> {
         let first_index = (self.context.instance.incarnation.0 as usize).checked_rem(items.len()).unwrap_or(0);
         items.rotate_left(first_index);
         items
     }
 
-    async fn run_checks(self, checks: impl Stream<Item: Future<Output = Result<()>>>) -> Result<()> {
-        let paced = checks.map(|check| async move {
-            if let Some(pause) = self.pause {
-                sleep(pause).await;
+    /// Calls `verify_item`, which returns the bytes that it has read, for each of `items`.
+    async fn verify_items<T: Copy, F: Future<Output = Result<u64>>>(
+        &self,
+        items: BoxStream<'_, T>,
+        concurrent_count: usize,
+        get_size: impl Fn() -> ScrubSize + Send + Sync,
+        verify_item: impl Fn(T) -> F,
+    ) -> Result<()> {
+        let pacer = &self.interval.map(|interval| ScrubPacer::new(&self.context.throttle, interval, get_size));
+        let verify_item = &verify_item;
+        let checks = items.map(|item| async move {
+            if let Some(pacer) = pacer {
+                pacer.wait_for_budget().await;
             }
-            check.await
+            let (mut result, mut backoff) = (verify_item(item).await, Backoff::default());
+            for _ in 1..ATTEMPT_COUNT_MAX {
+                if result.is_err() && !self.has_failed.load(Ordering::Relaxed) {
+                    backoff.wait_after_failure().await;
+                    result = verify_item(item).await;
+                }
+            }
+            self.has_failed.fetch_or(result.is_err(), Ordering::Relaxed);
+            if let Some(pacer) = pacer {
+                pacer.record_item(*result.as_ref().unwrap_or(&FRAGMENT_BYTES_MAX.into()));
+            }
+            result.map(|byte_count| self.context.counters.add_scrubbed_bytes(byte_count))
         });
-        let results = paced.buffer_unordered(if self.pause.is_some() { 1 } else { CONCURRENT_ITEM_COUNT_MAX });
+        let results = checks.buffer_unordered(concurrent_count);
         results.fold(Ok(()), |outcome, result| std::future::ready(outcome.and(result))).await
     }
 
-    async fn verify_copy(self, target: &Target, scope: StripeScope, fragment: FragmentId) -> Result<()> {
+    async fn verify_copy(&self, target: &Target, scope: StripeScope, fragment: FragmentId) -> Result<u64> {
         let permit = self.context.throttle.admit_work(WorkClass::Scrub, FRAGMENT_BYTES_MAX as usize).await;
-        let result = target.read_fragment(scope, fragment, &[]).await.and_then(|stored| {
-            self.context.counters.add_scrubbed_bytes(stored.len() as u64);
-            verify_fragment(fragment, &stored)
-        });
+        let stored = target.read_fragment(scope, fragment, &[]).await;
+        let byte_count = stored.as_ref().map_or(0, |stored| stored.len() as u64);
+        let result = stored.and_then(|stored| verify_fragment(fragment, &stored));
         drop(permit);
         if result.is_ok() || !target.contains_fragment(scope, fragment) && result == Err(Error::FragmentNotFound) {
-            return Ok(());
+            return Ok(byte_count);
         }
         let leader = self.context.get_placement().find_layout(scope.group).and_then(|layout| layout.get_leader());
         let leader = leader.ok_or_else(|| Error::Unavailable(format!("group {} has no leader", scope.group)))?;
-        self.context.session.call_server(leader, Request::ReportBadFragment { scope, fragment }).await.map(drop)
+        self.context.session.call_server(leader, Request::ReportBadFragment { scope, fragment }).await?;
+        Ok(byte_count)
     }
 
-    async fn verify_group(self, group: GroupId) -> Result<()> {
-        let pages = self.context.scan_stripes(group, |_| true);
-        let stripes = pages.map_ok(|(scope, stripes)| stream::iter(stripes).map(move |stripe| Ok((scope, stripe))));
-        let checks = stripes.try_flatten().map(|item: Result<_>| async move {
-            let (scope, stripe) = item?;
-            self.verify_parity(scope, stripe.id).await
-        });
-        self.run_checks(checks).await
-    }
-
-    async fn verify_parity(self, scope: StripeScope, stripe: StripeId) -> Result<()> {
+    async fn verify_parity(&self, scope: StripeScope, stripe: StripeId) -> Result<u64> {
         // A background scrub reaches a stripe long after it listed it, so the location is read again.
-        let stripe = self.context.read_group(scope.group, |view| view.index.get_stripe(scope.container, stripe))?;
-        let (Some(stripe), Some(group)) = (stripe, self.context.get_group(scope.group)) else { return Ok(()) };
+        let stripe = self.context.read_group(scope.group, |view| view.index.get_stripe(scope.container, stripe));
+        let (Ok(Some(stripe)), Some(group)) = (stripe, self.context.get_group(scope.group)) else { return Ok(0) };
         let _permit = self.context.throttle.admit_work(WorkClass::Scrub, stripe.shape.payload_bytes as usize).await;
         let mut sources = Vec::new();
         for (index, stored) in self.fetch_reachable(scope, &stripe).await? {
@@ -157,11 +208,13 @@ impl Scrub<'_> {
                 None => group.insert_report(scope.container, FragmentId { stripe: stripe.id, index }),
             }
         }
-        self.context.counters.add_scrubbed_bytes(sources.iter().map(|(_, stored)| stored.len() as u64).sum());
+        let byte_count = sources.iter().map(|(_, stored)| stored.len() as u64).sum();
         let parities: Vec<_> = sources.iter().filter(|(index, _)| *index >= stripe.shape.data_count).collect();
         let indexes: Vec<_> = parities.iter().map(|(index, _)| *index).collect();
         // Rebuild counts a stripe that cannot be decoded.
-        let Ok(expected) = rebuild_fragments(stripe.id, stripe.shape, &sources, &indexes) else { return Ok(()) };
+        let Ok(expected) = rebuild_fragments(stripe.id, stripe.shape, &sources, &indexes) else {
+            return Ok(byte_count);
+        };
         for ((index, stored), expected) in parities.into_iter().zip(expected) {
             if expected.parts.concat() != *stored {
                 tracing::warn!(stripe = %stripe.id, index, "a parity fragment does not match the data fragments");
@@ -169,11 +222,11 @@ impl Scrub<'_> {
                 group.record_damage((scope.container, stripe.id), stripe.holders[usize::from(*index)]);
             }
         }
-        Ok(())
+        Ok(byte_count)
     }
 
     /// Fetches the fragments on reachable holders. `None` stands for a missing or corrupt one.
-    async fn fetch_reachable(self, scope: StripeScope, stripe: &StripeLocation) -> Result<Vec<(u8, Option<Bytes>)>> {
+    async fn fetch_reachable(&self, scope: StripeScope, stripe: &StripeLocation) -> Result<Vec<(u8, Option<Bytes>)>> {
         let placement = self.context.get_placement();
         let indexes = (0..).zip(&stripe.holders).filter(|(_, holder)| is_reachable(placement.get_map(), **holder));
         let indexes: Vec<u8> = indexes.map(|(index, _)| index).collect();

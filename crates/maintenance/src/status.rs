@@ -18,19 +18,29 @@ use crate::plan::{count_unreadable_fragments, is_reachable, is_readable};
 /// The time over which the rebuild rate is averaged.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 struct CounterState {
+    /// The end of the last complete scrub, or the start of the process.
+    scrub_time: Instant,
     status: MaintenanceStatus,
     /// The start of the current rate window, and `rebuilt_stripe_count` at that time.
     window: Option<(Instant, u64)>,
 }
 
-#[derive(Default)]
 pub(crate) struct Counters(Mutex<CounterState>);
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self(Mutex::new(CounterState {
+            scrub_time: Instant::now(),
+            status: MaintenanceStatus::default(),
+            window: None,
+        }))
+    }
+}
 
 impl Counters {
     pub fn add_rebuilt_stripes(&self, stripe_count: u64) {
-        let CounterState { status, window } = &mut *self.0.lock();
+        let CounterState { status, window, .. } = &mut *self.0.lock();
         let (start, start_count) = *window.get_or_insert((Instant::now(), status.rebuilt_stripe_count));
         status.rebuilt_stripe_count += stripe_count;
         if start.elapsed() >= RATE_WINDOW {
@@ -48,6 +58,12 @@ impl Counters {
         self.0.lock().status.scrubbed_bytes += byte_count;
     }
 
+    pub fn record_complete_scrub(&self) {
+        let mut state = self.0.lock();
+        state.scrub_time = Instant::now();
+        state.status.complete_scrub_count += 1;
+    }
+
     pub fn add_corrupt_fragment(&self) {
         self.0.lock().status.corrupt_fragment_count += 1;
     }
@@ -56,7 +72,8 @@ impl Counters {
         let state = self.0.lock();
         let is_rate_current = state.window.is_some_and(|(start, _)| start.elapsed() < RATE_WINDOW * 3);
         let rebuilt_stripes_per_second = if is_rate_current { state.status.rebuilt_stripes_per_second } else { 0 };
-        MaintenanceStatus { rebuilt_stripes_per_second, ..state.status }
+        let scrub_age_seconds = state.scrub_time.elapsed().as_secs();
+        MaintenanceStatus { rebuilt_stripes_per_second, scrub_age_seconds, ..state.status }
     }
 }
 

@@ -6,8 +6,9 @@
 //! a smaller budget of bytes in flight per target. Devices and links serve their users in proportion to the bytes that
 //! each has queued, so the budget is a share of any hardware's rate. `journal/rebuild.md` has the measurements.
 //!
-//! Aggregation and scrub restore no redundancy, and yield to any client request: they run one at a time, and each
-//! operation is followed by a pause proportional to its duration.
+//! Scrub has a smaller budget of the same kind, and limits its own rate.
+//!
+//! Aggregation yields to any client request: it runs one operation at a time, each followed by a pause of its duration.
 //!
 //! The head of a queue waits at most [`ADMISSION_DELAY_MAX`] for other work, so no class starves.
 
@@ -15,8 +16,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout};
 
 /// Upper bound of the bytes in flight, per target. Holders merge more of the reads if more are queued.
 const TARGET_BYTES_MAX: usize = 128 << 20;
@@ -30,6 +31,8 @@ const REQUEST_BYTES_MIN: usize = 8 << 10;
 const REBUILD_BUDGET_BYTES: usize = 4 << 20;
 /// The same for stripes without redundancy.
 const CRITICAL_BUDGET_BYTES: usize = 16 << 20;
+/// The same for scrub, which counts each fragment with the largest size.
+const SCRUB_BUDGET_BYTES: usize = 2 << 20;
 const ADMISSION_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Far below the timeouts of the session that waits for the reply.
 const ORDER_ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,25 +51,21 @@ pub(crate) enum WorkClass {
     Scrub,
 }
 
-impl WorkClass {
-    /// Returns the pause after an operation as a multiple of its duration, while clients are active.
-    fn get_pause_factor(self) -> u32 {
-        match self {
-            Self::Critical | Self::Reclamation | Self::Rebuild => 0,
-            Self::Aggregation => 1,
-            Self::Scrub => 9,
-        }
-    }
-}
-
 #[derive(Default)]
 struct State {
+    /// The end of the pause after the last aggregation.
     pause_end: Option<Instant>,
-    running_count: usize,
-    /// The bytes that running operations hold.
+    /// The bytes that running operations hold, apart from scrub.
     running_bytes: usize,
+    scrub_bytes: usize,
     /// Count of critical operations that are waiting or running.
     critical_count: usize,
+}
+
+impl State {
+    fn get_running_bytes_mut(&mut self, class: WorkClass) -> &mut usize {
+        if class == WorkClass::Scrub { &mut self.scrub_bytes } else { &mut self.running_bytes }
+    }
 }
 
 pub(crate) struct Throttle {
@@ -80,7 +79,9 @@ pub(crate) struct Throttle {
     /// First-in, first-out queues, so that only one operation of each polls.
     critical_queue: tokio::sync::Mutex<()>,
     rebuild_queue: tokio::sync::Mutex<()>,
-    normal_queue: tokio::sync::Mutex<()>,
+    aggregation_queue: tokio::sync::Mutex<()>,
+    scrub_queue: tokio::sync::Mutex<()>,
+    operation_ended: Notify,
     memory: Semaphore,
 }
 
@@ -104,7 +105,9 @@ impl Throttle {
             state: Mutex::default(),
             critical_queue: tokio::sync::Mutex::new(()),
             rebuild_queue: tokio::sync::Mutex::new(()),
-            normal_queue: tokio::sync::Mutex::new(()),
+            aggregation_queue: tokio::sync::Mutex::new(()),
+            scrub_queue: tokio::sync::Mutex::new(()),
+            operation_ended: Notify::new(),
             memory: Semaphore::new(TARGET_BYTES_MAX * target_count),
         }
     }
@@ -136,18 +139,17 @@ impl Throttle {
             WorkClass::Reclamation => None,
             WorkClass::Critical => Some(self.critical_queue.lock().await),
             WorkClass::Rebuild => Some(self.rebuild_queue.lock().await),
-            WorkClass::Aggregation | WorkClass::Scrub => Some(self.normal_queue.lock().await),
+            WorkClass::Aggregation => Some(self.aggregation_queue.lock().await),
+            WorkClass::Scrub => Some(self.scrub_queue.lock().await),
         };
         let deadline = Instant::now() + ADMISSION_DELAY_MAX;
         while !self.may_start(class) && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
+            _ = timeout(POLL_INTERVAL, self.operation_ended.notified()).await;
         }
         let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         permit.memory = self.memory.acquire_many(permit_count).await.ok();
         permit.start = Some(Instant::now());
-        let mut state = self.state.lock();
-        state.running_count += 1;
-        state.running_bytes += byte_count;
+        *self.state.lock().get_running_bytes_mut(class) += byte_count;
         permit
     }
 
@@ -176,8 +178,9 @@ impl Throttle {
             WorkClass::Critical => is_load_light || target_bytes < CRITICAL_BUDGET_BYTES,
             _ if state.critical_count > 0 => false,
             WorkClass::Rebuild => is_load_light || target_bytes < REBUILD_BUDGET_BYTES,
-            WorkClass::Aggregation | WorkClass::Scrub => {
-                is_client_idle || state.running_count == 0 && state.pause_end.is_none_or(|end| end <= now)
+            WorkClass::Scrub => is_load_light || state.scrub_bytes / self.target_count < SCRUB_BUDGET_BYTES,
+            WorkClass::Aggregation => {
+                is_client_idle || state.running_bytes == 0 && state.pause_end.is_none_or(|end| end <= now)
             }
         }
     }
@@ -188,9 +191,12 @@ impl Drop for WorkPermit<'_> {
         let mut state = self.throttle.state.lock();
         state.critical_count -= usize::from(self.class == WorkClass::Critical);
         if let Some(start) = self.start {
-            state.running_count -= 1;
-            state.running_bytes -= self.byte_count;
-            state.pause_end = Some(Instant::now() + start.elapsed() * self.class.get_pause_factor());
+            *state.get_running_bytes_mut(self.class) -= self.byte_count;
+            if self.class == WorkClass::Aggregation {
+                state.pause_end = Some(Instant::now() + start.elapsed());
+            }
+            drop(state);
+            self.throttle.operation_ended.notify_waiters();
         }
     }
 }
@@ -198,6 +204,7 @@ impl Drop for WorkPermit<'_> {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -228,7 +235,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn rebuild_concurrency_follows_the_client_byte_rate_per_target() {
+    async fn concurrency_follows_the_client_byte_rate_per_target() {
         for (class, target_count, requests_per_second, request_bytes, expected_count) in [
             (WorkClass::Rebuild, 1, 7, 128 << 10, 100),
             (WorkClass::Critical, 1, 7, 128 << 10, 100),
@@ -238,6 +245,8 @@ mod tests {
             (WorkClass::Rebuild, 4, 100, 128 << 10, 100),
             (WorkClass::Rebuild, 4, 400, 128 << 10, 16),
             (WorkClass::Critical, 4, 400, 128 << 10, 64),
+            (WorkClass::Scrub, 1, 7, 128 << 10, 100),
+            (WorkClass::Scrub, 4, 400, 128 << 10, 8),
         ] {
             let (throttle, origin) = (Throttle::new(target_count), Instant::now());
             for index in 0..3 * requests_per_second {
@@ -250,13 +259,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn scrub_pauses_while_clients_are_active_and_does_not_delay_rebuild() {
+    async fn aggregation_pauses_while_clients_are_active_and_does_not_delay_rebuild() {
         let (throttle, origin) = (Throttle::new(1), Instant::now());
         throttle.record_client_request(1);
-        let admitted = join_all((0..2).map(|_| run_operation(&throttle, WorkClass::Scrub, 1, origin))).await;
-        assert_eq!(admitted, [0, 10].map(|count| OPERATION_DURATION * count));
+        let admitted = join_all((0..2).map(|_| run_operation(&throttle, WorkClass::Aggregation, 1, origin))).await;
+        assert_eq!(admitted, [0, 2].map(|count| OPERATION_DURATION * count));
         let origin = Instant::now();
-        let operations = [WorkClass::Scrub, WorkClass::Rebuild].map(|class| run_operation(&throttle, class, 1, origin));
+        let operations =
+            [WorkClass::Aggregation, WorkClass::Rebuild].map(|class| run_operation(&throttle, class, 1, origin));
         let admitted = join_all(operations).await;
         assert!(admitted[0] >= OPERATION_DURATION && admitted[1].is_zero(), "{admitted:?}");
     }

@@ -154,6 +154,10 @@ pub struct MaintenanceStatus {
     pub rewritten_bytes: u64,
     /// Bytes that the scrub verified.
     pub scrubbed_bytes: u64,
+    /// Count of the scrubs that verified everything.
+    pub complete_scrub_count: u64,
+    /// The time since the last of them ended, or without one, since the process started.
+    pub scrub_age_seconds: u64,
     /// Count of fragments that failed verification.
     pub corrupt_fragment_count: u64,
 }

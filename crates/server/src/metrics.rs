@@ -222,6 +222,8 @@ fn list_metrics(status: &ServerStatus, map: &PoolMap) -> Vec<(&'static str, &'st
         ("rebuilt_stripes_total", "Stripes that rebuild repaired or moved.", maintenance.rebuilt_stripe_count),
         ("rewritten_bytes_total", "Payload bytes that aggregation rewrote.", maintenance.rewritten_bytes),
         ("scrubbed_bytes_total", "Bytes that the scrub verified.", maintenance.scrubbed_bytes),
+        ("scrubs_total", "Scrubs that verified everything.", maintenance.complete_scrub_count),
+        ("scrub_age_seconds", "Time since the last complete scrub, or else the start.", maintenance.scrub_age_seconds),
         ("corrupt_fragments_total", "Fragments that failed verification.", maintenance.corrupt_fragment_count),
     ];
     let latency = Duration::from_micros(storage.commit_latency_microseconds).as_secs_f64();

@@ -68,6 +68,7 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
         ("slow", describe_servers(status, &status.slow_servers)),
         ("pool service", Some(service)),
         ("rebuild", describe_rebuild(status)),
+        ("scrub", describe_scrub(status)),
         (
             "corruption",
             (status.corrupt_fragment_count > 0).then(|| format!("{} fragments found", status.corrupt_fragment_count)),
@@ -155,6 +156,14 @@ fn describe_rebuild(status: &PoolStatus) -> Option<String> {
     let progress = progress.unwrap_or_else(|| "starting".to_owned());
     (degraded_stripe_count + misplaced_stripe_count > 0)
         .then(|| format!("{degraded_stripe_count} degraded and {misplaced_stripe_count} misplaced stripes; {progress}"))
+}
+
+fn describe_scrub(status: &PoolStatus) -> Option<String> {
+    let age = status.scrub_age_seconds.map(|seconds| HumanDuration(Duration::from_secs(seconds)));
+    let completed = age.map(|age| format!("completed at most {age} ago"));
+    let server_count = status.unscrubbed_server_count;
+    let pending = (server_count > 0).then(|| format!("not completed on {server_count} servers since their start"));
+    completed.into_iter().chain(pending).reduce(|completed, pending| format!("{completed}; {pending}"))
 }
 
 fn format_container_row(space: &ContainerSpace) -> [String; 5] {

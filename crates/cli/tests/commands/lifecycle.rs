@@ -48,7 +48,10 @@ fn server_with_a_deleted_data_directory_is_rebuilt() {
     assert_eq!(cluster.find_pid(1).unwrap(), untouched_pid);
     shell.get_text("wait --timeout 60");
     assert_eq!(shell.get_status()["degraded_stripe_count"], 0);
+    assert!(shell.get_text("status").contains("scrub         not completed on "));
     assert!(shell.get_text("pool scrub").contains("found 0 corrupt fragments"));
+    let status = shell.get_text("status");
+    assert!(status.contains("scrub         completed at most ") && !status.contains("not completed"), "{status}");
 
     cluster.kill_servers([5, 6]).unwrap();
     assert!(shell.get_bytes("get storm/a") == data);

@@ -1,8 +1,9 @@
 //! Failure, return, drain and extension.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use epochstore_client::{Error, PoolStatus, ServerId};
+use bytes::Bytes;
+use epochstore_client::{ArrayDefinition, ContainerOptions, Error, PoolStatus, ServerId};
 
 use crate::harness::{ARRAY_BYTES, TestPool, list_files};
 
@@ -31,6 +32,30 @@ async fn a_server_that_returns_within_the_grace_period_keeps_its_fragments() {
     test.wait_for_status(|status| status.servers_down == 1 && status.degraded_stripe_count > 0).await;
     test.start_servers();
     assert_eq!(test.settle_and_audit().await.rebuilt_stripe_count, 0);
+}
+
+#[tokio::test]
+async fn a_server_with_more_data_gets_a_longer_delay_than_the_grace_period() {
+    let test = TestPool::start_filled(5).await;
+    // Three copies put 192 MiB on each server, which gives a delay of 12 s.
+    let options = ContainerOptions { redundancy: "3x".parse().unwrap(), ..ContainerOptions::default() };
+    let container = test.pool.create_container("large", options).await.unwrap();
+    let array = container.create_array("field", ArrayDefinition::new_byte_array()).await.unwrap();
+    let payload = Bytes::from(vec![7; 16 << 20]);
+    for index in 0..20 {
+        array.write_bytes(index * payload.len() as u64, payload.clone()).await.unwrap();
+    }
+    let get_remaining_seconds = |status: &PoolStatus| {
+        status.rebuild_obstacle.as_ref()?.strip_prefix("server 4 has ")?.split(' ').next()?.parse::<u64>().ok()
+    };
+    test.cluster.kill_server(4).unwrap();
+    let kill_time = Instant::now();
+    test.wait_for_status(|status| get_remaining_seconds(status).is_some()).await;
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let status = test.pool.get_status().await.unwrap();
+    assert!(status.rebuilt_stripe_count == 0 || kill_time.elapsed() > Duration::from_secs(9), "{status:?}");
+    assert!(kill_time.elapsed().as_secs() + get_remaining_seconds(&status).unwrap_or(0) >= 9, "{status:?}");
+    assert!(test.settle_and_audit().await.rebuilt_stripe_count > 0);
 }
 
 #[tokio::test]
