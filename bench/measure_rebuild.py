@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Measure the rebuild rate of a local pool under each client load. Needs the `epochstore` Python package."""
+"""Measure the rebuild of a server under each client load. Needs the `epochstore` Python package."""
 
 from __future__ import annotations
 
 import argparse
+import contextlib
 import random
 import statistics
 import threading
@@ -12,20 +13,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import epochstore
+from rebuild_links import start_linked_pool
 from soak_pool import MEBIBYTE, LocalPool, Record, print_record, start_pool
 
 LOADS = ["idle", "reads", "critical-reads", "writes"]
-SERVER_COUNT = 24
-DATA_BYTES = 1024 * MEBIBYTE
-WRITE_BYTES = 8 * MEBIBYTE
-WRITER_COUNT = 32
+WRITE_BYTES = 4 * MEBIBYTE
+WRITER_COUNT = 64
 # One read is 128 KiB in scattered ranges, as for a time series.
 RANGE_BYTES = 8 << 10
 READ_RANGE_COUNT = 16
 READS_PER_SECOND = 7
-# Writers start shortly before the end of the grace period of 5 s.
-WRITE_DELAY_SECONDS = 4.6
-POLL_SECONDS = 0.03
+# Rebuild starts this long after an exclusion, unless a stripe has no redundancy left.
+GRACE_SECONDS = 5
+WRITE_LEAD_SECONDS = 0.5
+POLL_SECONDS = 0.1
 TIMEOUT_SECONDS = 300
 
 
@@ -37,71 +38,96 @@ def write_data(array: epochstore.ByteArray, start_offset: int, byte_count: int) 
     return {"write_mib_per_second": byte_count / MEBIBYTE / (time.monotonic() - start_time)}
 
 
-def read_periodically(array: epochstore.ByteArray, is_finished: threading.Event) -> Record:
+def read_periodically(array: epochstore.ByteArray, data_bytes: int, is_finished: threading.Event) -> Record:
     generator = random.Random(0)
     durations: list[float] = []
     while not durations or not is_finished.wait(max(0, 1 / READS_PER_SECOND - durations[-1])):
         start_time = time.monotonic()
-        offsets = [generator.randrange(0, DATA_BYTES, RANGE_BYTES) for _ in range(READ_RANGE_COUNT)]
+        offsets = [generator.randrange(0, data_bytes, RANGE_BYTES) for _ in range(READ_RANGE_COUNT)]
         with ThreadPoolExecutor(READ_RANGE_COUNT) as executor:
             list(executor.map(lambda offset: array.read(offset, RANGE_BYTES), offsets))
         durations.append(time.monotonic() - start_time)
     return {"read_ms": 1000 * statistics.median(durations), "read_ms_max": 1000 * max(durations)}
 
 
-def measure_rebuild(pool: LocalPool, array: epochstore.ByteArray, load: str) -> None:
-    """Time a rebuild from its first device reads until one more failure is tolerated, or until the writers end."""
-    status, deadline = pool.get_status(), time.monotonic() + TIMEOUT_SECONDS
-
-    def poll_status() -> Record:
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the rebuild under load={load} did not end within {TIMEOUT_SECONDS} s")
-        time.sleep(POLL_SECONDS)
-        return pool.get_status()
-
-    is_critical = load == "critical-reads"
-    candidates = sorted(set(range(SERVER_COUNT)) - {*status["down_servers"], *status["service_voters"]})
-    is_finished = threading.Event()
+def measure_rebuild(pool: LocalPool, array: epochstore.ByteArray, data_bytes: int, load: str) -> None:
+    """Exclude servers, and time their rebuild until one more failure is tolerated, or until the writers end."""
+    status, is_critical, is_finished = pool.get_status(), load == "critical-reads", threading.Event()
+    candidates = [it for it in status["servers"] if it["storage"] and it["id"] not in status["service_voters"]]
+    lost_servers = candidates[: 2 if is_critical else 1]
     with ThreadPoolExecutor(1) as executor:
         try:
-            client = executor.submit(read_periodically, array, is_finished) if load.endswith("reads") else None
-            pool.kill_servers(candidates[: 2 if is_critical else 1])
-            start_time = time.monotonic()
-            before = status = pool.get_status()
+            pool.run_command("pool", "exclude", "--yes", *(server["id"] for server in lost_servers))
+            start_time = time.monotonic() + (0 if is_critical else GRACE_SECONDS)
+            time.sleep(max(0, start_time - WRITE_LEAD_SECONDS - time.monotonic()))
+            client = None
             if load == "writes":
-                time.sleep(max(0, start_time + WRITE_DELAY_SECONDS - time.monotonic()))
-                client = executor.submit(write_data, array, DATA_BYTES, DATA_BYTES)
-            while status["device_read_bytes"] - before["device_read_bytes"] < 8 * MEBIBYTE:
-                before, start_time = status, time.monotonic()
-                status = poll_status()
-            while status["tolerated_failure_count"] < (1 if is_critical else 2) and not (client and client.done()):
-                status = poll_status()
-            seconds = time.monotonic() - start_time
+                client = executor.submit(write_data, array, data_bytes, data_bytes)
+            elif load != "idle":
+                client = executor.submit(read_periodically, array, data_bytes, is_finished)
+            time.sleep(max(0, start_time - time.monotonic()))
+            start_bytes = status["device_read_bytes"] - sum(it["storage"]["device_read_bytes"] for it in lost_servers)
+            while True:
+                time.sleep(POLL_SECONDS)
+                status, seconds = pool.get_status(), time.monotonic() - start_time
+                if status["tolerated_failure_count"] >= (1 if is_critical else 2) or (client and client.done()):
+                    break
+                if seconds > TIMEOUT_SECONDS:
+                    raise TimeoutError(f"the rebuild under load={load} did not end within {TIMEOUT_SECONDS} s")
         finally:
             is_finished.set()
-    rates = {
-        f"device_{name}_mib_per_second": (status[f"device_{name}_bytes"] - before[f"device_{name}_bytes"])
-        / MEBIBYTE
-        / seconds
-        for name in ("read", "write")
-    }
-    print_record(load, seconds=seconds, **rates, **(client.result() if client else {}))
+    print_record(
+        load,
+        servers_up=status["servers_up"],
+        lost_mib=sum(server["storage"]["stored_bytes"] for server in lost_servers) // MEBIBYTE,
+        seconds=seconds,
+        device_read_mib_per_second=(status["device_read_bytes"] - start_bytes) / MEBIBYTE / seconds,
+        map_version=status["map_version"],
+        **(client.result() if client else {}),
+    )
     pool.wait_until_settled()
+
+
+def verify_data(array: epochstore.ByteArray, data_bytes: int) -> None:
+    expected = random.Random(0).randbytes(WRITE_BYTES)
+    offsets = range(0, data_bytes, WRITE_BYTES)
+    with ThreadPoolExecutor(WRITER_COUNT) as executor:
+        if not all(executor.map(lambda offset: array.read(offset, WRITE_BYTES).value == expected, offsets)):
+            raise RuntimeError("the array differs from the written data")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/epochstore"))
     parser.add_argument("--directory", type=Path, default=Path("target/rebuild"), help="an unused directory")
-    parser.add_argument("--loads", nargs="+", choices=LOADS, default=LOADS, help="each kills one or two more servers")
+    parser.add_argument("--servers", type=int, default=24, help="the size of the local pool")
+    pool_options = parser.add_mutually_exclusive_group()
+    pool_options.add_argument("--link-mbit", type=int, help="the rate of each local server's link; needs root")
+    pool_options.add_argument(
+        "--pool", help="the administrator's file of an existing pool, whose servers stay excluded"
+    )
+    parser.add_argument("--mib-per-server", type=int, default=48, help="the data, a multiple of 16")
+    parser.add_argument(
+        "--loads", nargs="+", choices=LOADS, default=LOADS, help="each excludes one or two more servers"
+    )
     args = parser.parse_args()
-    with start_pool(args.binary.resolve(), args.directory.resolve(), "--servers", SERVER_COUNT) as pool:
+    binary, directory = args.binary.resolve(), args.directory.resolve()
+    with contextlib.ExitStack() as stack:
+        if args.pool:
+            pool = LocalPool(binary, directory)
+            pool.environment["EPOCHSTORE_POOL"] = args.pool
+        elif args.link_mbit:
+            pool = stack.enter_context(start_linked_pool(binary, directory, args.servers, args.link_mbit))
+        else:
+            pool = stack.enter_context(start_pool(binary, directory, "--servers", args.servers))
         container = epochstore.connect(pool.environment["EPOCHSTORE_POOL"]).container("rebuild", create=True)
         array = container.open_array("data", create=True)
-        print_record("healthy", **write_data(array, 0, DATA_BYTES))
+        data_bytes = pool.get_status()["servers_up"] * args.mib_per_server * MEBIBYTE
+        print_record("healthy", **write_data(array, 0, data_bytes))
         pool.wait_until_settled()
         for load in args.loads:
-            measure_rebuild(pool, array, load)
+            measure_rebuild(pool, array, data_bytes, load)
+        verify_data(array, data_bytes)
 
 
 if __name__ == "__main__":

@@ -25,12 +25,16 @@ SLOW_RATE_DIVISOR = 4
 LOSS_PERCENT = 15
 
 
+def enter_network_namespace() -> None:
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+        raise RuntimeError(f"--link-mbit cannot create a network namespace: {os.strerror(ctypes.get_errno())}")
+
+
 class Links:
     """Moves this process to a new network namespace, so the host's network stays unchanged and needs no cleanup."""
 
     def __init__(self, options: argparse.Namespace) -> None:
-        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-            raise RuntimeError(f"--link-mbit cannot create a network namespace: {os.strerror(ctypes.get_errno())}")
+        enter_network_namespace()
         self.options = options
         # Queues on the sending side push back on TCP. On the receiving side they drop packets, like a switch.
         self.device = "lo" if options.lossless else "links"
