@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, FRAGMENT_BYTES_MAX, FragmentId, Request, Result, StripeId, StripeLocation, StripeScope,
+    Error, FRAGMENT_BYTES_MAX, FragmentId, Generation, Request, Result, StripeId, StripeLocation, StripeScope,
 };
 use epochstore_storage::Target;
 use epochstore_stripe::{rebuild_fragments, verify_fragment};
@@ -111,8 +111,9 @@ impl<'a> Scrub<'a> {
             ScrubSize { item_count: status.fragment_count, byte_count: status.stored_bytes }
         };
         let scopes = stream::iter(self.rotate_items(target.list_scopes()));
-        let copies =
-            scopes.flat_map(|scope| stream::iter(target.list_copies(scope)).map(move |copy| (scope, copy.fragment)));
+        let copies = scopes.flat_map(|scope| {
+            stream::iter(target.iter_copies(scope, Generation(0))).map(move |copy| (scope, copy.fragment))
+        });
         let verify_item = |(scope, fragment)| self.verify_copy(target, scope, fragment);
         self.verify_items(copies.boxed(), CONCURRENT_FRAGMENT_COUNT_MAX, get_size, verify_item).await
     }

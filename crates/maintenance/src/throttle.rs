@@ -25,6 +25,8 @@ const TARGET_BYTES_MAX: usize = 128 << 20;
 const CLIENT_ACTIVITY_WINDOW: Duration = Duration::from_millis(300);
 /// The client load per target up to which rebuild runs at full speed.
 const LIGHT_LOAD_BYTES_PER_SECOND: u64 = 8 << 20;
+/// For how long a heavy load counts after its end. That covers a checkpoint's slower servers and its commit.
+const HEAVY_LOAD_HOLD_TIME: Duration = Duration::from_millis(1500);
 /// The least load of one client request, which also costs a device operation.
 const REQUEST_BYTES_MIN: usize = 8 << 10;
 /// Rebuild's bytes in flight per target under heavy client load: about one stripe of the largest size.
@@ -122,8 +124,8 @@ impl Throttle {
         }
         let light_rate = LIGHT_LOAD_BYTES_PER_SECOND * self.target_count as u64;
         let cost_nanoseconds = (byte_count.max(REQUEST_BYTES_MIN) as u64).saturating_mul(1_000_000_000) / light_rate;
-        // The bound makes the load light again one window after a burst, however large that was.
-        let backlog_end_max = (now + 2 * CLIENT_ACTIVITY_WINDOW).as_millis() as u64 * 1_000_000;
+        // The bound makes the load light again `HEAVY_LOAD_HOLD_TIME` after a burst, however large that was.
+        let backlog_end_max = (now + CLIENT_ACTIVITY_WINDOW + HEAVY_LOAD_HOLD_TIME).as_millis() as u64 * 1_000_000;
         _ = self.client_backlog_end.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |backlog_end| {
             let new_end = backlog_end.max(now.as_nanos() as u64) + cost_nanoseconds;
             (backlog_end < backlog_end_max).then_some(new_end.min(backlog_end_max))
@@ -272,11 +274,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_client_burst_before_the_activity_window_delays_nothing() {
+    async fn a_client_burst_limits_work_only_for_the_hold_time() {
         for class in [WorkClass::Rebuild, WorkClass::Scrub] {
             let throttle = Throttle::new(1);
             throttle.record_client_request(usize::MAX);
-            sleep(CLIENT_ACTIVITY_WINDOW).await;
+            sleep(HEAVY_LOAD_HOLD_TIME - OPERATION_DURATION).await;
+            assert!(throttle.is_client_load_heavy());
+            sleep(OPERATION_DURATION).await;
             assert_eq!(count_concurrent_operations(&throttle, class).await, 100);
         }
     }
