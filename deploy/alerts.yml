@@ -73,6 +73,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes for lack of space. Delete data or extend the pool."
+      - alert: EpochstoreQuotaNearlyFull
+        expr: sum by (container) (epochstore_container_stored_bytes) >= 0.9 * max by (container) (epochstore_container_quota_bytes)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Container {{ $labels.container }} uses at least 90% of its quota."
       - alert: EpochstoreIndexMemoryShort
         expr: epochstore_index_memory_bytes / epochstore_index_memory_limit_bytes >= 0.9
         for: 1m

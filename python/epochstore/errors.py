@@ -33,7 +33,7 @@ class PermissionDeniedError(Error):
 
 
 class NoSpaceError(Error):
-    """Nothing was written. Delete data or extend the pool, then retry."""
+    """Nothing was written. Delete data, or extend the pool or the quota that the message names, then retry."""
 
 
 class UnavailableError(Error):

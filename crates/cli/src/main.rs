@@ -51,7 +51,7 @@ enum Command {
     Status(status::Arguments),
     /// Wait until all data has full redundancy and aggregation has caught up
     Wait(wait::Arguments),
-    /// Create, list or delete containers
+    /// Create, list or delete containers, or set their quotas
     #[command(subcommand)]
     Container(container::Command),
     /// Write a file to a byte array, and print the epoch

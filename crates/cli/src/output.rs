@@ -45,6 +45,10 @@ pub fn format_bytes(byte_count: u64) -> String {
     HumanBytes(byte_count).to_string()
 }
 
+pub fn format_quota(limit_bytes: Option<u64>) -> String {
+    limit_bytes.map_or("none".to_owned(), format_bytes)
+}
+
 pub fn format_list(items: impl IntoIterator<Item = impl Display>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
 }

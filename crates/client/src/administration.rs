@@ -1,5 +1,6 @@
-//! Changes to a pool's servers and credentials. All need an administrator credential.
+//! Changes to a pool's servers, quotas and credentials. All need an administrator credential.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochstore_placement::choose_group_count;
@@ -12,8 +13,8 @@ use epochstore_transport::{Connector, Credential, Payload, PoolFile};
 use crate::Pool;
 use crate::support::{RetryTimer, add_context, reject_reply, run_requests};
 
-/// How long a revocation waits for a server that the map lists as reachable.
-const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a revocation or a new quota waits for a server that the map lists as reachable.
+const DISTRIBUTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Pool {
     /// Creates a pool on running servers that belong to none yet. Without `group_count`, it follows from the server
@@ -84,6 +85,20 @@ impl Pool {
         self.update_service(PoolRequest::Reintegrate(servers)).await
     }
 
+    /// Bounds the bytes of a container's fragments, parity included, or with `None` removes its quota. Stored data stays.
+    pub async fn set_quota(&self, container_name: &str, limit_bytes: Option<u64>) -> Result<()> {
+        let container = self.open_container(container_name).await?.get_id();
+        self.update_service(PoolRequest::SetQuota { container, limit_bytes }).await?;
+        self.distribute_catalog().await;
+        Ok(())
+    }
+
+    /// Returns the limit in bytes of each container that has a quota.
+    pub async fn list_quotas(&self) -> Result<BTreeMap<ContainerId, u64>> {
+        let quotas = self.fetch_service_status().await?.quotas;
+        Ok(quotas.iter().map(|(&container, quota)| (container, quota.limit_bytes)).collect())
+    }
+
     /// Derives a credential from this connection's, and records it with `label` for [`Self::list_credentials`].
     pub async fn create_credential(
         &self,
@@ -107,6 +122,12 @@ impl Pool {
     /// Makes every server refuse a credential, and returns when all that are reachable do.
     pub async fn revoke_credential(&self, credential: CredentialId) -> Result<()> {
         self.update_service(PoolRequest::RevokeCredential(credential)).await?;
+        self.distribute_catalog().await;
+        Ok(())
+    }
+
+    /// Returns when every reachable server has the current catalog.
+    async fn distribute_catalog(&self) {
         // Any lookup first brings the server's catalog up to date. A server that cannot answer it is failing, and gets
         // the catalog before it rejoins.
         let lookup = Request::Pool(PoolRequest::GetContainer(ContainerId::default()));
@@ -115,8 +136,7 @@ impl Pool {
         let reachable = placement.get_map().servers.iter().filter(|entry| entry.is_reachable());
         let lookups =
             Vec::from_iter(reachable.map(|entry| connector.send_request(&entry.address, &lookup, Payload::new())));
-        let _ = tokio::time::timeout(REVOCATION_TIMEOUT, futures::future::join_all(lookups)).await;
-        Ok(())
+        let _ = tokio::time::timeout(DISTRIBUTION_TIMEOUT, futures::future::join_all(lookups)).await;
     }
 
     /// Makes every reachable server verify all that it stores, and returns when all have finished. There is no

@@ -141,6 +141,8 @@ pub struct ContainerSpace {
     pub live_bytes: u64,
     /// Bytes of all fragments.
     pub stored_bytes: u64,
+    /// The bound of `stored_bytes`, if it has one.
+    pub quota_bytes: Option<u64>,
     /// The lowest epoch of a write for which aggregation still has work.
     pub pending_aggregation_epoch: Option<Epoch>,
     /// The same for each group that has such work.
@@ -214,7 +216,7 @@ impl Pool {
         }
     }
 
-    async fn fetch_service_status(&self) -> Result<ServiceStatus> {
+    pub(crate) async fn fetch_service_status(&self) -> Result<ServiceStatus> {
         match self.get_session().call_pool(PoolRequest::GetServiceStatus).await? {
             PoolReply::Service(status) => Ok(status),
             other => Err(reject_reply(other)),
@@ -323,6 +325,9 @@ fn aggregate_status(
         status.service_leader = Some(service.leader);
         status.service_voters = service.voters;
         status.catalog_usage = service.catalog_usage;
+        for space in &mut status.containers {
+            space.quota_bytes = service.quotas.get(&space.id).map(|quota| quota.limit_bytes);
+        }
     }
     status.problems = list_problems(reports, &status.catalog_usage);
     status.health = assess_health(&status);
@@ -439,7 +444,13 @@ mod tests {
 
     fn aggregate_with_service(map: &PoolMap, reports: &[ServerStatus]) -> PoolStatus {
         let voters = (0..5).map(ServerId).collect();
-        let service = ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION, catalog_usage: vec![] };
+        let service = ServiceStatus {
+            leader: ServerId(0),
+            voters,
+            map_version: MAP_VERSION,
+            catalog_usage: vec![],
+            quotas: Arc::default(),
+        };
         aggregate_status(&Placement::new(Arc::new(map.clone())), reports, Some(service), &[])
     }
 
@@ -485,8 +496,13 @@ mod tests {
         let (map, reports) = make_pool();
         for (voter_count, expected_count) in [(3, 0), (4, 1), (5, 2)] {
             let voters = (0..voter_count).map(ServerId).collect();
-            let service =
-                ServiceStatus { leader: ServerId(0), voters, map_version: MAP_VERSION, catalog_usage: vec![] };
+            let service = ServiceStatus {
+                leader: ServerId(0),
+                voters,
+                map_version: MAP_VERSION,
+                catalog_usage: vec![],
+                quotas: Arc::default(),
+            };
             let status = aggregate_status(&Placement::new(Arc::new(map.clone())), &reports, Some(service), &[]);
             assert_eq!(status.tolerated_failure_count, expected_count);
         }

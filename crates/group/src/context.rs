@@ -96,6 +96,10 @@ impl Context {
         self.placement.as_ref().map_or(0, |placement| placement.get_map().servers.len())
     }
 
+    pub fn get_group_count(&self) -> usize {
+        self.placement.as_ref().map_or(0, |placement| placement.get_map().parameters.group_count.into())
+    }
+
     /// Returns whether `group` is below the map's group count.
     pub fn is_group_known(&self, group: GroupId) -> bool {
         self.get_placement(group).is_some()

@@ -107,6 +107,11 @@ impl GroupHost {
                     }
                 }
                 PoolUpdate::Retention(container) => self.schedule_retention_checks(&[container]),
+                PoolUpdate::UsageRecorded(reports) => {
+                    for report in reports {
+                        self.update_group(report.group, |group, _| group.handle_recorded_usage(report));
+                    }
+                }
                 PoolUpdate::Nothing => {}
             },
             Event::RewriteReplica(key) => {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     Catalog, ConfigurationSwap, ContainerId, ContainerRecord, Epoch, GroupConfiguration, GroupId, PoolReply,
-    PoolRequest, Result, ServerInstance,
+    PoolRequest, Result, ServerInstance, UsageReport,
 };
 
 use crate::Action;
@@ -21,6 +21,7 @@ enum RequestKind {
     Lookup,
     Swap,
     Snapshots,
+    Usage,
     Horizon(ContainerId),
     Report(ServerInstance),
 }
@@ -39,6 +40,7 @@ pub(crate) struct PoolClient {
     lookups: BTreeSet<GroupId>,
     swaps: BTreeMap<GroupId, ConfigurationSwap>,
     horizons: BTreeMap<ContainerId, HorizonState>,
+    usage_reports: BTreeMap<(ContainerId, GroupId), UsageReport>,
     ready: Vec<(u64, PoolRequest)>,
     in_flight: BTreeMap<RequestKind, u64>,
     last_token: u64,
@@ -51,6 +53,10 @@ impl PoolClient {
 
     pub fn request_swap(&mut self, swap: ConfigurationSwap) {
         self.swaps.insert(swap.group, swap);
+    }
+
+    pub fn report_usage(&mut self, report: UsageReport) {
+        self.usage_reports.insert((report.container, report.group), report);
     }
 
     pub fn request_newest_snapshot(&mut self) {
@@ -123,6 +129,11 @@ impl PoolClient {
                 PoolRequest::SwapConfigurations(std::mem::take(&mut client.swaps).into_values().collect())
             });
         }
+        if !self.usage_reports.is_empty() {
+            self.submit_request(RequestKind::Usage, |client| {
+                PoolRequest::ReportUsage(std::mem::take(&mut client.usage_reports).into_values().collect())
+            });
+        }
         actions.extend(self.ready.drain(..).map(|(token, request)| Action::Pool { token, request }));
     }
 
@@ -147,6 +158,7 @@ impl PoolClient {
                 PoolUpdate::Retention(container)
             }
             Ok(PoolReply::Containers(records)) => PoolUpdate::NewestSnapshot(NewestSnapshot::find_in(&records)),
+            Ok(PoolReply::UsageRecorded(reports)) => PoolUpdate::UsageRecorded(reports),
             Ok(_) => PoolUpdate::Nothing,
             Err(error) => {
                 tracing::debug!(%error, "a pool service request failed");
@@ -161,5 +173,6 @@ pub(crate) enum PoolUpdate {
     Configurations(Vec<(GroupId, GroupConfiguration)>),
     NewestSnapshot(NewestSnapshot),
     Retention(ContainerId),
+    UsageRecorded(Vec<UsageReport>),
     Nothing,
 }

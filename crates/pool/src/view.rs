@@ -2,11 +2,12 @@
 //!
 //! The copy only moves forward, whichever of Raft, a datagram or a reply delivers a change first.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    Catalog, CatalogVersion, Error, MapDelta, MapVersion, PoolMap, Result, ServerId, ServerInstance, compute_crc32c,
-    encode,
+    Catalog, CatalogVersion, ContainerId, Error, MapDelta, MapVersion, PoolMap, Quota, Result, ServerId,
+    ServerInstance, compute_crc32c, encode,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -70,7 +71,7 @@ pub(crate) struct Update {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum CatalogUpdate {
-    Delta(CatalogDelta),
+    Delta(Box<CatalogDelta>, Arc<BTreeMap<ContainerId, Quota>>),
     /// For a receiver that lacks only recent changes of snapshots and horizons.
     Edits(Vec<Arc<RecordEdit>>),
 }
@@ -79,7 +80,7 @@ impl Update {
     /// Returns the catalog of an update from version 0. That has no edits, since version 1 has no record to edit.
     pub fn into_whole_catalog(self) -> Option<CatalogDelta> {
         match self.catalog? {
-            CatalogUpdate::Delta(delta) => Some(delta),
+            CatalogUpdate::Delta(delta, _) => Some(*delta),
             CatalogUpdate::Edits(_) => None,
         }
     }
@@ -103,7 +104,8 @@ impl Publication {
         let map = self.map.as_ref().filter(|map| map.version > known.map);
         let catalog = match self.catalog.list_edits(known.catalog) {
             Some(edits) => Some(CatalogUpdate::Edits(edits)),
-            None => self.catalog.compute_delta(known.catalog).map(CatalogUpdate::Delta),
+            None => (self.catalog.compute_delta(known.catalog))
+                .map(|delta| CatalogUpdate::Delta(delta.into(), self.catalog.get_catalog().quotas.clone())),
         };
         Update { map: map.map(|map| (map.compute_delta(known.map), self.stamp)), catalog }
     }
@@ -127,7 +129,13 @@ impl Publication {
             }
         }
         match update.catalog {
-            Some(CatalogUpdate::Delta(delta)) => is_changed |= self.catalog.apply_delta(delta),
+            Some(CatalogUpdate::Delta(delta, quotas)) => {
+                let is_applied = self.catalog.apply_delta(*delta);
+                is_changed |= is_applied;
+                if is_applied {
+                    self.catalog.replace_quotas(quotas);
+                }
+            }
             Some(CatalogUpdate::Edits(edits)) => {
                 edits.iter().for_each(|edit| is_changed |= self.catalog.apply_edit(edit))
             }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use snapshot_kind::*;
 
-use crate::{CatalogVersion, ContainerId, CredentialId, Epoch, Redundancy};
+use crate::{CatalogVersion, ContainerId, CredentialId, Epoch, Quota, Redundancy};
 
 /// Upper bound of the length of a container, snapshot or array name.
 pub const NAME_BYTES_MAX: usize = 1024;
@@ -123,6 +123,9 @@ pub struct Catalog {
     pub containers: BTreeMap<ContainerId, Arc<ContainerRecord>>,
     /// Credentials that servers refuse.
     pub revoked_credentials: BTreeSet<CredentialId>,
+    /// The quotas of the containers that have one. They are stored separately, because disk format 3 has none.
+    #[serde(skip)]
+    pub quotas: Arc<BTreeMap<ContainerId, Quota>>,
 }
 
 impl Catalog {

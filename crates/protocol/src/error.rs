@@ -25,8 +25,8 @@ pub enum Error {
     /// The credential is wrong, expired, revoked or insufficient.
     #[error("permission denied: {0}")]
     PermissionDenied(String),
-    /// Nothing was written. Delete data or extend the pool, then retry.
-    #[error("no space: {0}; delete snapshots or arrays, or extend the pool")]
+    /// Nothing was written. Delete data, or extend the pool or the quota that the message names, then retry.
+    #[error("no space: {0}; delete snapshots or arrays, or ask for more space")]
     NoSpace(String),
     /// The pool cannot serve the call now, and nothing was changed. Retry later. A client whose update gets no verdict
     /// returns [`Error::OutcomeUnknown`] instead.

@@ -1,6 +1,6 @@
 //! Requests to the pool service. Any server accepts them and forwards them to the service's leader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CatalogUsage, CheckpointId, Claims, ConfigurationId, ContainerId, ContainerOptions, ContainerRecord, CredentialId,
-    CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, RunMarker, ServerId, ServerInstance,
-    Snapshot,
+    CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, Quota, RunMarker, ServerId,
+    ServerInstance, Snapshot, UsageReport,
 };
 
 /// Count of the pool service's voters. It serves while a majority of this count is alive.
@@ -214,6 +214,15 @@ pub enum PoolRequest {
     /// Takes this many consecutive client indexes, which balance placement. They repeat after a change of the leader.
     /// Answered by `ClientIndex` with the first. Servers merge concurrent requests along a tree.
     DrawClientIndexes(u32),
+    /// Answered by `Done`.
+    SetQuota {
+        /// The container.
+        container: ContainerId,
+        /// `None` removes the quota.
+        limit_bytes: Option<u64>,
+    },
+    /// Answered by `UsageRecorded`. Reports that are out of date are ignored.
+    ReportUsage(Vec<UsageReport>),
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.
@@ -236,6 +245,8 @@ pub struct ServiceStatus {
     pub map_version: MapVersion,
     /// For each class of the catalog, its usage in the pool and in the container that uses most of it.
     pub catalog_usage: Vec<CatalogUsage>,
+    /// The quotas of the containers that have one.
+    pub quotas: Arc<BTreeMap<ContainerId, Quota>>,
 }
 
 /// The credentials that the pool service knows.
@@ -270,4 +281,6 @@ pub enum PoolReply {
     Credentials(CredentialListing),
     /// A client index. Sums of them wrap around.
     ClientIndex(u32),
+    /// The reports of the request.
+    UsageRecorded(Vec<UsageReport>),
 }

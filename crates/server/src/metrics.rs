@@ -161,6 +161,12 @@ fn register_container_space(registry: &Registry, groups: &[GroupStatus], catalog
     })?;
     table.register_metric("container_index_entries", "Its index entries in the served groups.", |usage| {
         usage.index_entry_count as f64
+    })?;
+    let rows =
+        catalog.quotas.iter().filter_map(|(id, quota)| Some(([catalog.containers.get(id)?.name.as_str()], quota)));
+    let table = SeriesTable { registry, label_names: ["container"], rows: rows.collect() };
+    table.register_metric("container_quota_bytes", "The bound of its fragments in the whole pool.", |quota| {
+        quota.limit_bytes as f64
     })
 }
 

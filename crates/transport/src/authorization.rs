@@ -148,6 +148,8 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         }
         // Without the pool service, no server can tell whether an administrator credential is revoked.
         PoolRequest::Recover { .. } => ("recovering the pool service", Right::Serve),
+        PoolRequest::SetQuota { .. } => ("setting a quota", Right::Administer),
+        PoolRequest::ReportUsage(_) => ("reporting the usage of a quota", Right::Serve),
         PoolRequest::AdvanceHorizon { .. } => ("advancing a horizon", Right::Serve),
         PoolRequest::GetConfigurations(_) => ("reading group configurations", Right::Administer),
         PoolRequest::SwapConfigurations(_) => ("swapping group configurations", Right::Serve),

@@ -1,14 +1,14 @@
-//! `container`: creation, listing and deletion.
+//! `container`: creation, listing, quotas and deletion.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use epochstore_client::{ContainerOptions, Redundancy};
 use epochstore_protocol::DEFAULT_HISTORY_WINDOW;
 use epochstore_server::parse_size;
 
 use crate::context::Context;
-use crate::output::print_table;
+use crate::output::{format_quota, print_table};
 use crate::values::parse_duration;
 
 #[derive(clap::Subcommand)]
@@ -26,6 +26,16 @@ pub enum Command {
         /// Store smaller writes as three copies, and encode them later. This costs disk bandwidth and saves messages
         #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "0")]
         replicate_below: u64,
+        /// The most bytes that it may store, parity included [default: no limit]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        quota: Option<u64>,
+    },
+    /// Set or remove the most bytes that a container may store, parity included
+    SetQuota {
+        /// The name
+        name: String,
+        /// A size such as 500TiB, or none
+        quota: String,
     },
     /// List the containers
     List,
@@ -38,23 +48,35 @@ pub enum Command {
 
 pub async fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
-        Command::Create { name, redundancy, history_window, replicate_below } => {
+        Command::Create { name, redundancy, history_window, replicate_below, quota } => {
             ensure!(!name.contains('/'), "container name {name:?} has a slash, which CONTAINER/ARRAY cannot express");
             let options = ContainerOptions {
                 redundancy,
                 history_window: history_window.unwrap_or(DEFAULT_HISTORY_WINDOW),
                 replicate_below_bytes: u32::try_from(replicate_below).unwrap_or(u32::MAX),
             };
-            Ok(context.connect_pool().await?.create_container(&name, options).await.map(drop)?)
+            let pool = context.connect_pool().await?;
+            pool.create_container(&name, options).await?;
+            if quota.is_some() {
+                let describe_failure = || format!("container {name:?} was created, but may have no quota");
+                pool.set_quota(&name, quota).await.with_context(describe_failure)?;
+            }
+            Ok(())
+        }
+        Command::SetQuota { name, quota } => {
+            let limit_bytes = (quota != "none").then(|| parse_size(&quota)).transpose()?;
+            Ok(context.connect_pool().await?.set_quota(&name, limit_bytes).await?)
         }
         Command::List => {
-            let records = context.connect_pool().await?.list_containers().await?;
+            let pool = context.connect_pool().await?;
+            let (records, quotas) = (pool.list_containers().await?, pool.list_quotas().await?);
             let rows = records.iter().map(|record| {
                 let ContainerOptions { redundancy, history_window, .. } = record.options;
                 let history_window = humantime::format_duration(history_window).to_string();
-                [record.name.clone(), redundancy.to_string(), history_window, record.snapshots.len().to_string()]
+                let quota = format_quota(quotas.get(&record.id).copied());
+                [record.name.clone(), redundancy.to_string(), history_window, record.snapshots.len().to_string(), quota]
             });
-            print_table(["NAME", "REDUNDANCY", "HISTORY_WINDOW", "SNAPSHOTS"], rows.collect())
+            print_table(["NAME", "REDUNDANCY", "HISTORY_WINDOW", "SNAPSHOTS", "QUOTA"], rows.collect())
         }
         Command::Delete { name } => {
             let container = context.open_container(&name).await?;

@@ -9,7 +9,7 @@ use epochstore_client::{ContainerSpace, Error, Health, PoolStatus, ServerId, Ser
 use indicatif::HumanDuration;
 
 use crate::context::Context;
-use crate::output::{format_bytes, format_list, format_table, print_line};
+use crate::output::{format_bytes, format_list, format_quota, format_table, print_line};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -79,7 +79,7 @@ fn format_status(status: &PoolStatus, is_server_table_shown: bool) -> String {
     let lines: Vec<_> = fields.into_iter().filter_map(|(name, value)| Some(format!("{name:14}{}", value?))).collect();
     let mut sections = vec![lines.join("\n")];
     if !status.containers.is_empty() {
-        let header = ["CONTAINER", "LIVE", "STORED", "INDEX_ENTRIES", "SNAPSHOTS"];
+        let header = ["CONTAINER", "LIVE", "STORED", "INDEX_ENTRIES", "SNAPSHOTS", "QUOTA"];
         sections.push(format_table(header, status.containers.iter().map(format_container_row).collect()));
     }
     if is_server_table_shown {
@@ -166,13 +166,14 @@ fn describe_scrub(status: &PoolStatus) -> Option<String> {
     completed.into_iter().chain(pending).reduce(|completed, pending| format!("{completed}; {pending}"))
 }
 
-fn format_container_row(space: &ContainerSpace) -> [String; 5] {
+fn format_container_row(space: &ContainerSpace) -> [String; 6] {
     [
         space.name.clone().unwrap_or_else(|| format!("(id {})", space.id)),
         format_bytes(space.live_bytes),
         format_bytes(space.stored_bytes),
         space.index_entry_count.to_string(),
         space.snapshot_count.to_string(),
+        format_quota(space.quota_bytes),
     ]
 }
 

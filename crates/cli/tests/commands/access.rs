@@ -40,6 +40,7 @@ fn credentials_are_limited_to_their_role_until_they_are_revoked() {
         "get other/a --pool writer.toml",
         "status --pool writer.toml",
         "container list --pool writer.toml",
+        "container set-quota storm none --pool writer.toml",
         "container delete storm --pool writer.toml",
         "pool exclude 0 --pool writer.toml",
         "credential create --container storm --output copy.toml --pool reader.toml",

@@ -8,6 +8,7 @@ mod data;
 mod lifecycle;
 mod limits;
 mod monitoring;
+mod quota;
 mod stored_pool;
 mod support;
 mod usage;

@@ -38,6 +38,7 @@ fn check_with_promtool(subject: &str, input: &str) {
 fn metrics_are_valid_documented_and_cover_the_alert_rules() {
     let cluster = start_cluster(5);
     let shell = Shell(cluster.get_directory());
+    shell.get_text("container set-quota storm 1TiB");
     shell.put_bytes("storm/a", &[1; DATA_BYTES]);
     let scrapes = Vec::from_iter((0..5).map(|server_index| scrape_metrics(&shell, server_index)));
     let declarations = scrapes.iter().flat_map(|text| text.lines()).filter_map(|line| line.strip_prefix("# TYPE "));

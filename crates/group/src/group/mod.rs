@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT, RecoveredReplica,
-    ReplicaKey, ServerInstance,
+    ReplicaKey, ServerInstance, UsageReport,
 };
 
 use self::requests::HeldInput;
@@ -144,6 +144,12 @@ impl Group {
     pub fn handle_newest_snapshot(&mut self, snapshot: &NewestSnapshot, context: &mut Context) {
         if let Role::Activating(activation) = &mut self.role {
             activation.handle_newest_snapshot(snapshot, &mut self.replicas, context);
+        }
+    }
+
+    pub fn handle_recorded_usage(&mut self, report: UsageReport) {
+        if let Role::Serving(leader) = &mut self.role {
+            leader.handle_recorded_usage(report);
         }
     }
 

@@ -9,6 +9,7 @@ use epochstore_index::{GroupIndex, IndexUpdate};
 use epochstore_protocol::{CommitId, ContainerId, Error, Mutation, Resource, Result, UsageLevel, ValueData};
 
 use super::Leader;
+use super::quota::sum_stored_bytes;
 use crate::context::Context;
 
 /// Upper bound of the key and value bytes of a commit that counts as a small record.
@@ -50,9 +51,13 @@ impl Allowances {
 }
 
 impl Leader {
-    /// Fails with `NoSpace` if a replica lacks a resource for `update`.
+    /// Fails with `NoSpace` if a replica lacks a resource for `update`, or its container lacks quota.
     pub(super) fn admit_update(&mut self, id: CommitId, update: &IndexUpdate, context: &mut Context) -> Result<()> {
         let result = self.check_usage_levels(update, context).and_then(|()| self.check_memory_growth(update, context));
+        // Deletions and values without a stripe add no bytes, so no quota refuses them.
+        let inline_bytes: usize = update.iter_inline_stripes().map(|stripe| stripe.payload.len()).sum();
+        let byte_count = sum_stored_bytes(update.get_stripes().iter().map(|stripe| stripe.shape)) + inline_bytes as u64;
+        let result = result.and_then(|()| self.charge_quota(update.get_container(), byte_count, context));
         let state = &self.replica.state;
         // The retry of a logged commit adds nothing, and must get its first result.
         result.or_else(|error| {

@@ -12,6 +12,7 @@ use epochstore_protocol::{
 };
 
 use super::commits::iter_receipts;
+use super::quota::sum_stored_bytes;
 use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
@@ -125,6 +126,8 @@ impl Leader {
             let reason = format!("{PREPARATION_COUNT_MAX} cross-group commits are waiting for votes");
             return Err(Error::GroupNotReady { group: self.group, reason });
         }
+        let stripes = awaited_parts.values().chain([&own_part]).flat_map(|part| &part.stripes);
+        self.check_quota(container, sum_stored_bytes(stripes.map(|stripe| stripe.shape)), context)?;
         add_handle_check(&mut own_part, &awaited_parts);
         let own_receipts = iter_receipts(&own_part).copied().collect();
         let own_part = self.build_logged_part(header, container, own_part, context)?;

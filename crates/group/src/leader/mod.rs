@@ -11,6 +11,7 @@ mod coordinator;
 mod expiry;
 mod log;
 mod participant;
+mod quota;
 mod reads;
 mod retention;
 mod time_limits;
@@ -28,6 +29,7 @@ use self::coordinator::Coordinator;
 use self::expiry::ExpirySchedule;
 use self::log::ReplicatedLog;
 use self::participant::Participant;
+use self::quota::QuotaAccounts;
 use self::reads::Read;
 use self::retention::RetentionSchedule;
 use crate::activation::format_servers;
@@ -58,6 +60,7 @@ pub(crate) struct Leader {
     /// Count of `Members` entries that are not applied yet. They can end with the members that are applied now.
     pending_member_change_count: usize,
     allowances: Allowances,
+    quota_accounts: QuotaAccounts,
     coordinator: Coordinator,
     participant: Participant,
     transaction_deadline: Option<Duration>,
@@ -132,6 +135,7 @@ impl Leader {
             replica,
             pending_member_change_count: 0,
             allowances: Allowances::default(),
+            quota_accounts: QuotaAccounts::new(),
             coordinator: Coordinator::default(),
             participant: Participant::default(),
             transaction_deadline: None,
@@ -144,6 +148,7 @@ impl Leader {
         leader.resume_intents(context);
         leader.resume_expiry(context);
         leader.schedule_full_retention_check(context.now.monotonic);
+        context.catalog.quotas.keys().for_each(|&container| leader.schedule_usage_check(container, context));
         leader
     }
 

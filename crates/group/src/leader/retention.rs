@@ -62,6 +62,12 @@ impl Leader {
         self.schedule_retention_check(now, &self.replica.state.index.list_containers());
     }
 
+    /// Makes the next periodic check report the usage of `container`.
+    pub(super) fn schedule_usage_check(&mut self, container: ContainerId, context: &Context) {
+        self.retention.activate_containers([container]);
+        self.retention.schedule_periodic_check(context.now.monotonic);
+    }
+
     /// Call it before `entry` is applied, which removes the intent that it resolves.
     pub(super) fn activate_entry_containers(&mut self, entry: &Entry) {
         let (schedule, intents) = (&mut self.retention, &self.replica.state.intents);
@@ -82,6 +88,11 @@ impl Leader {
             return;
         }
         let mut containers = std::mem::take(&mut self.retention.active_containers);
+        for &container in &containers {
+            if self.report_usage(container, context) {
+                self.schedule_usage_check(container, context);
+            }
+        }
         containers.retain(|container| self.replica.state.index.has_container(*container));
         if !self.retention.is_drop_pending && containers.iter().any(|id| context.catalog.is_deleted(*id)) {
             self.retention.is_drop_pending = true;
@@ -102,7 +113,7 @@ impl Leader {
     pub(super) fn is_reclaiming(&self, context: &Context) -> bool {
         let mut records = self.retention.active_containers.iter().filter_map(|id| context.catalog.containers.get(id));
         records.any(|record| {
-            let is_urgent = context.retention_pressure.overrides_history_window(record.options);
+            let is_urgent = is_retention_urgent(record, context);
             let window = if is_urgent { Duration::ZERO } else { record.options.history_window };
             let due_time = context.now.unix.saturating_sub(window).saturating_sub(RECLAMATION_LAG_MIN);
             let is_due = |epoch: Epoch| epoch.to_unix_time() <= due_time;
@@ -173,8 +184,7 @@ impl Leader {
         if record.retention.horizon >= state.last_epoch {
             return;
         }
-        let (now, is_urgent) =
-            (context.now.monotonic, context.retention_pressure.overrides_history_window(record.options));
+        let (now, is_urgent) = (context.now.monotonic, is_retention_urgent(record, context));
         let mut interval = HORIZON_INTERVAL_MIN.max(HORIZON_INTERVAL_PER_SERVER * context.get_server_count() as u32);
         if !is_urgent {
             interval = interval.max(record.options.history_window / HORIZON_REQUEST_COUNT_PER_WINDOW);
@@ -182,4 +192,10 @@ impl Leader {
         context.pool.request_horizon(now, interval, record.id, state.last_epoch, is_urgent);
         self.retention.schedule_periodic_check(now);
     }
+}
+
+/// Returns whether a shortage on this server or in the container's quota ends the history window of `record` early.
+fn is_retention_urgent(record: &ContainerRecord, context: &Context) -> bool {
+    let quota_pressure = context.catalog.quotas.get(&record.id).map(|quota| quota.get_retention_pressure());
+    context.retention_pressure.max(quota_pressure.unwrap_or_default()).overrides_history_window(record.options)
 }

@@ -7,5 +7,6 @@ mod failover;
 mod fuzzing;
 mod links;
 mod maintenance;
+mod quota;
 mod requests;
 mod time_limits;

@@ -138,7 +138,8 @@ impl Leader {
                 let leader = leader.ok_or_else(|| convert_raft_error("the leader is being replaced"))?;
                 let voters = list_voter_servers(&membership, |id| self.is_established_voter(id));
                 let catalog_usage = self.list_catalog_usage();
-                Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage }))
+                let quotas = self.machine.read_state(|state| state.get_catalog().quotas.clone());
+                Ok(PoolReply::Service(ServiceStatus { leader, voters, map_version, catalog_usage, quotas }))
             }
             PoolRequest::DrawClientIndexes(count) => {
                 Ok(PoolReply::ClientIndex(self.client_count.fetch_add(count.into(), Ordering::Relaxed) as u32))

@@ -16,11 +16,13 @@ use serde::{Deserialize, Serialize};
 use super::log_store::LogStore;
 use super::{Command, LogId, Membership, Operation, SnapshotMeta, Types, VoterId};
 use crate::PoolState;
-use crate::state::{AuditRecord, PoolStateV1};
+use crate::state::{AuditRecord, PoolStateV1, StoredQuotas};
 use crate::view::{MapStamp, Publication, View, compute_map_digest};
 
-/// Begins a snapshot since disk format 3. In an earlier one, the second byte would be the tag of an `Option`.
-const SNAPSHOT_HEADER: &[u8] = b"state3";
+/// Begins a snapshot of disk format 3. In an earlier one, the second byte would be the tag of an `Option`.
+const FORMAT_3_HEADER: &[u8] = b"state3";
+/// Begins a snapshot in which the quotas follow the state.
+const SNAPSHOT_HEADER: &[u8] = b"state4";
 
 /// The content of a snapshot.
 #[derive(Serialize, Deserialize)]
@@ -33,11 +35,15 @@ struct ServiceState<Pool = PoolState> {
 
 impl ServiceState {
     fn encode_snapshot(&self) -> Bytes {
-        encode_into(self, SNAPSHOT_HEADER.to_vec()).into()
+        encode_into(&(self, self.pool.export_quotas()), SNAPSHOT_HEADER.to_vec()).into()
     }
 
     fn decode_snapshot(bytes: &[u8]) -> Result<Self> {
         if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
+            let (mut state, quotas): (Self, StoredQuotas) = decode(bytes)?;
+            state.pool.import_quotas(quotas);
+            return Ok(state);
+        } else if let Some(bytes) = bytes.strip_prefix(FORMAT_3_HEADER) {
             return decode(bytes);
         }
         let ServiceState::<PoolStateV1> { pool, stamp, clock } = decode(bytes)?;
@@ -205,21 +211,30 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
 #[cfg(test)]
 mod tests {
-    use epochstore_protocol::{ContainerId, RunMarker, SnapshotKind};
+    use epochstore_protocol::{ContainerId, GroupId, PoolRequest, RunMarker, SnapshotKind, UsageReport};
 
     use super::*;
 
     /// The fixture has checkpoints 1 and 2, an expiring snapshot that is named like checkpoint 99, and a named snapshot.
     #[test]
     fn snapshot_of_disk_format_2_keeps_exactly_its_real_checkpoints() {
-        let state = ServiceState::decode_snapshot(include_bytes!("../../tests/fixtures/service-snapshot-format-2.bin"))
-            .unwrap();
+        let mut state =
+            ServiceState::decode_snapshot(include_bytes!("../../tests/fixtures/service-snapshot-format-2.bin"))
+                .unwrap();
         let snapshots = &state.pool.get_catalog().containers[&ContainerId(1)].snapshots;
         let steps = snapshots.iter().map(|snapshot| match snapshot.get_kind() {
             SnapshotKind::Run(RunMarker::Checkpoint, id) => Some(id.step),
             _ => None,
         });
         assert_eq!(Vec::from_iter(steps), [Some(1), Some(2), None, None]);
+        let (container, accounting_version) = (ContainerId(1), state.pool.get_catalog().version);
+        let report = UsageReport { container, accounting_version, group: GroupId(0), log_position: 1, stored_bytes: 7 };
+        for request in
+            [PoolRequest::SetQuota { container, limit_bytes: Some(9) }, PoolRequest::ReportUsage(vec![report])]
+        {
+            state.pool.execute_request(Duration::ZERO, &request).unwrap();
+        }
+        assert_eq!(state.pool.get_catalog().quotas[&container].used_bytes, 7);
         assert_eq!(ServiceState::decode_snapshot(&state.encode_snapshot()).unwrap().pool, state.pool);
     }
 }

@@ -9,7 +9,7 @@ pub(crate) struct AuditRecord {
     pub action: &'static str,
     /// The name of the container that the change concerns.
     pub container: Option<String>,
-    /// The name of the snapshot or the id of the credential that changed.
+    /// The name of the snapshot or the id of the credential that changed, or the new quota.
     pub subject: Option<String>,
     /// The id of the sender's credential, or `server-key`.
     pub credential: String,
@@ -44,6 +44,12 @@ impl PoolState {
                     Role::Administrator | Role::Server => ("create_administrator_credential", None),
                 };
                 (action, container, Some(claims.id.to_string()))
+            }
+            PoolRequest::SetQuota { container, limit_bytes }
+                if catalog.quotas.get(container).map(|quota| quota.limit_bytes) != *limit_bytes =>
+            {
+                let limit = limit_bytes.map_or("none".to_owned(), |limit_bytes| limit_bytes.to_string());
+                ("set_quota", get_name(container), Some(limit))
             }
             PoolRequest::RevokeCredential(id) if !catalog.revoked_credentials.contains(id) => {
                 ("revoke_credential", None, Some(id.to_string()))

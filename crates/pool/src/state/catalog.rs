@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    Catalog, CatalogVersion, ContainerId, ContainerRecord, CredentialId, Error, PoolReply, Result, Threshold,
+    Catalog, CatalogVersion, ContainerId, ContainerRecord, CredentialId, Error, PoolReply, Quota, Result, Threshold,
     define_threshold,
 };
 use serde::{Deserialize, Serialize};
@@ -70,8 +70,27 @@ impl VersionedCatalog {
     }
 
     /// Inserts or replaces `record` as a new version, and derives its pins from its snapshots.
-    pub(super) fn put_record(&mut self, mut record: ContainerRecord) -> Arc<ContainerRecord> {
+    pub(super) fn put_record(&mut self, record: ContainerRecord) -> Arc<ContainerRecord> {
+        let quota = self.catalog.quotas.get(&record.id).copied();
+        self.put_record_and_quota(record, quota)
+    }
+
+    pub(super) fn put_record_and_quota(
+        &mut self,
+        mut record: ContainerRecord,
+        quota: Option<Quota>,
+    ) -> Arc<ContainerRecord> {
         let catalog = self.begin_version();
+        let old_quota = catalog.quotas.get(&record.id).copied();
+        if quota != old_quota {
+            let quotas = Arc::make_mut(&mut catalog.quotas);
+            quotas.remove(&record.id);
+            quotas.extend(quota.map(|quota| (record.id, quota)));
+        }
+        if quota.is_some() != old_quota.is_some() {
+            // This makes the groups examine the container.
+            record.retention.version = catalog.version;
+        }
         record.retention.pins = record.snapshots.iter().map(|snapshot| snapshot.epoch).collect();
         record.retention.pins.sort();
         record.retention.pins.dedup();
@@ -81,7 +100,8 @@ impl VersionedCatalog {
         let record = Arc::new(record);
         catalog.last_container = catalog.last_container.max(record.id);
         let previous = catalog.containers.insert(record.id, record.clone());
-        if let Some(edit) = previous.and_then(|old| RecordEdit::compare_records(catalog.version, &old, &record)) {
+        if let Some(edit) = previous.and_then(|old| RecordEdit::compare_records(catalog.version, &old, &record, quota))
+        {
             let edits = &mut self.recent_edits.0;
             if RECENT_EDIT_COUNT_MAX.is_reached_by(edits.len()) {
                 edits.pop_front();
@@ -95,7 +115,9 @@ impl VersionedCatalog {
     }
 
     pub(super) fn remove_record(&mut self, container: ContainerId) {
-        self.begin_version().containers.remove(&container);
+        let catalog = self.begin_version();
+        catalog.containers.remove(&container);
+        Arc::make_mut(&mut catalog.quotas).remove(&container);
         Arc::make_mut(&mut self.changed_versions).remove(&container);
         self.deletion_version = self.catalog.version;
         debug_assert_eq!(self.changed_versions.len(), self.catalog.containers.len());
@@ -116,6 +138,14 @@ impl VersionedCatalog {
         catalog.containers.values_mut().for_each(|record| Arc::make_mut(record).retention.version = version);
         Arc::make_mut(&mut self.changed_versions).values_mut().for_each(|changed_version| *changed_version = version);
         (self.deletion_version, self.revocation_version) = (version, version);
+        let quotas = self.catalog.quotas.iter().filter(|(id, _)| self.catalog.containers.contains_key(id));
+        let quotas = quotas.map(|(&id, &quota)| (id, Quota { used_bytes: 0, accounting_version: version, ..quota }));
+        self.replace_quotas(Arc::new(quotas.collect()));
+    }
+
+    /// Completes a catalog that was decoded or has applied a delta, neither of which has the quotas.
+    pub fn replace_quotas(&mut self, quotas: Arc<BTreeMap<ContainerId, Quota>>) {
+        Arc::make_mut(&mut self.catalog).quotas = quotas;
     }
 
     fn begin_version(&mut self) -> &mut Catalog {
@@ -138,14 +168,14 @@ impl VersionedCatalog {
         }
         let Some(old) = self.catalog.containers.get(&edit.container) else { return false };
         let Some(record) = edit.edit_record(old) else { return false };
-        self.put_record(record);
+        self.put_record_and_quota(record, edit.quota);
         debug_assert_eq!(self.catalog.version, edit.version);
         true
     }
 
     /// Returns what a holder of `base_version` lacks, if anything.
     pub fn compute_delta(&self, base_version: CatalogVersion) -> Option<CatalogDelta> {
-        let Catalog { version, last_container, containers, revoked_credentials } = &*self.catalog;
+        let Catalog { version, last_container, containers, revoked_credentials, .. } = &*self.catalog;
         let changed = self.changed_versions.iter().filter(|(_, version)| **version > base_version);
         (*version > base_version).then(|| CatalogDelta {
             base_version,

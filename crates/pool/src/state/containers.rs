@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, CredentialId, DATA_FRAGMENT_COUNT_MAX, Epoch, Error,
-    NAME_BYTES_MAX, RequestToken, Result, Retention, Snapshot,
+    NAME_BYTES_MAX, Quota, RequestToken, Result, Retention, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,18 @@ impl ContainerTable {
             self.freezes.remove(&container);
         }
         Ok(())
+    }
+
+    pub fn put_quota(&mut self, container: ContainerId, quota: Option<Quota>) -> Result<()> {
+        let record = self.clone_record(container)?;
+        if self.catalog.get_catalog().quotas.get(&container) != quota.as_ref() {
+            self.catalog.put_record_and_quota(record, quota);
+        }
+        Ok(())
+    }
+
+    pub fn import_quotas(&mut self, quotas: BTreeMap<ContainerId, Quota>) {
+        self.catalog.replace_quotas(Arc::new(quotas));
     }
 
     pub fn revoke_credential(&mut self, credential: CredentialId) -> Result<()> {

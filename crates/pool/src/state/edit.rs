@@ -1,8 +1,10 @@
-//! One change of a container's snapshots or horizon, in a size that does not depend on the count of its snapshots.
+//! One change of a container's snapshots, horizon or quota, in a size that does not depend on the count of its snapshots.
 
 use std::ops::Range;
 
-use epochstore_protocol::{CatalogVersion, ContainerId, ContainerRecord, Epoch, Snapshot, Threshold, define_threshold};
+use epochstore_protocol::{
+    CatalogVersion, ContainerId, ContainerRecord, Epoch, Quota, Snapshot, Threshold, define_threshold,
+};
 use serde::{Deserialize, Serialize};
 
 /// A change that inserts more snapshots travels as the whole record.
@@ -14,6 +16,7 @@ pub(crate) struct RecordEdit {
     pub(super) version: CatalogVersion,
     pub(super) container: ContainerId,
     horizon: Epoch,
+    pub(super) quota: Option<Quota>,
     /// The indexes of the snapshots that `inserted` replaces.
     replaced: Range<usize>,
     inserted: Vec<Snapshot>,
@@ -25,6 +28,7 @@ impl RecordEdit {
         version: CatalogVersion,
         old: &ContainerRecord,
         new: &ContainerRecord,
+        quota: Option<Quota>,
     ) -> Option<Self> {
         let is_equal = |(left, right): &(&Snapshot, &Snapshot)| left == right;
         let start = old.snapshots.iter().zip(&new.snapshots).take_while(is_equal).count();
@@ -36,6 +40,7 @@ impl RecordEdit {
                 version,
                 container: new.id,
                 horizon: new.retention.horizon,
+                quota,
                 replaced: start..old.snapshots.len() - suffix_length,
                 inserted: inserted.to_vec(),
             })

@@ -5,6 +5,7 @@
 
 mod audit;
 mod caller;
+mod capacity;
 mod catalog;
 mod containers;
 mod credentials;
@@ -28,13 +29,15 @@ use serde::{Deserialize, Serialize};
 pub(crate) use audit::AuditRecord;
 pub use caller::Caller;
 use caller::OwnerTable;
+use capacity::UsageBounds;
 pub(crate) use catalog::{CatalogDelta, VersionedCatalog};
 use containers::ContainerTable;
 pub(crate) use containers::validate_name;
 use credentials::CredentialTable;
 pub(crate) use credentials::validate_label;
 pub(crate) use edit::RecordEdit;
-use quota::UsageBounds;
+pub(crate) use quota::StoredQuotas;
+use quota::UsageTable;
 pub use servers::MembershipChange;
 use servers::ServerTable;
 pub(crate) use servers::is_another_slow_server_allowed;
@@ -52,6 +55,9 @@ pub struct PoolState {
     tokens: TokenTable,
     owners: OwnerTable,
     credentials: CredentialTable,
+    /// See [`StoredQuotas`].
+    #[serde(skip)]
+    usages: UsageTable,
     #[serde(skip)]
     usage_bounds: Cache<UsageBounds>,
 }
@@ -87,6 +93,7 @@ impl PoolState {
             tokens: TokenTable::default(),
             owners: OwnerTable::new(),
             credentials: CredentialTable::new(),
+            usages: UsageTable::new(),
             usage_bounds: Cache::default(),
         }
     }
@@ -138,6 +145,7 @@ impl PoolState {
     pub(crate) fn recover_catalog(&mut self, cached: Option<CatalogDelta>) {
         self.containers.recover_catalog(cached);
         self.usage_bounds.0.clear();
+        self.usages.clear();
         self.prune_owners();
     }
 
@@ -224,6 +232,7 @@ impl PoolState {
             PoolRequest::DeleteContainer(container) => {
                 self.containers.delete_container(*container)?;
                 self.owners.remove(container);
+                self.usages.remove(container);
                 self.usage_bounds.0.remove(&Some(*container));
             }
             PoolRequest::BeginSnapshot { token, container } => {
@@ -271,6 +280,11 @@ impl PoolState {
             PoolRequest::SwapConfigurations(swaps) => return self.swap_configurations(swaps),
             PoolRequest::RegisterCredential { claims, label } => {
                 self.register_credential(now, sender, *claims, label)?
+            }
+            &PoolRequest::SetQuota { container, limit_bytes } => self.set_quota(container, limit_bytes)?,
+            PoolRequest::ReportUsage(reports) => {
+                reports.iter().try_for_each(|&report| self.record_usage(report))?;
+                return Ok(PoolReply::UsageRecorded(reports.clone()));
             }
             PoolRequest::ListCredentials => return Ok(self.list_credentials()),
             PoolRequest::RevokeCredential(credential) => self.containers.revoke_credential(*credential)?,

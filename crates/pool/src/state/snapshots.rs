@@ -11,7 +11,7 @@ use epochstore_protocol::{
 
 use super::PoolState;
 use super::caller::{Caller, Owner};
-use super::quota::compute_charge;
+use super::capacity::compute_charge;
 
 impl PoolState {
     pub(super) fn get_owner(&self, container: ContainerId, name: &str) -> Option<&Owner> {

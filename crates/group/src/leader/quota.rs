@@ -1,0 +1,134 @@
+//! Enforces the containers' quotas, and reports the group's usage of them to the pool service.
+//!
+//! A commit is checked against the cached catalog, without any message. Between two reports, a group may use its *share*:
+//! the remaining bytes divided by the count of groups, and at least one commit. It reports when it has used half of that, so
+//! a commit waits only close to the limit. See `journal/container-quota.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochstore_protocol::{CatalogVersion, ContainerId, Error, Quota, Result, StripeShape, UsageReport};
+
+use super::Leader;
+use crate::context::Context;
+
+/// Lower bound of the interval between the reports of small changes.
+const REPORT_INTERVAL_MIN: Duration = Duration::from_millis(500);
+/// The interval grows by this per server, which bounds the pool service's load whatever the pool's size.
+const REPORT_INTERVAL_PER_SERVER: Duration = Duration::from_millis(10);
+/// An unanswered report is replaced after this long.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Has only containers with a quota.
+pub(super) type QuotaAccounts = BTreeMap<ContainerId, QuotaAccount>;
+
+#[derive(Default)]
+pub(super) struct QuotaAccount {
+    accounting_version: CatalogVersion,
+    /// The stored bytes in this leader's last answered report.
+    reported_bytes: Option<u64>,
+    /// The bytes of the commits that were admitted since that report, applied or not.
+    admitted_bytes: u64,
+    /// The unanswered report, and the part of `admitted_bytes` that precedes it.
+    pending_report: Option<(UsageReport, u64)>,
+    report_time: Duration,
+    /// Whether a commit has exceeded the share since the last report.
+    has_waiting_commit: bool,
+}
+
+/// Returns what stripes of these shapes count towards a quota.
+pub(super) fn sum_stored_bytes(shapes: impl Iterator<Item = StripeShape>) -> u64 {
+    let valid_shapes = shapes.filter(|shape| shape.validate().is_ok());
+    valid_shapes.map(|shape| u64::from(shape.get_fragment_bytes()) * shape.get_width() as u64).sum()
+}
+
+impl Leader {
+    /// Fails with `NoSpace` if `byte_count` more bytes would exceed the quota of `container`.
+    pub(super) fn check_quota(&mut self, container: ContainerId, byte_count: u64, context: &Context) -> Result<()> {
+        let Some(&quota) = context.catalog.quotas.get(&container).filter(|_| byte_count > 0) else { return Ok(()) };
+        let (stored_bytes, account) = self.get_account(container, quota);
+        let reported_bytes = account.reported_bytes.unwrap_or(stored_bytes);
+        let used_bytes = quota.used_bytes.saturating_add(stored_bytes).saturating_sub(reported_bytes).max(stored_bytes);
+        if used_bytes.saturating_add(byte_count) <= quota.limit_bytes {
+            return Ok(());
+        }
+        let name = context.catalog.containers.get(&container).map_or("", |record| &record.name);
+        Err(Error::NoSpace(format!(
+            "container {name:?} uses about {used_bytes} bytes of its quota of {}, and the write needs {byte_count} more",
+            quota.limit_bytes
+        )))
+    }
+
+    /// Counts a commit of `byte_count` bytes against the group's share, or fails until the next report is answered.
+    pub(super) fn charge_quota(
+        &mut self,
+        container: ContainerId,
+        byte_count: u64,
+        context: &mut Context,
+    ) -> Result<()> {
+        let Some(&quota) = context.catalog.quotas.get(&container).filter(|_| byte_count > 0) else { return Ok(()) };
+        let mut result = self.check_quota(container, byte_count, context);
+        let (group, (stored_bytes, account)) = (self.group, self.get_account(container, quota));
+        let applied_bytes = stored_bytes.saturating_sub(account.reported_bytes.unwrap_or(stored_bytes));
+        let unreported_bytes = account.admitted_bytes.max(applied_bytes);
+        if result.is_ok() && unreported_bytes > 0 && unreported_bytes + byte_count > compute_share(quota, context) {
+            context.count_rare_event("commit waited for a usage report");
+            let reason =
+                format!("container {container} is close to its quota, and the pool service must count its usage");
+            (result, account.has_waiting_commit) = (Err(Error::GroupNotReady { group, reason }), true);
+        }
+        account.admitted_bytes += if result.is_ok() { byte_count } else { 0 };
+        if self.report_usage(container, context) {
+            self.schedule_usage_check(container, context);
+        }
+        result
+    }
+
+    /// Reports the usage of `container` if that is due. Returns whether a change remains unreported or unanswered.
+    pub(super) fn report_usage(&mut self, container: ContainerId, context: &mut Context) -> bool {
+        let Some(&quota) = context.catalog.quotas.get(&container) else {
+            self.quota_accounts.remove(&container);
+            return false;
+        };
+        let (group, log_position) = (self.group, self.replica.state.position.0);
+        let (stored_bytes, account) = self.get_account(container, quota);
+        let changed_bytes = account.reported_bytes.map_or(u64::MAX, |reported| reported.abs_diff(stored_bytes));
+        let changed_bytes = changed_bytes.max(account.admitted_bytes);
+        let interval = match account.pending_report {
+            Some(_) => REPORT_TIMEOUT,
+            None if changed_bytes == 0 => return false,
+            None if changed_bytes >= compute_share(quota, context) / 2 || account.has_waiting_commit => Duration::ZERO,
+            None => REPORT_INTERVAL_MIN.max(REPORT_INTERVAL_PER_SERVER * context.get_server_count() as u32),
+        };
+        if context.now.monotonic >= account.report_time + interval {
+            let accounting_version = quota.accounting_version;
+            let report = UsageReport { container, accounting_version, group, log_position, stored_bytes };
+            (account.report_time, account.has_waiting_commit) = (context.now.monotonic, false);
+            account.pending_report = Some((report, account.admitted_bytes));
+            context.pool.report_usage(report);
+        }
+        true
+    }
+
+    pub fn handle_recorded_usage(&mut self, report: UsageReport) {
+        if let Some(account) = self.quota_accounts.get_mut(&report.container)
+            && let Some((_, admitted_bytes)) = account.pending_report.take_if(|(pending, _)| *pending == report)
+        {
+            account.reported_bytes = Some(report.stored_bytes);
+            account.admitted_bytes -= admitted_bytes;
+        }
+    }
+
+    /// Returns the stored bytes of `container` too.
+    fn get_account(&mut self, container: ContainerId, quota: Quota) -> (u64, &mut QuotaAccount) {
+        let account = self.quota_accounts.entry(container).or_default();
+        if account.accounting_version != quota.accounting_version {
+            *account = QuotaAccount { accounting_version: quota.accounting_version, ..QuotaAccount::default() };
+        }
+        (self.replica.state.index.get_usage(container, None).stored_bytes, account)
+    }
+}
+
+fn compute_share(quota: Quota, context: &Context) -> u64 {
+    quota.get_remaining_bytes() / context.get_group_count().max(1) as u64
+}
