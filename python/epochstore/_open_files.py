@@ -20,6 +20,7 @@ from fsspec.spec import AbstractBufferedFile
 
 from epochstore import _native
 from epochstore._arguments import check_integer
+from epochstore._process import fail_exit
 from epochstore.errors import Error, InvalidArgumentError, OutcomeUnknownError
 
 if TYPE_CHECKING:
@@ -38,6 +39,8 @@ class File(io.RawIOBase):
 
     _native_file: _native.File | None = None
     _write_error: Exception | None = None
+    # Whether a write has returned whose result no later call has reported.
+    _has_unreported_writes = False
 
     def __init__(self, file_system: FileSystem, path: str, mode: str, position: int = 0) -> None:
         access = mode.replace("b", "", 1).replace("+", "", 1)
@@ -124,6 +127,12 @@ class File(io.RawIOBase):
         return b"".join(parts)
 
     def write(self, data: Any) -> int:
+        self._has_unreported_writes = False
+        byte_count = self._queue_write(data)
+        self._has_unreported_writes = True
+        return byte_count
+
+    def _queue_write(self, data: Any) -> int:
         native, self._line_buffer = self._get_native(), b""
         if "a" not in self.mode:
             byte_count = native.write_at(self._position, data)
@@ -149,7 +158,7 @@ class File(io.RawIOBase):
     def flush(self) -> None:
         # The queued writes of an inherited file are the parent's.
         if self._native_file is not None and self._process_id == os.getpid():
-            self._line_buffer = b""
+            self._line_buffer, self._has_unreported_writes = b"", False
             self._send_appends()
             self._native_file.sync_writes()
 
@@ -162,7 +171,19 @@ class File(io.RawIOBase):
 
     def __del__(self) -> None:
         # The inherited finalizer discards a failure. Python prints the exception of this one.
-        self.close()
+        with self._fail_exit_on_lost_write():
+            self.close()
+
+    @contextlib.contextmanager
+    def _fail_exit_on_lost_write(self) -> Iterator[None]:
+        """Run a flush whose exception the program cannot catch."""
+        has_unreported_writes = self._has_unreported_writes
+        try:
+            yield
+        except Error:
+            if has_unreported_writes:
+                fail_exit()
+            raise
 
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
         if self.writable():
@@ -235,7 +256,7 @@ def _flush_files_at_exit() -> None:
     """Python does not finalize every object at exit, such as those that a daemon thread references."""
     with contextlib.ExitStack() as stack:
         for file in _list_writable_files():
-            stack.callback(_ignore_removal()(file.flush))
+            stack.callback(file._fail_exit_on_lost_write()(_ignore_removal()(file.flush)))
 
 
 def rename_path(file_system: FileSystem, source: str, target: str) -> None:

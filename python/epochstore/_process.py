@@ -20,6 +20,7 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 from epochstore import _native
 
 NativeT = TypeVar("NativeT")
+_exit_process = os._exit
 
 # Upper bound of the wait for commits at exit.
 _COMMIT_TIMEOUT_SECONDS = 600.0
@@ -97,9 +98,7 @@ class ProcessState:
         is_interrupted = self.has_interrupted_commit and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
         timeout_seconds = _CLEANUP_TIMEOUT_SECONDS if is_interrupted else _COMMIT_TIMEOUT_SECONDS
         if not _native.finish_commits(timedelta(seconds=timeout_seconds)):
-            # A forked multiprocessing worker has already chosen its status, and passes it to `os._exit` next.
-            exit_process = os._exit
-            os._exit = lambda status: exit_process(status or 1)
+            fail_exit()
 
     def _finish_tasks(self) -> None:
         if self is not _state:
@@ -110,6 +109,13 @@ class ProcessState:
         self.finish_commits()
         for task, deadline in deadlines.items():
             _wait_until_deadline(task, deadline)
+
+
+def fail_exit() -> None:
+    """Make an exit with the status 0 have the status 1."""
+    _native.fail_exit()
+    # A forked multiprocessing worker passes its status to `os._exit`.
+    os._exit = lambda status: _exit_process(status or 1)
 
 
 def wait_for_cleanup(task: _native.Task) -> None:

@@ -243,6 +243,24 @@ def test_exit_flushes_open_files(run: epochstore.Run) -> None:
     assert FileSystem(run).cat_file("file") == b"data"
 
 
+FAILED_FLUSH_SOURCE = """
+import epochstore, unittest.mock
+file._native_file = unittest.mock.Mock(**{"sync_writes.side_effect": epochstore.NoSpaceError("the pool is full")})
+"""
+
+
+@pytest.mark.parametrize(
+    ("last_statement", "expected_status"),
+    [("", 1), ("del file", 1), ("unittest.TestCase().assertRaises(epochstore.NoSpaceError, file.flush)", 0)],
+)
+def test_write_error_that_no_call_has_raised_fails_the_exit(
+    run: epochstore.Run, last_statement: str, expected_status: int
+) -> None:
+    source = UNCLOSED_FILE_SOURCE + FAILED_FLUSH_SOURCE + last_statement
+    result = subprocess.run([sys.executable, "-c", source, run.name, run.pool.path], capture_output=True, check=False)
+    assert (result.returncode, b"the pool is full" in result.stderr) == (expected_status, True)
+
+
 def test_transaction_keeps_the_old_file_after_a_failed_close(run: epochstore.Run) -> None:
     def fail_flush() -> None:
         raise epochstore.NoSpaceError("the pool is full")

@@ -31,7 +31,7 @@ mod _native {
         object::NativeObject,
         pool::NativePool,
         reader::{NativeReader, NativeVariableReader},
-        runtime::{NativeTask, finish_commits, set_thread_count},
+        runtime::{NativeTask, fail_exit, finish_commits, set_thread_count},
         writer::{NativeVariableWriter, NativeWriter},
     };
 

@@ -183,6 +183,12 @@ fn run_signal_handlers<T: Send>(
     handler_result.unwrap_or_else(|payload| panic::resume_unwind(payload)).map(|_| output)
 }
 
+/// Makes a normal exit have a nonzero status.
+#[pyfunction]
+pub(crate) fn fail_exit() {
+    epochstore_dataset::set_exit_hook(|| false);
+}
+
 /// Waits up to `timeout` for this process's commits, then prints those that are unfinished or have unreported errors.
 /// If there are any, it returns `false`, and a normal exit has a nonzero status.
 #[pyfunction]
