@@ -32,6 +32,30 @@ extra device reads when a rank reads only 4 MiB. No change was timed alone, and 
 Two limits are the kernel's. It sends one call's 1 MiB requests in sequence, and it holds the inode's lock during a write
 that extends the file. Reporting a larger size would avoid that lock, but `lseek(SEEK_END)` could then return it.
 
+## One commit per call
+
+A profile of one `dd` showed no hot function: the mount used 7 ms of CPU time in a request's 26 ms, a quarter of it to switch
+threads, and a 4 KiB write took half as long as one of 1 MiB. So the count of commits sets the rate, and the kernel's division of a call
+into 1 MiB requests sets that count. It also let another host's truncation or append fall inside a call.
+
+| option | assessment |
+|---|---|
+| raise `fs.fuse.max_pages_limit` | Not built. It needs root, changes the whole host, and ends at 16 MiB. |
+| acknowledge all but a call's last request before their commits | Not built. After a failure, the call's count would include lost bytes. |
+| at the first request, copy the call's buffer with `process_vm_readv` and commit all of it | Chosen. Every reply still follows its commit. |
+
+Three alternating runs on 18 servers, MB/s. The host had a load average of 80, and lost up to 30% of its time to other virtual machines.
+
+| | a commit per request | a commit per call |
+|---|---|---|
+| `dd`, 1 MiB calls | 46, 57, 48 | 52, 35, 42 |
+| 4 MiB | 44, 59, 54 | 127, 118, 90 |
+| 16 MiB | 40, 49, 49 | 176, 214, 163 |
+| `cp`, which also needs the `st_blksize` of 16 MiB | 40, 41, 46 | 193, 181, 160 |
+
+Calls of up to 1 MiB gain nothing, and cannot without a queue. Every write now reads `/proc`, because the mount must never take a
+call's later request for its first.
+
 ## Cached pages
 
 The kernel pads a short read with zeros, and relies on its own file size to hide them. It ignores the size in any reply
@@ -87,7 +111,7 @@ file system, and sends no request before it takes the offset.
 | reply with a count of 0 | Not built. stdio repeats the call, but a program that ignores the count loses data without an error. |
 | a conditional commit at the end; otherwise raise the kernel's size and return `EINTR` | Chosen. The repetition is unambiguous, and many libraries make it by themselves. |
 
-The mount cannot read the kernel's size, so it tracks the set of possible ones. Writes at any other offset now skip `/proc`. The
+The mount cannot read the kernel's size, so it tracks the set of possible ones. The
 cost falls on an unprivileged mount under Yama's `ptrace_scope=1`: hosts that extend one file can get `EINTR`.
 
 One case is left. With `O_APPEND`, an unidentified `RWF_NOAPPEND` at exactly a stale end of the file is appended. Refusing it would

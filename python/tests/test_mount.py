@@ -242,6 +242,43 @@ def test_concurrent_appends_of_two_hosts_are_all_stored(first: Path, second: Pat
     assert sorted((first / "log").read_bytes().splitlines(), key=lambda line: line[0]) == expected
 
 
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_long_call_is_one_commit(first: Path, second: Path, mode: str) -> None:
+    # With equal parts, a later request looks like the start of the buffer.
+    parts = [random.Random(1).randbytes(4096)] * 700 + [b"end"]
+    data = b"".join(parts)
+    calls = [
+        lambda descriptor: os.write(descriptor, data),
+        lambda descriptor: os.writev(descriptor, parts),
+        lambda descriptor: os.pwritev(descriptor, parts, 2 * len(data), os.RWF_DSYNC),
+        lambda descriptor: os.pwrite(descriptor, data, 3 * len(data)),
+    ]
+    with (first / "file").open(mode) as file, ThreadPoolExecutor(1) as executor:
+        writes, sizes = executor.submit(lambda: [call(file.fileno()) for call in calls]), set()
+        while not writes.done():
+            sizes.add((second / "file").stat().st_size)
+        assert writes.result() == [len(data)] * len(calls)
+    assert (second / "file").read_bytes() == data * len(calls)
+    # Another user's mount may not be permitted to trace its callers.
+    assert os.geteuid() != 0 or {size % len(data) for size in sizes} <= {0}
+
+
+SHORT_CALL_SOURCE = """
+import ctypes, mmap, os, resource, sys
+buffer, end = mmap.mmap(-1, 4 << 20), 5 << 19
+if sys.argv[2] == "limit":
+    resource.setrlimit(resource.RLIMIT_FSIZE, (end, end))
+else:
+    ctypes.CDLL(None).mprotect(ctypes.byref(ctypes.c_char.from_buffer(buffer, end)), mmap.PAGESIZE, 0)
+assert os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), buffer) == os.stat(sys.argv[1]).st_size == end
+"""
+
+
+def test_short_call_commits_only_the_bytes_that_it_reports(first: Path) -> None:
+    for cause in ("limit", "fault"):
+        subprocess.run([sys.executable, "-c", SHORT_CALL_SOURCE, first / cause, cause], check=True)
+
+
 def test_cached_pages_are_dropped_by_a_sync_and_expire(first: Path, second: Path) -> None:
     with (first / "file").open("wb", buffering=0) as writer, (second / "file").open("rb", buffering=0) as reader:
         for expected in (b"step 1", b"step 2"):

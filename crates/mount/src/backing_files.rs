@@ -148,9 +148,9 @@ impl AsyncFilesystem for BackingOperations {
 
     /// The kernel sends this inside each open of the file itself, and then drops the cached pages. A mapping references
     /// only this descriptor, so it keeps the file open.
-    async fn open(&self, _: &RequestContext, number: INodeNo, _: OpenFlags, _: bool) -> Result<OpenResponse> {
+    async fn open(&self, _: &RequestContext, number: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
         let inode = self.get_inode(number)?;
-        let (handle, _) = self.0.add_descriptor(&inode, inode.get_writer().ok_or(Errno::ESTALE)?, None)?;
+        let (handle, _) = self.0.add_descriptor(&inode, (inode.get_writer().ok_or(Errno::ESTALE)?, flags), None)?;
         Ok(OpenResponse::new(handle, FopenFlags::FOPEN_NOFLUSH))
     }
 

@@ -18,29 +18,39 @@ const MAPPINGS_TIMEOUT: Duration = Duration::from_secs(1);
 /// These fill the page cache without a mapping.
 const PAGE_READING_CALLS: [libc::c_long; 5] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range, libc::SYS_readahead, libc::SYS_fadvise64];
-/// These write without any `RWF_*` flag.
-const FLAGLESS_WRITING_CALLS: [libc::c_long; 7] = [
-    libc::SYS_write,
-    libc::SYS_pwrite64,
-    libc::SYS_writev,
-    libc::SYS_pwritev,
-    libc::SYS_sendfile,
-    libc::SYS_splice,
-    libc::SYS_copy_file_range,
-];
 
 struct SystemCall {
     /// -1 for a page fault outside any system call.
     number: libc::c_long,
-    sixth_argument: u64,
+    arguments: [usize; 6],
 }
 
-/// Returns the `RWF_*` flags of a write. They are unknown for io_uring, AIO and a caller that this process may not trace.
-pub(crate) async fn read_write_flags(context: &RequestContext) -> Option<libc::c_int> {
-    match read_system_call(context).await? {
-        SystemCall { number: libc::SYS_pwritev2, sixth_argument } => Some(sixth_argument as libc::c_int),
-        SystemCall { number, .. } => FLAGLESS_WRITING_CALLS.contains(&number).then_some(0),
-    }
+/// The system call that has caused a write.
+pub(crate) struct WriteCall {
+    pub(crate) thread_id: libc::pid_t,
+    /// `RWF_*` bits.
+    pub(crate) flags: libc::c_int,
+    pub(crate) source: WriteSource,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum WriteSource {
+    Buffer { address: usize, length: usize },
+    Vectors { address: usize, count: usize },
+    Descriptor,
+}
+
+/// Returns `None` for io_uring, AIO and a caller that this process may not trace.
+pub(crate) async fn find_write_call(context: &RequestContext) -> Option<WriteCall> {
+    let SystemCall { number, arguments: [_, address, count, _, _, flags] } = read_system_call(context).await?;
+    let source = match number {
+        libc::SYS_write | libc::SYS_pwrite64 => WriteSource::Buffer { address, length: count },
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => WriteSource::Vectors { address, count },
+        libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => WriteSource::Descriptor,
+        _ => return None,
+    };
+    let flags = if number == libc::SYS_pwritev2 { flags as libc::c_int } else { 0 };
+    Some(WriteCall { thread_id: context.pid() as libc::pid_t, flags, source })
 }
 
 /// Admits a read into the page cache only for a mapping that cannot change the file.
@@ -91,8 +101,9 @@ async fn read_system_call(context: &RequestContext) -> Option<SystemCall> {
         if !text.starts_with("running") {
             let mut fields = text.split_whitespace();
             let number = fields.next()?.parse().ok()?;
-            let argument = fields.nth(5).and_then(|field| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok());
-            return Some(SystemCall { number, sixth_argument: argument.unwrap_or(0) });
+            let parse_argument = |field: &str| usize::from_str_radix(field.strip_prefix("0x")?, 16).ok();
+            let arguments = std::array::from_fn(|_| fields.next().and_then(parse_argument).unwrap_or(0));
+            return Some(SystemCall { number, arguments });
         }
         sleep(POLL_INTERVAL).await;
     }

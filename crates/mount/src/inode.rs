@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochstore_files::{AttributeChanges, FILE_BYTES_MAX, File, FileSystem, Node};
 use fuser::asynchronous::Result;
-use fuser::{Errno, FileAttr, FileHandle, INodeNo};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
 
 use crate::caller::reject_writable_mapping;
@@ -18,6 +18,7 @@ use crate::notifications::KernelNotifier;
 use crate::page_cache::PageCache;
 use crate::state::{print_error, report_error};
 use crate::transfers::{ReadTarget, WriteTarget};
+use crate::write_calls::PartialCall;
 
 /// A read of pages that arrives within this time of a failed one is taken for its repetition, and fails too.
 const REPETITION_INTERVAL: Duration = Duration::from_millis(200);
@@ -59,6 +60,9 @@ struct OpenState {
 struct Descriptor {
     /// Each descriptor has its own read-ahead.
     reader: File,
+    is_write_only: bool,
+    /// By thread id.
+    partial_calls: HashMap<u32, PartialCall>,
     /// The kernel repeats a failed read of pages at once, which would double the timeout.
     read_failure: Option<(Instant, Range<u64>, Errno)>,
 }
@@ -92,7 +96,7 @@ impl Inode {
     pub(crate) fn add_descriptor(
         &self,
         handle: FileHandle,
-        reader: File,
+        (reader, flags): (File, OpenFlags),
         page_cache: Option<Arc<PageCache>>,
     ) -> Option<Arc<PageCache>> {
         let mut state = self.open_state.lock();
@@ -100,7 +104,10 @@ impl Inode {
             (state.writer, state.page_cache) = (Some(reader.clone()), page_cache);
         }
         state.has_new_descriptor = true;
-        state.descriptors.insert(handle, Descriptor { reader, read_failure: None });
+        let is_write_only = flags.acc_mode() == OpenAccMode::O_WRONLY;
+        state
+            .descriptors
+            .insert(handle, Descriptor { reader, is_write_only, partial_calls: HashMap::new(), read_failure: None });
         state.page_cache.clone()
     }
 
@@ -122,6 +129,26 @@ impl Inode {
             tokio::spawn(async move { notifier.invalidate_name(parent, name).await });
         }
         true
+    }
+
+    pub(crate) fn is_write_only(&self) -> bool {
+        let descriptors = &self.open_state.lock().descriptors;
+        !descriptors.is_empty() && descriptors.values().all(|descriptor| descriptor.is_write_only)
+    }
+
+    /// Sets a thread's call in progress, and returns the previous one.
+    pub(crate) fn replace_partial_call(
+        &self,
+        handle: FileHandle,
+        thread_id: u32,
+        call: Option<PartialCall>,
+    ) -> Option<PartialCall> {
+        let mut state = self.open_state.lock();
+        let calls = &mut state.descriptors.get_mut(&handle)?.partial_calls;
+        match call {
+            Some(call) => calls.insert(thread_id, call),
+            None => calls.remove(&thread_id),
+        }
     }
 
     pub(crate) fn get_writer(&self) -> Option<File> {

@@ -11,6 +11,7 @@ mod operations;
 mod page_cache;
 mod state;
 mod transfers;
+mod write_calls;
 
 use std::io;
 use std::path::Path;

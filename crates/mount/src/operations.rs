@@ -26,7 +26,7 @@ use fuser::{
 };
 use futures::FutureExt;
 
-use crate::caller::{read_write_flags, reject_writable_mapping};
+use crate::caller::reject_writable_mapping;
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_query, wait_for_interruption};
 use crate::state::{InodeReference, MountState, TRANSFER_BYTES, convert_kind, get_lifetime, report_error};
@@ -105,7 +105,7 @@ impl Operations {
             _ => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
         };
         let page_cache = self.state.find_page_cache(context, inode).await?;
-        let (handle, page_cache) = self.state.add_descriptor(inode, file, page_cache)?;
+        let (handle, page_cache) = self.state.add_descriptor(inode, (file, flags), page_cache)?;
         Ok(match page_cache.as_ref().and_then(|page_cache| page_cache.backing_file.as_ref()) {
             Some(backing_file) => OpenResponse::passthrough(handle, reply_flags, &backing_file.id),
             None => OpenResponse::new(handle, reply_flags),
@@ -359,15 +359,12 @@ impl AsyncFilesystem for Operations {
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return Err(reject_writable_mapping(number));
         }
-        let write = async {
-            let position = (inode.find_write_target(context, open_flags, offset).await?, offset);
-            let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-            self.state.serve_write(context, &inode, position, Bytes::from_owner(data), clears_set_id_bits).await
-        };
-        let result = write.await;
-        let may_roll_back = result.is_err() && read_write_flags(context).await.is_none();
-        *inode.rollback_handle.lock() = may_roll_back.then_some(handle);
-        result.and(Ok(byte_count))
+        let clears_set_id_bits = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        self.state
+            .serve_write(context, &inode, (handle, open_flags), offset, Bytes::from_owner(data), clears_set_id_bits)
+            .await?;
+        inode.kernel_size.lock().finish_increase(offset + u64::from(byte_count));
+        Ok(byte_count)
     }
 
     /// Without this the kernel would copy through its page cache.
@@ -392,7 +389,8 @@ impl AsyncFilesystem for Operations {
             return Ok(0);
         }
         let (position, data) = ((WriteTarget::Offset, target_offset), buffer.freeze().slice(..byte_count));
-        self.state.serve_write(context, &target, position, data, clears_set_id_bits).await?;
+        self.state.commit_write(context, &target, position, data, clears_set_id_bits).await?;
+        target.kernel_size.lock().finish_increase(target_offset + byte_count as u64);
         Ok(byte_count as u64)
     }
 

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use epochstore_client::Error;
+use epochstore_client::{Error, WriteBudget};
 use epochstore_files::{DirectoryEntry, File, FileError, FileSystem, Node, NodeKind};
 use fuser::asynchronous::{RequestContext, Result};
-use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
+use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, OpenFlags};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
@@ -21,6 +21,10 @@ use crate::page_cache::PageCache;
 
 /// The transfer size that `stat` recommends, which is the kernel's default limit of one request.
 pub(crate) const TRANSFER_BYTES: u32 = 1 << 20;
+/// The recommendation while a file is open only for writing. A library that also reads would fetch this much at each seek.
+const WRITE_ONLY_TRANSFER_BYTES: u32 = 16 << 20;
+/// Upper bound of the copies of whole calls. A longer call runs alone.
+const CALL_BUDGET_BYTES: usize = 256 << 20;
 /// A directory's attributes cost a request per shard, and every path needs them.
 const DIRECTORY_ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// `statfs` asks every server, so its result is reused for this long.
@@ -38,6 +42,7 @@ pub(crate) struct MountState {
     /// The listing of each open directory handle that has been read.
     pub(crate) listings: Mutex<HashMap<FileHandle, Arc<[DirectoryEntry]>>>,
     pub(crate) detached_changes: DetachedChanges,
+    pub(crate) call_budget: Arc<WriteBudget>,
     next_handle: AtomicU64,
     /// Each inode with the count of its references.
     inodes: Mutex<HashMap<INodeNo, (Arc<Inode>, u64)>>,
@@ -82,6 +87,7 @@ impl MountState {
             unlinked_files: Mutex::default(),
             listings: Mutex::default(),
             detached_changes: DetachedChanges::default(),
+            call_budget: WriteBudget::new(CALL_BUDGET_BYTES),
             next_handle: AtomicU64::new(0),
             inodes: Mutex::new([(INodeNo::ROOT, (Arc::new(Inode::new(Node::ROOT, None)), 1))].into()),
             space: Default::default(),
@@ -160,7 +166,7 @@ impl MountState {
     pub(crate) fn add_descriptor(
         &self,
         inode: &Arc<Inode>,
-        reader: File,
+        (reader, flags): (File, OpenFlags),
         page_cache: Option<Arc<PageCache>>,
     ) -> Result<(FileHandle, Option<Arc<PageCache>>)> {
         // The task of the kernel's last `forget` can overtake that of `release`.
@@ -168,7 +174,7 @@ impl MountState {
         self.add_reference(parent, inode.node)?.transfer_to_kernel();
         let mut open_files = self.open_files.lock();
         open_files.insert(inode.node, inode.clone());
-        Ok((handle, inode.add_descriptor(handle, reader, page_cache)))
+        Ok((handle, inode.add_descriptor(handle, (reader, flags), page_cache)))
     }
 
     pub(crate) async fn remove_descriptor(&self, inode: &Inode, handle: FileHandle) {
@@ -198,7 +204,10 @@ impl MountState {
 
     /// Returns the current attributes for a reply.
     pub(crate) async fn read_attributes(&self, inode: &Inode) -> Result<FileAttr> {
-        inode.announce_attributes(Instant::now(), self.fetch_attributes(inode.node).await?, false).await
+        let attributes =
+            inode.announce_attributes(Instant::now(), self.fetch_attributes(inode.node).await?, false).await?;
+        let blksize = if inode.is_write_only() { WRITE_ONLY_TRANSFER_BYTES } else { attributes.blksize };
+        Ok(FileAttr { blksize, ..attributes })
     }
 
     /// Updates the kernel's size, at which `copy_file_range` ends without asking for a current one.

@@ -8,10 +8,11 @@ use fuser::asynchronous::{ReadResponse, RequestContext, Result};
 use fuser::{Errno, FileHandle, OpenFlags};
 use futures::FutureExt;
 
-use crate::caller::{check_page_read, read_write_flags};
+use crate::caller::{WriteCall, check_page_read, find_write_call};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_query};
 use crate::state::{MountState, print_error};
+use crate::write_calls::{CallData, PartialCall};
 
 /// Where the kernel puts the bytes of a read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,21 +65,13 @@ impl Inode {
     }
 
     /// FUSE omits the flags of a single call, and sends `RWF_APPEND` as a write at the kernel's size.
-    pub(crate) async fn find_write_target(
-        &self,
-        context: &RequestContext,
-        open_flags: OpenFlags,
-        offset: u64,
-    ) -> Result<WriteTarget> {
+    fn find_write_target(&self, call: Option<&WriteCall>, open_flags: OpenFlags, offset: u64) -> Result<WriteTarget> {
         let has_append_mode = open_flags.0 & libc::O_APPEND != 0;
         let may_be_kernel_size = self.kernel_size.lock().is_candidate(offset);
-        if !has_append_mode && !may_be_kernel_size {
-            return Ok(WriteTarget::Offset);
-        }
-        match run_query(context, read_write_flags(context).map(Ok)).await? {
+        match call.map(|call| call.flags) {
             Some(flags) if flags & libc::RWF_APPEND != 0 => Ok(WriteTarget::End),
             Some(flags) if !has_append_mode || flags & libc::RWF_NOAPPEND != 0 => Ok(WriteTarget::Offset),
-            None if !has_append_mode => Ok(WriteTarget::Unknown),
+            None if !has_append_mode => Ok(if may_be_kernel_size { WriteTarget::Unknown } else { WriteTarget::Offset }),
             // This is `RWF_NOAPPEND`, which older kernels refuse in the same way.
             None if !may_be_kernel_size => Err(Errno::EOPNOTSUPP),
             _ => Ok(WriteTarget::End),
@@ -87,8 +80,58 @@ impl Inode {
 }
 
 impl MountState {
-    /// Commits `data`, for which the kernel has passed `offset`.
+    /// Returns once the bytes of a `request` are committed.
     pub(crate) async fn serve_write(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        inode: &Arc<Inode>,
+        (handle, open_flags): (FileHandle, OpenFlags),
+        offset: u64,
+        request: Bytes,
+        clears_set_id_bits: bool,
+    ) -> Result<()> {
+        let expect_request = |committed: Option<Bytes>| {
+            let remainder = committed.map(|bytes| bytes.slice(request.len()..));
+            if remainder.as_ref().is_none_or(|bytes| !bytes.is_empty()) {
+                let call = PartialCall { next_offset: offset + request.len() as u64, remainder };
+                inode.replace_partial_call(handle, context.pid(), Some(call));
+            }
+        };
+        let previous =
+            inode.replace_partial_call(handle, context.pid(), None).filter(|call| call.next_offset == offset);
+        let is_first = previous.is_none();
+        if let Some(committed) = previous.and_then(|call| call.remainder).filter(|bytes| bytes.starts_with(&request)) {
+            expect_request(Some(committed));
+            return Ok(());
+        }
+
+        let mut is_synchronous = false;
+        let write = async {
+            let call = run_query(context, find_write_call(context).map(Ok)).await?;
+            let target = inode.find_write_target(call.as_ref(), open_flags, offset)?;
+            is_synchronous = call.is_some();
+            let data = match call {
+                Some(call) => {
+                    run_query(context, call.read_data(&self.call_budget, offset, &request, is_first).map(Ok)).await?
+                }
+                None => CallData::Unknown,
+            };
+            let bytes = if let CallData::Copied(bytes) = &data { bytes } else { &request };
+            self.commit_write(context, inode, (target, offset), bytes.clone(), clears_set_id_bits).await.and(Ok(data))
+        };
+        let result = write.await;
+        *inode.rollback_handle.lock() = (result.is_err() && !is_synchronous).then_some(handle);
+        match result? {
+            CallData::Request => {}
+            CallData::Copied(bytes) => expect_request(Some(bytes)),
+            // The next request may continue this call, so it must not be taken for the start of the caller's buffer.
+            CallData::Unknown => expect_request(None),
+        }
+        Ok(())
+    }
+
+    /// Commits `data`, for which the kernel has passed `offset`. The caller finishes the increase of the kernel's size.
+    pub(crate) async fn commit_write(
         self: &Arc<Self>,
         context: &RequestContext,
         inode: &Arc<Inode>,
@@ -96,15 +139,13 @@ impl MountState {
         data: Bytes,
         clears_set_id_bits: bool,
     ) -> Result<()> {
-        let end = offset + data.len() as u64;
-        inode.begin_size_increase(end)?;
+        inode.begin_size_increase(offset + data.len() as u64)?;
         let repetition = if target == WriteTarget::Offset { Repetition::Safe } else { Repetition::Unsafe };
         let write = |state: Arc<Self>| {
             let inode = inode.clone();
             async move { inode.write_bytes(&state.file_system, (target, offset), data, clears_set_id_bits).await }
         };
         let Err(size) = self.run_change(context, repetition, write).await? else {
-            inode.kernel_size.lock().finish_increase(end);
             return Ok(());
         };
         print_error(format_args!(
