@@ -1,7 +1,7 @@
 //! Decides the order of a target's reads, and merges neighbours into one device request.
 //!
-//! Clients get equal shares of the bytes, by self-clocked fair queuing: a request's finish tag is its length plus the tag of
-//! its client's previous request or of the request in service, and the lowest tag is served first. So a client with few
+//! Clients get equal shares of the bytes, by fair queuing: a request's finish tag is its length plus the end of
+//! its client's previous request or the start of the one in service, and the lowest tag is served first. So a client with few
 //! requests does not wait behind the queues of others. Merging happens only when a read starts and takes in the requests of
 //! all clients, so a longer queue gives fewer and larger device requests.
 
@@ -62,13 +62,18 @@ fn get_block_bytes(span: Span) -> usize {
     align_up(span.get_end() as usize) - align_down(span.start as usize)
 }
 
+/// Each request costs the device about as much as the longest gap that is merged.
+fn compute_cost(request: &ReadRequest) -> u64 {
+    u64::from(request.get_required_bounds().length + MERGE_GAP_BYTES_MAX)
+}
+
 /// The reads that have not started.
 #[derive(Default)]
 pub struct ReadScheduler {
     requests: BTreeMap<RequestKey, ReadRequest>,
     keys: BTreeMap<ServiceOrder, RequestKey>,
     next_sequence: u64,
-    /// The finish tag of the request that was served last.
+    /// The highest start tag that was served. With finish tags, a new short request would wait for all long ones that tie.
     virtual_time: u64,
     /// The finish tag of each client's last request. One at or below `virtual_time` may be missing.
     client_tags: HashMap<usize, u64>,
@@ -83,8 +88,7 @@ impl ReadScheduler {
             self.client_tags.reserve(self.client_tags.len());
         }
         let tag = self.client_tags.entry(request.client_id).or_default();
-        // Each request costs the device about as much as the longest gap that is merged.
-        *tag = self.virtual_time.max(*tag) + u64::from(request.get_required_bounds().length + MERGE_GAP_BYTES_MAX);
+        *tag = self.virtual_time.max(*tag) + compute_cost(&request);
         // The readers of one fragment must be adjacent, so that all of them join its read.
         let start = request.cache_use.map_or(request.bounds, |cache_use| cache_use.key.fragment).start;
         let key = RequestKey { slot: request.pin.get_slot(), start, order: (*tag, self.next_sequence) };
@@ -109,7 +113,7 @@ impl ReadScheduler {
     pub fn take_read(&mut self, bytes_max: usize) -> Option<MergedRead> {
         let (first_key, first) = loop {
             let key = *self.keys.first_key_value()?.1;
-            self.virtual_time = key.order.0;
+            self.virtual_time = self.virtual_time.max(key.order.0 - compute_cost(&self.requests[&key]));
             if let Some(request) = self.admit_request(key) {
                 break (key, request);
             }
@@ -179,6 +183,6 @@ mod tests {
         assert_eq!(describe_next_read(&mut scheduler), Some((0, 10, 1)));
         add_requests(&mut scheduler, 2, [(1, 5), (1, 0), (0, 901)]);
         let reads = Vec::from_iter(std::iter::from_fn(|| describe_next_read(&mut scheduler)).take(7));
-        assert_eq!(reads, [(0, 20, 1), (1, 5, 1), (0, 30, 1), (1, 0, 1), (0, 40, 1), (0, 900, 2), (0, 50, 1)]);
+        assert_eq!(reads, [(1, 5, 1), (0, 20, 1), (1, 0, 1), (0, 30, 1), (0, 900, 2), (0, 40, 1), (0, 50, 1)]);
     }
 }

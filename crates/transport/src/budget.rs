@@ -19,12 +19,15 @@ use tokio::time::Instant;
 
 /// A shorter stall is normal on a busy host, and never closes a connection.
 const EVICTABLE_STALL_DURATION: Duration = Duration::from_secs(1);
+/// Small permits have a reserve of the capacity divided by this.
+const RESERVE_DIVISOR: usize = 16;
 
 pub(crate) struct Budget {
     /// Names the resource in errors.
     name: &'static str,
     capacity: usize,
     permits: Arc<Semaphore>,
+    reserve: Arc<Semaphore>,
     stalls: Mutex<StallTable>,
     excess_stalls: Notify,
 }
@@ -46,13 +49,22 @@ struct Stall {
 
 impl Budget {
     pub(crate) fn new(name: &'static str, capacity: usize) -> Self {
-        let permits = Arc::new(Semaphore::new(capacity));
-        Self { name, capacity, permits, stalls: Mutex::default(), excess_stalls: Notify::new() }
+        let [permits, reserve] = [capacity, capacity / RESERVE_DIVISOR].map(|amount| Arc::new(Semaphore::new(amount)));
+        Self { name, capacity, permits, reserve, stalls: Mutex::default(), excess_stalls: Notify::new() }
     }
 
     /// Waits in FIFO order for `amount`, which must not exceed half of the capacity.
     pub(crate) async fn acquire_permit(&self, amount: usize) -> OwnedSemaphorePermit {
         self.permits.clone().acquire_many_owned(amount as u32).await.expect("the semaphore is never closed")
+    }
+
+    /// Like [`Self::acquire_permit`], but also queues for the reserve, where it waits behind no large permit.
+    pub(crate) async fn acquire_small_permit(&self, amount: usize) -> OwnedSemaphorePermit {
+        tokio::select! {
+            biased;
+            permit = self.acquire_permit(amount) => permit,
+            Ok(permit) = self.reserve.clone().acquire_many_owned(amount as u32) => permit,
+        }
     }
 
     pub(crate) fn get_used_amount(&self) -> usize {

@@ -12,7 +12,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::socket::set_options;
+use crate::socket::{delay_acknowledgments, set_options};
 
 /// The kernel repeats a lost SYN only after 1 s. A second attempt starts after the minimum, and is replaced at
 /// intervals that double up to the maximum. That at most doubles the SYNs of a connect that takes several seconds.
@@ -56,7 +56,9 @@ async fn connect_first_address(addresses: &[SocketAddr]) -> io::Result<TcpStream
         let connect = async {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             set_options(SockRef::from(&socket))?;
-            socket.connect(address).await
+            delay_acknowledgments(&socket);
+            // The kernel resets that option when the connection is established.
+            socket.connect(address).await.inspect(delay_acknowledgments)
         };
         match connect.await {
             Ok(stream) => return Ok(stream),

@@ -4,6 +4,7 @@
 //! have acknowledged enough earlier ones. All other frames leave at once, and find the queues short.
 //! `journal/receiver-grants.md` has the design and its measurements.
 
+mod destinations;
 mod headroom;
 mod schedule;
 #[cfg(test)]
@@ -34,7 +35,6 @@ const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Both directions of a server's link.
-#[derive(Default)]
 pub struct Link {
     pub(crate) ingress: Direction,
     pub(crate) egress: Direction,
@@ -85,9 +85,14 @@ impl Link {
     }
 }
 
-impl Default for Direction {
+impl Default for Link {
     fn default() -> Self {
-        Self { schedule: Mutex::default(), start_time: Instant::now(), backlog_started: Notify::new() }
+        let [ingress, egress] = [LinkSchedule::default(), LinkSchedule::for_hosts()].map(|schedule| Direction {
+            schedule: Mutex::new(schedule),
+            start_time: Instant::now(),
+            backlog_started: Notify::new(),
+        });
+        Self { ingress, egress, next_flow_id: AtomicU64::new(0) }
     }
 }
 

@@ -13,11 +13,13 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use epochstore_protocol::{PAYLOAD_BYTES_MAX, Result, Threshold, define_threshold};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::ReadHalf;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 
 use crate::budget::Budget;
 use crate::buffer_pool::{Buffer, BufferPool};
@@ -38,6 +40,10 @@ const SMALL_BUFFER_BYTES: usize = 2 << 10;
 
 /// A payload of this size is worth system calls of its own.
 const BULK_PAYLOAD_BYTES_MIN: Threshold<usize> = define_threshold!(32 << 10, 2049..=4096);
+/// A client that lacks this much of a frame wakes once for all of it, instead of once per packet. After the timeout it
+/// reads what has arrived, so that a slow server does not appear unresponsive.
+const COALESCED_BYTES_MIN: usize = 16 << 10;
+const COALESCING_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(crate) struct FrameReader<'a> {
     stream: ReadHalf<'a>,
@@ -104,9 +110,13 @@ impl<'a> FrameReader<'a> {
     /// Returns the buffer, and waits until the kernel has the rest of the current frame or can take no more of it.
     pub(crate) async fn wait_for_frame(&mut self) -> Result<()> {
         self.release_buffer().await;
+        wait_for_received_bytes(self.stream.as_ref(), self.count_missing_bytes()).await.map_err(convert_io_error)
+    }
+
+    /// Returns how much of the current frame has not been received, up to what the kernel is asked to hold.
+    fn count_missing_bytes(&self) -> usize {
         let frame_bytes = self.header.map_or(HEADER_BYTES, |header| header.get_frame_bytes());
-        let missing_bytes = (frame_bytes - self.end).min(PAYLOAD_BYTES_MAX);
-        wait_for_received_bytes(self.stream.as_ref(), missing_bytes).await.map_err(convert_io_error)
+        (frame_bytes - (self.end - self.start)).min(PAYLOAD_BYTES_MAX)
     }
 
     /// Returns the payload of the frame of [`Self::has_bulk_frame`], if the kernel has all of it.
@@ -123,6 +133,12 @@ impl<'a> FrameReader<'a> {
     pub(crate) async fn receive_bytes(&mut self) -> Result<()> {
         if self.unyielded_bytes >= BATCH_BYTES && self.end - self.start <= SMALL_BUFFER_BYTES {
             self.release_buffer().await;
+        }
+        let missing_bytes = self.count_missing_bytes();
+        if self.budget.is_none() && missing_bytes >= COALESCED_BYTES_MIN {
+            let arrival = timeout(COALESCING_TIMEOUT, wait_for_received_bytes(self.stream.as_ref(), missing_bytes));
+            // Boxed, so that an idle connection does not keep its state.
+            Box::pin(arrival).await.unwrap_or(Ok(())).map_err(convert_io_error)?;
         }
         loop {
             self.wait_until_readable().await?;

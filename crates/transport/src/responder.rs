@@ -26,6 +26,8 @@ use crate::outbox::Outbox;
 const WINDOW_BYTES: usize = 16 << 20;
 /// The window for fetches while the reply budget is short, so that clients that stop reading cannot take all of it.
 const REDUCED_WINDOW_BYTES: usize = 512 << 10;
+/// A connection that needs no more of the reply budget than this overtakes the others.
+const SMALL_READER_BYTES_MAX: usize = 64 << 10;
 /// The least that a request is charged, which bounds a connection's outstanding requests to 16,384.
 const REQUEST_CHARGE_BYTES_MIN: usize = 1 << 10;
 /// A cancellation that is forgotten only costs the payload of its reply.
@@ -36,7 +38,9 @@ pub(crate) struct ReplyChannel {
     pub(crate) claims: Claims,
     pub(crate) outbox: Outbox<Option<Charge>>,
     pub(crate) link: Arc<Link>,
-    flow_id: u64,
+    pub(crate) flow_id: u64,
+    /// Equal for the connections of one peer host.
+    host_id: usize,
     /// The latest cancelled requests whose reply was not waiting for the link. It may have been sent, or be unfinished.
     cancelled_ids: parking_lot::Mutex<BTreeSet<u64>>,
     charged_bytes: AtomicUsize,
@@ -64,9 +68,11 @@ impl ReplyChannel {
         reply_budget: Arc<Budget>,
         link: Arc<Link>,
         link_weights: LinkWeights,
+        host_id: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
             flow_id: link.add_flow(link_weights),
+            host_id,
             link,
             claims,
             cancelled_ids: <_>::default(),
@@ -147,7 +153,12 @@ impl ReplyChannel {
             if let Some(permit) = self.try_acquire_permit(byte_count) {
                 return permit;
             }
-            if self.reserved_bytes.load(Ordering::Acquire) < REDUCED_WINDOW_BYTES {
+            let reserved_bytes = self.reserved_bytes.load(Ordering::Acquire);
+            if reserved_bytes + byte_count <= SMALL_READER_BYTES_MAX {
+                // Boxed, so that an idle connection does not keep its state.
+                return Box::pin(self.reply_budget.acquire_small_permit(byte_count)).await;
+            }
+            if reserved_bytes < REDUCED_WINDOW_BYTES {
                 return self.reply_budget.acquire_permit(byte_count).await;
             }
             self.reservation_released.notified().await;
@@ -301,8 +312,10 @@ impl Responder {
         charge.is_paced = true;
         let (id, byte_count) = (channel.get_transfer_id(self.request_id), frame.frame_bytes);
         let waiter = Waiter { channel: channel.clone(), reply: Some(Box::new((frame, charge))) };
-        let result =
-            channel.link.egress.update_schedule(|schedule, now| schedule.add_transfer(now, id, byte_count, 0, waiter));
+        let result = channel
+            .link
+            .egress
+            .update_schedule(|schedule, now| schedule.add_transfer(now, id, byte_count, channel.host_id, waiter));
         if let Err(Waiter { reply: Some(reply), .. }) = result {
             // The connection has ended, or the peer has used the request id twice.
             let (frame, mut charge) = *reply;

@@ -9,12 +9,14 @@ mod peer_class;
 mod service;
 
 use std::convert::Infallible;
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result, Role};
+use foldhash::fast::FixedState;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
@@ -136,7 +138,7 @@ impl<S: Service> Server<S> {
         let result = match Box::pin(self.run_handshake(&mut stream, permit)).await {
             Ok(identity) => {
                 bound_retransmission_timeout(&stream, accept_time.elapsed());
-                self.serve_connection(&mut stream, identity).await
+                self.serve_connection(&mut stream, peer, identity).await
             }
             Err(error) => Err(error),
         };
@@ -153,13 +155,14 @@ impl<S: Service> Server<S> {
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timeout_error)?
     }
 
-    async fn serve_connection(&self, stream: &mut TcpStream, identity: Identity) -> Result<()> {
+    async fn serve_connection(&self, stream: &mut TcpStream, peer: SocketAddr, identity: Identity) -> Result<()> {
         let class = if identity.claims.role == Role::Server { &self.servers } else { &self.clients };
         let guard = ChannelGuard(ReplyChannel::new(
             identity.claims,
             class.reply_budget.clone(),
             self.link.clone(),
             class.link_weights,
+            FixedState::default().hash_one(peer.ip()) as usize,
         ));
         let (channel, outbox) = (&guard.0, &guard.0.outbox);
         let (read_half, write_half) = stream.split();

@@ -13,8 +13,8 @@ use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// The kernel accepts no more data while this much is unsent. The rest waits in the outbox, where a commit can
-/// overtake it.
-const KERNEL_UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// overtake it. A granted fragment fits, so it needs no second wakeup of its sender.
+const KERNEL_UNSENT_BYTES_MAX: u32 = 272 << 10;
 /// What the kernel buffers for a new connection, so that its first fragment can arrive whole.
 const INITIAL_RECEIVE_BYTES: usize = 512 << 10;
 /// Keepalive probes free the connections of hosts that lost power.
@@ -27,11 +27,14 @@ const TIMEOUT_MAX_RANGE: Range<Duration> = Duration::from_secs(1)..Duration::fro
 /// Those bounds are these multiples of the handshake's duration.
 const TIMEOUT_MIN_FACTOR: u32 = 4;
 const TIMEOUT_MAX_FACTOR: u32 = 40;
+const HANDSHAKE_ROUND_TRIP_COUNT_MAX: u32 = 4;
 /// Options of Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
-/// Offsets in `struct tcp_info`. The `libc` crate's definition lacks the second.
+/// Offsets in `struct tcp_info`. The `libc` crate's definition lacks the last two.
+const UNACKED_OFFSET: usize = 24;
 const TOTAL_RETRANS_OFFSET: usize = 100;
+const MIN_RTT_OFFSET: usize = 148;
 const RCV_OOOPACK_OFFSET: usize = 224;
 /// All ranks of a job connect at the same instant. The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -44,7 +47,7 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
         socket.set_reuseaddr(true)?;
         set_options(SockRef::from(&socket))?;
         socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
+        socket.listen(LISTEN_BACKLOG).inspect(delay_acknowledgments)
     };
     bind().map_err(|error| Error::Io(format!("cannot listen on {address}: {error}")))
 }
@@ -76,6 +79,9 @@ pub(crate) fn set_options(socket: SockRef<'_>) -> io::Result<()> {
 /// Makes a connection retransmit sooner than the kernel would, unless its handshake showed a congested network. There,
 /// retransmissions that do not back off would multiply the load.
 pub(crate) fn bound_retransmission_timeout(stream: &TcpStream, handshake_duration: Duration) {
+    // A lost packet lengthens the handshake, but not its shortest round trip.
+    let round_trip = Duration::from_micros(read_tcp_counter(stream, MIN_RTT_OFFSET).into());
+    let handshake_duration = handshake_duration.min(round_trip * HANDSHAKE_ROUND_TRIP_COUNT_MAX);
     let scale =
         |factor, range: Range<Duration>| handshake_duration.saturating_mul(factor).clamp(range.start, range.end);
     let minimum = (TCP_RTO_MIN_US, scale(TIMEOUT_MIN_FACTOR, TIMEOUT_MIN_RANGE).as_micros());
@@ -102,13 +108,29 @@ pub(crate) async fn wait_for_received_bytes(stream: &TcpStream, byte_count: usiz
         return stream.readable().await;
     }
     set_receive_low_watermark(stream, byte_count)?;
+    let _guard = LowWatermarkGuard(stream);
     let check_readable = || match poll(&mut [PollFd::new(stream, PollFlags::IN)], Some(&Timespec::default())) {
         Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
         // After an interrupted `poll` the caller reads early, which is harmless.
         _ => Ok(()),
     };
-    stream.async_io(Interest::READABLE, check_readable).await?;
-    set_receive_low_watermark(stream, 1)
+    stream.async_io(Interest::READABLE, check_readable).await
+}
+
+/// Restores the low watermark, also when the wait is cancelled.
+struct LowWatermarkGuard<'a>(&'a TcpStream);
+
+impl Drop for LowWatermarkGuard<'_> {
+    fn drop(&mut self) {
+        // The same call has just succeeded on this socket.
+        let _ = set_receive_low_watermark(self.0, 1);
+    }
+}
+
+/// Lets the next message carry the acknowledgment of the last one, which a new connection would send in a packet of its own.
+pub(crate) fn delay_acknowledgments(socket: &impl AsRawFd) {
+    // A failure only costs that packet.
+    let _ = set_option(socket, libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0);
 }
 
 /// Returns how many unread bytes the kernel holds.
@@ -122,6 +144,10 @@ pub(crate) fn count_unacknowledged_bytes(stream: &TcpStream) -> u64 {
     // SAFETY: the descriptor is open while `stream` is borrowed, and this request writes one `c_int`.
     unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
     byte_count.max(0) as u64
+}
+
+pub(crate) fn count_packets_in_flight(stream: &TcpStream) -> u32 {
+    read_tcp_counter(stream, UNACKED_OFFSET)
 }
 
 pub(crate) fn count_retransmissions(stream: &TcpStream) -> u32 {
@@ -189,5 +215,15 @@ mod tests {
         assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
         assert_eq!(socket.tcp_keepalive_time().unwrap(), KEEPALIVE_IDLE_TIME);
         assert_eq!(socket.tcp_notsent_lowat().unwrap(), KERNEL_UNSENT_BYTES_MAX);
+    }
+
+    #[tokio::test]
+    async fn a_cancelled_wait_for_many_bytes_leaves_one_byte_readable() {
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        assert!(futures::FutureExt::now_or_never(wait_for_received_bytes(&stream, 1000)).is_none());
+        io::Write::write_all(&mut client, &[1]).unwrap();
+        tokio::time::timeout(Duration::from_secs(15), stream.readable()).await.unwrap().unwrap();
     }
 }

@@ -1,23 +1,26 @@
 //! Decides which transfers may use one direction of a server's link. No I/O.
 //!
-//! A *flow* is a connection, and a *transfer* is one of its payloads. Flows share the link by self-clocked fair queueing,
+//! A *flow* is a connection, and a *transfer* is one of its payloads. Flows share the link by fair queueing,
 //! so a small transfer overtakes large ones. A grant reserves nothing: without progress it becomes *late* and stops
 //! counting against the window, and its flow gets no further grant until it ends. A paused peer so delays nobody for
 //! longer than one timeout (I1).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
+use super::destinations::{DestinationKind, Destinations};
 use super::headroom::Headroom;
 use super::window::CongestionWindow;
 
 /// For how long a sender may use the standing window in a grant, and so the period over which senders are counted.
 pub const STANDING_WINDOW_LIFETIME: Duration = Duration::from_secs(2);
-/// A destination gets no grant while its bytes in flight and unhandled exceed the window by this much.
-const DESTINATION_EXTRA_BYTES: usize = 2 << 20;
+/// A late transfer without progress for this long no longer counts against its host. Its connection alone may be broken.
+const HOST_CHARGE_TIMEOUT: Duration = Duration::from_secs(6);
 /// After this long without a grant the window starts over, because the next peers may be prompter.
 const WINDOW_LIFETIME: Duration = Duration::from_secs(5);
-
+/// A flow's consecutive small transfers are granted together up to this size, so that they share packets and wakeups.
+const QUANTUM_BYTES: usize = 256 << 10;
 /// While the link carries nothing, a grant lasts for that time divided by this. So a partition that heals releases few.
 const STALL_DIVISOR: u32 = 16;
 
@@ -55,12 +58,19 @@ pub struct LinkSchedule<T> {
     headroom: Headroom,
     flows: BTreeMap<u64, Flow>,
     transfers: BTreeMap<TransferId, Transfer<T>>,
-    destinations: BTreeMap<usize, Destination>,
+    /// Queues the waiting transfers of the flows without a late one.
+    destinations: Destinations,
     /// The granted transfers that are not late.
     in_flight: BTreeSet<TransferId>,
     in_flight_bytes: usize,
-    /// The highest finish tag that was granted.
+    /// The late transfers that still count against their destination, as do those in flight and the delivered ones.
+    charged_late: BTreeSet<TransferId>,
+    /// Of the granted transfers whose first byte has crossed the link.
+    started_bytes: usize,
+    /// The highest start tag that was granted in its turn.
     virtual_time: u64,
+    /// The last granted transfer, and the bytes that its flow may still add to it.
+    quantum: Option<(TransferId, usize)>,
     last_grant_time: Duration,
     last_progress_time: Duration,
     backlog_start_time: Option<Duration>,
@@ -68,8 +78,10 @@ pub struct LinkSchedule<T> {
     counters: LinkCounters,
 }
 
+#[derive(Default)]
 struct Flow {
     weight: u64,
+    is_waiting_for_network: bool,
     last_tag: u64,
     late_count: usize,
     /// The last period in which the flow was counted as a sender.
@@ -84,17 +96,8 @@ struct Transfer<T> {
 
 enum State<T> {
     Waiting { tag: u64, item: T },
-    Granted { grant_time: Duration, progress_time: Option<Duration> },
+    Granted { grant_time: Duration, start_time: Option<Duration>, progress_time: Duration },
     Delivered,
-}
-
-#[derive(Default)]
-struct Destination {
-    /// The waiting transfers of flows without a late one, by finish tag.
-    queue: BTreeSet<(u64, TransferId)>,
-    /// Of the transfers that are in flight or delivered.
-    unhandled_bytes: usize,
-    has_advanced: bool,
 }
 
 #[derive(Default)]
@@ -111,10 +114,13 @@ impl<T> Default for LinkSchedule<T> {
             headroom: Headroom::default(),
             flows: BTreeMap::new(),
             transfers: BTreeMap::new(),
-            destinations: BTreeMap::new(),
+            destinations: Destinations::default(),
             in_flight: BTreeSet::new(),
             in_flight_bytes: 0,
+            charged_late: BTreeSet::new(),
+            started_bytes: 0,
             virtual_time: 0,
+            quantum: None,
             last_grant_time: Duration::ZERO,
             last_progress_time: Duration::ZERO,
             backlog_start_time: None,
@@ -126,9 +132,16 @@ impl<T> Default for LinkSchedule<T> {
 
 /// Call [`Self::poll_grant`] after each change. Unknown transfers are ignored.
 impl<T> LinkSchedule<T> {
+    /// Returns a schedule whose destinations are the peers' hosts instead of disks.
+    pub(super) fn for_hosts() -> Self {
+        let mut schedule = Self::default();
+        schedule.destinations.kind = DestinationKind::Host;
+        schedule
+    }
+
     /// Adds a flow with a new id. Its share of the link is proportional to the positive `weight`.
     pub fn add_flow(&mut self, flow_id: u64, weight: u64) {
-        self.flows.insert(flow_id, Flow { weight, last_tag: 0, late_count: 0, counted_period: None });
+        self.flows.insert(flow_id, Flow { weight, ..Flow::default() });
     }
 
     /// Removes a flow with all its transfers.
@@ -137,6 +150,7 @@ impl<T> LinkSchedule<T> {
             self.remove_transfer(id);
         }
         self.flows.remove(&flow_id);
+        self.destinations.remove_idle_hosts(self.flows.len());
     }
 
     /// Queues a transfer to a destination, such as a disk. Returns `item` if the flow is unknown or `id` is in use.
@@ -160,8 +174,7 @@ impl<T> LinkSchedule<T> {
         self.senders.record_sender(now, flow);
         let tag = flow.last_tag.max(self.virtual_time) + (byte_count as u64).div_ceil(flow.weight);
         flow.last_tag = tag;
-        let destination = self.destinations.entry(destination_id).or_default();
-        destination.queue.extend((flow.late_count == 0).then_some((tag, id)));
+        self.destinations.set_queued(destination_id, (tag, id), flow.late_count == 0);
         self.transfers.insert(id, Transfer { byte_count, destination_id, state: State::Waiting { tag, item } });
         self.counters.waiting_bytes += byte_count as u64;
         Ok(())
@@ -172,13 +185,38 @@ impl<T> LinkSchedule<T> {
         if let Some(start_time) = self.backlog_start_time.take() {
             self.counters.backlog_duration += now.saturating_sub(start_time);
         }
-        let window_bytes = self.window.get_window_bytes();
-        let is_eligible = |destination: &&mut Destination| {
-            !destination.queue.is_empty() && destination.unhandled_bytes < window_bytes + DESTINATION_EXTRA_BYTES
+        let id = self.continue_quantum().or_else(|| self.begin_quantum(now))?;
+        let transfer = self.transfers.get_mut(&id).expect("a queued transfer exists");
+        let granted = State::Granted { grant_time: now, start_time: None, progress_time: now };
+        let State::Waiting { item, .. } = std::mem::replace(&mut transfer.state, granted) else {
+            unreachable!("only waiting transfers are queued");
         };
-        let destinations = self.destinations.values_mut().filter(is_eligible);
-        let Some(destination) = destinations.min_by_key(|destination| destination.queue.first().copied()) else {
-            if self.destinations.values().any(|destination| !destination.queue.is_empty()) {
+        self.counters.waiting_bytes -= transfer.byte_count as u64;
+        self.in_flight_bytes += transfer.byte_count;
+        self.destinations.add_charge(transfer.destination_id, transfer.byte_count);
+        self.in_flight.insert(id);
+        self.last_grant_time = now;
+        Some((id, item))
+    }
+
+    /// Dequeues the transfer that follows the last granted one in its flow, if it fits in the quantum.
+    fn continue_quantum(&mut self) -> Option<TransferId> {
+        let (last_id, remaining_bytes) = self.quantum.take()?;
+        let later_ids = (Bound::Excluded(last_id), Bound::Included(*get_id_range(last_id.flow_id).end()));
+        let (&id, transfer) = self.transfers.range(later_ids).next()?;
+        let State::Waiting { tag, .. } = transfer.state else { return None };
+        let remaining_bytes = remaining_bytes.checked_sub(transfer.byte_count)?;
+        let is_dequeued = self.destinations.has_room(transfer.destination_id, self.window.get_window_bytes())
+            && self.destinations.set_queued(transfer.destination_id, (tag, id), false);
+        self.quantum = is_dequeued.then_some((id, remaining_bytes));
+        is_dequeued.then_some(id)
+    }
+
+    /// Dequeues the transfer with the least finish tag, if the window has room.
+    fn begin_quantum(&mut self, now: Duration) -> Option<TransferId> {
+        let window_bytes = self.window.get_window_bytes();
+        let Some((tag, id)) = self.destinations.find_next_entry(window_bytes) else {
+            if self.destinations.has_queued_transfers() {
                 self.window.record_full_destinations();
             }
             return None;
@@ -188,27 +226,24 @@ impl<T> LinkSchedule<T> {
             self.backlog_start_time = Some(now);
             return None;
         }
-        let (tag, id) = destination.queue.pop_first()?;
-        let transfer = self.transfers.get_mut(&id).expect("a queued transfer exists");
-        let granted = State::Granted { grant_time: now, progress_time: None };
-        let State::Waiting { item, .. } = std::mem::replace(&mut transfer.state, granted) else {
-            unreachable!("only waiting transfers are queued");
-        };
-        self.counters.waiting_bytes -= transfer.byte_count as u64;
-        self.in_flight_bytes += transfer.byte_count;
-        destination.unhandled_bytes += transfer.byte_count;
-        self.in_flight.insert(id);
-        (self.virtual_time, self.last_grant_time) = (self.virtual_time.max(tag), now);
-        Some((id, item))
+        let Transfer { byte_count, destination_id, .. } = self.transfers[&id];
+        self.destinations.set_queued(destination_id, (tag, id), false);
+        // With the finish tag instead, a new small transfer would wait for all large ones that have the same tag.
+        let start_tag = tag - (byte_count as u64).div_ceil(self.flows[&id.flow_id].weight);
+        self.virtual_time = self.virtual_time.max(start_tag);
+        self.quantum = Some((id, QUANTUM_BYTES.saturating_sub(byte_count)));
+        Some(id)
     }
 
     /// Records that more bytes of a granted transfer have crossed the link.
     pub fn record_progress(&mut self, now: Duration, id: TransferId) {
-        if let Some(Transfer { byte_count, state: State::Granted { grant_time, progress_time }, .. }) =
+        if let Some(Transfer { byte_count, state: State::Granted { grant_time, start_time, progress_time }, .. }) =
             self.transfers.get_mut(&id)
         {
-            self.last_progress_time = now;
-            if progress_time.replace(now).is_none() {
+            (self.last_progress_time, *progress_time) = (now, now);
+            if start_time.is_none() {
+                *start_time = Some(now);
+                self.started_bytes += *byte_count;
                 self.window.record_start(*byte_count, now.saturating_sub(*grant_time));
             }
         }
@@ -217,37 +252,40 @@ impl<T> LinkSchedule<T> {
     /// Records that all bytes have crossed the link. They count against their destination until the transfer is removed.
     pub fn record_delivery(&mut self, now: Duration, id: TransferId, has_loss: bool) {
         self.record_progress(now, id);
-        let Some(transfer @ Transfer { state: State::Granted { .. }, .. }) = self.transfers.get_mut(&id) else {
-            return;
-        };
+        let Some(transfer) = self.transfers.get_mut(&id) else { return };
+        let State::Granted { start_time: Some(start_time), .. } = transfer.state else { return };
         transfer.state = State::Delivered;
         let Transfer { byte_count, destination_id, .. } = *transfer;
-        self.destinations.entry(destination_id).or_default().unhandled_bytes += byte_count;
+        self.window.record_delivery(now.saturating_sub(start_time), self.started_bytes, has_loss);
+        self.started_bytes -= byte_count;
+        if self.in_flight.contains(&id) {
+            self.destinations.enlarge_window(destination_id, byte_count);
+        }
+        self.destinations.add_charge(destination_id, byte_count);
         self.release_grant(id, byte_count, destination_id);
         self.counters.delivered_bytes += byte_count as u64;
         self.counters.delivered_count += 1;
-        if has_loss {
-            self.counters.loss_count += 1;
-            self.window.record_loss();
-        }
+        self.counters.loss_count += u64::from(has_loss);
     }
 
     /// Ends a transfer in any state. Returns its item if it was still waiting.
     pub fn remove_transfer(&mut self, id: TransferId) -> Option<T> {
         let Transfer { byte_count, destination_id, state } = self.transfers.remove(&id)?;
-        let destination = self.destinations.entry(destination_id).or_default();
         match state {
             State::Waiting { tag, item } => {
-                destination.queue.remove(&(tag, id));
+                self.destinations.set_queued(destination_id, (tag, id), false);
                 self.counters.waiting_bytes -= byte_count as u64;
                 let flow = self.flows.get_mut(&id.flow_id).expect("a flow outlives its transfers");
                 flow.last_tag = flow.last_tag.saturating_sub((byte_count as u64).div_ceil(flow.weight));
                 return Some(item);
             }
-            State::Granted { .. } => self.release_grant(id, byte_count, destination_id),
+            State::Granted { start_time, .. } => {
+                self.started_bytes -= start_time.map_or(0, |_| byte_count);
+                self.release_grant(id, byte_count, destination_id);
+            }
             State::Delivered => {
-                destination.unhandled_bytes -= byte_count;
-                destination.has_advanced = true;
+                self.destinations.remove_charge(destination_id, byte_count);
+                self.destinations.record_handled_transfer(destination_id);
             }
         }
         None
@@ -262,13 +300,16 @@ impl<T> LinkSchedule<T> {
     /// [`Self::has_waiting_transfers`].
     pub fn expire_grants(&mut self, now: Duration) {
         let timeout = self.window.get_grant_timeout().max(now.saturating_sub(self.last_progress_time) / STALL_DIVISOR);
-        for id in self.in_flight.clone() {
-            let Transfer { byte_count, destination_id, state: State::Granted { grant_time, progress_time } } =
+        for id in Vec::from_iter(self.charged_late.iter().chain(&self.in_flight).copied()) {
+            let Transfer { byte_count, destination_id, state: State::Granted { grant_time, progress_time, .. } } =
                 self.transfers[&id]
             else {
-                unreachable!("only granted transfers are in flight");
+                unreachable!("only granted transfers are in flight or late");
             };
-            if now < progress_time.unwrap_or(grant_time) + timeout {
+            if now >= progress_time + HOST_CHARGE_TIMEOUT {
+                self.remove_late_charge(id);
+            }
+            if now < progress_time + timeout || !self.in_flight.contains(&id) {
                 continue;
             }
             if self.last_progress_time <= grant_time {
@@ -277,6 +318,24 @@ impl<T> LinkSchedule<T> {
             self.release_grant(id, byte_count, destination_id);
             self.counters.late_count += 1;
             self.change_late_count(id.flow_id, 1);
+            if self.flows[&id.flow_id].is_waiting_for_network {
+                self.charged_late.insert(id);
+                self.destinations.add_charge(destination_id, byte_count);
+                self.destinations.halve_window(destination_id);
+            } else {
+                self.destinations.enlarge_window(destination_id, byte_count);
+            }
+        }
+    }
+
+    /// Records whether a flow's granted transfers wait for the network. Otherwise they wait for the peer's process, and
+    /// do not count against its host once they are late.
+    pub(crate) fn set_waiting_for_network(&mut self, flow_id: u64, is_waiting: bool) {
+        self.flows.entry(flow_id).and_modify(|flow| flow.is_waiting_for_network = is_waiting);
+        if !is_waiting {
+            for id in Vec::from_iter(self.charged_late.range(get_id_range(flow_id)).copied()) {
+                self.remove_late_charge(id);
+            }
         }
     }
 
@@ -288,12 +347,9 @@ impl<T> LinkSchedule<T> {
     /// Returns one item of each flow that waits for a destination which has handled a transfer since the last call.
     pub fn list_advancing_items(&mut self) -> Vec<&T> {
         let mut items = BTreeMap::new();
-        for destination in self.destinations.values_mut() {
-            let has_advanced = std::mem::take(&mut destination.has_advanced);
-            for (_, id) in destination.queue.iter().filter(|_| has_advanced) {
-                if let State::Waiting { item, .. } = &self.transfers[id].state {
-                    items.insert(id.flow_id, item);
-                }
+        for id in self.destinations.list_advancing_transfers() {
+            if let State::Waiting { item, .. } = &self.transfers[&id].state {
+                items.insert(id.flow_id, item);
             }
         }
         items.into_values().collect()
@@ -317,12 +373,22 @@ impl<T> LinkSchedule<T> {
         LinkCounters { window_bytes: self.window.get_window_bytes() as u64, ..self.counters }
     }
 
+    fn remove_late_charge(&mut self, id: TransferId) {
+        if self.charged_late.remove(&id) {
+            let Transfer { byte_count, destination_id, .. } = self.transfers[&id];
+            self.destinations.remove_charge(destination_id, byte_count);
+        }
+    }
+
     fn release_grant(&mut self, id: TransferId, byte_count: usize, destination_id: usize) {
-        if self.in_flight.remove(&id) {
+        let was_in_flight = self.in_flight.remove(&id);
+        if was_in_flight {
             self.in_flight_bytes -= byte_count;
-            self.destinations.entry(destination_id).or_default().unhandled_bytes -= byte_count;
         } else {
             self.change_late_count(id.flow_id, -1);
+        }
+        if was_in_flight || self.charged_late.remove(&id) {
+            self.destinations.remove_charge(destination_id, byte_count);
         }
     }
 
@@ -336,8 +402,7 @@ impl<T> LinkSchedule<T> {
         }
         for (&id, transfer) in self.transfers.range(get_id_range(flow_id)) {
             let State::Waiting { tag, .. } = transfer.state else { continue };
-            let queue = &mut self.destinations.entry(transfer.destination_id).or_default().queue;
-            let has_changed = if was_late { queue.insert((tag, id)) } else { queue.remove(&(tag, id)) };
+            let has_changed = self.destinations.set_queued(transfer.destination_id, (tag, id), was_late);
             assert!(has_changed, "{id:?} must be queued exactly while its flow has no late grant");
         }
     }

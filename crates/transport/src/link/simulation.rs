@@ -178,3 +178,82 @@ fn cancelled_transfers_do_not_delay_the_next_one_of_their_flow() {
     schedule.add_transfer(Duration::ZERO, get_id(16), 1000, 0, ()).unwrap();
     assert_eq!(take_grants(&mut schedule, Duration::ZERO)[0], get_id(16));
 }
+
+fn deliver_transfers(schedule: &mut LinkSchedule<()>, now: Duration, ids: impl IntoIterator<Item = TransferId>) {
+    for id in ids {
+        schedule.record_delivery(now, id, false);
+        schedule.remove_transfer(id);
+    }
+}
+
+#[test]
+fn a_small_transfer_overtakes_a_backlog_whose_service_has_begun() {
+    let mut schedule = create_backlog();
+    let (granted_ids, id) = (take_grants(&mut schedule, Duration::ZERO), TransferId { flow_id: 5000, request_id: 0 });
+    schedule.add_flow(id.flow_id, 1);
+    schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES / 2, 0, ()).unwrap();
+    deliver_transfers(&mut schedule, Duration::ZERO, granted_ids);
+    assert_eq!(take_grants(&mut schedule, Duration::ZERO)[0], id);
+}
+
+#[test]
+fn small_transfers_of_a_flow_are_granted_together_and_flows_still_take_turns() {
+    let mut schedule = LinkSchedule::default();
+    for flow_id in 0..3 {
+        schedule.add_flow(flow_id, 1);
+        for id in (0..20).map(|request_id| TransferId { flow_id, request_id }) {
+            schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES / 3, 0, ()).unwrap();
+        }
+    }
+    for expected in [[0, 0, 0, 1, 1, 1], [2, 2, 2, 0, 0, 0]] {
+        let ids = take_grants(&mut schedule, Duration::ZERO);
+        assert_eq!(Vec::from_iter(ids.iter().map(|id| id.flow_id)), expected);
+        deliver_transfers(&mut schedule, Duration::ZERO, ids);
+    }
+}
+
+#[test]
+fn prompt_first_bytes_grow_the_window_only_if_the_transfers_are_short_too() {
+    for (bytes_per_second, expected_window_bytes) in [(25e6, 0..1 << 20), (25e9, 32 << 20..u64::MAX)] {
+        let (mut schedule, mut now) = (create_backlog(), Duration::ZERO);
+        while schedule.get_counters().delivered_count < 2000 {
+            let ids = take_grants(&mut schedule, now);
+            ids.iter().for_each(|&id| schedule.record_progress(now + STEP, id));
+            now += STEP + Duration::from_secs_f64((ids.len() * FRAGMENT_BYTES) as f64 / bytes_per_second);
+            deliver_transfers(&mut schedule, now, ids);
+        }
+        let window_bytes = schedule.get_counters().window_bytes;
+        assert!(expected_window_bytes.contains(&window_bytes), "window_bytes={window_bytes} at {bytes_per_second} B/s");
+    }
+}
+
+#[test]
+fn a_congested_host_gets_few_grants_and_delays_no_other_but_paused_readers_do_not_stop_their_host() {
+    for (are_readers_paused, expected_counts) in [(false, 2..=3), (true, 200..=500)] {
+        let mut schedule = LinkSchedule::for_hosts();
+        for flow_id in 0..1000 {
+            schedule.add_flow(flow_id, 1);
+            let id = TransferId { flow_id, request_id: 0 };
+            schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES, flow_id as usize % 2, ()).unwrap();
+        }
+        let mut stalled_ids = Vec::new();
+        for now in (0..1500).map(|tick| Duration::from_millis(10) * tick) {
+            schedule.expire_grants(now);
+            while let Some((id, ())) = schedule.poll_grant(now) {
+                if id.flow_id % 2 == 1 {
+                    deliver_transfers(&mut schedule, now, [id]);
+                    continue;
+                }
+                stalled_ids.push(id);
+                schedule.set_waiting_for_network(id.flow_id, !are_readers_paused);
+            }
+            assert!(are_readers_paused || schedule.get_counters().delivered_count == 500);
+        }
+        assert!(expected_counts.contains(&stalled_ids.len()), "stalled_count={}", stalled_ids.len());
+        while !stalled_ids.is_empty() {
+            deliver_transfers(&mut schedule, Duration::from_secs(15), stalled_ids);
+            stalled_ids = take_grants(&mut schedule, Duration::from_secs(15));
+        }
+        assert_eq!(schedule.get_counters().delivered_count, 1000);
+    }
+}

@@ -3,6 +3,9 @@
 //! The delay from a grant to the first byte consists of the round trip, the link's queue and the peer's scheduling. Some
 //! peer is always prompt, so the *least* delay of a round shows the standing queue, as in CoDel. The window shrinks when
 //! that queue is long or overflows, and otherwise grows while it keeps transfers waiting. So it also covers slow peers.
+//!
+//! A network that stalls and catches up empties its queue in every round. There the time from a transfer's first byte to its
+//! last shows that more grants would not help. It does not depend on the peer's scheduling, so the majority of a round decides.
 
 use std::time::Duration;
 
@@ -13,6 +16,9 @@ const WINDOW_BYTES_MAX: usize = 64 << 20;
 const IDLE_GROWTH_BYTES_MAX: usize = 1 << 20;
 const GROWTH_DIVISOR: usize = 4;
 const QUEUE_DELAY_TARGET: Duration = Duration::from_millis(5);
+/// A transfer may take this long, besides the round trips of TCP's slow start.
+const TRANSFER_DURATION_TARGET: Duration = Duration::from_millis(10);
+const SLOW_START_ROUND_TRIP_COUNT: u32 = 6;
 /// A round lasts for one window of bytes, and for at least this many transfers.
 const ROUND_SAMPLE_COUNT_MIN: u32 = 4;
 /// Fewer delayed transfers in a row may all be those of slow peers.
@@ -37,6 +43,8 @@ struct Round {
     byte_count: usize,
     sample_count: u32,
     loss_count: u32,
+    /// The transfers that took long because they shared the link with others.
+    contended_count: u32,
     least_delay: Option<Duration>,
     was_limiting: bool,
     /// Whether the previous round saw a queue with the smallest window.
@@ -75,8 +83,11 @@ impl CongestionWindow {
         self.round.were_destinations_full = true;
     }
 
-    pub fn record_loss(&mut self) {
-        self.round.loss_count += 1;
+    /// Records a transfer that took `duration` from its first byte to its last. It is part of `started_bytes`.
+    pub fn record_delivery(&mut self, duration: Duration, started_bytes: usize, has_loss: bool) {
+        let duration_max = self.base_delay * SLOW_START_ROUND_TRIP_COUNT + TRANSFER_DURATION_TARGET;
+        self.round.contended_count += u32::from(duration > duration_max && started_bytes > WINDOW_BYTES_MIN);
+        self.round.loss_count += u32::from(has_loss);
     }
 
     /// Records that the first of `byte_count` bytes crossed the link `delay` after their grant.
@@ -111,7 +122,8 @@ impl CongestionWindow {
             // This window is too small to cause the delay. The peers are farther away now, or the queue is foreign.
             self.base_delay += least_delay;
         }
-        if has_queue || round.loss_count * LOSS_DIVISOR > round.sample_count {
+        let is_contended = round.contended_count * 2 > round.sample_count;
+        if has_queue || is_contended || round.loss_count * LOSS_DIVISOR > round.sample_count {
             let factor = QUEUE_DELAY_TARGET.div_duration_f64(least_delay).clamp(0.5, 0.8);
             self.window_bytes = WINDOW_BYTES_MIN.max((self.window_bytes as f64 * factor) as usize);
         } else if round.was_limiting && !round.were_destinations_full {

@@ -19,12 +19,14 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::budget::Budget;
 use crate::frame::EncodedFrame;
 use crate::responder::{Charge, ReplyChannel};
-use crate::socket::{count_retransmissions, count_unacknowledged_bytes};
+use crate::socket::{count_packets_in_flight, count_retransmissions, count_unacknowledged_bytes};
 
 /// The socket is polled after a quarter of the time for which it has not advanced, within these bounds.
 const POLL_INTERVAL_MIN: Duration = Duration::from_micros(500);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(100);
 const STALL_DURATION_MIN: Duration = Duration::from_millis(20);
+/// Below the timeout of a grant, so that a paused peer does not shrink the window of its host.
+const PAUSE_DURATION_MIN: Duration = Duration::from_millis(15);
 
 pub(super) struct Deliveries<'a> {
     channel: &'a ReplyChannel,
@@ -41,6 +43,7 @@ struct DeliveryState {
     acknowledged_offset: u64,
     progress_time: Instant,
     retransmission_count: u32,
+    is_waiting_for_network: bool,
     timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -53,6 +56,7 @@ impl<'a> Deliveries<'a> {
             acknowledged_offset: 0,
             progress_time: Instant::now(),
             retransmission_count: 0,
+            is_waiting_for_network: false,
             timer: None,
         };
         Self { channel, stream, state: Mutex::new(state) }
@@ -103,8 +107,19 @@ impl<'a> Deliveries<'a> {
                 return;
             }
             self.report_acknowledgments(state);
+            self.report_wait_cause(state);
             let interval = (state.progress_time.elapsed() / 4).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX);
             state.timer = (!state.replies.is_empty()).then(|| Box::pin(sleep(interval)));
+        }
+    }
+
+    /// Unacknowledged bytes of which none is in flight wait for the peer's receive window.
+    fn report_wait_cause(&self, state: &mut DeliveryState) {
+        let is_waiting = !state.replies.is_empty()
+            && (state.progress_time.elapsed() < PAUSE_DURATION_MIN || count_packets_in_flight(self.stream) > 0);
+        if std::mem::replace(&mut state.is_waiting_for_network, is_waiting) != is_waiting {
+            let ReplyChannel { link, flow_id, .. } = self.channel;
+            link.egress.update_schedule(|schedule, _| schedule.set_waiting_for_network(*flow_id, is_waiting));
         }
     }
 

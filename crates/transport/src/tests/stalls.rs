@@ -161,16 +161,39 @@ impl Service for DeferringService {
     }
 }
 
+/// Also returns the address and a client's credential.
+fn start_deferring_service() -> (Arc<DeferringService>, String, Credential) {
+    let (credential, service) = (Credential::generate_pool(), Arc::new(DeferringService::default()));
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(serve(listener, credential.clone(), service.clone()));
+    (service, address, credential.derive(Role::Administrator, None).unwrap())
+}
+
+#[tokio::test]
+async fn a_small_reader_overtakes_large_ones_that_wait_for_the_reply_budget() {
+    const READER_COUNT: usize = 260;
+    let (service, address, administrator) = start_deferring_service();
+    let send_fetch = |_| Connector::new(administrator.clone()).send_request(&address, &create_fetch(1), Payload::new());
+    let _replies = Vec::from_iter((0..READER_COUNT).map(send_fetch));
+    wait_until(|| service.0.lock().len() == READER_COUNT).await;
+    let mut responders = std::mem::take(&mut *service.0.lock());
+    let (small, large) = responders.split_first_mut().unwrap();
+    let reservations = futures::future::join_all(large.iter_mut().map(|responder| responder.reserve_payload(1 << 20)));
+    tokio::select! {
+        biased;
+        _ = tokio::task::unconstrained(reservations) => panic!("the large readers must exhaust the budget"),
+        () = limit_time(small.reserve_payload(32 << 10)) => {}
+    }
+}
+
 #[tokio::test]
 async fn deferred_fetches_queue_beyond_the_reply_budget_but_reserve_only_a_window() {
     const FETCH_BYTES: usize = 1 << 20;
     const FETCH_COUNT: usize = 300;
     const WINDOW_FETCH_COUNT: usize = 16;
-    let (credential, service) = (Credential::generate_pool(), Arc::new(DeferringService::default()));
-    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(serve(listener, credential.clone(), service.clone()));
-    let connector = Connector::new(credential.derive(Role::Administrator, None).unwrap());
+    let (service, address, administrator) = start_deferring_service();
+    let connector = Connector::new(administrator);
     let send_fetch = |_| connector.send_request(&address, &create_fetch(FETCH_BYTES as u32), Payload::new());
     let replies: Vec<_> = (0..FETCH_COUNT).map(send_fetch).collect();
     wait_until(|| service.0.lock().len() == FETCH_COUNT).await;
