@@ -32,6 +32,8 @@ pub(crate) const PARENT_TIMEOUT: Duration = Duration::from_millis(500);
 const HORIZON_PARENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// While several children are active, a relay passes their requests on once per this interval.
 const MERGE_INTERVAL: Duration = Duration::from_millis(40);
+/// After an idle period, this many further requests pass at once, so that a job's ranks do not wait an interval per level.
+const BURST_REQUEST_COUNT: u32 = 24;
 
 /// In a pool of up to this many servers, each asks the leader for draws directly: a small job's flush waits for one.
 const DIRECT_TICKET_SERVER_COUNT_MAX: Threshold<usize> = define_threshold!(40, 0..=4);
@@ -55,8 +57,17 @@ pub(crate) struct Relay {
     ticket_draws: Coalescer,
     index_draws: Coalescer<Vec<IndexDraw>>,
     highest_ticket: Mutex<Ticket>,
-    /// The sender of the last relayed request, and the time at which it is or was passed on.
-    last_release: Mutex<Option<(ServerId, Instant)>>,
+    last_release: Mutex<Option<Release>>,
+}
+
+/// The last relayed request.
+#[derive(Clone, Copy)]
+struct Release {
+    child: ServerId,
+    /// When it is or was passed on.
+    time: Instant,
+    /// When it would be passed on without bursts.
+    paced_time: Instant,
 }
 
 impl Relay {
@@ -97,13 +108,14 @@ impl Relay {
     /// Returns when to pass on a request. A child that is the only active one is not delayed.
     fn schedule_release(&self, now: Instant, child: ServerId) -> Instant {
         let mut last_release = self.last_release.lock();
-        let release_time = match *last_release {
-            Some((_, time)) if time > now => time,
-            Some((last_child, time)) if last_child != child => now.max(time + MERGE_INTERVAL),
-            _ => now,
+        let paced_time = match *last_release {
+            Some(last) if last.time > now => return last_release.insert(Release { child, ..last }).time,
+            Some(last) if last.child != child => now.max(last.paced_time + MERGE_INTERVAL),
+            Some(last) => now.max(last.paced_time),
+            None => now,
         };
-        *last_release = Some((child, release_time));
-        release_time
+        let time = now + (paced_time - now).saturating_sub(MERGE_INTERVAL * BURST_REQUEST_COUNT);
+        last_release.insert(Release { child, time, paced_time }).time
     }
 }
 
@@ -263,12 +275,13 @@ mod tests {
     }
 
     #[test]
-    fn only_requests_of_different_children_are_delayed() {
+    fn only_requests_of_different_children_beyond_a_burst_are_delayed() {
         let (relay, start) = (Relay::default(), Instant::now());
         let get_delay = |milliseconds, child| {
             let now = start + Duration::from_millis(milliseconds);
             (relay.schedule_release(now, ServerId(child)) - now).as_millis()
         };
+        assert!((0..BURST_REQUEST_COUNT).all(|index| get_delay(0, 10 + index) == 0));
         let requests = [(0, 1), (1, 1), (2, 2), (5, 2), (6, 3), (100, 1)];
         assert_eq!(requests.map(|(milliseconds, child)| get_delay(milliseconds, child)), [0, 0, 39, 36, 35, 0]);
     }
