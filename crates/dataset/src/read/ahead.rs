@@ -18,7 +18,8 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use self::prediction::{GetId, Predictor, TrackKey, VariableTable};
-use super::fetch::{BATCH_BYTES_MAX, Destination, StepData, fetch_steps};
+use super::buffer_limit::BufferLimit;
+use super::fetch::{BATCH_BYTES_MAX, Destination, StepData, count_fetched_bytes, fetch_steps};
 use super::index::CheckpointIndex;
 use super::plan::{Planner, ReadPlan};
 use crate::Decomposition;
@@ -34,8 +35,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A checkpoint whose variables are stored in streams.
 pub(crate) struct StreamedCheckpoint {
     pub(crate) index: Arc<CheckpointIndex>,
-    /// Upper bound of the bytes that have been read ahead.
-    pub(super) ahead_bytes_max: u64,
+    pub(super) limit: Arc<BufferLimit>,
     /// Created by the first blocking get.
     read_ahead: Mutex<Option<GetReadAhead>>,
 }
@@ -67,9 +67,9 @@ struct DecompositionKey(Decomposition);
 
 impl StreamedCheckpoint {
     pub(crate) fn new(index: CheckpointIndex) -> Self {
-        let ahead_bytes_max =
-            index.object.get_container().get_pool().get_session().get_options().get_buffer_bytes as u64;
-        Self { index: Arc::new(index), ahead_bytes_max, read_ahead: Mutex::default() }
+        let options = index.object.get_container().get_pool().get_session().get_options();
+        let limit = Arc::new(BufferLimit::new(options.get_buffer_bytes as u64));
+        Self { index: Arc::new(index), limit, read_ahead: Mutex::default() }
     }
 
     /// Reads the non-empty `decomposition` of `variable`.
@@ -86,6 +86,7 @@ impl StreamedCheckpoint {
                     let data = std::mem::take(&mut batch.data.lock()[index]);
                     destination.fill_if_needed(&batch.plans[index]);
                     destination.deliver_steps(&batch.plans[index].steps, &data);
+                    self.limit.record_delivery(count_fetched_bytes(&batch.plans[index].steps));
                     return Ok(());
                 }
                 Err(error @ Error::Unavailable(_)) => return Err(error),
@@ -93,7 +94,7 @@ impl StreamedCheckpoint {
                 _ => {}
             }
         }
-        destination.run_plan(&planner, planner.plan_read(variable).await?, 2 * self.ahead_bytes_max).await
+        destination.run_plan(&planner, planner.plan_read(variable).await?, &self.limit).await
     }
 
     /// Takes the get from the window, and starts the reads that are now predicted.
@@ -102,6 +103,7 @@ impl StreamedCheckpoint {
         let GetReadAhead { predictor, planners, executor, reads } =
             read_ahead.get_or_insert_with(|| self.create_read_ahead());
         executor.record_read();
+        predictor.limit_window(self.limit.compute_bytes());
         let prediction = predictor.record_get(variable, &DecompositionKey(decomposition.clone()));
         let pending = reads.remove(&prediction.current);
         prediction.evicted.iter().for_each(|id| drop(reads.remove(id)));
@@ -111,7 +113,7 @@ impl StreamedCheckpoint {
             batch_bytes += byte_count;
             if BATCH_BYTES_MAX.is_reached_by(batch_bytes) || started.len() == 0 {
                 let ids = Vec::from_iter(batch.iter().map(|(id, _)| *id));
-                let planning = GetBatch::plan_gets(std::mem::take(&mut batch), self.ahead_bytes_max);
+                let planning = GetBatch::plan_gets(std::mem::take(&mut batch), self.limit.bytes_max);
                 // The gets of a refused window run by themselves.
                 if let Some(window) = executor.try_start_window(batch_bytes, planning) {
                     reads.extend(ids.into_iter().enumerate().map(|(index, id)| (id, (window.clone(), index))));
@@ -131,7 +133,7 @@ impl StreamedCheckpoint {
             }));
         let (planners, reads) = Default::default();
         let executor = self.index.object.get_container().get_pool().create_read_executor(IDLE_TIMEOUT);
-        GetReadAhead { predictor: Predictor::new(table, self.ahead_bytes_max), planners, executor, reads }
+        GetReadAhead { predictor: Predictor::new(table, self.limit.bytes_max), planners, executor, reads }
     }
 }
 
@@ -179,7 +181,7 @@ impl GetBatch {
         for ((variable, _), planner) in gets {
             let plan = planner.plan_read(variable).await?;
             // Overlapping or scattered pieces can make a fetch far larger than its gets.
-            fetched_bytes += count_fetched_bytes(&plan);
+            fetched_bytes += count_fetched_bytes(&plan.steps);
             if plan.remainder.is_some() || fetched_bytes > limit_bytes {
                 break;
             }
@@ -191,7 +193,7 @@ impl GetBatch {
 
 impl WindowPlan for GetBatch {
     fn count_memory_bytes(&self) -> u64 {
-        self.plans.iter().map(count_fetched_bytes).sum()
+        self.plans.iter().map(|plan| count_fetched_bytes(&plan.steps)).sum()
     }
 
     async fn fetch_bytes(&self) -> Result<()> {
@@ -200,8 +202,4 @@ impl WindowPlan for GetBatch {
         *self.data.lock() = self.plans.iter().map(|plan| data.by_ref().take(plan.steps.len()).collect()).collect();
         Ok(())
     }
-}
-
-fn count_fetched_bytes(plan: &ReadPlan) -> u64 {
-    plan.steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum()
 }

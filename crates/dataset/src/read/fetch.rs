@@ -6,9 +6,11 @@ use bytes::Bytes;
 use epochstore_client::{Coordinates, Result, StreamReader};
 use epochstore_protocol::{StridedSpan, Threshold, define_threshold};
 use futures::future::{BoxFuture, RemoteHandle};
-use futures::{FutureExt, StreamExt, stream};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 
+use super::buffer_limit::BufferLimit;
 use super::plan::{Planner, ReadPlan, Step};
 use crate::geometry::{ByteCursor, Strides};
 
@@ -47,21 +49,21 @@ impl Destination<'_> {
         }
     }
 
-    /// Fetches and delivers `plan` and its remainder, with `limit_bytes` in flight.
-    pub(super) async fn run_plan(&mut self, planner: &Planner, mut plan: ReadPlan, limit_bytes: u64) -> Result<()> {
+    /// Fetches and delivers `plan` and its remainder, with twice the `limit` in flight.
+    pub(super) async fn run_plan(&mut self, planner: &Planner, mut plan: ReadPlan, limit: &BufferLimit) -> Result<()> {
         self.fill_if_needed(&plan);
         loop {
-            self.run_steps(plan.steps, limit_bytes).await?;
+            self.run_steps(plan.steps, limit).await?;
             let Some(cursor) = plan.remainder else { return Ok(()) };
             plan = planner.continue_plan(cursor)?;
         }
     }
 
     /// The runtime receives while the caller's thread copies.
-    async fn run_steps(&mut self, steps: Vec<Step>, limit_bytes: u64) -> Result<()> {
+    async fn run_steps(&mut self, steps: Vec<Step>, limit: &BufferLimit) -> Result<()> {
         let is_scattered = are_steps_scattered(&steps);
         let mut steps = steps.into_iter().peekable();
-        let batches = std::iter::from_fn(move || {
+        let mut batches = std::iter::from_fn(move || {
             let (mut batch, mut byte_count, mut stream_count) = (Vec::<Step>::new(), 0, 0);
             while let Some(step) = steps.next_if(|_| {
                 !BATCH_BYTES_MAX.is_reached_by(byte_count)
@@ -74,22 +76,26 @@ impl Destination<'_> {
             }
             (!batch.is_empty()).then(|| start_batch(batch, is_scattered))
         });
-        let batch_count = limit_bytes.div_ceil(BATCH_BYTES_MAX.get_value()) as usize;
-        let batch_count = if is_scattered { batch_count.min(SCATTERED_BATCH_COUNT_MAX) } else { batch_count };
-        let mut results = stream::iter(batches).buffered(batch_count);
-        while let Some(result) = results.next().await {
-            let (steps, data) = result?;
+        let mut started = FuturesOrdered::new();
+        loop {
+            let batch_count = (2 * limit.compute_bytes()).div_ceil(BATCH_BYTES_MAX.get_value()) as usize;
+            let batch_count = if is_scattered { batch_count.min(SCATTERED_BATCH_COUNT_MAX) } else { batch_count };
+            started.extend(batches.by_ref().take(batch_count.saturating_sub(started.len())));
+            let Some((steps, data)) = started.next().await.transpose()? else { return Ok(()) };
             self.deliver_steps(&steps, &data);
+            limit.record_delivery(count_fetched_bytes(&steps));
         }
-        Ok(())
     }
+}
+
+pub(super) fn count_fetched_bytes(steps: &[Step]) -> u64 {
+    steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum()
 }
 
 fn are_steps_scattered(steps: &[Step]) -> bool {
     let stream_count = steps.chunk_by(|left, right| left.table.id == right.table.id).count();
-    let byte_count: u64 = steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum();
     BATCH_STREAM_COUNT_MAX.is_exceeded_by(stream_count)
-        && !SCATTERED_STREAM_BYTES_MAX.is_reached_by(byte_count / stream_count as u64)
+        && !SCATTERED_STREAM_BYTES_MAX.is_reached_by(count_fetched_bytes(steps) / stream_count as u64)
 }
 
 /// The time of scattered steps is that of their requests, not of their bytes. See `journal/analyst-reads.md`.

@@ -9,12 +9,14 @@
 //! | `sources` | the streams that a get reads, and which of their tables it needs |
 //! | `plan` | the transfers of one variable for one decomposition |
 //! | `fetch` | reads the bytes of transfers from their streams, and delivers them |
+//! | `buffer_limit` | how many bytes may be requested and not yet delivered |
 //! | `ahead` | predicts the next gets, and starts their fetches |
 //! | `queue` | non-blocking gets |
 //! | `array` | gets of incremental variables, and of checkpoints that store each variable as an array |
 
 mod ahead;
 mod array;
+mod buffer_limit;
 mod cache;
 mod directory;
 mod fetch;

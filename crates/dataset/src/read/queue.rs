@@ -15,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::Destination;
 use super::ahead::PlannerCache;
+use super::buffer_limit::BufferLimit;
 use super::fetch::{BATCH_BYTES_MAX, BATCH_STEP_COUNT_MAX, StepData, fetch_batch, spawn_task};
 use super::plan::Step;
 use crate::VariableReader;
@@ -85,8 +86,12 @@ impl GetQueue {
         self.progress.borrow().1.clone().map_or(Ok(()), Err)?;
         if let Some(request) = request {
             if !state.has_worker {
-                let limit_bytes = variable.checkpoint.container.get_pool().get_session().get_options().get_buffer_bytes;
-                tokio::spawn(self.clone().run_worker(limit_bytes as u64));
+                let options = variable.checkpoint.container.get_pool().get_session().get_options();
+                let limit = match &variable.storage {
+                    Storage::Streams(checkpoint, _) => checkpoint.limit.clone(),
+                    Storage::Array(_) => Arc::new(BufferLimit::new(options.get_buffer_bytes as u64)),
+                };
+                tokio::spawn(self.clone().run_worker(limit));
             }
             state.unplanned.push_back(QueuedGet { variable: variable.clone(), request, output });
             (state.started_count, state.has_worker) = (state.started_count + 1, true);
@@ -103,8 +108,8 @@ impl GetQueue {
         ended.await.expect("the queue owns the sender").1.clone().map_or(Ok(()), Err)
     }
 
-    async fn run_worker(self: Arc<Self>, limit_bytes: u64) {
-        let error = match AssertUnwindSafe(Worker::default().run_gets(&self, limit_bytes)).catch_unwind().await {
+    async fn run_worker(self: Arc<Self>, limit: Arc<BufferLimit>) {
+        let error = match AssertUnwindSafe(Worker::default().run_gets(&self, &limit)).catch_unwind().await {
             Ok(Ok(())) => return,
             Ok(Err(error)) => error,
             Err(_) => Error::Io("the task of the non-blocking gets panicked".into()),
@@ -135,14 +140,19 @@ struct Worker {
 
 impl Worker {
     /// Gets that start during a fetch accumulate, so batches grow when the pool is slower than the caller.
-    async fn run_gets(mut self, queue: &GetQueue, limit_bytes: u64) -> Result<()> {
+    async fn run_gets(mut self, queue: &GetQueue, limit: &BufferLimit) -> Result<()> {
         loop {
-            while let Some(free_bytes @ 1..) = limit_bytes.checked_sub(self.batches.iter().map(|batch| batch.1).sum())
-                && self.start_batch(queue, free_bytes.min(BATCH_BYTES_MAX.get_value())).await?
-            {}
-            if let Some((batch, _)) = self.batches.pop_front() {
+            loop {
+                let started_bytes: u64 = self.batches.iter().map(|batch| batch.1).sum();
+                let batch_bytes = limit.bytes_max.saturating_sub(started_bytes).min(BATCH_BYTES_MAX.get_value());
+                if started_bytes >= limit.compute_bytes() || !self.start_batch(queue, batch_bytes).await? {
+                    break;
+                }
+            }
+            if let Some((batch, byte_count)) = self.batches.pop_front() {
                 let (steps, data) = batch.await?;
                 self.deliver_batch(queue, &steps, &data);
+                limit.record_delivery(byte_count);
                 // The copy may have used the runtime's only thread, which also receives the other batches.
                 tokio::task::yield_now().await;
                 continue;
@@ -180,9 +190,9 @@ impl Worker {
             return get.variable.run_get(&get.request, get.output.get_bytes()).await.map(|()| Vec::new());
         };
         let planner = self.planners.find_planner(&checkpoint.index, &get.request.decomposition);
-        let (plan, limit_bytes) = (planner.plan_read(*variable).await?, checkpoint.ahead_bytes_max);
+        let (plan, limit) = (planner.plan_read(*variable).await?, checkpoint.limit.clone());
         if plan.remainder.is_some() {
-            return get.get_destination().run_plan(&planner, plan, limit_bytes).await.map(|()| Vec::new());
+            return get.get_destination().run_plan(&planner, plan, &limit).await.map(|()| Vec::new());
         }
         get.get_destination().fill_if_needed(&plan);
         Ok(plan.steps)

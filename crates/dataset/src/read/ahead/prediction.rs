@@ -89,6 +89,7 @@ pub(super) struct Predictor<K> {
     expected_bytes: u64,
     skipped_bytes: u64,
     window_bytes: u64,
+    window_bytes_limit: u64,
     evictable_bytes: u64,
 }
 
@@ -160,8 +161,14 @@ impl<K: TrackKey> Predictor<K> {
             expected_bytes: 0,
             skipped_bytes: 0,
             window_bytes: 0,
+            window_bytes_limit: bytes_max,
             evictable_bytes: bytes_max / 4,
         }
+    }
+
+    /// Bounds the expected bytes from the next get on. The window still has room for two gets.
+    pub(super) fn limit_window(&mut self, byte_count: u64) {
+        self.window_bytes_limit = byte_count;
     }
 
     /// Records a get of the elements `key` of `variable`.
@@ -389,7 +396,11 @@ impl<K: TrackKey> Predictor<K> {
                 self.set_candidate(id, None);
                 continue;
             }
-            let window_bytes = self.get_window_bytes().max(2 * get_bytes).min(self.bytes_max - reserved_bytes);
+            let window_bytes = self
+                .get_window_bytes()
+                .min(self.window_bytes_limit)
+                .max(2 * get_bytes)
+                .min(self.bytes_max - reserved_bytes);
             let refill_bytes = if prediction.started.is_empty() { REFILL_BYTES.min(window_bytes / 2) } else { 0 };
             let needed_bytes = self.expected_bytes + get_bytes.max(refill_bytes);
             if needed_bytes > window_bytes {
