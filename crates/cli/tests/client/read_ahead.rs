@@ -1,8 +1,8 @@
 //! Sequential and strided reads, which the client reads ahead of.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use epochstore_client::{Array, ArrayDefinition, Pool, PoolFile, ReadPosition, Selection, SessionOptions};
+use epochstore_client::{Array, ArrayDefinition, Pool, PoolFile, ReadAhead, ReadPosition, Selection, SessionOptions};
 use epochstore_local_cluster::LocalCluster;
 
 use crate::common::generate_bytes;
@@ -67,6 +67,40 @@ async fn predicted_reads_see_every_acknowledged_write_and_unchanged_snapshots() 
         check_reads(&cluster, "rows", &matrix, list_reads(|index| Selection::new(&[index, 5], &[1, 9000]))),
         check_reads(&cluster, "columns", &matrix, list_reads(|index| Selection::new(&[3, index * 160], &[50, 150]))),
     );
+}
+
+/// A cached read returns the state at its epoch, also if its window was fetched earlier and its lookup has been renewed.
+#[tokio::test]
+async fn reordered_cached_reads_return_one_recent_epoch() {
+    const READ_BYTES: u64 = 5000;
+    const READ_COUNT: u64 = 120;
+    const LOOKUP_LIFETIME: Duration = Duration::from_millis(30);
+    let cluster = start_cluster(5);
+    let definition = ArrayDefinition::new(&[READ_COUNT * READ_BYTES], 1).unwrap().with_chunk_shape(&[70_000]).unwrap();
+    let (writer, reader) = (open_array(&cluster, "a", &definition).await, open_array(&cluster, "a", &definition).await);
+    let mut contents = generate_bytes(1, (READ_COUNT * READ_BYTES) as usize);
+    let epoch = writer.write(definition.select_all(), contents.clone()).await.unwrap();
+    let mut versions = vec![(epoch, Instant::now(), contents.clone())];
+    let (read_ahead, mut reused_count) = (ReadAhead::new_eager(LOOKUP_LIFETIME), 0);
+    for index in (0..READ_COUNT).map(|index| if index < 4 { index } else { index ^ 3 }) {
+        let range = index * READ_BYTES..(index + 1) * READ_BYTES;
+        if index % 5 == 4 {
+            contents[range.start as usize - 50..][..100].fill(index as u8);
+            let epoch = writer.write(range.start - 50..range.start + 50, vec![index as u8; 100]).await.unwrap();
+            versions.push((epoch, Instant::now(), contents.clone()));
+            tokio::time::sleep(LOOKUP_LIFETIME * (index % 2) as u32).await;
+        }
+        let epoch_min =
+            versions.iter().rfind(|version| version.1.elapsed() >= LOOKUP_LIFETIME).map(|version| version.0);
+        let (selections, mut buffer) = ([range.clone().into()], vec![0xff; READ_BYTES as usize]);
+        let read = reader.read_cached_into((&read_ahead, u64::MAX), &selections, &ReadPosition::Latest, &mut buffer);
+        let read = read.await.unwrap();
+        let expected = &versions.iter().rfind(|version| version.0 <= read.data_end.epoch).unwrap().2;
+        assert!(Some(read.data_end.epoch) >= epoch_min, "index={index} is stale");
+        assert!(buffer == expected[range.start as usize..range.end as usize], "index={index} {read:?}");
+        reused_count += u64::from(read.is_lookup_reused);
+    }
+    assert!(reused_count > 0);
 }
 
 /// Bulk reads fill the fetch budget, a sequential read waits for its window, and random reads evict that window.
