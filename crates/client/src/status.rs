@@ -159,7 +159,7 @@ pub struct ServerSummary {
     pub address: String,
     /// Its fault domain.
     pub fault_domain: String,
-    /// Its state in the map. `SlowBackup` is reported as `Slow`, and `Recovered` as `Up`.
+    /// Its state in the map. `SlowBackup` is reported as `Slow`, and `Recovered` and `Returning` as `Up`.
     pub state: ServerState,
     /// Why it is slow, if it is and has answered.
     pub slow_evidence: Option<SlowEvidence>,
@@ -253,7 +253,11 @@ fn aggregate_status(
     for (id, entry) in map.iter_servers() {
         let report = reports_by_server.get(&id);
         match entry.state {
-            ServerState::Up | ServerState::Slow | ServerState::SlowBackup | ServerState::Recovered => {
+            ServerState::Up
+            | ServerState::Slow
+            | ServerState::SlowBackup
+            | ServerState::Recovered
+            | ServerState::Returning => {
                 status.servers_up += 1;
                 match report {
                     None => status.unresponsive_servers.push(id),
@@ -271,7 +275,7 @@ fn aggregate_status(
             fault_domain: entry.fault_domain.clone(),
             state: match entry.state {
                 ServerState::SlowBackup => ServerState::Slow,
-                ServerState::Recovered => ServerState::Up,
+                ServerState::Recovered | ServerState::Returning => ServerState::Up,
                 state => state,
             },
             slow_evidence: report.and_then(|report| report.slow_evidence),

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_placement::Placement;
-use epochstore_protocol::{
-    Catalog, ContainerId, Error, GroupId, RecoveredReplica, Resource, Result, ServerInstance, UsageLevel,
-};
+use epochstore_protocol::{Catalog, ContainerId, Error, GroupId, Resource, Result, ServerInstance, UsageLevel};
 
 use crate::context::Context;
 use crate::fault::InjectedFault;
@@ -16,7 +14,7 @@ use crate::group::Group;
 use crate::memory::MemoryCharge;
 use crate::message::PeerMessage;
 use crate::pool_client::PoolUpdate;
-use crate::{Action, Event, HostOptions, LeaderView, MemoryBudget, Now};
+use crate::{Action, DecodedReplica, Event, HostOptions, LeaderView, MemoryBudget, Now};
 
 /// The state machine of all groups on one target.
 ///
@@ -59,11 +57,11 @@ impl HostedGroup {
 
 impl GroupHost {
     /// Returns a host with the replicas that its target recovered. It serves nothing before its first map.
-    pub fn new(options: HostOptions, recovered: Vec<RecoveredReplica>) -> Self {
+    pub fn new(options: HostOptions, recovered: Vec<DecodedReplica>) -> Self {
         let context = Context::new(options);
         let mut host = Self { context, groups: BTreeMap::new(), dirty_groups: Vec::new(), deadlines: BTreeSet::new() };
         for replica in recovered {
-            host.update_group(replica.key.group, |group, context| group.recover_replica(&replica, context));
+            host.update_group(replica.key.group, |group, context| group.recover_replica(replica, context));
         }
         host
     }

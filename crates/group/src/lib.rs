@@ -17,6 +17,7 @@ mod activation;
 mod adoption;
 mod api;
 mod context;
+mod decoded_replica;
 mod entry;
 mod fault;
 mod group;
@@ -31,8 +32,8 @@ mod timer;
 mod transfer;
 
 pub use api::{Action, Event, HostOptions, LeaderView, MaintenanceCommand, Now, Relocation, StripeSwap};
+pub use decoded_replica::{DecodedReplica, find_newest_replica};
 #[cfg(feature = "fault-injection")]
 pub use fault::InjectedFault;
 pub use host::GroupHost;
 pub use memory::MemoryBudget;
-pub use replica::find_newest_replica;

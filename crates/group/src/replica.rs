@@ -34,22 +34,6 @@ pub(crate) const PIPELINE_DEPTH_MAX: Threshold<usize> = define_threshold!(16, 1.
 /// pipeline it would drop each new record too, and the log would advance only by retransmissions.
 const EXTRA_REORDERED_COUNT_MAX: Threshold<usize> = define_threshold!(16, 0..=2);
 
-/// Returns the index of the most advanced among `copies` of one replica, which an interrupted move between a server's
-/// targets leaves. They are decoded only if there are several.
-pub fn find_newest_replica(copies: &[RecoveredReplica]) -> usize {
-    if copies.len() < 2 {
-        return 0;
-    }
-    // The state that a log yields does not depend on who replays it.
-    let instance = ServerInstance { server: Default::default(), incarnation: Default::default() };
-    let options = HostOptions::new(instance, 0, 1);
-    let measure_progress = |&index: &usize| {
-        let replica = Replica::recover(&copies[index], &options).ok()?;
-        Some((replica.configuration.id, replica.state.position, !replica.is_witness()))
-    };
-    (0..copies.len()).max_by_key(measure_progress).unwrap_or(0)
-}
-
 pub(crate) struct Replica {
     pub configuration: GroupConfiguration,
     pub state: GroupState,
@@ -312,6 +296,7 @@ mod tests {
     use epochstore_protocol::{GroupId, MapVersion};
 
     use super::*;
+    use crate::find_newest_replica;
 
     #[test]
     fn the_newest_copy_has_the_latest_configuration_and_then_the_longest_log() {

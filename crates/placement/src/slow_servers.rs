@@ -15,11 +15,11 @@ fn get_state(map: &PoolMap, server: ServerId) -> ServerState {
 }
 
 /// Returns the index replicas among `ranked`, the members in order of preference. A slow server is one only if the
-/// group would otherwise have too few, and leads only if all are slow.
+/// group would otherwise have too few. A slow or returning server leads only if all are.
 pub(crate) fn choose_replicas(map: &PoolMap, mut ranked: Vec<ServerId>) -> Vec<ServerId> {
     ranked.sort_by_key(|&server| get_state(map, server) == ServerState::Slow);
     ranked.truncate(INDEX_REPLICA_COUNT);
-    ranked.sort_by_key(|&server| map.is_slow(server));
+    ranked.sort_by_key(|&server| get_state(map, server).avoids_leadership());
     ranked
 }
 

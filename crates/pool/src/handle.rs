@@ -137,6 +137,11 @@ impl PoolNode {
         self.node.spawn_critical_task(monitor_speed(self.node.clone(), source));
     }
 
+    /// Supplies the memory of this server's indexes. `get_bytes` must not block. Only the first call counts.
+    pub fn report_index_memory(&self, get_bytes: impl Fn() -> u64 + Send + Sync + 'static) {
+        self.node.get_index_bytes.get_or_init(|| Box::new(get_bytes));
+    }
+
     /// Returns why the device of `device_index`, or with `None` this whole server, is slow.
     pub fn get_slow_evidence(&self, device_index: Option<usize>) -> Option<SlowEvidence> {
         self.node.speed.get_evidence(device_index)

@@ -1,6 +1,6 @@
 //! The state that the control thread's tasks share, and the dispatch of peers' requests.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub(crate) struct Node {
     pub socket: DatagramSocket,
     pub detector: Detector,
     pub speed: SpeedMonitor,
+    /// Returns the memory of this server's indexes, once it has a data plane.
+    pub get_index_bytes: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     pub timekeeper: Timekeeper,
     pub voter: VoterSlot,
     /// Held while the identity file is replaced.
@@ -65,6 +67,7 @@ impl Node {
             socket: DatagramSocket::new(socket),
             detector: Detector::default(),
             speed: SpeedMonitor::default(),
+            get_index_bytes: OnceLock::new(),
             timekeeper: Timekeeper::default(),
             voter: VoterSlot::default(),
             identity_file: tokio::sync::Mutex::default(),

@@ -26,17 +26,24 @@ pub enum ServerState {
     SlowBackup,
     /// `Up` after being slow. Its substitutes remain members, so that their fragments need not move.
     Recovered,
+    /// Like `Up`, but no leader, while its groups copy their large indexes to it after its start or readmission.
+    Returning,
 }
 
 impl ServerState {
     /// Returns whether the server is a member of groups.
     pub fn is_up(self) -> bool {
-        self == Self::Up || self.has_substitutes()
+        matches!(self, Self::Up | Self::Returning) || self.has_substitutes()
     }
 
-    /// Returns whether new fragments, leaderships and relayed requests avoid the server.
+    /// Returns whether new fragments and relayed requests avoid the server.
     pub fn is_slow(self) -> bool {
         matches!(self, Self::Slow | Self::SlowBackup)
+    }
+
+    /// Returns whether the server leads a group only if all the group's replicas are in such a state.
+    pub fn avoids_leadership(self) -> bool {
+        self.is_slow() || self == Self::Returning
     }
 
     /// Returns whether the server's groups have substitutes among their members.

@@ -4,12 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochstore_group::{GroupHost, HostOptions, MemoryBudget};
+use epochstore_group::{DecodedReplica, GroupHost, HostOptions, MemoryBudget};
 use epochstore_maintenance::{Maintenance, MaintenanceOptions};
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    DeviceState, MapVersion, RecoveredReplica, Result, ServerInstance, ServerStatus, StorageStatus, TargetSpace,
-    UsageLevel,
+    DeviceState, MapVersion, Result, ServerInstance, ServerStatus, StorageStatus, TargetSpace, UsageLevel,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::{Access, Target};
@@ -54,7 +53,7 @@ impl DataPlane {
         node: PoolNode,
         credential: Credential,
         devices: Devices,
-        replicas: Vec<Vec<RecoveredReplica>>,
+        replicas: Vec<Vec<DecodedReplica>>,
         metrics_address: SocketAddr,
         scrub_interval: Duration,
         index_memory_bytes: Option<u64>,
@@ -65,6 +64,8 @@ impl DataPlane {
         let view = PoolView::start(node.clone(), node.wait_for_map(MapVersion(1)).await?);
         let memory_bytes = compute_server_memory(view.get_placement().get_map(), instance.server);
         let memory = Arc::new(MemoryBudget::new(index_memory_bytes.unwrap_or(memory_bytes / INDEX_MEMORY_DIVISOR)));
+        let reported_memory = memory.clone();
+        node.report_index_memory(move || reported_memory.get_used_bytes());
         let targets = devices.list_active_targets();
         let target_count = targets.len() as u16;
         for target in &targets {

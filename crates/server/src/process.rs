@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_group::DecodedReplica;
 use epochstore_pool::{PoolNode, PoolNodeOptions, probe_directory};
 use epochstore_protocol::{DeviceStatus, Error, Result, Role};
 use epochstore_storage::Target;
@@ -100,6 +101,11 @@ fn create_node_options(
 }
 
 async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: RecoveredDevices) -> Result<(), Failure> {
+    let RecoveredDevices { devices, replicas, pool_device_index } = recovered;
+    // The node registers as soon as it starts, and groups then wait for this server.
+    let decode_replicas =
+        |replicas: Vec<_>| replicas.into_iter().map(|replica| DecodedReplica::new(&replica)).collect();
+    let replicas = replicas.into_iter().map(decode_replicas).collect();
     let describe_error = |error| Error::Io(format!("cannot set up signals or sockets: {error}"));
     let mut terminate = signal(SignalKind::terminate()).map_err(describe_error)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(describe_error)?;
@@ -107,7 +113,6 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
     let metrics_listener = bind_listener(config.metrics_listen)?;
     let metrics_address: SocketAddr = metrics_listener.local_addr().map_err(describe_error)?;
 
-    let RecoveredDevices { devices, replicas, pool_device_index } = recovered;
     let pool_device = &devices.active[pool_device_index];
     let attribute_error = |error: Error| match probe_directory(&pool_device.get_pool_directory()) {
         Ok(()) => error.into(),

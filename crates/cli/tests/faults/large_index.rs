@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use epochstore_client::{Array, ReadPosition, Selection};
 use epochstore_local_cluster::ClusterOptions;
+use epochstore_protocol::{GroupId, ServerId, ServerState};
 
 use crate::common::generate_bytes;
 use crate::harness::{TIMEOUT, TestPool};
@@ -18,6 +19,12 @@ fn list_selections(write_index: u64) -> Vec<Selection> {
 async fn write_extents(array: &Array, write_index: u64) {
     let data = generate_bytes(write_index, EXTENTS_PER_WRITE as usize);
     array.write_many(&list_selections(write_index), data).await.unwrap();
+}
+
+async fn verify_extents(array: &Array, write_index: u64) {
+    let mut actual = vec![0; EXTENTS_PER_WRITE as usize];
+    array.read_into(&list_selections(write_index), &ReadPosition::Latest, &mut actual, &[0]).await.unwrap();
+    assert!(actual == generate_bytes(write_index, actual.len()), "write_index={write_index}");
 }
 
 /// Returns a pool of one group with `write_count` writes, its array, and the index of its leader.
@@ -45,10 +52,39 @@ async fn linked_replicas_and_their_witness_survive_the_death_of_every_server() {
         test.cluster.kill_servers((0..8).filter(|index| *index != leader)).unwrap();
         test.start_servers();
         for write_index in 0..3 {
-            let mut actual = vec![0; EXTENTS_PER_WRITE as usize];
-            array.read_into(&list_selections(write_index), &ReadPosition::Latest, &mut actual, &[0]).await.unwrap();
-            assert!(actual == generate_bytes(write_index, actual.len()), "write_index={write_index}");
+            verify_extents(&array, write_index).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_returning_server_is_a_backup_until_it_has_its_indexes() {
+    // Every server has four replicas, so the pool service's leader finds the indexes large.
+    let test =
+        TestPool::start_with(ClusterOptions { server_count: 5, group_count: Some(5), ..ClusterOptions::default() })
+            .await;
+    let container = test.pool.create_container("c", Default::default()).await.unwrap();
+    let mut arrays = Vec::new();
+    while test.pool.get_status().await.unwrap().servers.iter().any(|server| server.index_memory_bytes < Some(16 << 20))
+    {
+        arrays.push(container.open_or_create_byte_array(&format!("a{}", arrays.len())).await.unwrap());
+        write_extents(&arrays[arrays.len() - 1], 0).await;
+    }
+    let (session, service_leader) =
+        (test.pool.get_session(), test.pool.get_status().await.unwrap().service_leader.unwrap());
+    let (index, mut placement) = ((service_leader.0 as usize + 1) % 5, session.refresh_map().await.unwrap());
+    test.cluster.restart_server(index).unwrap();
+    for expected in [ServerState::Returning, ServerState::Up] {
+        let deadline = Instant::now() + TIMEOUT;
+        while placement.get_map().servers[index].state != expected {
+            assert!(Instant::now() < deadline, "server {index} did not become {expected:?}");
+            placement = session.refresh_map().await.unwrap();
+        }
+        let is_leader = |group| placement.get_layout(GroupId(group)).get_leader() == Some(ServerId(index as u32));
+        assert_eq!((0..5).any(is_leader), expected == ServerState::Up);
+    }
+    for array in &arrays {
+        verify_extents(array, 0).await;
     }
 }
 

@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT, RecoveredReplica,
-    ReplicaKey, ServerInstance, UsageReport,
+    ConfigurationId, ContainerId, GroupConfiguration, GroupId, MapVersion, PARITY_FRAGMENT_COUNT, ReplicaKey,
+    ServerInstance, UsageReport,
 };
 
 use self::requests::HeldInput;
@@ -20,10 +20,10 @@ use crate::Action;
 use crate::activation::{Activation, ReplicaSet};
 use crate::adoption::NewestSnapshot;
 use crate::context::Context;
+use crate::decoded_replica::DecodedReplica;
 use crate::entry::LogPosition;
 use crate::leader::Leader;
 use crate::message::PeerMessage;
-use crate::replica::Replica;
 use crate::timer::{Backoff, find_earliest};
 use crate::transfer::ImageBuffer;
 
@@ -76,9 +76,9 @@ impl Group {
         }
     }
 
-    pub fn recover_replica(&mut self, recovered: &RecoveredReplica, context: &mut Context) {
+    pub fn recover_replica(&mut self, recovered: DecodedReplica, context: &mut Context) {
         let mut configuration = recovered.key.configuration;
-        match Replica::recover(recovered, &context.options) {
+        match recovered.result {
             Ok(replica) => {
                 if replica.is_witness() {
                     context.count_rare_event("witness restarted before its backfill");

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PoolMap, Result, ServerInstance, ServerState};
+use epochstore_protocol::{Error, Incarnation, PoolMap, Result, ServerInstance, ServerState};
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -29,6 +29,9 @@ const VERSION_INTERVAL_MAX: Duration = Duration::from_millis(200);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Upper bound of the absent servers that are contacted in one interval.
 const ANNOUNCEMENT_COUNT_MAX: usize = 1024;
+/// With this much index memory per server, an arrival is a backup before it leads. That costs a second map version, and
+/// spares its groups the pause in which a leader without an index copies one.
+const DEFERRING_INDEX_BYTES_MIN: u64 = 16 << 20;
 
 pub(crate) type QueuedChange = (MembershipChange, oneshot::Sender<Result<()>>);
 
@@ -64,7 +67,7 @@ impl Leader {
         receiver.await.map_err(|_| convert_raft_error("the leader has changed"))?
     }
 
-    pub(super) async fn commit_changes(&self, mut queue: mpsc::Receiver<QueuedChange>) {
+    pub(super) async fn commit_changes(&self, node: &Node, mut queue: mpsc::Receiver<QueuedChange>) {
         let mut interval = Duration::ZERO;
         let mut commit_time = None::<Instant>;
         while let Some(first) = queue.recv().await {
@@ -73,8 +76,14 @@ impl Leader {
             interval = interval.clamp(VERSION_INTERVAL_MIN, VERSION_INTERVAL_MAX);
             let earliest_time = commit_time.map_or_else(Instant::now, |time| time + interval);
             let batch = self.collect_batch(first, &mut queue, earliest_time).await;
-            let (changes, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let (mut changes, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             let change_count = changes.len();
+            // Placement gives every server about as much of the indexes as this one has.
+            if node.get_index_bytes.get().is_some_and(|get_bytes| get_bytes() >= DEFERRING_INDEX_BYTES_MIN) {
+                changes.extend(Vec::from_iter(
+                    changes.iter().filter_map(find_arrival).map(MembershipChange::DeferLeadership),
+                ));
+            }
             let result = self.commit_operation(Operation::ChangeMembership(changes)).await.map(drop);
             commit_time = Some(Instant::now());
             if let (Ok(()), Ok(map)) = (&result, self.get_map()) {
@@ -98,7 +107,7 @@ impl Leader {
             match queued.0 {
                 MembershipChange::Register { previous, .. } => drop(registered.insert(previous.server)),
                 MembershipChange::MarkDown(_) | MembershipChange::SetSpeed(..) => has_failure = true,
-                MembershipChange::Readmit(_) => {}
+                MembershipChange::Readmit(_) | MembershipChange::DeferLeadership(_) => {}
             }
             batch.push(queued);
             let deadline = if has_failure || registered.len() == server_count {
@@ -124,5 +133,16 @@ impl Leader {
             });
             let _ = timeout(ANNOUNCEMENT_INTERVAL, extension).await;
         }
+    }
+}
+
+/// Returns the instance that `change` adds to the pool, if it takes effect.
+fn find_arrival(change: &MembershipChange) -> Option<ServerInstance> {
+    match *change {
+        MembershipChange::Register { previous, .. } => {
+            Some(ServerInstance { incarnation: Incarnation(previous.incarnation.0.saturating_add(1)), ..previous })
+        }
+        MembershipChange::Readmit(instance) => Some(instance),
+        _ => None,
     }
 }

@@ -103,7 +103,7 @@ impl Leader {
             self.expire_pins().await;
         };
         tokio::join!(
-            self.commit_changes(changes),
+            self.commit_changes(node, changes),
             self.announce_to_absent_servers(node),
             self.maintain_voters(node),
             expire_pins

@@ -1,4 +1,5 @@
-//! Moves a server into and out of the slow state, so that each group changes one index replica at a time.
+//! Moves a server into and out of the slow state, and out of `Returning`, so that each group changes one index replica
+//! at a time.
 //!
 //! A group adds a replica without a pause if its leader and two more replicas have the whole index. So an index role
 //! moves only while no other one is being copied, and a returning server is a backup before it leads.
@@ -28,6 +29,7 @@ pub(crate) fn choose_next_state(state: ServerState, is_slow: bool) -> Option<Ser
         (_, true) => Some(ServerState::Slow),
         (ServerState::Slow, false) => Some(ServerState::SlowBackup),
         (ServerState::SlowBackup, false) => Some(ServerState::Recovered),
+        (ServerState::Returning, false) => Some(ServerState::Up),
         (_, false) => None,
     }
 }
@@ -62,11 +64,13 @@ impl Leader {
         let map = self.get_map()?;
         let entry =
             map.get_server(server).filter(|entry| entry.changed_version == changed_version && entry.state.is_up());
-        let Some(entry) = entry.filter(|entry| entry.state.is_slow() || is_another_slow_server_allowed(&map)) else {
+        let Some(entry) =
+            entry.filter(|entry| !is_slow || entry.state.is_slow() || is_another_slow_server_allowed(&map))
+        else {
             return Ok(());
         };
         let Some(mut state) = choose_next_state(entry.state, is_slow) else { return Ok(()) };
-        if entry.state.is_slow() {
+        if !is_slow || entry.state.is_slow() {
             if !are_replicas_complete(node, &map, server).await {
                 return Ok(());
             }

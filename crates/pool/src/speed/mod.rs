@@ -35,7 +35,7 @@ use crate::node::Node;
 const SAMPLE_INTERVALS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(80)];
 /// For how long a server keeps probing after its last load.
 const ACTIVITY_DURATION: Duration = Duration::from_secs(2);
-/// The interval between requests to the leader, once the map has the server as slow.
+/// The interval between requests to the leader, once the map has the server as slow or returning.
 const REPORT_INTERVAL: Duration = Duration::from_millis(300);
 /// Bounds the traffic that suspicions cause.
 const LINK_TEST_INTERVAL: Duration = Duration::from_millis(1200);
@@ -272,7 +272,7 @@ fn report_speed(node: &Arc<Node>, report_time: &mut Instant) -> Option<()> {
     let entry = map.get_server(server).filter(|entry| entry.state.is_up())?;
     let is_slow = node.speed.get_evidence(None).is_some();
     crate::leader::choose_next_state(entry.state, is_slow)?;
-    if !entry.state.is_slow() || report_time.elapsed() >= REPORT_INTERVAL {
+    if !entry.state.avoids_leadership() || report_time.elapsed() >= REPORT_INTERVAL {
         *report_time = Instant::now();
         let report = Body::Speed(SpeedMessage::Report { server, changed_version: entry.changed_version, is_slow });
         let leader = node.view.get_leader()?;

@@ -37,8 +37,11 @@ pub enum MembershipChange {
     MarkDown(ServerInstance),
     /// Returns a live instance that is `Down` to the pool, with the same incarnation.
     Readmit(ServerInstance),
-    /// Moves an instance that is up to `Slow` or `SlowBackup`, unless too many are slow, or a slow one to `Recovered`.
+    /// Moves an instance that is up to `Slow` or `SlowBackup`, unless too many are slow, or a slow one to `Recovered`,
+    /// or a returning one to `Up`.
     SetSpeed(ServerInstance, ServerState),
+    /// Makes an instance that has just registered or been readmitted a backup, until `SetSpeed` lets it lead.
+    DeferLeadership(ServerInstance),
 }
 
 /// What the pool service knows about a server beyond its map entry.
@@ -206,6 +209,7 @@ impl ServerTable {
             let (MembershipChange::Register { previous: instance, .. }
             | MembershipChange::MarkDown(instance)
             | MembershipChange::SetSpeed(instance, _)
+            | MembershipChange::DeferLeadership(instance)
             | MembershipChange::Readmit(instance)) = *change;
             if self.map.get_instance(instance.server) != Some(instance) {
                 continue;
@@ -230,11 +234,18 @@ impl ServerTable {
                 }
                 MembershipChange::SetSpeed(_, state) => {
                     let is_allowed = entry.state.is_slow() && state.has_substitutes()
+                        || (entry.state, state) == (ServerState::Returning, ServerState::Up)
                         || entry.state.is_up() && state.is_slow() && is_another_slow_server_allowed(&self.map);
                     if is_allowed && state != entry.state {
                         self.change_entry(index, version).state = state;
                     }
                 }
+                MembershipChange::DeferLeadership(_) => match entry.state {
+                    ServerState::Up => self.change_entry(index, version).state = ServerState::Returning,
+                    // `Returning` would end the membership of its substitutes.
+                    ServerState::Recovered => self.change_entry(index, version).state = ServerState::SlowBackup,
+                    _ => {}
+                },
                 MembershipChange::Readmit(_) => {
                     if entry.state == ServerState::Down && entry.has_started() {
                         self.change_entry(index, version).state = assigned_state;

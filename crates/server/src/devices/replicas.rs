@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochstore_group::find_newest_replica;
+use epochstore_group::{DecodedReplica, find_newest_replica};
 use epochstore_protocol::{RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
 use futures::future::join_all;
 use tokio::sync::oneshot;
@@ -74,7 +74,7 @@ pub(crate) struct ReplicaStore {
 }
 
 impl ReplicaStore {
-    pub(crate) fn new(selector: Arc<TargetSelector>, home_index: usize, recovered: &[RecoveredReplica]) -> Self {
+    pub(crate) fn new(selector: Arc<TargetSelector>, home_index: usize, recovered: &[DecodedReplica]) -> Self {
         let keys = recovered.iter().map(|replica| replica.key).collect();
         Self {
             selector,

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_group::{Event, GroupHost, HostOptions, LeaderView, MaintenanceCommand};
+use epochstore_group::{DecodedReplica, Event, GroupHost, HostOptions, LeaderView, MaintenanceCommand};
 use epochstore_placement::Placement;
 use epochstore_pool::{MembershipChange, PoolState};
 use epochstore_protocol::{
@@ -244,7 +244,7 @@ impl Cluster {
             (self.configure_host)(&mut options);
             let server = self.get_server(id);
             server.instance = Some(options.instance);
-            server.host = Some(GroupHost::new(options, server.disk.values().cloned().collect()));
+            server.host = Some(GroupHost::new(options, server.disk.values().map(DecodedReplica::new).collect()));
         }
     }
 

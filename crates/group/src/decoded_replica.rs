@@ -1,0 +1,45 @@
+//! Stored replicas that are decoded before their process has an incarnation.
+//!
+//! Groups wait for a server from the moment that it registers, so it replays its logs first.
+
+use epochstore_index::GroupIndex;
+use epochstore_protocol::{RecoveredReplica, ReplicaKey, Result, Rope, ServerInstance};
+
+use crate::api::HostOptions;
+use crate::replica::Replica;
+
+/// The state that a stored replica's image and records yield, or the reason why they yield none.
+pub struct DecodedReplica {
+    /// The key under which it is stored.
+    pub key: ReplicaKey,
+    pub(crate) result: Result<Replica>,
+}
+
+impl DecodedReplica {
+    /// Decodes the image of `recovered`, and applies its records.
+    pub fn new(recovered: &RecoveredReplica) -> Self {
+        // The state that a log yields does not depend on who replays it.
+        let instance = ServerInstance { server: Default::default(), incarnation: Default::default() };
+        Self { key: recovered.key, result: Replica::recover(recovered, &HostOptions::new(instance, 0, 1)) }
+    }
+
+    /// Returns this replica's image with `index` instead of its own. Benchmarks build large states with it.
+    pub fn replace_index(self, index: GroupIndex) -> Result<Rope> {
+        let mut replica = self.result?;
+        replica.state.index = index;
+        Ok(replica.encode_image(&[]))
+    }
+}
+
+/// Returns the index of the most advanced among `copies` of one replica, which an interrupted move between a server's
+/// targets leaves. They are decoded only if there are several.
+pub fn find_newest_replica(copies: &[RecoveredReplica]) -> usize {
+    if copies.len() < 2 {
+        return 0;
+    }
+    let measure_progress = |&index: &usize| {
+        let replica = DecodedReplica::new(&copies[index]).result.ok()?;
+        Some((replica.configuration.id, replica.state.position, !replica.is_witness()))
+    };
+    (0..copies.len()).max_by_key(measure_progress).unwrap_or(0)
+}
