@@ -12,6 +12,8 @@ mod batch_limit;
 mod buffer;
 mod compaction;
 #[cfg(feature = "discarding-device")]
+mod discarded_checkpoints;
+#[cfg(feature = "discarding-device")]
 mod discarding_device;
 mod disk;
 #[cfg(any(test, feature = "fault-injection"))]
@@ -48,6 +50,8 @@ mod worker_queue;
 mod writer;
 
 pub use access::Access;
+#[cfg(feature = "discarding-device")]
+pub use discarded_checkpoints::DiscardedCheckpoints;
 pub use format::STORED_FRAGMENT_BYTES_MAX;
 pub use options::{Priority, TargetOptions, Tuning};
 pub use read_request::{ReadBytes, ReadReceiver};

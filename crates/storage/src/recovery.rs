@@ -284,6 +284,8 @@ impl Recovery<'_> {
         for (scope, mut copies) in self.fragments.drain().filter(|(_, copies)| !copies.is_empty()) {
             self.inventory.add_fragments(scope, &mut copies);
         }
+        #[cfg(feature = "discarding-device")]
+        crate::discarded_checkpoints::load_fragments(&self.disk.path, head.pin.get_slot(), &mut self.inventory)?;
         Ok(head_scan.states)
     }
 
