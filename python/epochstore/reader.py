@@ -129,8 +129,6 @@ class Checkpoint(Handle[_native.Reader], Mapping[str, "Variable"]):
         return self.pool.path, self.id, self.epoch
 
     def __getstate__(self) -> dict[str, Any]:
-        if (native := self._find_native()) is not None:
-            native.prepare_export()
         return super().__getstate__() | {"_variable_names": None, "_attributes": None, "_get_error": None}
 
     def __repr__(self) -> str:

@@ -256,11 +256,20 @@ impl StreamReader {
 
     /// Returns `length` bytes from `start`.
     pub async fn read_range(&self, start: u64, length: u64) -> Result<Bytes> {
-        if length == 0 || start.checked_add(length).is_none() {
-            return Err(self.reject_range(start, length));
+        Ok(Self::read_ranges(&[(self, start, length)]).await?.remove(0))
+    }
+
+    /// Returns the bytes of each range, which is a start and a length. See [`Self::gather_spans`].
+    pub async fn read_ranges(ranges: &[(&Self, u64, u64)]) -> Result<Vec<Bytes>> {
+        let mut spans = Vec::with_capacity(ranges.len());
+        for &(reader, start, length) in ranges {
+            if length == 0 || start.checked_add(length).is_none() {
+                return Err(reader.reject_range(start, length));
+            }
+            spans.push(StridedSpan::new_contiguous(start, length));
         }
-        let parts = Self::gather_spans(&[(self, &[StridedSpan::new_contiguous(start, length)])]).await?;
-        Ok(parts[0].concat().into())
+        let reads = Vec::from_iter(ranges.iter().map(|&(reader, ..)| reader).zip(spans.chunks(1)));
+        Ok(Self::gather_spans(&reads).await?.iter().map(|parts| parts.concat().into()).collect())
     }
 
     /// Returns, for each of `reads`, the concatenation of its ascending, disjoint spans, in parts. The readers have one

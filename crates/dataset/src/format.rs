@@ -34,9 +34,9 @@ pub(crate) const SCHEMA_DKEY_PREFIX: &[u8] = b"s";
 pub(crate) const MANIFEST_AKEY: &[u8] = b"manifest";
 /// An attempt's object has this id plus its serial number.
 const FIRST_ATTEMPT_OBJECT: u128 = (1 << 127) - (1 << 65);
-/// The object of the run's [`DeferredIndex`] values and their pages.
+/// The object of the run's [`IndexShard`] values and their pages.
 const INDEX_OBJECT: ObjectId = ObjectId(FIRST_ATTEMPT_OBJECT - 1);
-/// The dkeys of their copies, one in each group, start with this.
+/// The dkeys of their copies start with this.
 pub(crate) const INDEX_DKEY_PREFIX: &[u8] = b"i";
 /// The first byte of a compressed record, after its decompression.
 const LAYOUT_VERSION: u8 = 2;
@@ -144,6 +144,8 @@ pub(crate) struct Manifest {
     /// For each distinct schema, the index in `variables` of each of its variables.
     pub(crate) schemas: Vec<Vec<u32>>,
     pub(crate) directories: Vec<Directory>,
+    /// The variables of each [`IndexShard`]. Each variable with a deferred directory is in one.
+    pub(crate) index_shards: Vec<Vec<u32>>,
     /// The pages of the table of all streams, each with the index of its first one.
     pub(crate) stream_table: Vec<(u32, DirectoryPage)>,
     /// The length of each [`ManifestStream::Pages`].
@@ -202,7 +204,7 @@ pub(crate) fn open_index_object(container: &Container) -> Object {
     container.open_object(INDEX_OBJECT).expect("the id is not reserved for arrays")
 }
 
-/// Returns the akey of the [`DeferredIndex`] of an attempt's `object`.
+/// Returns the akey of the shards and claims of an attempt's `object`.
 pub(crate) fn get_index_akey(object: &Object) -> [u8; 8] {
     (object.get_id().0 as u64).to_be_bytes()
 }

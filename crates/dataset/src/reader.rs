@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use epochstore_client::{Array, Container, ContainerHandle, Epoch, Error, Pool, ReadPosition, Result, Snapshot};
-use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
@@ -15,7 +14,6 @@ use crate::names::{AttemptId, INCREMENTAL_PREFIX};
 use crate::read::{CheckpointIndex, GetQueue, StreamedCheckpoint};
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::variable_reader::Storage;
-use crate::write::store_deferred_index;
 use crate::{Attribute, CheckpointSelector, Run, VariableDefinition, VariableReader};
 
 /// How often an open chooses again when retention removes its choice in between.
@@ -37,8 +35,6 @@ pub(crate) struct SharedReader {
     /// `None` if each variable is stored as an array.
     head: OnceCell<Option<ManifestHead>>,
     streamed: OnceCell<Arc<StreamedCheckpoint>>,
-    /// Set once this reader has nothing more to do in [`CheckpointReader::prepare_export`].
-    export_preparation: OnceCell<()>,
     pub(crate) decompositions: DecompositionCache,
     pub(crate) gets: Arc<GetQueue>,
 }
@@ -85,11 +81,7 @@ impl CheckpointReader {
     /// Joins a checkpoint that another process opened, without any request. It is safe from retention while that
     /// process keeps it open, or after [`Self::protect`].
     pub fn attach(pool: &Pool, ReaderHandle { container, attempt, snapshot, head }: ReaderHandle) -> Result<Self> {
-        let shared = Arc::new(SharedReader {
-            head: OnceCell::new_with(head),
-            export_preparation: ().into(),
-            ..SharedReader::default()
-        });
+        let shared = Arc::new(SharedReader { head: OnceCell::new_with(head), ..SharedReader::default() });
         Ok(Self { shared, ..Self::new(&pool.attach_container(container)?, attempt, snapshot) })
     }
 
@@ -129,19 +121,7 @@ impl CheckpointReader {
         }
     }
 
-    /// Stores the index that the commit of a very irregular checkpoint leaves out, so that each of many attached readers
-    /// need not ask every writer's stream. Readers work without it, so a failure, such as a lack of rights, is only logged.
-    pub async fn prepare_export(&self) {
-        let store = async {
-            let Some(streamed) = self.load_manifest().await? else { return Ok(()) };
-            Box::pin(store_deferred_index(&streamed.index.directories)).await
-        };
-        let log_failure =
-            |error: Error| tracing::info!(step = self.get_step(), %error, "the deferred index was not stored");
-        self.shared.export_preparation.get_or_init(|| store.unwrap_or_else(log_failure)).await;
-    }
-
-    /// Returns the handle for [`Self::attach`]. Call [`Self::prepare_export`] first if many processes will use it.
+    /// Returns the handle for [`Self::attach`].
     pub fn export_handle(&self) -> ReaderHandle {
         ReaderHandle {
             container: self.container.export_handle(),

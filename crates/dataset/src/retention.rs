@@ -11,9 +11,9 @@ use epochstore_protocol::{RunMarker, SnapshotKind};
 use crate::incremental::discard_arrays;
 use crate::incremental::history::list_owned_arrays;
 use crate::names::AttemptId;
+use crate::read::remove_deferred_index;
 use crate::record::{decode_record, encode_record, open_run_object};
 use crate::run::{index_checkpoints, is_pin};
-use crate::write::remove_deferred_index;
 use crate::{CheckpointReader, CheckpointSelector, Run};
 
 impl Run {

@@ -91,10 +91,7 @@ pub unsafe extern "C" fn epochstore_export_checkpoint(
         let length = reset_output("length", length, 0)?;
         let bytes = match get_entry(checkpoint)? {
             Entry::Writer(writer) => [vec![WRITER_TAG], writer.export_handle().encode()].concat(),
-            Entry::Reader(reader) => {
-                reader.checkpoint.block_on(reader.checkpoint.prepare_export());
-                [vec![READER_TAG], reader.checkpoint.export_handle().encode()].concat()
-            }
+            Entry::Reader(reader) => [vec![READER_TAG], reader.checkpoint.export_handle().encode()].concat(),
             _ => return Err(reject_kind(checkpoint, "a checkpoint")),
         };
         // SAFETY: the crate's contract.

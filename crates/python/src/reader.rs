@@ -25,13 +25,6 @@ impl NativeReader {
         self.0.export_handle().encode()
     }
 
-    fn prepare_export(&self, py: Python<'_>) -> PyResult<()> {
-        block_on(py, async || {
-            self.0.prepare_export().await;
-            Ok(())
-        })
-    }
-
     /// Returns the id, the step and the epoch.
     fn get_identity(&self) -> (u64, i64, u64) {
         (self.0.get_id(), self.0.get_step(), self.0.get_epoch().0)

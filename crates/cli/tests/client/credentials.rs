@@ -12,7 +12,7 @@ use crate::start_cluster;
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 
-async fn connect_with_role(administrator: &PoolFile, role: Role) -> Pool {
+pub async fn connect_with_role(administrator: &PoolFile, role: Role) -> Pool {
     let credential = administrator.credential.derive(role, None).unwrap();
     Pool::connect_with(PoolFile { servers: administrator.servers.clone(), credential }, Default::default())
         .await

@@ -14,6 +14,8 @@ use super::{build_cluster_options, create_cluster};
 
 const SEEDS_VARIABLE: &str = "EPOCHSTORE_TEST_SEEDS";
 const SERVER_COUNT: usize = 7;
+/// Lowers the commit's budget and the size of directory pages, and keeps the default layout of streams and records.
+pub const COMMIT_THRESHOLD_SEED: u64 = 47_028;
 
 /// Returns the range in `EPOCHSTORE_TEST_SEEDS`, or else `0..default_count`.
 pub fn list_seeds(default_count: u64) -> Range<u64> {

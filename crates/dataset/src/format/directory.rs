@@ -18,7 +18,7 @@ pub(crate) struct Directory {
     pub(crate) fingerprint: Option<Fingerprint>,
     /// The count of distinct regions, or 0 if the directory is deferred.
     pub(crate) region_count: usize,
-    /// `None` if the directory is deferred: the commit left it to a [`DeferredIndex`].
+    /// `None` if the directory is deferred: the commit left it to an [`IndexShard`].
     pub(crate) pages: Option<PageList>,
 }
 
@@ -35,15 +35,14 @@ pub(crate) enum Tiling {
     Disjoint,
 }
 
-/// The deferred directories of a checkpoint. It is a cache outside the snapshot, so it can vanish at any time.
+/// The deferred directories of some variables. It is a cache outside the snapshot, so it can vanish at any time.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DeferredIndex {
+pub(crate) struct IndexShard {
     /// See [`ManifestStream::open_at`](super::ManifestStream::open_at).
     pub(crate) first_name: u64,
     pub(crate) page_stream_lengths: Vec<u64>,
-    /// For each of the manifest's variables that has a deferred directory, the index in `directories`.
-    pub(crate) variables: Vec<u32>,
-    pub(crate) directories: Vec<PageList>,
+    /// Each directory, after its ascending variables.
+    pub(crate) directories: Vec<(Vec<u32>, PageList)>,
 }
 
 /// Pages with the bounds of their regions.

@@ -115,6 +115,7 @@ impl From<Manifest> for super::Manifest {
             replicated: manifest.replicated,
             schemas: manifest.schemas,
             directories: manifest.directories.into_iter().map(Into::into).collect(),
+            index_shards: Vec::new(),
             stream_table: Vec::new(),
             page_stream_lengths: manifest.page_stream_lengths,
             attribute_bytes: manifest.attribute_bytes,

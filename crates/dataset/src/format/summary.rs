@@ -1,13 +1,15 @@
 //! What a stream tells the commit about its pieces.
 
+use std::collections::BTreeSet;
 use std::ops::{Add, Range, RangeInclusive};
 
 use bytes::Bytes;
 use epochstore_client::{Coordinates, Error, Result};
 use epochstore_protocol::{Ticket, encode_into};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Tiling, get_stored_item};
+use super::{Tiling, compress_record, decompress_record, get_stored_item};
 use crate::Hyperslab;
 use crate::geometry::{ElementSamples, Fingerprint, Hull, Intervals};
 
@@ -79,13 +81,51 @@ impl Summary {
         Ok(index.checked_sub(1).map_or(0, |previous| end.min(self.footprint_ends[previous as usize] as usize))..end)
     }
 
+    /// Returns a summary of only the schema's ascending `variables`, whose size does not depend on the others.
+    pub(crate) fn select_variables(&self, variables: &[u32]) -> Result<Self> {
+        let old_assignment = decompress_record::<Vec<u32>>(&self.assignment)?;
+        let (mut assignment, mut footprints) = (vec![NO_FOOTPRINT; old_assignment.len()], HashMap::default());
+        let (mut footprint_ends, mut ticket_runs) = (Vec::new(), Vec::new());
+        for &variable in variables {
+            let footprint = *get_stored_item(&old_assignment, variable, "variable")?;
+            if footprint == NO_FOOTPRINT {
+                continue;
+            }
+            let Range { start, end } = self.locate_footprint(footprint)?;
+            assignment[variable as usize] = *footprints.entry(footprint).or_insert_with(|| {
+                // An unassigned footprint precedes it, and supplies its start.
+                footprint_ends.extend([start as u32, end as u32]);
+                FIRST_FOOTPRINT + footprint_ends.len() as u32 - 1
+            });
+            ticket_runs.extend(self.find_ticket_run(variable).filter(|run| ticket_runs.last() != Some(run)));
+        }
+        let tickets = compact_tickets(&mut ticket_runs, |index| self.tickets.get(index).copied());
+        Ok(Self { assignment: compress_record(&assignment).into(), footprint_ends, tickets, ticket_runs })
+    }
+
+    fn find_ticket_run(&self, variable: u32) -> Option<(u32, [u32; 2])> {
+        self.ticket_runs.get(self.ticket_runs.partition_point(|&(end, _)| end <= variable)).copied()
+    }
+
     /// Returns bounds of the tickets of the pieces of the schema's `variable`.
     pub(crate) fn get_ticket_range(&self, variable: u32, last_ticket: Ticket) -> RangeInclusive<Ticket> {
-        let run = self.ticket_runs.get(self.ticket_runs.partition_point(|&(end, _)| end <= variable));
+        let run = self.find_ticket_run(variable);
         let get_ticket = |index: u32| *self.tickets.get(index as usize).unwrap_or(&last_ticket);
         let [first, last] = run.map_or([Ticket::default(), last_ticket], |(_, indexes)| indexes.map(get_ticket));
         first..=last
     }
+}
+
+/// Returns [`Summary::tickets`] for `ticket_runs`, and replaces their indexes for `get_ticket` by those in the result.
+pub(crate) fn compact_tickets(
+    ticket_runs: &mut [(u32, [u32; 2])],
+    get_ticket: impl Fn(usize) -> Option<Ticket>,
+) -> Vec<Ticket> {
+    let used = Vec::from_iter(BTreeSet::from_iter(ticket_runs.iter().flat_map(|(_, range)| *range)));
+    for index in ticket_runs.iter_mut().flat_map(|(_, range)| range) {
+        *index = used.partition_point(|other| other < index) as u32;
+    }
+    used.iter().filter_map(|&index| get_ticket(index as usize)).collect()
 }
 
 impl ElementSum {

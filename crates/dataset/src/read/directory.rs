@@ -1,21 +1,22 @@
 //! Finds the streams that may have some elements of a variable.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
-use epochstore_protocol::draw_random_id;
 use foldhash::HashMap;
+use futures::FutureExt;
 use parking_lot::Mutex;
 
 use super::cache::{CacheScope, LoadCache, run_loads};
-use crate::Hyperslab;
+use super::deferred::ShardStore;
 use crate::format::{
-    DeferredIndex, Directory, DirectoryEntry, DirectoryPage, INDEX_DKEY_PREFIX, Leaf, Manifest, ManifestStream,
-    PageContents, Region, StoredRegion, StreamEntry, decompress_page, decompress_record, get_index_akey,
-    get_stored_item, open_index_object,
+    Directory, DirectoryEntry, DirectoryPage, IndexShard, Leaf, Manifest, ManifestStream, PageContents, PageList,
+    Region, StoredRegion, StreamEntry, decompress_page, get_stored_item, open_index_object,
 };
-use crate::geometry::{Fingerprint, Hull};
+use crate::geometry::Hull;
+use crate::write::build_index_shard;
 
 /// No directory has more levels than this, even with pages of two entries.
 const LEVEL_COUNT_MAX: usize = 40;
@@ -25,27 +26,32 @@ pub(crate) struct DirectoryReader {
     pub(crate) object: Object,
     pub(crate) position: ReadPosition,
     pub(crate) manifest: Arc<Manifest>,
-    pages: PageReader,
-    scope: Arc<CacheScope>,
-    deferred: tokio::sync::Mutex<IndexState>,
+    pages: PageSource,
+    /// By first name, stream index and offset.
+    page_cache: LoadCache<(u64, u32, u64), PageContents>,
+    /// The shard of each variable that has a deferred directory.
+    variable_shards: HashMap<u32, u32>,
+    shards: LoadCache<u32, Arc<LoadedShard>>,
+    /// Whether this reader may still store shards. `None` in a commit, which neither loads nor stores any.
+    is_writable: Option<AtomicBool>,
 }
 
-enum IndexState {
-    Unknown,
-    Absent,
-    Loaded(Arc<(DeferredIndex, PageReader)>),
+struct LoadedShard {
+    /// The index in `directories` of each variable.
+    variables: HashMap<u32, usize>,
+    directories: Vec<(Vec<u32>, PageList)>,
+    pages: PageSource,
 }
 
-struct PageReader {
+/// The page streams of a manifest or of a shard.
+struct PageSource {
     object: Object,
     position: ReadPosition,
     first_name: u64,
     stream_lengths: Vec<u64>,
-    /// The page streams of a commit that has not stored them yet.
+    /// Their contents, if they are not stored.
     unstored: Vec<Bytes>,
     readers: Mutex<HashMap<u32, Arc<StreamReader>>>,
-    /// By stream index and offset.
-    cache: LoadCache<(u32, u64), PageContents>,
 }
 
 impl DirectoryReader {
@@ -57,9 +63,17 @@ impl DirectoryReader {
         scope: &Arc<CacheScope>,
     ) -> Self {
         let first_name = ManifestStream::get_first_name(&object);
-        let pages =
-            PageReader::new(object.clone(), position.clone(), first_name, manifest.page_stream_lengths.clone(), scope);
-        Self { object, position, manifest, pages, scope: scope.clone(), deferred: IndexState::Unknown.into() }
+        let pages = PageSource::new(object.clone(), position.clone(), first_name, manifest.page_stream_lengths.clone());
+        let shards = (0..).zip(&manifest.index_shards);
+        let variable_shards =
+            shards.flat_map(|(shard, variables)| variables.iter().map(move |&variable| (variable, shard))).collect();
+        let (page_cache, shards) = (LoadCache::new(scope), LoadCache::new(scope));
+        Self { object, position, manifest, pages, page_cache, variable_shards, shards, is_writable: None }
+    }
+
+    /// Lets this reader share the shards of its checkpoint with other processes. The manifest must be final.
+    pub(super) fn enable_shard_sharing(&mut self) {
+        self.is_writable = Some(true.into());
     }
 
     /// Lets a commit read its variables before it has stored the `page_streams`.
@@ -71,26 +85,17 @@ impl DirectoryReader {
         &self.manifest.directories[self.manifest.variables[variable as usize].directory as usize]
     }
 
-    /// Reads the deferred index again, and returns whether it exists.
-    pub(crate) async fn reload_deferred_index(&self) -> bool {
-        *self.deferred.lock().await = IndexState::Unknown;
-        self.load_deferred_index().await.is_some()
-    }
-
     /// Returns a key that variables of one shape share if the entries that are found for one also serve the others.
-    pub(super) async fn resolve_directory(&self, variable: u32) -> u32 {
-        let listed = self.manifest.variables[variable as usize].directory;
+    pub(super) async fn resolve_directory(&self, variable: u32) -> Result<u32> {
         if self.get_directory(variable).pages.is_some() {
-            return listed;
+            return Ok(self.manifest.variables[variable as usize].directory);
         }
-        let directory =
-            self.load_deferred_index().await.and_then(|loaded| loaded.0.variables.get(variable as usize).copied());
-        // Variables without an index share no key, because the index may appear before their entries are found.
-        directory.map_or(listed, |directory| directory.saturating_add(self.manifest.directories.len() as u32))
+        let shard = Box::pin(self.load_shard(self.find_shard(variable)?)).await?;
+        // Every build of a shard has the same classes.
+        Ok(shard.find_directory(variable)?.0[0].saturating_add(self.manifest.directories.len() as u32))
     }
 
-    /// Returns the entries of `variable` whose hulls, and those of their pages, `is_match` accepts. A deferred directory
-    /// without an index has an entry for every stream.
+    /// Returns the entries of `variable` whose hulls, and those of their pages, `is_match` accepts.
     pub(super) async fn find_entries(
         &self,
         variable: u32,
@@ -98,20 +103,8 @@ impl DirectoryReader {
     ) -> Result<Vec<DirectoryEntry>> {
         let shape = &self.manifest.variables[variable as usize].definition.shape;
         let leaves = match &self.get_directory(variable).pages {
-            Some(pages) => Some(self.pages.find_leaves(pages, &is_match).await?),
-            None => Box::pin(self.find_deferred_leaves(variable, &is_match)).await,
-        };
-        let Some(leaves) = leaves else {
-            let hull = Hull::from_intervals(&Hyperslab::select_all(shape).list_intervals());
-            let region = Region {
-                hull,
-                fingerprint: Fingerprint::default(),
-                element_count: 0,
-                is_box: false,
-                samples: Default::default(),
-            };
-            let streams = self.list_streams().await?.into_iter();
-            return Ok(streams.map(|stream| DirectoryEntry { stream, region: region.clone() }).collect());
+            Some(pages) => self.find_leaves(&self.pages, pages, &is_match).await?,
+            None => Box::pin(self.find_deferred_leaves(variable, &is_match)).await?,
         };
         let (mut entries, mut found) = (Vec::new(), Vec::new());
         for leaf in leaves {
@@ -142,14 +135,15 @@ impl DirectoryReader {
     /// Returns the stream table.
     pub(crate) async fn list_streams(&self) -> Result<Vec<StreamEntry>> {
         let pages =
-            run_loads(self.manifest.stream_table.iter().map(|(_, page)| self.pages.load_page(page)).collect()).await?;
+            run_loads(self.manifest.stream_table.iter().map(|(_, page)| self.load_page(&self.pages, page)).collect())
+                .await?;
         Ok(pages.iter().map(get_streams).collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Looks up the streams of `regions`, which are all in one page of the stream table.
     async fn resolve_streams(&self, page_index: u32, regions: &[(u32, Region)]) -> Result<Vec<DirectoryEntry>> {
         let (first_stream, page) = get_stored_item(&self.manifest.stream_table, page_index, "page")?;
-        let contents = self.pages.load_page(page).await?;
+        let contents = self.load_page(&self.pages, page).await?;
         let build_entry = |(stream, region): &(u32, Region)| {
             let stream = get_stored_item(get_streams(&contents)?, stream.wrapping_sub(*first_stream), "stream")?;
             Ok(DirectoryEntry { stream: stream.clone(), region: region.clone() })
@@ -157,67 +151,58 @@ impl DirectoryReader {
         regions.iter().map(build_entry).collect()
     }
 
-    async fn find_deferred_leaves(&self, variable: u32, is_match: impl Fn(&Hull) -> bool) -> Option<Vec<Arc<Leaf>>> {
-        let (index, pages) = &*self.load_deferred_index().await?;
-        let directory = index.directories.get(*index.variables.get(variable as usize)? as usize)?;
-        let result = pages.find_leaves(directory, is_match).await;
-        if result.as_ref().is_err_and(|error| !matches!(error, Error::Unavailable(_))) {
-            *self.deferred.lock().await = IndexState::Absent;
-        }
-        result.ok()
-    }
-
-    /// The index only saves time, so a failure counts as its absence. After `Unavailable`, the next call tries again.
-    async fn load_deferred_index(&self) -> Option<Arc<(DeferredIndex, PageReader)>> {
-        let mut state = self.deferred.lock().await;
-        if let IndexState::Unknown = *state {
-            match Box::pin(self.read_index_copy()).await {
-                Ok(Some(loaded)) => *state = IndexState::Loaded(loaded.into()),
-                Err(Error::Unavailable(_)) => {}
-                Ok(None) | Err(_) => *state = IndexState::Absent,
+    async fn find_deferred_leaves(&self, variable: u32, is_match: impl Fn(&Hull) -> bool) -> Result<Vec<Arc<Leaf>>> {
+        let index = self.find_shard(variable)?;
+        let (mut shard, mut is_writable) = (self.load_shard(index).await?, self.is_writable.as_ref());
+        loop {
+            match self.find_leaves(&shard.pages, &shard.find_directory(variable)?.1, &is_match).await {
+                // A commit or a deletion has probably removed the pages. If that happens twice, they stay in memory.
+                Err(error) if shard.pages.unstored.is_empty() && !matches!(error, Error::Unavailable(_)) => {
+                    shard = self.acquire_shard(index, is_writable.take(), Some(shard.pages.first_name)).await?;
+                    self.shards.insert(index, shard.clone(), shard.get_memory_bytes());
+                }
+                result => return result,
             }
         }
-        if let IndexState::Loaded(loaded) = &*state { Some(loaded.clone()) } else { None }
     }
 
-    /// Reads the deferred index from a random group.
-    async fn read_index_copy(&self) -> Result<Option<(DeferredIndex, PageReader)>> {
-        let object = open_index_object(self.object.get_container());
-        let dkey =
-            ManifestStream::Attributes.open_at(&object, draw_random_id()?).find_colocated_dkey(INDEX_DKEY_PREFIX);
-        let Some(stored) = object.get(&dkey, &get_index_akey(&self.object), &ReadPosition::Latest).await?.value else {
-            return Ok(None);
+    fn find_shard(&self, variable: u32) -> Result<u32> {
+        self.variable_shards.get(&variable).copied().ok_or_else(|| build_missing_shard_error(variable))
+    }
+
+    async fn load_shard(&self, index: u32) -> Result<Arc<LoadedShard>> {
+        let load = || async {
+            let shard = self.acquire_shard(index, self.is_writable.as_ref(), None).await?;
+            Ok((shard.clone(), shard.get_memory_bytes()))
         };
-        let mut index = decompress_record::<DeferredIndex>(&stored.value)?;
-        let lengths = std::mem::take(&mut index.page_stream_lengths);
-        let pages = PageReader::new(object, ReadPosition::Latest, index.first_name, lengths, &self.scope);
-        Ok(Some((index, pages)))
+        self.shards.get_or_load(index, load).await
     }
-}
 
-fn get_streams(contents: &PageContents) -> Result<&[StreamEntry]> {
-    if let PageContents::Leaf(leaf) = contents
-        && let Leaf::Streams(streams) = &**leaf
-    {
-        return Ok(streams);
-    }
-    Err(Error::Malformed("the stream table has a page of a directory".into()))
-}
-
-impl PageReader {
-    fn new(
-        object: Object,
-        position: ReadPosition,
-        first_name: u64,
-        stream_lengths: Vec<u64>,
-        scope: &Arc<CacheScope>,
-    ) -> Self {
-        let ((unstored, readers), cache) = (Default::default(), LoadCache::new(scope));
-        Self { object, position, first_name, stream_lengths, unstored, readers, cache }
+    /// Builds the shard in memory if `is_writable` is `None`. See [`ShardStore::acquire_shard`].
+    async fn acquire_shard(
+        &self,
+        index: u32,
+        is_writable: Option<&AtomicBool>,
+        unreadable_name: Option<u64>,
+    ) -> Result<Arc<LoadedShard>> {
+        let (IndexShard { first_name, page_stream_lengths, directories }, unstored) = match is_writable {
+            Some(is_writable) => {
+                ShardStore::new(self, is_writable).acquire_shard(index, unreadable_name).boxed().await?
+            }
+            None => build_index_shard(self, index).boxed().await?,
+        };
+        let classes = directories.iter().enumerate();
+        let variables =
+            classes.flat_map(|(index, (class, _))| class.iter().map(move |&variable| (variable, index))).collect();
+        let object = open_index_object(self.object.get_container());
+        let pages =
+            PageSource { unstored, ..PageSource::new(object, ReadPosition::Latest, first_name, page_stream_lengths) };
+        Ok(Arc::new(LoadedShard { variables, directories, pages }))
     }
 
     async fn find_leaves(
         &self,
+        source: &PageSource,
         pages: &[(Hull, DirectoryPage)],
         is_match: impl Fn(&Hull) -> bool,
     ) -> Result<Vec<Arc<Leaf>>> {
@@ -227,7 +212,7 @@ impl PageReader {
         let (mut level, mut leaves) = (select_pages(pages), Vec::new());
         for _ in 0..LEVEL_COUNT_MAX {
             let pages = std::mem::take(&mut level);
-            for contents in run_loads(pages.iter().map(|page| self.load_page(page)).collect()).await? {
+            for contents in run_loads(pages.iter().map(|page| self.load_page(source, page)).collect()).await? {
                 match contents {
                     PageContents::Leaf(leaf) => leaves.push(leaf),
                     PageContents::Children(children) => level.extend(select_pages(&children)),
@@ -240,19 +225,53 @@ impl PageReader {
         Err(Error::Malformed(format!("a directory has more than {LEVEL_COUNT_MAX} levels")))
     }
 
-    async fn load_page(&self, page: &DirectoryPage) -> Result<PageContents> {
+    async fn load_page(&self, source: &PageSource, page: &DirectoryPage) -> Result<PageContents> {
         let (stream_index, offset, length) = match *page {
             DirectoryPage::Inline(ref leaf) => return Ok(PageContents::Leaf(leaf.clone())),
             DirectoryPage::Stored { stream_index, offset, length } => (stream_index, offset, length),
         };
         let load = || async {
-            let contents = match self.unstored.get(stream_index as usize) {
+            let contents = match source.unstored.get(stream_index as usize) {
                 Some(bytes) => decompress_page(&bytes[offset as usize..][..length as usize])?,
-                None => decompress_page(&Box::pin(self.open_reader(stream_index)?.read_range(offset, length)).await?)?,
+                None => {
+                    decompress_page(&Box::pin(source.open_reader(stream_index)?.read_range(offset, length)).await?)?
+                }
             };
             Ok((contents.clone(), contents.get_memory_bytes()))
         };
-        self.cache.get_or_load((stream_index, offset), load).await
+        self.page_cache.get_or_load((source.first_name, stream_index, offset), load).await
+    }
+}
+
+fn get_streams(contents: &PageContents) -> Result<&[StreamEntry]> {
+    if let PageContents::Leaf(leaf) = contents
+        && let Leaf::Streams(streams) = &**leaf
+    {
+        return Ok(streams);
+    }
+    Err(Error::Malformed("the stream table has a page of a directory".into()))
+}
+
+fn build_missing_shard_error(variable: u32) -> Error {
+    Error::Malformed(format!("variable {variable} has a deferred directory, but no index shard has it"))
+}
+
+impl LoadedShard {
+    fn find_directory(&self, variable: u32) -> Result<&(Vec<u32>, PageList)> {
+        Ok(&self.directories[*self.variables.get(&variable).ok_or_else(|| build_missing_shard_error(variable))?])
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        let list_bytes: usize = self.directories.iter().map(|(_, pages)| size_of_val(&pages[..])).sum();
+        list_bytes
+            + self.variables.capacity() * size_of::<(u32, usize)>()
+            + self.pages.unstored.iter().map(Bytes::len).sum::<usize>()
+    }
+}
+
+impl PageSource {
+    fn new(object: Object, position: ReadPosition, first_name: u64, stream_lengths: Vec<u64>) -> Self {
+        Self { object, position, first_name, stream_lengths, unstored: Vec::new(), readers: Mutex::default() }
     }
 
     fn open_reader(&self, stream_index: u32) -> Result<Arc<StreamReader>> {

@@ -40,6 +40,7 @@ impl CheckpointIndex {
         let (id, reader) = (stream.get_id(), stream.open_reader(head.length, position.clone()));
         let mut index =
             Self::new(object, position, decompress_manifest(&reader.read_tail(head.offset).await?)?.into())?;
+        index.directories.enable_shard_sharing();
         let (length, ticket) = (head.length, Ticket::default());
         // The copy has no piece table, and none of its pieces refers to one.
         let location = StreamLocation { id, table_offset: length, length, last_ticket: ticket, layout_digest: None };

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `index` | the manifest, and the caches of one checkpoint |
 //! | `directory` | the streams that may have some elements |
+//! | `deferred` | divides the building of deferred directories among the readers |
 //! | `cache` | loads metadata once, within a bound |
 //! | `table` | the pieces that a stream has of one variable |
 //! | `sources` | the streams that a get reads, and which of their tables it needs |
@@ -18,6 +19,7 @@ mod ahead;
 mod array;
 mod buffer_limit;
 mod cache;
+mod deferred;
 mod directory;
 mod fetch;
 mod index;
@@ -29,6 +31,7 @@ mod table;
 pub(crate) use ahead::StreamedCheckpoint;
 pub(crate) use array::ArrayReader;
 pub(crate) use cache::run_loads;
+pub(crate) use deferred::remove_deferred_index;
 pub(crate) use directory::DirectoryReader;
 pub(crate) use fetch::Destination;
 pub(crate) use index::CheckpointIndex;

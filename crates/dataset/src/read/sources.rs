@@ -32,7 +32,7 @@ pub(super) struct Source {
 impl Planner {
     /// Returns the sources of `variable`. Those of one layout are adjacent.
     pub(super) async fn find_sources(&self, variable: u32) -> Result<Arc<[Source]>> {
-        let key = (self.id, self.index.directories.resolve_directory(variable).await);
+        let key = (self.id, self.index.directories.resolve_directory(variable).await?);
         if let Some(sources) = self.index.plans.sources.get(&key) {
             return Ok(sources);
         }
@@ -115,8 +115,7 @@ impl Planner {
             .then(|| BoxTree::new(entries.iter().map(|entry| entry.region.hull.list_intervals()).collect()));
         let build_source = |(index, DirectoryEntry { stream, region })| {
             let has_overlap = |tree: &BoxTree| tree.iter_overlapping(tree.get_box(index)).nth(1).is_some();
-            // A region without elements stands for a whole stream, whose regions are unknown.
-            let is_exclusive = region.element_count > 0 && !tree.as_ref().is_some_and(has_overlap);
+            let is_exclusive = !tree.as_ref().is_some_and(has_overlap);
             let is_likely = region.samples.is_empty()
                 || region.samples.iter_flat_indexes().any(|sample| self.decomposition.may_select(sample));
             Source { stream, exclusive_bounds: is_exclusive.then(|| region.hull.get_box()), is_likely }

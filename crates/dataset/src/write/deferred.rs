@@ -1,89 +1,70 @@
-//! Builds the directories that a commit has deferred, before many processes read their checkpoint.
-//!
-//! Without them a reader asks every stream. They are a cache in the run's latest state, which the next commit removes.
+//! Divides the directories that a commit defers into shards, and builds one. `read/deferred.rs` decides who does.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_client::{Container, Error, ReadPosition, Result};
+use epochstore_client::{Error, Result};
 use epochstore_protocol::{Threshold, define_threshold, draw_random_id};
 use foldhash::HashMap;
-use futures::future::try_join_all;
+use indexmap::IndexMap;
 
-use super::pages::{PageStreams, write_streams};
+use super::pages::PageStreams;
 use super::stream_set::StreamSet;
 use super::writers::WriterTable;
-use crate::format::{
-    DeferredIndex, INDEX_DKEY_PREFIX, ManifestStream, WriterState, compress_record, get_index_akey,
-    open_attempt_object, open_index_object,
-};
-use crate::names::AttemptId;
+use crate::format::{IndexShard, WriterState};
 use crate::read::DirectoryReader;
 
-/// Directories are built in passes over footprints of this size, which bounds the memory.
-const PASS_BYTES_MAX: Threshold<u64> = define_threshold!(128 << 20, 20..=400);
-/// The dkey of the markers that precede the first page of each index.
-const MARKER_DKEY: &[u8] = b"started";
-/// A restart does not wait longer than this for a pool that refuses writes.
-const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A shard has footprints of about this size, unless one decomposition has more. It bounds a builder's time and memory.
+const SHARD_BYTES_MAX: Threshold<u64> = define_threshold!(16 << 20, 20..=400);
+/// A shard's pages are dealt over this many groups.
+const PAGE_STREAM_COUNT: usize = 16;
+/// A shard lists as few pages as a manifest with this many times its directories, because every reader loads the list.
+const LISTED_PAGE_DIVISOR: usize = 16;
 
-/// Does nothing if the checkpoint has no deferred directory, or their index exists.
-pub(crate) async fn store_deferred_index(reader: &DirectoryReader) -> Result<()> {
-    let manifest = &reader.manifest;
-    if manifest.directories.iter().all(|directory| directory.pages.is_some()) || reader.reload_deferred_index().await {
-        return Ok(());
-    }
-    let (object, akey) = (open_index_object(reader.object.get_container()), get_index_akey(&reader.object));
-    // This also spares a process without the right to write all further work.
-    let result = tokio::time::timeout(MARKER_TIMEOUT, object.put(MARKER_DKEY, &akey, vec![0])).await;
-    result.map_err(|_| Error::Unavailable(format!("the pool accepted no write within {MARKER_TIMEOUT:?}")))??;
-    let set = Arc::new(load_streams(reader).await?);
-    let is_deferred =
-        |variable: u32| manifest.directories[manifest.variables[variable as usize].directory as usize].pages.is_none();
-    let (mut passes, mut pass_bytes) = (vec![Vec::new()], 0);
-    for class in set.grouping.classes.iter().filter(|class| class.iter().copied().any(is_deferred)) {
-        if PASS_BYTES_MAX.is_reached_by(pass_bytes) {
-            passes.push(Vec::new());
-            pass_bytes = 0;
-        }
-        pass_bytes += set.count_footprint_bytes(class[0])?;
-        passes.last_mut().expect("there is a first pass").push(class.clone());
-    }
-
-    // A random name keeps concurrent builders apart.
-    let (dkeys, first_name) = (object.list_group_dkeys(INDEX_DKEY_PREFIX), draw_random_id()?);
-    let (mut pages, directory_count) = (PageStreams::new(dkeys.len()), passes.iter().map(Vec::len).sum());
-    let (mut variables, mut directories) = (vec![0; manifest.variables.len()], Vec::new());
-    for classes in passes {
-        for (class, built) in classes.iter().zip(set.build_directories(&classes).await?) {
-            class.iter().for_each(|&variable| variables[variable as usize] = directories.len() as u32);
-            directories.push(pages.add_directory(built.leaves, directory_count)?);
-        }
-        let streams = pages.take_streams().into_iter();
-        write_streams(
-            streams.map(|(index, bytes)| (ManifestStream::Pages(index).open_at(&object, first_name), bytes)).collect(),
-        )
-        .await?;
-    }
-    let index = Bytes::from(compress_record(&DeferredIndex {
-        first_name,
-        page_stream_lengths: pages.lengths,
-        variables,
-        directories,
-    }));
-    try_join_all(Vec::from_iter(dkeys.iter().map(|dkey| object.put(dkey, &akey, index.clone())))).await?;
-    reader.reload_deferred_index().await;
-    Ok(())
+/// A footprint of one stream in a sample of all.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct SampledFootprint {
+    pub(super) stream: usize,
+    pub(super) footprint: u32,
+    /// Its size, multiplied by the count of streams that this one represents.
+    pub(super) estimated_bytes: u64,
 }
 
-/// Removes the indexes of the run, if the checkpoint of `attempt` has one.
-pub(crate) async fn remove_deferred_index(container: &Container, attempt: AttemptId) -> Result<()> {
-    let (object, akey) = (open_index_object(container), get_index_akey(&open_attempt_object(container, attempt)));
-    if object.get(MARKER_DKEY, &akey, &ReadPosition::Latest).await?.value.is_some() {
-        object.punch_all().await?;
+/// Returns [`Manifest::index_shards`](crate::format::Manifest::index_shards) for the ascending `variables`. Those with
+/// equal `samples` are in one shard, so that they can share a directory. A wrong estimate costs only time.
+pub(super) fn divide_variables(variables: &[u32], samples: &[Vec<SampledFootprint>]) -> Vec<Vec<u32>> {
+    let mut classes = IndexMap::<&[_], Vec<u32>>::new();
+    variables.iter().for_each(|&variable| classes.entry(&samples[variable as usize]).or_default().push(variable));
+    let unsampled = classes.shift_remove(&[][..]).unwrap_or_default();
+    let (mut shards, mut shard_bytes) = (vec![Vec::new()], 0u64);
+    for (footprints, class) in classes {
+        let byte_count = footprints.iter().map(|footprint| footprint.estimated_bytes).fold(0, u64::saturating_add);
+        if shard_bytes > 0 && SHARD_BYTES_MAX.is_exceeded_by(shard_bytes.saturating_add(byte_count)) {
+            shards.push(Vec::new());
+            shard_bytes = 0;
+        }
+        shard_bytes = shard_bytes.saturating_add(byte_count);
+        shards.last_mut().expect("there is a first shard").extend(class);
     }
-    Ok(())
+    // Few streams have each of these, but together they may have most of the bytes.
+    let chunks = unsampled.chunks(unsampled.len().div_ceil(shards.len()).max(1));
+    shards.iter_mut().zip(chunks).for_each(|(shard, chunk)| shard.extend(chunk));
+    shards
+}
+
+/// Returns the directories of one of the manifest's shards, and the contents of its page streams. It writes nothing.
+pub(crate) async fn build_index_shard(reader: &DirectoryReader, shard: u32) -> Result<(IndexShard, Vec<Bytes>)> {
+    let mut set = load_streams(reader).await?;
+    let classes = set.load_classes(&reader.manifest.index_shards[shard as usize]).await?;
+    let (mut pages, mut directories) = (PageStreams::new(PAGE_STREAM_COUNT), Vec::new());
+    pages.disable_inline_pages();
+    for (class, built) in classes.iter().zip(Arc::new(set).build_directories(&classes).await?) {
+        directories.push((class.clone(), pages.add_directory(built.leaves, classes.len() * LISTED_PAGE_DIVISOR)?));
+    }
+    let page_streams = pages.take_streams();
+    let page_stream_lengths = page_streams.iter().map(|bytes| bytes.len() as u64).collect();
+    // A random name keeps concurrent builders apart.
+    Ok((IndexShard { first_name: draw_random_id()?, page_stream_lengths, directories }, page_streams))
 }
 
 /// The flush records are still in the checkpoint's snapshot.
@@ -100,7 +81,24 @@ async fn load_streams(reader: &DirectoryReader) -> Result<StreamSet> {
             .ok_or_else(|| Error::Corrupt(format!("{:?} has no flush record", entry.location)))
     });
     let (records, source) = (records.collect::<Result<_>>()?, (reader.object.clone(), reader.position.clone()));
-    let mut set = StreamSet::new(source, reader.manifest.clone(), entries.into(), records)?;
-    set.load_spills(set.list_unread_spills()).await?;
-    Ok(set)
+    StreamSet::new(source, reader.manifest.clone(), entries.into(), records)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_are_bounded_and_keep_each_decomposition_together() {
+        let estimated_bytes = SHARD_BYTES_MAX.get_value() / 2;
+        let sample_variable = |variable: u32| {
+            Vec::from_iter((variable < 8).then_some(SampledFootprint {
+                stream: 0,
+                footprint: variable % 4,
+                estimated_bytes,
+            }))
+        };
+        let shards = divide_variables(&Vec::from_iter(0..11), &Vec::from_iter((0..11).map(sample_variable)));
+        assert_eq!(shards, [vec![0, 4, 1, 5, 8, 9], vec![2, 6, 3, 7, 10]]);
+    }
 }

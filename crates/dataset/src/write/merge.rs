@@ -32,7 +32,7 @@ const CONCURRENT_SCHEMA_COUNT: usize = 256;
 /// A manifest that is not stored yet.
 pub(crate) struct MergedAttempt {
     pub(crate) manifest: Arc<Manifest>,
-    pages: Vec<(u32, Bytes)>,
+    pages: Vec<Bytes>,
     attributes: Vec<u8>,
     copy_count: u32,
 }
@@ -121,14 +121,14 @@ pub(crate) async fn merge_records(
         };
         let set =
             StreamSet::new((object.clone(), ReadPosition::Latest), definitions.clone(), entries.clone(), records)?;
-        for (index, (variables, directory)) in
-            (0..).zip(Box::pin(set.merge_directories(&mut pages, earlier.clone())).await?)
-        {
+        let (directories, index_shards) = Box::pin(set.merge_directories(&mut pages, earlier.clone())).await?;
+        manifest.index_shards = index_shards;
+        for (index, (variables, directory)) in (0..).zip(directories) {
             variables.into_iter().for_each(|variable| manifest.variables[variable as usize].directory = index);
             manifest.directories.push(directory);
         }
         let page_streams = pages.take_streams();
-        manifest.page_stream_lengths = pages.lengths;
+        manifest.page_stream_lengths = page_streams.iter().map(|bytes| bytes.len() as u64).collect();
         if copy_count > 1 {
             manifest.replicated = choose_variables(&manifest);
         }
@@ -181,8 +181,7 @@ fn list_live_streams(
 impl MergedAttempt {
     /// Writes the manifest to the attempt's `object`.
     pub(crate) async fn store(self, object: &Object, attempt: AttemptId) -> Result<(ManifestHead, Arc<Manifest>)> {
-        let page_streams = self.pages.iter().map(|(_, bytes)| bytes.clone()).collect();
-        let elements = read_variables(object, &self.manifest, page_streams).await?;
+        let elements = read_variables(object, &self.manifest, self.pages.clone()).await?;
         let root = Bytes::from([&elements[..], &compress_record(&self.manifest)].concat());
         let sizes = self.manifest.variables.iter().map(|variable| variable.definition.compute_size_bytes());
         let head = ManifestHead {
@@ -193,7 +192,7 @@ impl MergedAttempt {
         };
         let mut contents = vec![(ManifestStream::Attributes, Bytes::from(self.attributes))];
         contents.extend((0..self.copy_count).map(|index| (ManifestStream::Copy(index), root.clone())));
-        contents.extend(self.pages.into_iter().map(|(index, bytes)| (ManifestStream::Pages(index), bytes)));
+        contents.extend((0..).map(ManifestStream::Pages).zip(self.pages));
         let contents = contents.into_iter().map(|(name, bytes)| (name.open(object), bytes)).collect();
         let (run_object, dkey) = (open_run_object(object.get_container()), attempt.format_values_dkey());
         let put_head = run_object.put(dkey.as_bytes(), MANIFEST_AKEY, encode_record(&head));

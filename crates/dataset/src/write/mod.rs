@@ -12,7 +12,7 @@
 //! | `summary` | the regions of a stream, for its flush record |
 //! | `merge`, `replication` | the commit's merge of all flush records |
 //! | `stream_set`, `grouping`, `directory`, `pages` | the directories of all variables |
-//! | `deferred` | the directories that the commit had no time for |
+//! | `deferred` | the shards of the directories that exceed the commit's budget |
 
 mod array;
 mod declarations;
@@ -36,8 +36,9 @@ mod writers;
 
 pub(crate) use array::ArrayWriter;
 pub(crate) use declarations::Declarations;
-pub(crate) use deferred::{remove_deferred_index, store_deferred_index};
+pub(crate) use deferred::build_index_shard;
 pub(crate) use merge::{merge_records, sort_flush_records};
 pub(crate) use output::{AttachOptions, Output, OutputCall};
+pub(crate) use pages::write_streams;
 pub(crate) use units::PutData;
 pub(crate) use writers::{WriterTable, verify_writers};

@@ -19,33 +19,31 @@ const LISTED_PAGE_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=16);
 
 /// Deals pages to streams in different groups, so that the readers of a large job spread over the pool.
 pub(super) struct PageStreams {
-    /// The count of the streams that are open at once.
     stream_count: usize,
     streams: Vec<Vec<u8>>,
     page_count: usize,
-    /// Those of the streams that were taken. They precede the open ones.
-    pub(super) lengths: Vec<u64>,
     inline_bytes: usize,
 }
 
 impl PageStreams {
     pub(super) fn new(stream_count: usize) -> Self {
-        Self { stream_count, streams: Vec::new(), page_count: 0, lengths: Vec::new(), inline_bytes: 0 }
+        Self { stream_count, streams: Vec::new(), page_count: 0, inline_bytes: 0 }
     }
 
-    /// Ends the open streams, and returns the index and the bytes of each.
-    pub(super) fn take_streams(&mut self) -> Vec<(u32, Bytes)> {
-        let first_index = self.lengths.len() as u32;
-        self.lengths.extend(self.streams.iter().map(|stream| stream.len() as u64));
-        self.page_count = 0;
-        (first_index..).zip(self.streams.drain(..).map(Bytes::from)).collect()
+    pub(super) fn disable_inline_pages(&mut self) {
+        self.inline_bytes = INLINE_BYTES_MAX.get_value();
+    }
+
+    /// Returns the bytes of each stream.
+    pub(super) fn take_streams(self) -> Vec<Bytes> {
+        self.streams.into_iter().map(Bytes::from).collect()
     }
 
     /// Returns [`Manifest::stream_table`](crate::format::Manifest::stream_table).
     pub(super) fn add_stream_table(&mut self, streams: &[StreamEntry]) -> Result<Vec<(u32, DirectoryPage)>> {
         let entry_count = PAGE_ENTRY_COUNT_MAX.get_value();
         if streams.len() > INLINE_STREAM_COUNT_MAX {
-            self.inline_bytes = INLINE_BYTES_MAX.get_value();
+            self.disable_inline_pages();
         }
         let add_chunk = |(first_index, chunk): (u32, &[_])| {
             Ok((
@@ -95,15 +93,11 @@ impl PageStreams {
         self.streams.resize(self.page_count.min(self.stream_count), Vec::new());
         let offset = self.streams[stream_index].len() as u64;
         self.streams[stream_index].extend(bytes);
-        Ok(DirectoryPage::Stored {
-            stream_index: (self.lengths.len() + stream_index) as u32,
-            offset,
-            length: bytes.len() as u64,
-        })
+        Ok(DirectoryPage::Stored { stream_index: stream_index as u32, offset, length: bytes.len() as u64 })
     }
 }
 
-pub(super) async fn write_streams(contents: Vec<(Stream, Bytes)>) -> Result<()> {
+pub(crate) async fn write_streams(contents: Vec<(Stream, Bytes)>) -> Result<()> {
     let mut writes = Vec::new();
     for (stream, bytes) in contents {
         for (index, unit) in (0..).zip(bytes.chunks(Stream::UNIT_BYTES.get_value())) {

@@ -3,16 +3,17 @@
 //! A commit builds directories within a fixed budget, cheapest first. The others are deferred, and only their sums are
 //! computed, from one fingerprint per stream. Only after a new gap or overlap are each variable's sums read.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use epochstore_client::{Error, Object, ReadPosition, Result, StreamReader};
 use epochstore_protocol::{Threshold, define_threshold};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::future::{BoxFuture, Shared};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::deferred::{SampledFootprint, divide_variables};
 use super::directory::{BuiltDirectory, RegionList, build_directory};
 use super::grouping::Grouping;
 use super::pages::PageStreams;
@@ -29,7 +30,12 @@ const COMMIT_SPILL_COUNT_MAX: u64 = 4096;
 /// Directories with more footprint bytes than this in all are built on several threads.
 const SERIAL_BYTES_MAX: u64 = 256 << 10;
 const THREAD_COUNT_MAX: usize = 16;
-const CONCURRENT_READ_COUNT: usize = 512;
+/// Spills are read in batches of up to this size.
+const BATCH_BYTES_MAX: u64 = 4 << 20;
+const BATCH_STREAM_COUNT_MAX: u64 = 1024;
+const CONCURRENT_BATCH_COUNT: usize = 4;
+/// The deferred variables are divided into shards by the footprints of about this many streams.
+const SAMPLED_STREAM_COUNT: u64 = 32;
 
 pub(super) struct StreamSet {
     object: Object,
@@ -40,8 +46,9 @@ pub(super) struct StreamSet {
     entries: Arc<[StreamEntry]>,
     records: Vec<Arc<FlushRecord>>,
     /// The complete summaries that have been read. They replace those of the records.
-    spills: Vec<Option<Box<(Summary, StreamReader)>>>,
-    pub(super) grouping: Grouping,
+    spills: Vec<Option<Box<Summary>>>,
+    readers: Vec<OnceLock<Box<StreamReader>>>,
+    grouping: Grouping,
 }
 
 /// Loads the manifest of the run's latest checkpoint, if it is polled.
@@ -60,15 +67,16 @@ impl StreamSet {
         let assignments =
             entries.iter().zip(&records).map(|(entry, record)| (entry.schema, &record.summary.assignment));
         let (grouping, spills) = (Grouping::new(&manifest, assignments)?, records.iter().map(|_| None).collect());
-        Ok(Self { object, position, manifest, entries, records, spills, grouping })
+        let readers = records.iter().map(|_| OnceLock::new()).collect();
+        Ok(Self { object, position, manifest, entries, records, spills, readers, grouping })
     }
 
-    /// Returns the directories of a commit, each with its variables.
+    /// Returns the directories of a commit, each with its variables, and [`Manifest::index_shards`].
     pub(super) async fn merge_directories(
         mut self,
         pages: &mut PageStreams,
         earlier: EarlierManifest<'_>,
-    ) -> Result<Vec<(Vec<u32>, Directory)>> {
+    ) -> Result<(Vec<(Vec<u32>, Directory)>, Vec<Vec<u32>>)> {
         let (record_grouping, loaded_sums) = self.load_spills(self.choose_spills()).await?;
         let (mut candidates, mut deferred) = (Vec::new(), Vec::new());
         for class in &self.grouping.classes {
@@ -95,49 +103,144 @@ impl StreamSet {
             directories
                 .push((class.clone(), Directory { tiling, fingerprint: Some(fingerprint), region_count, pages }));
         }
-        if !deferred.is_empty() {
-            let sums =
-                set.add_record_sums(record_grouping.as_ref().unwrap_or(&set.grouping), loaded_sums, &deferred)?;
-            let tilings = set.classify_variables(sums, &deferred, earlier).await?;
-            for class in deferred {
-                let (fingerprint, tiling) = tilings[class[0] as usize];
-                directories
-                    .push((class, Directory { tiling, fingerprint: Some(fingerprint), region_count: 0, pages: None }));
-            }
+        if deferred.is_empty() {
+            return Ok((directories, Vec::new()));
         }
-        Ok(directories)
+        let sums = set.add_record_sums(record_grouping.as_ref().unwrap_or(&set.grouping), loaded_sums, &deferred)?;
+        let (tilings, samples) =
+            tokio::try_join!(set.classify_variables(sums, &deferred, earlier), set.sample_footprints())?;
+        let mut variables = deferred.concat();
+        variables.sort_unstable();
+        for class in deferred {
+            let (fingerprint, tiling) = tilings[class[0] as usize];
+            directories
+                .push((class, Directory { tiling, fingerprint: Some(fingerprint), region_count: 0, pages: None }));
+        }
+        Ok((directories, divide_variables(&variables, &samples)))
     }
 
     /// Returns the indexes of the streams whose spills have not been read.
-    pub(super) fn list_unread_spills(&self) -> Vec<usize> {
-        (0..self.records.len())
-            .filter(|&stream| self.records[stream].spill.is_some() && self.spills[stream].is_none())
-            .collect()
+    fn list_unread_spills(&self) -> Vec<usize> {
+        (0..self.records.len()).filter(|&stream| self.is_spill_unread(stream)).collect()
+    }
+
+    fn is_spill_unread(&self, stream: usize) -> bool {
+        self.records[stream].spill.is_some() && self.spills[stream].is_none()
     }
 
     /// Reads the summaries of `streams`, and groups the variables again. Returns the earlier grouping if it was replaced,
     /// and the sum of each variable over the spills that were read.
-    pub(super) async fn load_spills(&mut self, streams: Vec<usize>) -> Result<(Option<Grouping>, Vec<ElementSum>)> {
-        let (mut sums, mut spills) = (vec![ElementSum::default(); self.manifest.variables.len()], Vec::new());
+    async fn load_spills(&mut self, streams: Vec<usize>) -> Result<(Option<Grouping>, Vec<ElementSum>)> {
+        let (mut sums, mut summaries) = (vec![ElementSum::default(); self.manifest.variables.len()], Vec::new());
         if streams.is_empty() {
             return Ok((None, sums));
         }
-        let mut loads =
-            stream::iter(streams).map(|stream| self.load_spill(stream)).buffer_unordered(CONCURRENT_READ_COUNT);
-        while let Some((stream, spilled_sums, loaded)) = loads.try_next().await? {
-            self.add_sums(&mut sums, stream, spilled_sums)?;
-            spills.push((stream, loaded));
-        }
-        drop(loads);
-        spills.into_iter().for_each(|(stream, loaded)| self.spills[stream] = Some(loaded));
+        let select_range = |_, spill: &Spill| Ok(spill.sums.start..spill.footprint_offset);
+        self.visit_spills(&streams, select_range, |stream, bytes| {
+            let Range { start, end } = self.get_spill(stream)?.sums;
+            let (spilled_sums, summary) = bytes.split_at(bytes.len().min(end.saturating_sub(start) as usize));
+            summaries.push((stream, decompress_record(summary)?));
+            self.add_sums(&mut sums, stream, decompress_record(spilled_sums)?)
+        })
+        .await?;
+        Ok((Some(self.replace_summaries(summaries)?), sums))
+    }
+
+    /// Reads what all spills say about `variables`, and returns their classes. Other variables are unusable afterwards.
+    pub(super) async fn load_classes(&mut self, variables: &[u32]) -> Result<Vec<Vec<u32>>> {
+        let (variables, mut summaries) = (HashSet::from_iter(variables), Vec::new());
+        let schema_indexes = Vec::from_iter(self.manifest.schemas.iter().map(|schema| {
+            Vec::from_iter(
+                (0..).zip(schema).filter(|(_, variable)| variables.contains(variable)).map(|(index, _)| index),
+            )
+        }));
+        self.visit_spills(&self.list_unread_spills(), locate_summary, |stream, bytes| {
+            let indexes = &schema_indexes[self.entries[stream].schema as usize];
+            summaries.push((stream, decompress_record::<Summary>(bytes)?.select_variables(indexes)?.into()));
+            Ok(())
+        })
+        .await?;
+        self.replace_summaries(summaries)?;
+        let mut classes = self.grouping.classes.clone();
+        classes.iter_mut().for_each(|class| class.retain(|variable| variables.contains(variable)));
+        classes.retain(|class| !class.is_empty());
+        Ok(classes)
+    }
+
+    /// Returns the earlier grouping.
+    fn replace_summaries(&mut self, summaries: Vec<(usize, Box<Summary>)>) -> Result<Grouping> {
+        summaries.into_iter().for_each(|(stream, summary)| self.spills[stream] = Some(summary));
         let assignments =
             self.entries.iter().enumerate().map(|(stream, entry)| (entry.schema, &self.get_summary(stream).assignment));
         let grouping = Grouping::new(&self.manifest, assignments)?;
-        Ok((Some(std::mem::replace(&mut self.grouping, grouping)), sums))
+        Ok(std::mem::replace(&mut self.grouping, grouping))
+    }
+
+    /// Returns each variable's footprints in a sample of the streams, which are chosen in proportion to their footprints' size.
+    async fn sample_footprints(&self) -> Result<Vec<Vec<SampledFootprint>>> {
+        let count_bytes = |stream: usize| {
+            let FlushRecord { stream, spill, footprints, .. } = &*self.records[stream];
+            let count_spilled = |spill: &Spill| stream.table_offset.saturating_sub(spill.footprint_offset);
+            spill.as_ref().map_or(footprints.len() as u64, count_spilled).min(u32::MAX.into())
+        };
+        let interval_bytes = (0..self.records.len()).map(count_bytes).sum::<u64>() / SAMPLED_STREAM_COUNT + 1;
+        let (mut weights, mut end) = (BTreeMap::new(), 0u64);
+        for stream in 0..self.records.len() {
+            let start = end;
+            end += count_bytes(stream);
+            let hit_count = end.div_ceil(interval_bytes) - start.div_ceil(interval_bytes);
+            weights
+                .extend((hit_count > 0).then(|| (stream, (hit_count * interval_bytes) as f64 / (end - start) as f64)));
+        }
+        let (unread, mut summaries) = (
+            Vec::from_iter(weights.keys().copied().filter(|&stream| self.is_spill_unread(stream))),
+            HashMap::default(),
+        );
+        self.visit_spills(&unread, locate_summary, |stream, bytes| {
+            summaries.insert(stream, decompress_record::<Summary>(bytes)?);
+            Ok(())
+        })
+        .await?;
+        let mut samples = vec![Vec::new(); self.manifest.variables.len()];
+        for (stream, weight) in weights {
+            let summary = summaries.get(&stream).unwrap_or(self.get_summary(stream));
+            let variables = self.manifest.schemas[self.entries[stream].schema as usize].iter();
+            for (&variable, footprint) in variables.zip(decompress_record::<Vec<u32>>(&summary.assignment)?) {
+                if footprint >= FIRST_FOOTPRINT {
+                    let estimated_bytes = (summary.locate_footprint(footprint)?.len() as f64 * weight) as u64;
+                    samples[variable as usize].push(SampledFootprint { stream, footprint, estimated_bytes });
+                }
+            }
+        }
+        Ok(samples)
+    }
+
+    /// Reads the range that `select_range` returns from each of `streams`, and passes its bytes to `visit`, in order.
+    async fn visit_spills(
+        &self,
+        streams: &[usize],
+        select_range: impl Fn(usize, &Spill) -> Result<Range<u64>>,
+        mut visit: impl FnMut(usize, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut ranges = Vec::with_capacity(streams.len());
+        for &stream in streams {
+            let Range { start, end } = select_range(stream, self.get_spill(stream)?)?;
+            ranges.push((self.open_reader(stream), start, end.saturating_sub(start)));
+        }
+        StreamReader::look_up_ranges(ranges.clone()).await?;
+        let length_max = ranges.iter().fold(1, |length_max, &(.., length)| length.max(length_max));
+        let batches = ranges.chunks((BATCH_BYTES_MAX / length_max).clamp(1, BATCH_STREAM_COUNT_MAX) as usize);
+        let mut reads =
+            stream::iter(Vec::from_iter(batches.map(StreamReader::read_ranges))).buffered(CONCURRENT_BATCH_COUNT);
+        let mut streams = streams.iter();
+        while let Some(batch) = reads.try_next().await? {
+            batch.iter().zip(&mut streams).try_for_each(|(bytes, &stream)| visit(stream, bytes))?;
+        }
+        Ok(())
     }
 
     /// Returns the size of the footprints of `variable`, of which none is in an unread spill.
-    pub(super) fn count_footprint_bytes(&self, variable: u32) -> Result<u64> {
+    fn count_footprint_bytes(&self, variable: u32) -> Result<u64> {
         let mut byte_count = 0;
         for (profile, footprint) in self.grouping.iter_footprints(variable) {
             for &stream in &self.grouping.profiles[profile].streams {
@@ -276,11 +379,8 @@ impl StreamSet {
         if is_confirmed(&tilings) {
             return Ok(tilings);
         }
-        let mut loads =
-            stream::iter(unread).map(|stream| self.load_sums(stream)).buffer_unordered(CONCURRENT_READ_COUNT);
-        while let Some((stream, spilled_sums)) = loads.try_next().await? {
-            self.add_sums(&mut sums, stream, spilled_sums)?;
-        }
+        let add_sums = |stream, bytes: &[u8]| self.add_sums(&mut sums, stream, decompress_record(bytes)?);
+        self.visit_spills(&unread, |_, spill| Ok(spill.sums.clone()), add_sums).await?;
         Ok(classify_sums(&sums))
     }
 
@@ -304,18 +404,6 @@ impl StreamSet {
         Ok(())
     }
 
-    async fn load_sums(&self, stream: usize) -> Result<(usize, SpilledSums)> {
-        let Range { start, end } = self.get_spill(stream)?.sums;
-        Ok((stream, decompress_record(&self.open_reader(stream).read_range(start, end.saturating_sub(start)).await?)?))
-    }
-
-    async fn load_spill(&self, stream: usize) -> Result<(usize, SpilledSums, Box<(Summary, StreamReader)>)> {
-        let (Spill { sums, footprint_offset, .. }, reader) = (self.get_spill(stream)?, self.open_reader(stream));
-        let bytes = reader.read_range(sums.start, footprint_offset.saturating_sub(sums.start)).await?;
-        let (sums, summary) = bytes.split_at(bytes.len().min(sums.end.saturating_sub(sums.start) as usize));
-        Ok((stream, decompress_record(sums)?, Box::new((decompress_record(summary)?, reader))))
-    }
-
     /// Reads each stream's footprints of `classes` at once.
     async fn collect_regions(&self, classes: &[Vec<u32>]) -> Result<Vec<RegionList>> {
         let (mut lists, mut needed) = (Vec::new(), vec![Vec::new(); self.grouping.profiles.len()]);
@@ -325,39 +413,39 @@ impl StreamSet {
                 .iter_footprints(class[0])
                 .for_each(|(profile, footprint)| needed[profile].push((class_index as u32, footprint)));
         }
-        let mut streams = Vec::new();
-        for (index, profile) in
-            self.grouping.profiles.iter().enumerate().filter(|&(index, _)| !needed[index].is_empty())
-        {
-            streams.extend(profile.streams.iter().map(|&stream| (stream as usize, index)));
+        let mut stream_needs = vec![&[][..]; self.records.len()];
+        for (profile, needed) in self.grouping.profiles.iter().zip(&needed) {
+            profile.streams.iter().for_each(|&stream| stream_needs[stream as usize] = needed);
         }
-        let needed = &needed;
-        let reads = stream::iter(streams).map(|(stream, profile)| async move {
-            self.read_footprints(stream, &needed[profile]).await.map(|footprints| (stream, profile, footprints))
-        });
-        let mut reads = reads.buffered(CONCURRENT_READ_COUNT);
-        while let Some((stream, profile, (offset, bytes))) = reads.try_next().await? {
-            for &(class_index, footprint) in &needed[profile] {
+        // Returns the bounds of a stream's needed footprints among all of its footprints.
+        let locate_footprints = |stream: usize| -> Result<Range<usize>> {
+            let (mut start, mut end) = (usize::MAX, 0);
+            for &(_, footprint) in stream_needs[stream] {
+                let range = self.get_summary(stream).locate_footprint(footprint)?;
+                (start, end) = (start.min(range.start), end.max(range.end));
+            }
+            Ok(start..end)
+        };
+        let mut add_footprints = |stream: usize, offset: usize, bytes: &[u8]| {
+            for &(class_index, footprint) in stream_needs[stream] {
                 let Range { start, end } = self.get_summary(stream).locate_footprint(footprint)?;
                 lists[class_index as usize]
-                    .add_footprint(stream as u32, slice_footprints(&bytes, start - offset..end - offset)?);
+                    .add_footprint(stream as u32, slice_footprints(bytes, start - offset..end - offset)?);
             }
-        }
-        Ok(lists)
-    }
-
-    /// Returns a part of a stream's footprints that contains the `needed` ones, and its offset among them.
-    async fn read_footprints(&self, stream: usize, needed: &[(u32, u32)]) -> Result<(usize, Bytes)> {
-        let Some((summary, reader)) = self.spills[stream].as_deref() else {
-            return Ok((0, self.records[stream].footprints.clone()));
+            Ok(())
         };
-        let (mut start, mut end) = (usize::MAX, 0);
-        for &(_, footprint) in needed {
-            let range = summary.locate_footprint(footprint)?;
-            (start, end) = (start.min(range.start), end.max(range.end));
-        }
-        let address = self.get_spill(stream)?.footprint_offset.saturating_add(start as u64);
-        Ok((start, Box::pin(reader.read_range(address, (end - start) as u64)).await?))
+        let streams = (0..self.records.len()).filter(|&stream| !stream_needs[stream].is_empty());
+        let (spilled, unspilled): (Vec<_>, Vec<_>) = streams.partition(|&stream| self.spills[stream].is_some());
+        unspilled.into_iter().try_for_each(|stream| add_footprints(stream, 0, &self.records[stream].footprints))?;
+        let select_range = |stream, spill: &Spill| {
+            let Range { start, end } = locate_footprints(stream)?;
+            Ok(spill.footprint_offset.saturating_add(start as u64)..spill.footprint_offset.saturating_add(end as u64))
+        };
+        self.visit_spills(&spilled, select_range, |stream, bytes| {
+            add_footprints(stream, locate_footprints(stream)?.start, bytes)
+        })
+        .await?;
+        Ok(lists)
     }
 
     fn build_class_directory(&self, class: &[u32], list: &RegionList) -> Result<BuiltDirectory> {
@@ -372,7 +460,7 @@ impl StreamSet {
     }
 
     fn get_summary(&self, stream: usize) -> &Summary {
-        self.spills[stream].as_ref().map_or(&self.records[stream].summary, |loaded| &loaded.0)
+        self.spills[stream].as_deref().unwrap_or(&self.records[stream].summary)
     }
 
     fn get_spill(&self, stream: usize) -> Result<&Spill> {
@@ -387,11 +475,17 @@ impl StreamSet {
         &self.manifest.variables[variable as usize].definition.shape
     }
 
-    fn open_reader(&self, stream: usize) -> StreamReader {
-        let StreamEntry { location, freed_units, .. } = &self.entries[stream];
-        let reader = self.object.open_stream(location.id).open_reader(location.length, self.position.clone());
-        reader.with_removed_units(freed_units.clone())
+    fn open_reader(&self, stream: usize) -> &StreamReader {
+        self.readers[stream].get_or_init(|| {
+            let StreamEntry { location, freed_units, .. } = &self.entries[stream];
+            let reader = self.object.open_stream(location.id).open_reader(location.length, self.position.clone());
+            reader.with_removed_units(freed_units.clone()).into()
+        })
     }
+}
+
+fn locate_summary(_stream: usize, spill: &Spill) -> Result<Range<u64>> {
+    Ok(spill.sums.end..spill.footprint_offset)
 }
 
 fn slice_footprints(bytes: &[u8], range: Range<usize>) -> Result<&[u8]> {

@@ -1,7 +1,5 @@
 //! Reduces a stream's pieces to regions, and chooses those that its flush record has room for. No I/O.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use epochstore_protocol::{Threshold, Ticket, define_threshold};
 use indexmap::{IndexMap, IndexSet};
@@ -9,7 +7,7 @@ use indexmap::{IndexMap, IndexSet};
 use crate::Hyperslab;
 use crate::format::{
     ElementSum, FIRST_FOOTPRINT, NO_FOOTPRINT, Region, SPILLED_FOOTPRINT, Schema, Spill, StoredRegion, Summary,
-    compress_record,
+    compact_tickets, compress_record,
 };
 use crate::geometry::{ElementSamples, Fingerprint, Hull, Pattern, coalesce_boxes};
 
@@ -191,11 +189,7 @@ impl<'a> Summarizer<'a> {
             variable.filter(|(index, _)| selected.contains(index)).map(|(_, ticket_range)| (end, ticket_range))
         });
         let mut ticket_runs = self.merge_ticket_ranges(ranges.collect(), is_bounded);
-        let used = Vec::from_iter(BTreeSet::from_iter(ticket_runs.iter().flat_map(|(_, range)| *range)));
-        for index in ticket_runs.iter_mut().flat_map(|(_, range)| range) {
-            *index = used.partition_point(|other| other < index) as u32;
-        }
-        let tickets = used.iter().filter_map(|&index| Some(self.tickets.get(index as usize)?.1)).collect();
+        let tickets = compact_tickets(&mut ticket_runs, |index| Some(self.tickets.get(index)?.1));
         (Summary { assignment: compress_record(&assignment).into(), footprint_ends, tickets, ticket_runs }, footprints)
     }
 

@@ -45,10 +45,6 @@ pub async fn verify_checkpoint(
         analyst_gets.push((variable, &keys[..], Access::Slab(select_all(shape))));
         analyst_gets.extend((0..4).map(|_| (variable, &keys[..], generate_access(random, shape, allows_boxes))));
     }
-    // The other steps are read without their deferred index.
-    if checkpoint.get_step() % 2 == 0 {
-        checkpoint.prepare_export().await;
-    }
     let mut readers = Vec::new();
     for (gets, pool) in rank_gets.into_iter().zip(pools.iter().cycle()) {
         let attached = CheckpointReader::attach(pool, checkpoint.export_handle())?;

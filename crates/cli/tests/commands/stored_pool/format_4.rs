@@ -13,6 +13,7 @@ use epochstore_protocol::{ServerId, TinyThresholds, mix_bits, set_thread_thresho
 
 use super::format_3::{FILE_CHUNK_BYTES, LARGE_BYTES, make_runs, read_file, read_variable};
 use super::make_pattern;
+use crate::common::thresholds::COMMIT_THRESHOLD_SEED;
 
 const STREAM_COUNT: u64 = 6;
 /// Each variable has its own decomposition, so the footprints of this many exceed a flush record.
@@ -20,8 +21,6 @@ const PATCHED_VARIABLE_COUNT: u64 = 32;
 const PATCH_COUNT: u64 = 60;
 const PATCH_BYTES: u64 = 10;
 const PATCHED_BYTES: u64 = PATCH_COUNT * PATCH_BYTES;
-/// Lowers the commit's budget and the size of directory pages, and keeps the default layout of streams and records.
-const COMMIT_THRESHOLD_SEED: u64 = 47_028;
 const DEFERRED_INDEX_OBJECT: ObjectId = ObjectId((1 << 127) - (1 << 65) - 1);
 /// More chunks than groups, so that a truncation uses `Mutation::PunchChunks`.
 const FILE_CHUNK_COUNT: u64 = 16;
@@ -86,7 +85,7 @@ async fn write_stream(checkpoint: &CheckpointWriter, step: i64, stream_index: u6
 }
 
 /// Writes three checkpoints whose streams spill. The first also has a removed unit, the others have deferred
-/// directories, and the last has their index. The runtime must have one thread.
+/// directories, and the last has an index shard. The runtime must have one thread.
 pub async fn write_checkpoints(container: &Container) {
     let run = Run::new(container.clone());
     for step in 1..=3 {
@@ -103,7 +102,7 @@ pub async fn write_checkpoints(container: &Container) {
         set_thread_thresholds((step > 1).then(|| TinyThresholds::new(COMMIT_THRESHOLD_SEED)));
         checkpoint.commit().await.unwrap();
         let reader = run.open_checkpoint(Latest).await.unwrap();
-        reader.prepare_export().await;
+        read_variable(&reader, "patched0").await;
         reader.close().await;
         set_thread_thresholds(None);
     }
