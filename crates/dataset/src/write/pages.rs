@@ -16,6 +16,8 @@ const INLINE_BYTES_MAX: Threshold<usize> = define_threshold!(32 << 10, 0..=400);
 const INLINE_STREAM_COUNT_MAX: usize = 1024;
 /// A manifest lists about this many pages. Larger directories get further levels.
 const LISTED_PAGE_COUNT_MAX: Threshold<usize> = define_threshold!(4096, 1..=16);
+/// Many directories with fewer pages than this would send all readers to the same few groups if they were aligned.
+const ALIGNED_PAGE_COUNT_MIN: usize = 8;
 
 /// Deals pages to streams in different groups, so that the readers of a large job spread over the pool.
 pub(super) struct PageStreams {
@@ -48,7 +50,7 @@ impl PageStreams {
         let add_chunk = |(first_index, chunk): (u32, &[_])| {
             Ok((
                 first_index,
-                self.add_page(&compress_record(&PageContents::Leaf(Leaf::Streams(chunk.to_vec()).into())))?,
+                self.add_page(&compress_record(&PageContents::Leaf(Leaf::Streams(chunk.to_vec()).into())), None)?,
             ))
         };
         (0..).step_by(entry_count).zip(streams.chunks(entry_count)).map(add_chunk).collect()
@@ -63,10 +65,13 @@ impl PageStreams {
         let listed_count =
             LISTED_PAGE_COUNT_MAX.get_value_for(leaves.len() * directory_count).div_ceil(directory_count);
         loop {
-            let pages = leaves
-                .into_iter()
-                .map(|(hull, bytes)| Ok((hull, self.add_page(&bytes)?)))
-                .collect::<Result<PageList>>()?;
+            // Readers use about the same part of each directory, and then find all their pages in one group.
+            let (page_count, stream_count) = (leaves.len(), self.stream_count);
+            let align_page =
+                |index: usize| (page_count >= ALIGNED_PAGE_COUNT_MIN).then(|| index * stream_count / page_count);
+            let add_page =
+                |(index, (hull, bytes)): (_, (_, Vec<u8>))| Ok((hull, self.add_page(&bytes, align_page(index))?));
+            let pages = leaves.into_iter().enumerate().map(add_page).collect::<Result<PageList>>()?;
             if pages.len() <= listed_count {
                 return Ok(pages);
             }
@@ -81,16 +86,17 @@ impl PageStreams {
         }
     }
 
-    fn add_page(&mut self, bytes: &[u8]) -> Result<DirectoryPage> {
+    /// Without a `stream_index`, pages are dealt to the streams in turn.
+    fn add_page(&mut self, bytes: &[u8], stream_index: Option<usize>) -> Result<DirectoryPage> {
         if !INLINE_BYTES_MAX.is_exceeded_by(self.inline_bytes + bytes.len())
             && let PageContents::Leaf(leaf) = decompress_page(bytes)?
         {
             self.inline_bytes += bytes.len();
             return Ok(DirectoryPage::Inline(leaf));
         }
-        let stream_index = self.page_count % self.stream_count;
+        let stream_index = stream_index.unwrap_or(self.page_count % self.stream_count);
         self.page_count += 1;
-        self.streams.resize(self.page_count.min(self.stream_count), Vec::new());
+        self.streams.resize(self.streams.len().max(stream_index + 1), Vec::new());
         let offset = self.streams[stream_index].len() as u64;
         self.streams[stream_index].extend(bytes);
         Ok(DirectoryPage::Stored { stream_index: stream_index as u32, offset, length: bytes.len() as u64 })
