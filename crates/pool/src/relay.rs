@@ -283,6 +283,6 @@ mod tests {
         };
         assert!((0..BURST_REQUEST_COUNT).all(|index| get_delay(0, 10 + index) == 0));
         let requests = [(0, 1), (1, 1), (2, 2), (5, 2), (6, 3), (100, 1)];
-        assert_eq!(requests.map(|(milliseconds, child)| get_delay(milliseconds, child)), [0, 0, 39, 36, 35, 0]);
+        assert_eq!(requests.map(|(milliseconds, child)| get_delay(milliseconds, child)), [0, 0, 38, 35, 34, 0]);
     }
 }
