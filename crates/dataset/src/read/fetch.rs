@@ -21,8 +21,8 @@ pub(super) const BATCH_STEP_COUNT_MAX: Threshold<usize> = define_threshold!(4096
 const BATCH_STREAM_COUNT_MAX: Threshold<usize> = define_threshold!(512, 1..=2);
 /// Steps are scattered if they have more streams than one batch, and on average fewer bytes of each than this.
 const SCATTERED_STREAM_BYTES_MAX: Threshold<u64> = define_threshold!(512 << 10, 16..=256);
-/// Scattered batches have hundreds of requests each, so this many keep the servers busy.
-const SCATTERED_BATCH_COUNT_MAX: usize = 4;
+/// Scattered steps have as many streams in flight as this many batches can have. See `journal/batched-gathers.md`.
+const SCATTERED_BATCH_COUNT_MAX: u64 = 6;
 
 /// The fetched bytes of one step.
 pub(super) type StepData = SmallVec<[Bytes; 2]>;
@@ -61,7 +61,7 @@ impl Destination<'_> {
 
     /// The runtime receives while the caller's thread copies.
     async fn run_steps(&mut self, steps: Vec<Step>, limit: &BufferLimit) -> Result<()> {
-        let is_scattered = are_steps_scattered(&steps);
+        let scattered_batch_count = choose_scattered_batch_count(&steps);
         let mut steps = steps.into_iter().peekable();
         let mut batches = std::iter::from_fn(move || {
             let (mut batch, mut byte_count, mut stream_count) = (Vec::<Step>::new(), 0, 0);
@@ -74,12 +74,12 @@ impl Destination<'_> {
                 stream_count += usize::from(batch.last().is_none_or(|last| last.table.id != step.table.id));
                 batch.push(step);
             }
-            (!batch.is_empty()).then(|| start_batch(batch, is_scattered))
+            (!batch.is_empty()).then(|| start_batch(batch, scattered_batch_count.is_some()))
         });
         let mut started = FuturesOrdered::new();
         loop {
             let batch_count = (2 * limit.compute_bytes()).div_ceil(BATCH_BYTES_MAX.get_value()) as usize;
-            let batch_count = if is_scattered { batch_count.min(SCATTERED_BATCH_COUNT_MAX) } else { batch_count };
+            let batch_count = batch_count.min(scattered_batch_count.unwrap_or(usize::MAX));
             started.extend(batches.by_ref().take(batch_count.saturating_sub(started.len())));
             let Some((steps, data)) = started.next().await.transpose()? else { return Ok(()) };
             self.deliver_steps(&steps, &data);
@@ -92,10 +92,15 @@ pub(super) fn count_fetched_bytes(steps: &[Step]) -> u64 {
     steps.iter().map(|step| step.transfer.get_fetched_bytes()).sum()
 }
 
-fn are_steps_scattered(steps: &[Step]) -> bool {
+/// Returns the upper bound of the batches in flight, if `steps` are scattered.
+fn choose_scattered_batch_count(steps: &[Step]) -> Option<usize> {
     let stream_count = steps.chunk_by(|left, right| left.table.id == right.table.id).count();
-    BATCH_STREAM_COUNT_MAX.is_exceeded_by(stream_count)
-        && !SCATTERED_STREAM_BYTES_MAX.is_reached_by(count_fetched_bytes(steps) / stream_count as u64)
+    let stream_bytes = count_fetched_bytes(steps).checked_div(stream_count as u64)?;
+    if !BATCH_STREAM_COUNT_MAX.is_exceeded_by(stream_count) || SCATTERED_STREAM_BYTES_MAX.is_reached_by(stream_bytes) {
+        return None;
+    }
+    let byte_count = SCATTERED_BATCH_COUNT_MAX * BATCH_STREAM_COUNT_MAX.get_value() as u64 * stream_bytes;
+    Some(SCATTERED_BATCH_COUNT_MAX.max(byte_count / BATCH_BYTES_MAX.get_value()) as usize)
 }
 
 /// The time of scattered steps is that of their requests, not of their bytes. See `journal/analyst-reads.md`.
