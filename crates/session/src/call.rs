@@ -97,9 +97,10 @@ impl Call {
         if wait_duration <= timeout {
             return Ok(());
         }
+        let is_held = !self.is_transfer && wait_duration / HELD_REQUEST_TIMEOUT_COUNT > timeout;
+        let timeout = session.get_extended_timeout();
         // Answers to map checks end a server's silence, but are no progress.
         let is_stalled = session.shared.watchdog.get_stall_duration(self.send_time) > timeout;
-        let is_held = !self.is_transfer && wait_duration / HELD_REQUEST_TIMEOUT_COUNT > timeout;
         let placement = session.get_placement();
         if is_stalled || is_held || session.get_unresponsive_time(&placement, self.instance.server) >= timeout {
             let server = describe_server(&placement, self.instance.server);
@@ -284,7 +285,7 @@ impl Session {
                 reply = &mut reply => return Ok(reply),
                 () = shared.events.notified() => {}
             }
-            let timeout = shared.options.timeout;
+            let timeout = self.get_extended_timeout();
             let wait_duration = shared.watchdog.get_active_time().saturating_sub(send_time);
             // A map that marks the contact down ends this request.
             shared.watchdog.map_check.record_wait(wait_duration);

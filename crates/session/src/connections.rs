@@ -55,6 +55,11 @@ impl DataConnections {
         self.main.get_unresponsive_time(address).max(self.bypass.get_unresponsive_time(address))
     }
 
+    /// See [`Connector::take_longest_answer_delay`].
+    pub fn take_longest_answer_delay(&self) -> Duration {
+        self.main.take_longest_answer_delay().max(self.bypass.take_longest_answer_delay())
+    }
+
     /// See [`Connector::take_progress_report`].
     pub fn take_progress_report(&self) -> bool {
         self.main.take_progress_report() | self.bypass.take_progress_report()

@@ -30,6 +30,7 @@ mod read;
 mod report;
 mod retry;
 mod session;
+mod timeout;
 mod watchdog;
 mod write;
 

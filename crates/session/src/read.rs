@@ -1,5 +1,7 @@
 //! Verified stripe reads, which decode around holders that are down, slow, late or wrong.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochstore_protocol::{Error, FragmentId, Result, Span, StripeLocation, StripeScope};
 use epochstore_stripe::{BLOCK_BYTES, FetchPlan, StripeReader};
@@ -68,7 +70,7 @@ impl<'a> StripeRead<'a> {
                 break;
             }
             if has_waited() {
-                Box::pin(self.wait_for_readmission()).await;
+                Box::pin(self.wait_for_readmission(start_time)).await;
             }
             if !self.is_recoverable() || !(self.forget_disconnections() || has_waited()) {
                 break;
@@ -85,11 +87,15 @@ impl<'a> StripeRead<'a> {
         can_decode_without(find_down_indexes(self.session, self.location))
     }
 
-    /// Waits, for up to the session's timeout, until enough holders are up. Congestion may have marked them down.
-    async fn wait_for_readmission(&self) {
+    /// Waits until enough holders are up, since congestion may have marked them down. The timeout counts from the
+    /// session's last progress before this call, or from `start_time` if that is later.
+    async fn wait_for_readmission(&self, start_time: Duration) {
         let shared = &*self.session.shared;
-        let start_time = shared.watchdog.get_active_time();
-        while !self.is_recoverable() && shared.watchdog.get_active_time() - start_time < shared.options.timeout {
+        let progress_time =
+            shared.watchdog.get_active_time().saturating_sub(shared.watchdog.get_stall_duration(start_time));
+        while !self.is_recoverable()
+            && shared.watchdog.get_active_time() - progress_time < self.session.get_extended_timeout()
+        {
             self.session.request_map(epochstore_protocol::MapVersion(0));
             shared.events.notified().await;
         }

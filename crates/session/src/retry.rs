@@ -147,7 +147,7 @@ impl<'a> Retrier<'a> {
 
     /// Unlike the schedule, this includes the time for which the first attempt waited.
     fn check_stall(&self, last_error: &Error) -> Result<(), TimedOut> {
-        match self.session.shared.watchdog.get_stall_duration(self.start_time) > self.schedule.timeout {
+        match self.session.shared.watchdog.get_stall_duration(self.start_time) > self.session.get_extended_timeout() {
             true => Err(self.schedule.describe_timeout(last_error)),
             false => Ok(()),
         }
@@ -168,11 +168,12 @@ impl<'a> Retrier<'a> {
         // advanced. `check_stall` still ends the operation if the pool serves nothing.
         let version = required_version.max(shared.maps.get_version());
         let duration = shared.watchdog.get_active_time().saturating_sub(self.start_time);
-        if version > self.map_version && duration / MAP_RESTART_TIMEOUT_COUNT < self.schedule.timeout {
+        if version > self.map_version && duration / MAP_RESTART_TIMEOUT_COUNT < shared.options.timeout {
             (self.map_version, self.schedule.first_failure_time) = (version, None);
         }
         loop {
             let now = shared.watchdog.get_active_time();
+            self.schedule.timeout = self.session.get_extended_timeout();
             let mut delay = self.schedule.handle_failure(now, &error, draw_random_number())?;
             if is_transient(&error) {
                 self.check_stall(&error)?;

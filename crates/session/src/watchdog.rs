@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::Session;
 use crate::map_check::MapCheck;
 use crate::session::Shared;
+use crate::timeout::TimeoutExtension;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// A session that was idle may have an old map that lists failed servers. It fetches the map if a request is unanswered
@@ -45,6 +46,7 @@ pub(crate) struct Watchdog {
     is_running: AtomicBool,
     lagging_servers: RwLock<LaggingServers>,
     pub map_check: MapCheck,
+    pub timeout_extension: TimeoutExtension,
 }
 
 impl Watchdog {
@@ -111,6 +113,8 @@ impl Session {
             let now = Instant::now();
             let tick_duration = (now - std::mem::replace(&mut last_tick_time, now)).min(TICK_DURATION_MAX);
             watchdog.active_milliseconds.fetch_add(tick_duration.as_millis() as u64, Ordering::Relaxed);
+            let answer_delay = self.shared.data_connections.take_longest_answer_delay();
+            watchdog.timeout_extension.record_answer(answer_delay, self.shared.options.timeout);
             if watchdog.try_stop() {
                 return;
             }

@@ -73,6 +73,7 @@ struct Dialer {
     /// Whether any server has accepted the credential.
     is_credential_verified: AtomicBool,
     is_progress_reported: AtomicBool,
+    longest_answer_delay_milliseconds: AtomicU64,
 }
 
 struct Connection {
@@ -87,6 +88,7 @@ struct RequestTable {
     outstanding: OutstandingRequests,
     /// The later of the last received byte and the time at which `outstanding` became non-empty.
     wait_start_time: Instant,
+    last_request_time: Instant,
     failure: Option<Failure>,
 }
 
@@ -108,6 +110,7 @@ impl Connector {
             pool: BufferPool::new(),
             is_credential_verified: AtomicBool::new(false),
             is_progress_reported: AtomicBool::new(false),
+            longest_answer_delay_milliseconds: AtomicU64::new(0),
         };
         Self(Arc::new(ConnectionTable {
             dialer: Arc::new(dialer),
@@ -181,6 +184,11 @@ impl Connector {
         self.0.dialer.is_progress_reported.swap(false, Ordering::Relaxed)
     }
 
+    /// Returns a lower bound of the longest time that any answer since the last call has taken to begin.
+    pub fn take_longest_answer_delay(&self) -> Duration {
+        Duration::from_millis(self.0.dialer.longest_answer_delay_milliseconds.swap(0, Ordering::Relaxed))
+    }
+
     /// Closes the connection to `address`, which fails its outstanding requests.
     pub fn close_connection(&self, address: &str) {
         let connection = self.0.connections.write().remove(address);
@@ -219,6 +227,7 @@ impl Connection {
         let requests = RequestTable {
             outstanding: OutstandingRequests::default(),
             wait_start_time: Instant::now(),
+            last_request_time: Instant::now(),
             failure: None,
         };
         Self {
@@ -246,8 +255,9 @@ impl Connection {
             Ok(frame) => frame,
             Err(error) => return drop(sender.send(Err(error))),
         };
+        requests.last_request_time = Instant::now();
         if requests.outstanding.count_requests() == 0 {
-            requests.wait_start_time = Instant::now();
+            requests.wait_start_time = requests.last_request_time;
         }
         if is_announced {
             requests.outstanding.add_announcement(request_id, sender, payload);
@@ -377,7 +387,7 @@ impl ConnectionTask {
     async fn receive_replies(&self, mut reader: FrameReader<'_>, stream: &TcpStream) -> Result<Infallible> {
         let mut unacknowledged_bytes = 0;
         loop {
-            self.connection.requests.lock().wait_start_time = Instant::now();
+            self.record_answer();
             while let Some(frame) = reader.take_frame()? {
                 unacknowledged_bytes += frame.payload_bytes;
                 self.complete_request(frame)?;
@@ -388,6 +398,16 @@ impl ConnectionTask {
                 acknowledge_received_bytes(stream);
             }
             reader.receive_bytes().await?;
+        }
+    }
+
+    fn record_answer(&self) {
+        let (requests, now) = (&mut *self.connection.requests.lock(), Instant::now());
+        // The answer may be a prompt one to the last request, while the server holds earlier ones.
+        let start_time = std::mem::replace(&mut requests.wait_start_time, now).max(requests.last_request_time);
+        let delay_milliseconds = (now - start_time).as_millis() as u64;
+        if delay_milliseconds > 0 && requests.outstanding.count_requests() > 0 {
+            self.dialer.longest_answer_delay_milliseconds.fetch_max(delay_milliseconds, Ordering::Relaxed);
         }
     }
 

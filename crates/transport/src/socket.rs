@@ -21,9 +21,10 @@ const INITIAL_RECEIVE_BYTES: usize = 512 << 10;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// The ranges of the bounds of TCP's retransmission timeout. The lowest minimum exceeds a delayed acknowledgment. The lowest
-/// maximum keeps a connection from sleeping long after a partition has healed.
+/// maximum keeps a connection from sleeping long after a partition has healed. The highest also applies to handshakes: with
+/// unbounded backoff, a few of the connections on a saturated link would stay silent beyond any timeout.
 const TIMEOUT_MIN_RANGE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(200);
-const TIMEOUT_MAX_RANGE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(30);
+const TIMEOUT_MAX_RANGE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 /// Those bounds are these multiples of the handshake's duration.
 const TIMEOUT_MIN_FACTOR: u32 = 4;
 const TIMEOUT_MAX_FACTOR: u32 = 40;
@@ -68,6 +69,7 @@ pub(crate) fn set_options(socket: SockRef<'_>) -> io::Result<()> {
         socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX),
         socket.set_tcp_keepalive(&keepalive),
         replace_bbr(&socket),
+        set_option(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, TIMEOUT_MAX_RANGE.end.as_millis() as libc::c_int),
     ] {
         if let Err(error) = result {
             tracing::debug!(%error, "cannot set a TCP option");

@@ -399,6 +399,11 @@ impl MockPool {
         self.servers[server.0 as usize].is_paused.send_replace(true);
     }
 
+    pub fn resume_server(&self, server: ServerId) {
+        self.lock_state().failed_servers.remove(&server);
+        self.servers[server.0 as usize].is_paused.send_replace(false);
+    }
+
     /// Returns the layout of the group that holds a chunk of [`OBJECT`].
     pub fn get_chunk_layout(&self, chunk: u64) -> epochstore_placement::GroupLayout {
         let group = epochstore_placement::locate_chunk(GROUP_COUNT, CONTAINER, OBJECT, chunk);

@@ -258,3 +258,24 @@ async fn a_read_retries_more_failed_connections_than_parities() {
     assert_eq!(pool.read_write(&session, epoch).await, data);
     assert!(pool.lock_state().disconnecting_servers.len() <= 1, "fewer than three connections failed");
 }
+
+#[tokio::test]
+async fn a_read_that_has_waited_long_also_waits_for_the_readmission_of_its_holders() {
+    let stripe = StoredStripe::store(SessionOptions::default()).await;
+    let (pool, holders) = (&stripe.pool, &stripe.location.holders[..3]);
+    holders.iter().for_each(|&holder| pool.pause_server(holder));
+    let exclude_and_readmit = async {
+        tokio::time::sleep(std::time::Duration::from_secs(14)).await;
+        holders.iter().for_each(|&holder| pool.lock_state().mark_down(holder));
+        // A read that asked the down holders instead of waiting would find no fragments.
+        let fragments = std::mem::take(&mut pool.lock_state().fragments);
+        stripe.session.refresh_map().await.unwrap();
+        holders.iter().for_each(|&holder| pool.resume_server(holder));
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        pool.lock_state().fragments = fragments;
+        for &holder in holders {
+            pool.lock_state().change_server(holder, |entry| entry.state = ServerState::Up);
+        }
+    };
+    tokio::join!(stripe.verify_range(0, PAYLOAD_BYTES), exclude_and_readmit).0.unwrap();
+}
