@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use epochstore_placement::choose_group_count;
 use epochstore_protocol::{
-    ContainerId, CredentialId, CredentialListing, Error, NewServer, PoolReply, PoolRequest, Request, Result, Role,
-    SERVER_COUNT_MAX, SERVER_COUNT_MIN, ServerId,
+    ContainerId, CredentialId, CredentialListing, NewServer, PoolReply, PoolRequest, Request, Role, SERVER_COUNT_MAX,
+    SERVER_COUNT_MIN, ServerId,
 };
 use epochstore_transport::{Connector, Credential, Payload, PoolFile};
 
-use crate::Pool;
 use crate::support::{RetryTimer, add_context, reject_reply, run_requests};
+use crate::{Error, Pool, Result};
 
 /// How long a revocation or a new quota waits for a server that the map lists as reachable.
 const DISTRIBUTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,8 +38,8 @@ impl Pool {
         let mut timer = RetryTimer::new(timeout);
         let attempts = async {
             loop {
-                match connector.send_request(&address, &request, Payload::new()).await {
-                    Err(Error::Disconnected { .. } | Error::Unavailable(_)) if timer.wait_for_retry().await => {}
+                match connector.send_request(&address, &request, Payload::new()).await.map_err(Error::from) {
+                    Err(Error::Unavailable(_)) if timer.wait_for_retry().await => {}
                     result => return result.map(drop),
                 }
             }
@@ -57,8 +57,8 @@ impl Pool {
         let connector = Connector::new(pool_file.credential.clone());
         let mut cause = "all are declared lost".to_owned();
         for address in contacts {
-            match connector.send_request(address, &request, Payload::new()).await {
-                Err(error @ (Error::Disconnected { .. } | Error::Unavailable(_))) => cause = error.to_string(),
+            match connector.send_request(address, &request, Payload::new()).await.map_err(Error::from) {
+                Err(error @ Error::Unavailable(_)) => cause = error.to_string(),
                 result => return result.map(drop),
             }
         }
@@ -151,10 +151,13 @@ impl Pool {
         // Separate connections, because the session treats a long silence as a failure of the server.
         let connector = Connector::new(self.get_session().get_credential().clone());
         let reachable = placement.get_map().iter_servers().filter(|(_, entry)| entry.is_reachable());
-        let requests = reachable.map(|(server, entry)| {
-            let reply = connector.send_request(&entry.address, request, Payload::new());
-            async move { reply.await.map_err(|error| add_context(error, &format!("{operation} of server {server}"))) }
-        });
+        let requests =
+            reachable.map(|(server, entry)| {
+                let reply = connector.send_request(&entry.address, request, Payload::new());
+                async move {
+                    reply.await.map_err(|error| add_context(error.into(), &format!("{operation} of server {server}")))
+                }
+            });
         run_requests(requests.collect()).await.map(drop)
     }
 }

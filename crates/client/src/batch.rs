@@ -1,13 +1,13 @@
 //! Atomic batches of value and array updates. Every update of an object or an array is such a batch.
 
 use bytes::Bytes;
-use epochstore_protocol::{Epoch, Error, GroupId, Mutation, Result, ValueKey};
+use epochstore_protocol::{Epoch, GroupId, Mutation, ValueKey};
 use epochstore_session::{Predecessor, WriteOperation};
 
 use crate::array::ArrayWrite;
 use crate::directory::{DIRECTORY_DKEY_COUNT, DIRECTORY_OBJECT};
 use crate::values::build_put_operation;
-use crate::{Array, Container, Object, Selection};
+use crate::{Array, Container, Error, Object, Result, Selection};
 
 /// Updates of one container that commit at one epoch, entirely or not at all. Where they overlap, the later one wins.
 ///
@@ -165,7 +165,9 @@ impl Batch<'_> {
         let mut timer = pool.start_retry_timer();
         loop {
             match self.container.commit_after(self.build_operations(), predecessor.clone()).await {
-                Err(Error::StaleHandle { minimum_epoch }) => self.validate_arrays(minimum_epoch).await?,
+                Err(Error::Internal(epochstore_protocol::Error::StaleHandle { minimum_epoch })) => {
+                    self.validate_arrays(minimum_epoch).await?
+                }
                 Err(error @ Error::NotFound(_)) => {
                     // A group knows only object ids, so this finds the name of the deleted array.
                     return self.validate_arrays(Epoch::ZERO).await.and(Err(error));

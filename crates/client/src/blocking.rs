@@ -3,12 +3,11 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use epochstore_protocol::Result;
 use epochstore_session::SessionOptions;
 use epochstore_transport::PoolFile;
 use tokio::runtime::Runtime;
 
-use crate::{Pool, start_runtime};
+use crate::{Pool, Result, start_runtime};
 
 /// A handle together with the runtime that drives its connections. Any number of threads can call it at once, but not
 /// from inside an asynchronous task.

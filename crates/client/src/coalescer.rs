@@ -9,9 +9,10 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use epochstore_protocol::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+
+use crate::{Error, Result};
 
 type Waiters<V> = Vec<oneshot::Sender<Result<V>>>;
 

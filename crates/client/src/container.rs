@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use epochstore_placement::{locate_chunk, locate_dkey};
 use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, Mutation, ObjectId, PoolId, Redundancy,
-    Result, StripeScope,
+    ContainerId, ContainerOptions, ContainerRecord, Epoch, GroupId, Mutation, ObjectId, PoolId, Redundancy, StripeScope,
 };
 use epochstore_session::{Predecessor, Session, Write, WriteOperation};
 use serde::{Deserialize, Serialize};
 
-use crate::Pool;
+use crate::{Error, Pool, Result};
 
 /// An open container: a namespace of arrays and objects with common snapshots.
 #[derive(Clone, Debug)]
@@ -111,7 +110,7 @@ impl Container {
     ) -> Result<Epoch> {
         let byte_count = operations.iter().map(WriteOperation::get_data_bytes).sum();
         let write = self.build_write(operations, self.handle.options.choose_redundancy(byte_count));
-        self.get_session().write_after(write, predecessor).await
+        Ok(self.get_session().write_after(write, predecessor).await?)
     }
 
     pub(crate) async fn commit_with_redundancy(
@@ -119,7 +118,7 @@ impl Container {
         operations: Vec<WriteOperation>,
         redundancy: Redundancy,
     ) -> Result<Epoch> {
-        self.get_session().write(self.build_write(operations, redundancy)).await
+        Ok(self.get_session().write(self.build_write(operations, redundancy)).await?)
     }
 
     fn build_write(&self, operations: Vec<WriteOperation>, redundancy: Redundancy) -> Write {

@@ -11,8 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_placement::{get_array_spread, make_array_object};
 use epochstore_protocol::{
-    ContainerId, Epoch, Error, GroupId, Mutation, ObjectId, Result, ValueKey, compute_crc32c, decode,
-    draw_random_bytes, encode_into,
+    ContainerId, Epoch, GroupId, Mutation, ObjectId, ValueKey, compute_crc32c, decode, draw_random_bytes, encode_into,
 };
 use epochstore_session::WriteOperation;
 use serde::{Deserialize, Serialize};
@@ -23,7 +22,7 @@ use crate::replacement::get_target_name;
 use crate::support::{reject_reply, run_requests, validate_name};
 use crate::values::{build_put_operation, list_akeys, read_values, validate_key};
 use crate::view::{View, retry_read};
-use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};
+use crate::{Array, ArrayDefinition, Container, Error, ReadPosition, Result, Versioned};
 
 pub(crate) const DIRECTORY_OBJECT: ObjectId = RESERVED_OBJECT_MIN;
 /// Part of the stored format.
@@ -64,7 +63,7 @@ impl ArrayRecord {
 
     fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
         match bytes {
-            [RECORD_FORMAT_VERSION, body @ ..] => decode(body),
+            [RECORD_FORMAT_VERSION, body @ ..] => Ok(decode(body)?),
             _ => Err(Error::Malformed(format!(
                 "array {name:?} has format version {:?}; this client reads version {RECORD_FORMAT_VERSION}",
                 bytes.first()

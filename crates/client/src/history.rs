@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochstore_protocol::{Change, Epoch, Error, Mutation, ObjectId, Query, QueryResult, Result, ValueKey};
+use epochstore_protocol::{Change, Epoch, Mutation, ObjectId, Query, QueryResult, ValueKey};
 use epochstore_session::WriteOperation;
 
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, list_arrays};
@@ -13,7 +13,7 @@ use crate::run_settings::{
 use crate::support::{reject_reply, validate_name};
 use crate::values::build_put_operation;
 use crate::view::{View, retry_read};
-use crate::{Array, Container, KeyRange, Object, ReadPosition, Selection, Versioned};
+use crate::{Array, Container, Error, KeyRange, Object, ReadPosition, Result, Selection, Versioned};
 
 /// A difference between two states of a container. Data that was written again with equal bytes may be reported too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

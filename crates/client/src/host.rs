@@ -5,8 +5,9 @@ use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 
-use epochstore_protocol::{Error, Result};
 use tokio::runtime::{Builder, Runtime};
+
+use crate::{Error, Result};
 
 /// Has room for the `fenv_t` of every Linux architecture.
 type FloatEnvironment = [u64; 8];

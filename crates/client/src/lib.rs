@@ -27,6 +27,7 @@ mod blocking;
 mod coalescer;
 mod container;
 mod directory;
+mod error;
 mod history;
 mod host;
 mod object;
@@ -52,11 +53,12 @@ pub use blocking::Blocking;
 pub use bytes::Bytes;
 pub use container::{Container, ContainerHandle};
 pub use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, Error, NewServer,
-    ObjectId, Redundancy, Result, ServerId, ServerState, Snapshot, ValueKey,
+    ContainerId, ContainerOptions, ContainerRecord, CredentialId, DIMENSION_COUNT_MAX, Epoch, NewServer, ObjectId,
+    Redundancy, ServerId, ServerState, Snapshot, ValueKey,
 };
 pub use epochstore_session::{Predecessor, SessionOptions};
 pub use epochstore_transport::PoolFile;
+pub use error::{Error, Result};
 pub use history::Difference;
 pub use host::{HostStateGuard, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};

@@ -3,14 +3,14 @@
 use std::future::ready;
 
 use bytes::Bytes;
-use epochstore_protocol::{Epoch, Error, INLINE_VALUE_BYTES_MAX, ObjectId, Result, ValueKey};
+use epochstore_protocol::{Epoch, INLINE_VALUE_BYTES_MAX, ObjectId, ValueKey};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::task::unconstrained;
 
 use crate::values::{list_akeys, list_dkeys, read_values, validate_key};
 use crate::view::{View, retry_read};
-use crate::{Container, ReadPosition, Versioned};
+use crate::{Container, Error, ReadPosition, Result, Versioned};
 
 /// Object ids from this one upwards belong to arrays and their directory.
 pub(crate) const RESERVED_OBJECT_MIN: ObjectId = ObjectId(1 << 127);

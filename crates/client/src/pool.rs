@@ -8,14 +8,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochstore_protocol::{
-    ContainerId, ContainerOptions, ContainerRecord, Epoch, Error, GroupId, GroupReply, GroupRequest, PoolId, PoolReply,
-    PoolRequest, Result, Ticket, draw_random_id,
+    ContainerId, ContainerOptions, ContainerRecord, Epoch, GroupId, GroupReply, GroupRequest, PoolId, PoolReply,
+    PoolRequest, Ticket, draw_random_id,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::PoolFile;
+use futures::TryFutureExt;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::STREAM_UNIT_BYTES;
 use crate::array::SharedFetches;
 use crate::coalescer::Coalescer;
 use crate::directory::DirectoryLookups;
@@ -23,6 +23,7 @@ use crate::host::check_setting;
 use crate::read_window::{ReadBudget, ReadExecutor};
 use crate::support::{RetryTimer, reject_reply, run_requests, validate_name};
 use crate::{Container, ContainerHandle, WriteBudget};
+use crate::{Error, Result, STREAM_UNIT_BYTES};
 
 /// Upper bound of the buffer limits in [`SessionOptions`].
 const BUFFER_BYTES_MAX: usize = 1 << 40;
@@ -222,7 +223,7 @@ impl Pool {
     /// Sends `request` to each of `groups` and returns the highest epoch among the replies.
     pub(crate) async fn find_highest_epoch(&self, groups: &[GroupId], request: GroupRequest) -> Result<Epoch> {
         let session = self.get_session();
-        let requests = groups.iter().map(|&group| session.call_group(group, request.clone())).collect();
+        let requests = groups.iter().map(|&group| session.call_group(group, request.clone()).err_into()).collect();
         run_requests(requests).await?.into_iter().try_fold(Epoch::ZERO, |highest, reply| match reply {
             GroupReply::Epoch(epoch) => Ok(highest.max(epoch)),
             other => Err(reject_reply(other)),

@@ -7,12 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, Result};
 use epochstore_session::SessionOptions;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Error, Result};
 
 /// The windows of a connection may hold the session's memory bound divided by this.
 const MEMORY_DIVISOR: usize = 4;
@@ -223,8 +224,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_read_that_has_waited_receives_a_failure() {
-        let window = create_executors()[0].try_start_window(1, async { Ok(TestPlan(1, Err(Error::Aborted))) }).unwrap();
-        assert_eq!(window.wait_for_bytes().await.err(), Some(Error::Aborted));
+        let window = create_executors()[0]
+            .try_start_window(1, async { Ok(TestPlan(1, Err(Error::Io("test".into())))) })
+            .unwrap();
+        assert_eq!(window.wait_for_bytes().await.err(), Some(Error::Io("test".into())));
         assert!(!has_bytes(&window).await && window.wait_for_plan().await.is_none());
     }
 }

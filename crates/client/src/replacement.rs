@@ -8,14 +8,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, ObjectId, Query, Result, draw_random_id};
+use epochstore_protocol::{Epoch, ObjectId, Query, draw_random_id};
 use futures::future::try_join_all;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, DirectoryEntry, STAGING_DKEY, STAGING_PREFIX};
 use crate::support::validate_name;
-use crate::{Array, ArrayDefinition, Container, ReadPosition, Versioned};
+use crate::{Array, ArrayDefinition, Container, Error, ReadPosition, Result, Versioned};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A watched staging array is abandoned after this many intervals without a renewal.

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CheckpointId, Epoch, Error, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, Result, RunMarker,
-    Snapshot, draw_random_id,
+    CheckpointId, Epoch, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, RunMarker, Snapshot,
+    draw_random_id,
 };
 use futures::future::try_join;
 
-use crate::Container;
 use crate::pool::ContainerKey;
 use crate::support::{reject_reply, validate_name};
+use crate::{Container, Error, Result};
 
 /// Upper bound of the provisional pins that one snapshot takes. A timeout would count the pauses that expire them.
 const SNAPSHOT_ATTEMPT_COUNT_MAX: usize = 8;

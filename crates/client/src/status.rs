@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, Error, GroupId, GroupStatus,
-    PARITY_FRAGMENT_COUNT, PoolReply, PoolRequest, Request, Response, Result, ServerId, ServerState, ServerStatus,
-    ServiceStatus, SlowEvidence, StorageStatus, TargetSpace, VOTER_COUNT,
+    CatalogUsage, ContainerId, ContainerRecord, DeviceStatus, Epoch, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT,
+    PoolReply, PoolRequest, Request, Response, ServerId, ServerState, ServerStatus, ServiceStatus, SlowEvidence,
+    StorageStatus, TargetSpace, VOTER_COUNT,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,8 @@ use tokio::time::{Instant, timeout};
 
 pub use self::health::Health;
 use self::health::{assess_health, list_problems};
-use crate::Pool;
 use crate::support::reject_reply;
+use crate::{Error, Pool, Result};
 
 /// A server or pool service that takes longer to report its status counts as unresponsive.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);

@@ -10,9 +10,8 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, GroupId, INLINE_VALUE_BYTES_MAX, Query, QueryResult, Redundancy, Result, Span, StridedSpan, StripeLocation,
-    Threshold, ValueData, ValueKey, VersionedValue, clip_spans, compute_crc32c, define_threshold, draw_random_id,
-    encode,
+    GroupId, INLINE_VALUE_BYTES_MAX, Query, QueryResult, Redundancy, Span, StridedSpan, StripeLocation, Threshold,
+    ValueData, ValueKey, VersionedValue, clip_spans, compute_crc32c, define_threshold, draw_random_id, encode,
 };
 use epochstore_session::{StripeGather, WriteOperation};
 use futures::future::try_join_all;
@@ -24,7 +23,7 @@ use tokio::sync::OnceCell;
 use crate::support::reject_reply;
 use crate::values::QUERY_KEY_COUNT_MAX;
 use crate::view::{View, retry_read};
-use crate::{Container, Object, Pool, ReadPosition};
+use crate::{Container, Error, Object, Pool, ReadPosition, Result};
 
 /// The length of each unit of a stream but the last.
 pub const STREAM_UNIT_BYTES: usize = 4 << 20;
@@ -471,7 +470,8 @@ async fn gather_located_units(units: &[&UnitRead<'_>], view: &View<'_>) -> Resul
         match result {
             Ok(unit_parts) => parts[index] = unit_parts,
             Err(error) => {
-                let retry = unit.retry_gather(view.clone(), unit.cached.clone().expect("the unit is located"), error);
+                let retry =
+                    unit.retry_gather(view.clone(), unit.cached.clone().expect("the unit is located"), error.into());
                 retries.push(async move { retry.await.map(|unit_parts| (index, unit_parts)) });
             }
         }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use crate::directory::STAGING_PREFIX;
 
-use epochstore_protocol::{Backoff, Error, NAME_BYTES_MAX, Result, draw_random_id};
+use epochstore_protocol::{Backoff, NAME_BYTES_MAX, draw_random_id};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
+
+use crate::{Error, Result};
 
 /// Upper bound of the metadata requests that one operation has outstanding.
 const REQUEST_CONCURRENCY_MAX: usize = 4096;

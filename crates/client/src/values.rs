@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use epochstore_protocol::{
-    Error, GroupId, KEY_BYTES_MAX, ObjectId, Query, QueryResult, Result, StripeLocation, StripeSlice, Threshold,
-    ValueData, ValueKey, VersionedValue, define_threshold, encode,
+    GroupId, KEY_BYTES_MAX, ObjectId, Query, QueryResult, StripeLocation, StripeSlice, Threshold, ValueData, ValueKey,
+    VersionedValue, define_threshold, encode,
 };
 use epochstore_session::WriteOperation;
 
 use crate::support::{add_context, reject_reply, run_requests};
 use crate::view::View;
-use crate::{Container, Versioned};
+use crate::{Container, Error, Result, Versioned};
 
 /// Upper bound of the keys in one query, which keeps the request and its inline results within a message.
 pub(crate) const QUERY_KEY_COUNT_MAX: Threshold<usize> = define_threshold!(1024, 1..=4);

@@ -3,12 +3,12 @@
 //! A read of the latest state has no epoch until its first queries run. A single query lets its leader choose. Several
 //! queries first ask their groups for their last epochs and use the maximum. Later queries keep that epoch.
 
-use epochstore_protocol::{Epoch, Error, GroupId, GroupReply, GroupRequest, Query, QueryResult, ReadEpoch, Result};
+use epochstore_protocol::{Epoch, GroupId, GroupReply, GroupRequest, Query, QueryResult, ReadEpoch};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::Container;
 use crate::support::{RetryTimer, reject_reply, run_requests};
+use crate::{Container, Error, Result};
 
 /// Upper bound of the times that one read follows moved data, or restarts above an advancing horizon.
 const MOVE_COUNT_MAX: u32 = 256;
@@ -139,7 +139,10 @@ impl<'a> View<'a> {
     /// Runs `queries`, whose results are paged or bounded, concurrently.
     pub(crate) async fn run_queries(&mut self, queries: Vec<(GroupId, Query)>) -> Result<Vec<QueryResult>> {
         let results = self.run_splittable_queries(queries).await?;
-        results.into_iter().map(|result| result.ok_or_else(|| reject_reply(Error::ResultTooLarge))).collect()
+        results
+            .into_iter()
+            .map(|result| result.ok_or_else(|| reject_reply(epochstore_protocol::Error::ResultTooLarge)))
+            .collect()
     }
 
     /// Decides whether to fetch again after `error`, once the lookup has been repeated. Data that rebuild or
@@ -188,7 +191,7 @@ async fn send_query(
     match container.get_session().call_group(group, request).await {
         Ok(GroupReply::Read { epoch, result }) => Ok(Some(Versioned { epoch, value: result })),
         Ok(other) => Err(reject_reply(other)),
-        Err(Error::ResultTooLarge) => Ok(None),
-        Err(error) => Err(error),
+        Err(epochstore_protocol::Error::ResultTooLarge) => Ok(None),
+        Err(error) => Err(error.into()),
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochstore_protocol::{Epoch, Error, GroupId, Request, Result, VOTER_COUNT};
+use epochstore_protocol::{Epoch, GroupId, Request, VOTER_COUNT};
 use tokio::time::{Instant, sleep};
 
 use crate::support::RetryTimer;
-use crate::{ContainerSpace, Pool, PoolStatus};
+use crate::{ContainerSpace, Error, Pool, PoolStatus, Result};
 
 /// A history window up to this long is waited out. Versions that a longer one keeps count as processed.
 const AWAITED_HISTORY_WINDOW_SECONDS_MAX: f64 = 60.0;

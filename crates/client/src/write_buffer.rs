@@ -10,11 +10,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochstore_protocol::Error;
 use epochstore_session::Predecessor;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+
+use crate::Error;
 
 pub use self::budget::{Reservation, WriteBudget};
 
@@ -166,7 +167,11 @@ impl<R: WriteRegion, E: Clone + Send + Sync + 'static> WriteBuffer<R, E> {
 
         let has_predecessor = !completions.is_empty();
         let predecessor = has_predecessor.then(|| {
-            self.clone().wait_for_result(completions).map(|result| result.map_err(|_| Error::Aborted)).boxed().shared()
+            self.clone()
+                .wait_for_result(completions)
+                .map(|result| result.map_err(|_| epochstore_protocol::Error::Aborted))
+                .boxed()
+                .shared()
         });
         // Owned by the task in this order, so that a failure is recorded before the completion is signalled.
         let (buffer, signals) = (self.clone(), (self.create_guard(), done));

@@ -234,8 +234,8 @@ fn decompress_any_version<T: DeserializeOwned, Legacy: DeserializeOwned + Into<T
     let decompressed = lz4_flex::block::uncompressed_size(bytes)
         .and_then(|(length, block)| lz4_flex::decompress(block, length.min(block.len() * EXPANSION_MAX)));
     match &decompressed.map_err(|error| Error::Malformed(format!("a checkpoint record: {error}")))?[..] {
-        [LAYOUT_VERSION, body @ ..] => decode(body),
-        [legacy::LAYOUT_VERSION, body @ ..] => decode::<Legacy>(body).map(Into::into),
+        [LAYOUT_VERSION, body @ ..] => Ok(decode(body)?),
+        [legacy::LAYOUT_VERSION, body @ ..] => Ok(decode::<Legacy>(body)?.into()),
         other => Err(Error::Malformed(format!(
             "a checkpoint record has layout version {:?}; this client reads versions up to {LAYOUT_VERSION}",
             other.first()

@@ -22,7 +22,7 @@ pub(crate) fn encode_record(record: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     match bytes {
-        [FORMAT_VERSION, body @ ..] => decode(body),
+        [FORMAT_VERSION, body @ ..] => Ok(decode(body)?),
         _ => Err(Error::Malformed(format!(
             "a checkpoint record or handle has format version {:?}; this client reads version {FORMAT_VERSION}",
             bytes.first()

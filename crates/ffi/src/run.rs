@@ -91,7 +91,8 @@ fn convert_options(options: Options) -> Result<(SessionOptions, usize)> {
 pub(crate) fn connect_pool(path: Option<&str>, options: Options) -> Result<Blocking<Pool>> {
     let path = path.map(PathBuf::from).or_else(|| std::env::var_os("EPOCHSTORE_POOL").map(PathBuf::from));
     let path = path.ok_or_else(|| reject_argument("no pool_file is given, and EPOCHSTORE_POOL is not set"))?;
-    let (pool_file, (options, thread_count)) = (PoolFile::load(&path)?, convert_options(options)?);
+    let (pool_file, (options, thread_count)) =
+        (PoolFile::load(&path).map_err(epochstore_client::Error::from)?, convert_options(options)?);
     claim_process();
     Ok(Blocking::connect_with_threads(pool_file, options, thread_count)?)
 }

@@ -66,7 +66,7 @@ impl From<Error> for Failure {
             Error::AlreadyExists(_) => EPOCHSTORE_ERROR_ALREADY_EXISTS,
             Error::PermissionDenied(_) => EPOCHSTORE_ERROR_PERMISSION_DENIED,
             Error::NoSpace(_) => EPOCHSTORE_ERROR_NO_SPACE,
-            Error::Unavailable(_) | Error::Disconnected { .. } => EPOCHSTORE_ERROR_UNAVAILABLE,
+            Error::Unavailable(_) => EPOCHSTORE_ERROR_UNAVAILABLE,
             Error::DataUnreadable(_) => EPOCHSTORE_ERROR_DATA_UNREADABLE,
             Error::OutcomeUnknown(_) => EPOCHSTORE_ERROR_OUTCOME_UNKNOWN,
             Error::EpochReclaimed { .. } => EPOCHSTORE_ERROR_RECLAIMED,
@@ -75,7 +75,7 @@ impl From<Error> for Failure {
             Error::Corrupt(_) | Error::Malformed(_) => EPOCHSTORE_ERROR_CORRUPT,
             Error::Io(_) => EPOCHSTORE_ERROR_IO,
             Error::VersionMismatch(_) => EPOCHSTORE_ERROR_VERSION_MISMATCH,
-            _ => EPOCHSTORE_ERROR_INTERNAL,
+            Error::Internal(_) => EPOCHSTORE_ERROR_INTERNAL,
         };
         Self { code, message: error.to_string() }
     }

@@ -42,6 +42,12 @@ pub enum FileError {
     Store(#[from] Error),
 }
 
+impl From<epochstore_protocol::Error> for FileError {
+    fn from(error: epochstore_protocol::Error) -> Self {
+        Error::from(error).into()
+    }
+}
+
 impl FileError {
     /// Returns the POSIX error number.
     pub fn get_errno(&self) -> c_int {

@@ -156,9 +156,9 @@ pub async fn wait_for_connection(pool_file: &PoolFile, timeout: Duration) -> Res
         let attempt_timeout = timeout.saturating_sub(start_time.elapsed()).max(ATTEMPT_TIMEOUT_MIN);
         let attempt = Pool::connect_with(pool_file.clone(), SessionOptions::default());
         let result = tokio::time::timeout(attempt_timeout, attempt).await.unwrap_or_else(|_| {
-            Err(Error::Unavailable(format!("no server supplied the pool map within timeout={timeout:.1?}")))
+            Err(Error::Unavailable(format!("no server supplied the pool map within timeout={timeout:.1?}")).into())
         });
-        match result {
+        match result.map_err(Error::from) {
             Err(Error::Unavailable(_)) if start_time.elapsed() < timeout => sleep(STATUS_POLL_INTERVAL).await,
             result => return result,
         }

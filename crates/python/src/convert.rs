@@ -14,7 +14,7 @@ pub(crate) fn convert_error(py: Python<'_>, error: Error) -> PyErr {
         Error::AlreadyExists(_) => "AlreadyExistsError",
         Error::PermissionDenied(_) => "PermissionDeniedError",
         Error::NoSpace(_) => "NoSpaceError",
-        Error::Unavailable(_) | Error::Disconnected { .. } => "UnavailableError",
+        Error::Unavailable(_) => "UnavailableError",
         Error::DataUnreadable(_) | Error::Corrupt(_) => "DataUnreadableError",
         Error::OutcomeUnknown(_) => "OutcomeUnknownError",
         Error::EpochReclaimed { .. } => "EpochReclaimedError",
@@ -22,7 +22,7 @@ pub(crate) fn convert_error(py: Python<'_>, error: Error) -> PyErr {
         Error::ConditionFailed(_) => "ConditionFailedError",
         Error::Fenced { .. } => "FencedError",
         Error::VersionMismatch(_) => "VersionMismatchError",
-        _ => "Error",
+        Error::Malformed(_) | Error::Io(_) | Error::Internal(_) => "Error",
     };
     let exception =
         py.import("epochstore.errors").and_then(|module| module.call_method1(class_name, (error.to_string(),)));

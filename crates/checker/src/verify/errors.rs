@@ -1,6 +1,7 @@
 //! Which calls may fail, and which may be slow.
 
 use epochstore_client::{Error, ReadPosition};
+use epochstore_protocol::Error::{GroupNotReady, StaleMap};
 
 use super::violations::Violations;
 use crate::fault_kind::FaultKind;
@@ -34,7 +35,7 @@ pub(super) fn verify_errors(history: &History, violations: &mut Violations) {
                 continue;
             }
             _ if history.is_refusal_injected(operation) => continue,
-            (_, Error::StaleMap { .. } | Error::GroupNotReady { .. }) => Promise::P4,
+            (_, Error::Internal(StaleMap { .. } | GroupNotReady { .. })) => Promise::P4,
             _ => Promise::Availability,
         };
         violations.add_violation(promise, format!("{operation} failed"));

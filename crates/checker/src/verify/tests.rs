@@ -243,7 +243,7 @@ fn errors_are_allowed_only_for_outages_beyond_the_schedule() {
         (false, 1, unreadable.clone(), &[Availability][..]),
         (true, 1, unreadable.clone(), &[]),
         (true, INSPECTOR_CLIENT, unreadable, &[P1]),
-        (true, 1, Error::StaleMap { current: Default::default() }, &[P4]),
+        (true, 1, epochstore_protocol::Error::StaleMap { current: Default::default() }.into(), &[P4]),
         (true, 1, Error::Corrupt(String::new()), &[Availability]),
     ] {
         assert_extension(expected, |builder, _, _| {

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use epochstore_client::Error;
 use epochstore_local_cluster::{ClusterOptions, DEFAULT_SERVER_COUNT, LocalCluster, StartOptions};
+use epochstore_protocol::Error;
 use epochstore_server::parse_size;
 
 use crate::output::{print_line, start_spinner};

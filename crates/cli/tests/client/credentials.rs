@@ -77,7 +77,7 @@ async fn ids_epochs_and_names_do_not_cross_containers() {
             container.hold_lease(LeaseKey { id: 1, secret: 1 }, epoch, LIFETIME).await,
             other.record_checkpoint(&source, RunMarker::Checkpoint, CheckpointId { serial: 1, step: 1 }).await,
         ] {
-            assert!(matches!(result, Err(Error::EpochInFuture { .. })), "{result:?}");
+            assert!(matches!(result, Err(epochstore_client::Error::EpochInFuture { .. })), "{result:?}");
         }
     }
     let unclosed = Snapshot { name: String::new(), epoch: Epoch::from_unix_time(get_unix_time()), expiry_time: None };
@@ -134,7 +134,7 @@ async fn run_commits_and_opens_after_a_reader_has_taken_every_lease() {
     let epoch = container.create_expiring_snapshot("analysis", LIFETIME).await.unwrap().epoch;
     let leases = (0..1250).map(|id| container.hold_lease(LeaseKey { id, secret: 0 }, epoch, LIFETIME));
     let results: Vec<_> = futures::stream::iter(leases).buffered(16).collect().await;
-    assert!(matches!(results.last(), Some(Err(Error::NoSpace(_)))), "{:?}", results.last());
+    assert!(matches!(results.last(), Some(Err(epochstore_client::Error::NoSpace(_)))), "{:?}", results.last());
 
     run.begin_checkpoint(1, CheckpointSelector::Latest).await.unwrap().commit().await.unwrap();
     for run in [run, Run::new(container)] {

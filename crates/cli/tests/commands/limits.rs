@@ -121,6 +121,7 @@ async fn new_job_waits_for_a_slow_reclamation_of_flushed_data() {
         tokio::time::sleep(Duration::from_secs(10)).await;
         let request = PoolRequest::RecordSnapshot { token, container, name: "empty".into(), epoch, lifetime: None };
         let result = session.call_pool(request).await;
+        let result = result.map_err(Error::from);
         assert!(matches!(result, Ok(_) | Err(Error::EpochReclaimed { .. })), "{result:?}");
     };
     tokio::join!(flush_as_new_job(), finish_snapshot).0.unwrap().commit().await.unwrap();

@@ -105,6 +105,7 @@ async fn three_lost_holders_are_an_error_until_one_returns() {
     running.for_each(|index| test.cluster.start_server(index).unwrap());
     test.wait_for_status(|status| status.servers_down == 3 && status.degraded_stripe_count > 0).await;
     let result = test.read_with_timeout(Duration::from_secs(3)).await;
+    let result = result.map_err(Error::from);
     assert!(matches!(result, Err(Error::DataUnreadable(_) | Error::Unavailable(_))), "{:?}", result.map(drop));
     assert!(test.pool.wait_until_settled(Duration::from_secs(1), |_, _| {}).await.is_err());
     test.cluster.start_server(10).unwrap();

@@ -3,12 +3,13 @@
 use std::fmt;
 
 use bytes::Bytes;
-use epochstore_protocol::{CHUNK_BYTES_MAX, ChunkBox, DIMENSION_COUNT_MAX, Error, Result};
+use epochstore_protocol::{CHUNK_BYTES_MAX, ChunkBox, DIMENSION_COUNT_MAX};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 use super::{Coordinates, Selection};
 use crate::support::reject_reply;
+use crate::{Error, Result};
 
 /// Upper bound of a default chunk's size. It is much larger than a typical write, so that few writes span two groups.
 pub const DEFAULT_CHUNK_BYTES: u64 = 16 << 20;

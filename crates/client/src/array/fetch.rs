@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{Result, Span, StridedSpan, StripeLocation, StripeScope, Threshold, define_threshold};
+use epochstore_protocol::{Span, StridedSpan, StripeLocation, StripeScope, Threshold, define_threshold};
 use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
 use futures::FutureExt;
@@ -16,8 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::lookup::{StoredPiece, StripeRead};
 use super::pieces::visit_runs;
 use super::sharing::{round_to_blocks, subtract_ranges};
-use crate::Container;
 use crate::support::reject_reply;
+use crate::{Container, Result};
 
 /// Runs closer than this are fetched as one range. A smaller gap lies in checksum blocks that are read anyway.
 const RANGE_GAP_BYTES_MIN: Threshold<u32> = define_threshold!(BLOCK_BYTES as u32, 1..=64);

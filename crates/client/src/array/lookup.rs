@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    ChunkBox, ChunkRegion, Error, GroupId, InlineStripe, Query, QueryResult, Result, StripeId, StripeLocation,
-    Threshold, VisibleExtent, define_threshold,
+    ChunkBox, ChunkRegion, GroupId, InlineStripe, Query, QueryResult, StripeId, StripeLocation, Threshold,
+    VisibleExtent, define_threshold,
 };
 use foldhash::HashMap;
 
@@ -13,6 +13,7 @@ use super::fetch::Prefetch;
 use super::pieces::{ChunkPiece, Layout};
 use crate::support::reject_reply;
 use crate::view::View;
+use crate::{Error, Result};
 
 /// Upper bound of the regions in one query, so that one extent per region is well within the result limit.
 const QUERY_REGION_COUNT_MAX: Threshold<usize> = define_threshold!(16_384, 1..=8);
@@ -143,7 +144,10 @@ impl Array {
 
 fn bisect_batch(mut pieces: Vec<ChunkPiece>) -> Result<[Vec<ChunkPiece>; 2]> {
     if let [piece] = &pieces[..] {
-        return Ok(piece.bisect().ok_or_else(|| reject_reply(Error::ResultTooLarge))?.map(|half| vec![half]));
+        return Ok(piece
+            .bisect()
+            .ok_or_else(|| reject_reply(epochstore_protocol::Error::ResultTooLarge))?
+            .map(|half| vec![half]));
     }
     let second_half = pieces.split_off(pieces.len() / 2);
     Ok([pieces, second_half])

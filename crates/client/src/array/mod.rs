@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochstore_protocol::{ContainerId, Epoch, Error, GroupId, ObjectId, PoolId, Result, ValueKey};
+use epochstore_protocol::{ContainerId, Epoch, GroupId, ObjectId, PoolId, ValueKey};
 use serde::{Deserialize, Serialize};
 
 pub use self::definition::{ArrayDefinition, DEFAULT_CHUNK_BYTES};
@@ -32,7 +32,7 @@ pub use self::selection::{Coordinates, Selection};
 pub(crate) use self::sharing::SharedFetches;
 pub(crate) use self::write::ArrayWrite;
 use crate::directory::{ArrayRecord, DirectoryEntry};
-use crate::{Container, Versioned};
+use crate::{Container, Error, Result, Versioned};
 
 /// An open array. It stays bound to the array that it was opened as, also if the name is later given to another.
 #[derive(Clone, Debug)]

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use epochstore_protocol::{Epoch, ObjectId, Result, ValueKey};
+use epochstore_protocol::{Epoch, ObjectId, ValueKey};
 
 use super::{Array, ArrayDefinition, ReadAhead, SharedArray};
 use crate::directory::ArrayRecord;
 use crate::object::RESERVED_OBJECT_MIN;
-use crate::{Container, Object, ReadPosition, Versioned};
+use crate::{Container, Object, ReadPosition, Result, Versioned};
 
 /// Part of the stored format.
 const FILE_TREE_OBJECT: ObjectId = ObjectId(RESERVED_OBJECT_MIN.0 + 1);

@@ -1,9 +1,10 @@
 //! Cuts selections into per-chunk pieces, and maps a piece's bytes between two row-major buffers.
 
-use epochstore_protocol::{ChunkBox, ChunkRegion, Error, Result, Span};
+use epochstore_protocol::{ChunkBox, ChunkRegion, Span};
 use smallvec::{SmallVec, smallvec};
 
 use super::{ArrayDefinition, Coordinates, Selection};
+use crate::{Error, Result};
 
 /// Upper bound of the pieces of one operation, which bounds the memory for its metadata.
 const PIECE_COUNT_MAX: u64 = 1 << 20;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{ChunkRegion, Epoch, GroupId, Result, StripeId};
+use epochstore_protocol::{ChunkRegion, Epoch, GroupId, StripeId};
 use foldhash::HashMap;
 use futures::future::join_all;
 use tokio::sync::Mutex;
@@ -13,7 +13,7 @@ use super::fetch::Prefetch;
 use super::lookup::{StoredPiece, StripeRead};
 use super::pieces::ChunkPiece;
 use super::{Array, Selection};
-use crate::{ReadPosition, WindowPlan};
+use crate::{ReadPosition, Result, WindowPlan};
 
 pub(super) struct ArrayPlan {
     selections: Vec<Selection>,

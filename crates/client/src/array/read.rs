@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochstore_protocol::{ChunkRegion, Epoch, Error, Result};
+use epochstore_protocol::{ChunkRegion, Epoch};
 use futures::{StreamExt, stream};
 
 use super::fetch::Sink;
@@ -16,7 +16,7 @@ use super::read_ahead::{ReadAhead, Windows};
 use super::{Array, Selection};
 use crate::support::{add_context, reject_reply};
 use crate::view::{View, retry_read};
-use crate::{ReadPosition, Versioned};
+use crate::{Error, ReadPosition, Result, Versioned};
 
 /// Upper bound of the stripes that one read fetches at once. The session also bounds the bytes of all reads together.
 const STRIPE_CONCURRENCY_MAX: usize = 256;

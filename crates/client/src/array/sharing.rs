@@ -6,9 +6,7 @@
 
 use std::sync::{Arc, Weak};
 
-use epochstore_protocol::{
-    Result, Span, StripeId, StripeLocation, StripeScope, StripeShape, Threshold, define_threshold,
-};
+use epochstore_protocol::{Span, StripeId, StripeLocation, StripeScope, StripeShape, Threshold, define_threshold};
 use epochstore_session::Session;
 use epochstore_stripe::BLOCK_BYTES;
 use foldhash::HashMap;
@@ -17,6 +15,7 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 
 use super::fetch::Fetched;
+use crate::Result;
 
 /// The table is cleared of ended fetches when it has doubled, and has at least this many stripes.
 const SWEEP_STRIPE_COUNT_MIN: Threshold<usize> = define_threshold!(1024, 1..=4);

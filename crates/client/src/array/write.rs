@@ -1,11 +1,12 @@
 //! Writes and punches of arrays.
 
 use bytes::Bytes;
-use epochstore_protocol::{Epoch, Mutation, Result};
+use epochstore_protocol::{Epoch, Mutation};
 use epochstore_session::WriteOperation;
 
 use super::pieces::{ChunkPiece, Layout, visit_runs};
 use super::{Array, Selection};
+use crate::Result;
 
 /// A checked, non-empty write.
 pub(crate) struct ArrayWrite {

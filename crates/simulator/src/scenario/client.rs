@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochstore_client::Pool;
-use epochstore_protocol::{Epoch, Error, GroupId, Result, Snapshot};
+use epochstore_client::{Error, Pool, Result};
+use epochstore_protocol::{Epoch, GroupId, Snapshot};
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 

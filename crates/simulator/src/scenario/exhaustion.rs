@@ -3,11 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochstore_client::{Container, Pool, ReadPosition};
+use epochstore_client::{Container, Error, Pool, ReadPosition, Result};
 use epochstore_group::Event;
 use epochstore_protocol::{
-    self as protocol, ContainerOptions, Epoch, Error, NAME_BYTES_MAX, ObjectId, PoolRequest, Result, ServerId,
-    UsageLevel,
+    self as protocol, ContainerOptions, Epoch, NAME_BYTES_MAX, ObjectId, PoolRequest, ServerId, UsageLevel,
 };
 
 use super::client::Client;

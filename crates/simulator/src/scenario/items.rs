@@ -3,10 +3,11 @@
 use std::rc::Rc;
 
 use epochstore_client::{
-    Array, ArrayDefinition, ArrayHandle, Batch, Container, ContainerHandle, Object, Pool, ReadPosition, Selection,
+    Array, ArrayDefinition, ArrayHandle, Batch, Container, ContainerHandle, Error, Object, Pool, ReadPosition, Result,
+    Selection,
 };
 use epochstore_placement::{locate_chunk, locate_dkey};
-use epochstore_protocol::{Epoch, Error, GroupId, Mutation, ObjectId, Result, ValueKey};
+use epochstore_protocol::{Epoch, GroupId, Mutation, ObjectId, ValueKey};
 use epochstore_session::{Write, WriteOperation};
 
 use super::data::{
@@ -140,7 +141,7 @@ impl Items {
             is_idempotent: false,
             operations: operations.collect(),
         };
-        self.finish_write(write, self.container.get_pool().get_session().write(request).await)
+        self.finish_write(write, self.container.get_pool().get_session().write(request).await.map_err(Error::from))
     }
 
     /// Reads `regions` at `epoch`, or else at the latest state, with one call for each kind of item.

@@ -39,9 +39,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_client::Pool;
+use epochstore_client::{Error, Pool};
 use epochstore_group::{HostOptions, MemoryBudget};
-use epochstore_protocol::{ContainerOptions, Error, Redundancy, ServerId, TinyThresholds, set_thread_thresholds};
+use epochstore_protocol::{ContainerOptions, Redundancy, ServerId, TinyThresholds, set_thread_thresholds};
 use futures::executor::LocalPool;
 use rand::Rng;
 use rand::rngs::StdRng;

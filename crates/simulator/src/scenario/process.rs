@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use epochstore_client::{Pool, PoolFile, SessionOptions};
-use epochstore_protocol::{Error, Result, ServerId};
+use epochstore_client::{Error, Pool, PoolFile, Result, SessionOptions};
+use epochstore_protocol::ServerId;
 use futures::FutureExt;
 use tokio::runtime::{Builder, EnterGuard, Handle, Runtime};
 use tokio::sync::Notify;

@@ -3,9 +3,8 @@
 use std::cell::RefMut;
 use std::rc::Rc;
 
-use epochstore_client::{Pool, Selection};
+use epochstore_client::{Error, Pool, Result, Selection};
 use epochstore_dataset::{CheckpointSelector, CheckpointWriter, DataType, MemoryLayout, Run, VariableDefinition};
-use epochstore_protocol::{Error, Result};
 use futures::FutureExt;
 use futures::future::{join, join_all, try_join_all};
 

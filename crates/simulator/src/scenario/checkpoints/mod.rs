@@ -8,9 +8,9 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochstore_client::Pool;
+use epochstore_client::{Error, Pool, Result};
 use epochstore_dataset::{CheckpointInfo, CheckpointSelector, MemoryLayout, Run};
-use epochstore_protocol::{ContainerOptions, Error, Result};
+use epochstore_protocol::ContainerOptions;
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
 

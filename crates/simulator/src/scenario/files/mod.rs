@@ -10,9 +10,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochstore_client::Pool;
+use epochstore_client::{Error, Pool};
 use epochstore_files::{CACHE_LIFETIME, Creator, File, FileError, FileSystem, NewNode, Node, Result};
-use epochstore_protocol::Error;
 
 use self::model::{Change, FileHistory, Observation, Outcome, Update, get_fill_byte};
 use super::exhaustion::is_refusal_explained;
