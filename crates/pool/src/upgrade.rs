@@ -71,8 +71,9 @@ async fn poll_servers(credential: &Credential, addresses: &[String], membership:
         let mut counts = ReleaseCounts::default();
         while let Some((address, result)) = probes.next().await {
             match result {
-                Ok(true) => return,
-                Ok(false) => drop(counts.upgraded_addresses.insert(address)),
+                Ok(UpgradeState::Converted) => return,
+                Ok(UpgradeState::Waiting) => drop(counts.waiting_addresses.insert(address)),
+                Ok(UpgradeState::Empty) => counts.empty_count += 1,
                 Err(error @ Error::VersionMismatch(_)) => {
                     counts.mismatch_count += 1;
                     if !std::mem::replace(&mut is_mismatch_logged, true) {
@@ -89,30 +90,43 @@ async fn poll_servers(credential: &Credential, addresses: &[String], membership:
     }
 }
 
-/// Fails unless the server at `address` runs this release. Returns whether it has converted its directories.
-async fn probe_server(credential: &Credential, address: &str) -> Result<bool> {
+/// The state of a server that runs this release.
+enum UpgradeState {
+    Waiting,
+    Converted,
+    /// Its disk has no pool, and so no vote.
+    Empty,
+}
+
+/// Fails unless the server at `address` runs this release.
+async fn probe_server(credential: &Credential, address: &str) -> Result<UpgradeState> {
     let connector = Connector::new(credential.clone());
     call_peer::<()>(&connector, address, &PeerRequest::Ping, PROBE_TIMEOUT).await?;
-    // A server with an empty disk answers false, and a waiting one refuses.
     let request = PeerRequest::Inspect { address: address.to_owned() };
-    Ok(call_peer(&connector, address, &request, PROBE_TIMEOUT).await.unwrap_or(false))
+    match call_peer(&connector, address, &request, PROBE_TIMEOUT).await {
+        Ok(true) => Ok(UpgradeState::Converted),
+        Ok(false) => Ok(UpgradeState::Empty),
+        Err(Error::Unavailable(_)) => Ok(UpgradeState::Waiting),
+        Err(error) => Err(error),
+    }
 }
 
 /// The answers of one round.
 #[derive(Default)]
 struct ReleaseCounts<'a> {
-    upgraded_addresses: BTreeSet<&'a str>,
+    waiting_addresses: BTreeSet<&'a str>,
+    empty_count: usize,
     mismatch_count: usize,
 }
 
 impl ReleaseCounts<'_> {
     /// The converted servers must be able to elect a leader, and to serve without those that keep another release.
     fn permits_conversion(&self, server_count: usize, membership: &Membership) -> bool {
-        let is_upgraded =
-            |id| membership.get_node(&id).is_some_and(|host| self.upgraded_addresses.contains(&*host.address));
-        2 * self.upgraded_addresses.len() > server_count
+        let is_waiting =
+            |id| membership.get_node(&id).is_some_and(|host| self.waiting_addresses.contains(&*host.address));
+        2 * (self.waiting_addresses.len() + self.empty_count) > server_count
             && self.mismatch_count <= PARITY_FRAGMENT_COUNT
-            && is_quorum(membership, is_upgraded)
+            && is_quorum(membership, is_waiting)
     }
 }
 
@@ -167,13 +181,14 @@ mod tests {
             |id: u64| (id, VoterHost { address: addresses[id as usize].clone(), ..VoterHost::default() });
         let voters = openraft::Membership::new(vec![(0..5).collect()], BTreeMap::from_iter((0..5).map(create_voter)));
         let membership = Membership::new(None, voters.unwrap());
-        let permits_conversion = |upgraded: Range<usize>, mismatch_count| {
-            let upgraded_addresses = addresses[upgraded].iter().map(String::as_str).collect();
-            ReleaseCounts { upgraded_addresses, mismatch_count }.permits_conversion(addresses.len(), &membership)
+        let permits_conversion = |waiting: Range<usize>, empty_count, mismatch_count| {
+            let waiting_addresses = addresses[waiting].iter().map(String::as_str).collect();
+            ReleaseCounts { waiting_addresses, empty_count, mismatch_count }
+                .permits_conversion(addresses.len(), &membership)
         };
-        assert!(permits_conversion(2..9, 2));
-        assert!(!permits_conversion(2..8, 0), "half of the servers");
-        assert!(!permits_conversion(3..12, 0), "two of five voters");
-        assert!(!permits_conversion(0..9, 3), "three servers of another release");
+        assert!(permits_conversion(2..8, 1, 2));
+        assert!(!permits_conversion(2..8, 0, 0), "half of the servers");
+        assert!(!permits_conversion(3..12, 3, 0), "three of five voters have empty disks");
+        assert!(!permits_conversion(0..9, 0, 3), "three servers of another release");
     }
 }

@@ -1,5 +1,6 @@
 //! Keeps directories of an earlier disk format unchanged until the pool moves to this release.
 
+use std::iter::from_fn;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -11,7 +12,9 @@ use epochstore_transport::PoolFile;
 
 use crate::ServerConfig;
 
-/// A device counts as hung if it takes this much longer than the others to return its superblock.
+/// A device counts as hung if it has not returned its superblock after this long. While no device has returned one, a wrong
+/// verdict would convert a slow one too early, so the timeout is longer than that of recovery.
+const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Blocks until the server may open its directories, which converts them. It writes nothing.
@@ -45,7 +48,31 @@ fn read_formats(config: &ServerConfig, pool: PoolId) -> impl Iterator<Item = (Pa
             sender.send(read_directory_format(&directory, pool).map(|format| (directory, format)))
         });
     }
-    drop(sender);
-    let first = receiver.recv().ok();
-    first.into_iter().chain(std::iter::from_fn(move || receiver.recv_timeout(READ_TIMEOUT).ok())).flatten()
+    receive_results(receiver, FIRST_READ_TIMEOUT, READ_TIMEOUT)
+}
+
+/// Yields the results that are not `None`. `timeout` applies once there has been one.
+fn receive_results<T>(
+    receiver: mpsc::Receiver<Option<T>>,
+    first_timeout: Duration,
+    timeout: Duration,
+) -> impl Iterator<Item = T> {
+    let first = from_fn(|| receiver.recv_timeout(first_timeout).ok()).flatten().next();
+    first.into_iter().chain(from_fn(move || receiver.recv_timeout(timeout).ok()).flatten())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_directory_does_not_shorten_the_wait_for_a_slow_one() {
+        let (sender, receiver) = mpsc::channel();
+        sender.send(None).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(50));
+            sender.send(Some(3))
+        });
+        assert!(receive_results(receiver, FIRST_READ_TIMEOUT, Duration::ZERO).eq([3]));
+    }
 }
