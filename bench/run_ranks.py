@@ -27,7 +27,7 @@ from ranks_servers import CODING_OVERHEAD, Servers
 from soak_pool import Record, start_pool
 from suite_systems import BENCH_DIRECTORY, GIBIBYTE, measure_disk, run_command
 
-WORKLOADS = ["blocks", "records", "particles", "mixed", "scattered"]
+WORKLOADS = ["blocks", "records", "particles", "mixed", "scattered", "staggered"]
 # 1,061,208 and 64,000 bytes are blocks with edges of 51 and 20 elements.
 CASES = {
     "large": "--servers 36 --ranks 216 --variables 36 --piece-bytes 1061208 --restart-ranks 125",

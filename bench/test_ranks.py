@@ -22,6 +22,7 @@ from suite_systems import BENCH_DIRECTORY, run_command
 
 JOB_ARGUMENTS = "--ranks 4 --restart-ranks 3 --variables 5 --piece-bytes 8000 --record-bytes 80 --idle-seconds 0"
 CHECKPOINT_BYTES = 4 * 5 * 8000
+UNEVEN_CHECKPOINT_BYTES = {"mixed": 4 * (3 * 8000 + 800 + 80), "staggered": 8 * 12 * (97 * 12 + 64 * 13)}
 
 
 class RankBenchmarkTest(unittest.TestCase):
@@ -44,7 +45,7 @@ class RankBenchmarkTest(unittest.TestCase):
             with self.subTest(workload):
                 flags = "--root-defines --zero-copy" if index % 2 else ""
                 result = self.run_benchmark(f"--workload {workload} --container {workload} --attributes 2 {flags}")
-                expected_bytes = 4 * (3 * 8000 + 800 + 80) if workload == "mixed" else CHECKPOINT_BYTES
+                expected_bytes = UNEVEN_CHECKPOINT_BYTES.get(workload, CHECKPOINT_BYTES)
                 self.assertEqual(result["restart"]["verified_bytes"], expected_bytes)
 
     def test_readers_retention_kill_and_degraded_restart(self) -> None:

@@ -9,6 +9,9 @@
 // The ratios of the longest range to the shortest.
 enum { PARTICLE_LENGTH_RATIO = 64, SCATTERED_LENGTH_RATIO = 1024 };
 
+// Of each VARIABLE_CYCLE_LENGTH staggered variables, VOLUME_COUNT have LEVEL_COUNT levels, and the others one.
+enum { LEVEL_COUNT = 32, VARIABLE_CYCLE_LENGTH = 16, VOLUME_COUNT = 5 };
+
 typedef piece decomposition(int64_t variable, int64_t rank);
 
 static workload job;
@@ -79,6 +82,27 @@ static piece decompose_blocks(int64_t variable, int64_t rank) {
     return compute_block(3, rank);
 }
 
+// Ranks own columns. A field on cell faces has one more element in that direction, which the last rank there owns.
+static piece decompose_staggered(int64_t variable, int64_t rank) {
+    int staggered_dimension = variable % 7;
+    int64_t level_count = variable % VARIABLE_CYCLE_LENGTH < VOLUME_COUNT ? LEVEL_COUNT + (staggered_dimension == 0) : 1;
+    piece column = {.dimension_count = 3, .extent_count = 1, .shape = {level_count}, .count = {level_count},
+                    .step = {1, 1, 1}};
+    int64_t writer_grid[2], grid[2], edge_length = MAX(1, lround(sqrt(job.piece_element_count / LEVEL_COUNT)));
+    compute_grid(job.writer_count, 2, writer_grid);
+    compute_grid(job.rank_count, 2, grid);
+    for (int dimension = 2; dimension >= 1; dimension--) {
+        int64_t tile_count = grid[dimension - 1], cell_count = writer_grid[dimension - 1] * edge_length;
+        int64_t index = rank % tile_count, length = cell_count + (staggered_dimension == dimension);
+        int64_t end = index == tile_count - 1 ? length : cell_count * (index + 1) / tile_count;
+        column.shape[dimension] = length;
+        column.start[dimension] = cell_count * index / tile_count;
+        column.count[dimension] = end - column.start[dimension];
+        rank /= tile_count;
+    }
+    return column;
+}
+
 static piece decompose_records(int64_t variable, int64_t rank) {
     (void)variable;
     int64_t record_count = job.writer_count * MAX(1, job.piece_element_count / job.record_element_count);
@@ -113,7 +137,7 @@ void select_workload(workload selected) {
         decomposition *decompose;
     } WORKLOADS[] = {
         {"blocks", decompose_blocks}, {"records", decompose_records},     {"particles", decompose_particles},
-        {"mixed", decompose_mixed},   {"scattered", decompose_scattered},
+        {"mixed", decompose_mixed},   {"scattered", decompose_scattered}, {"staggered", decompose_staggered},
     };
     job = selected;
     for (size_t index = 0; index < sizeof WORKLOADS / sizeof *WORKLOADS; index++)
