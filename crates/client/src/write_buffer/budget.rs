@@ -79,8 +79,8 @@ impl WriteBudget {
             return buffer;
         }
         let start_time = Instant::now();
-        let buffer = self.page_costs.allocate_buffer(length);
-        self.wait_account.lock().record_allocation(start_time.elapsed());
+        let (buffer, processor_time) = self.page_costs.allocate_buffer(length);
+        self.wait_account.lock().record_allocation(start_time.elapsed(), processor_time);
         buffer
     }
 

@@ -10,14 +10,18 @@ use rustix::time::{ClockId, clock_gettime};
 const WAIT_DURATION_MIN: Duration = Duration::from_millis(4);
 /// Waits may lose the time of the allocations divided by this, and one wait more.
 const LOSS_DIVISOR: u32 = 8;
+/// Upper bound of the factor by which an allocation counts as longer on an oversubscribed host.
+const CONTENTION_FACTOR_MAX: f64 = 8.0;
 /// Huge pages that cost less are cheaper than small ones can be.
 const CHEAP_NANOSECONDS_PER_MIB: u64 = 1_000_000;
 
 /// Bounds the time that a caller loses by waiting for a sent block instead of touching a new one.
 #[derive(Default)]
 pub(super) struct WaitAccount {
-    /// The elapsed time of the last allocation, which includes waiting for a processor.
+    /// The elapsed time of the last allocation, which includes waiting for a processor, times the contention factor.
     allocation_duration: Duration,
+    /// The elapsed time and the processor time of the recent allocations.
+    recent_times: (Duration, Duration),
     /// The time of the avoided allocations, and the permitted loss.
     credit: Duration,
     total_wait: Duration,
@@ -29,9 +33,13 @@ impl WaitAccount {
         Some(self.allocation_duration).filter(|&limit| limit >= WAIT_DURATION_MIN && self.total_wait < self.credit)
     }
 
-    pub(super) fn record_allocation(&mut self, duration: Duration) {
-        self.allocation_duration = duration;
-        self.credit += duration / LOSS_DIVISOR;
+    /// Where many threads wait for each processor, a first touch also delays those that send the earlier blocks. A rank
+    /// that shares its core only with its own background thread has a factor of 1.
+    pub(super) fn record_allocation(&mut self, duration: Duration, processor_time: Duration) {
+        self.recent_times = (self.recent_times.0 / 2 + duration, self.recent_times.1 / 2 + processor_time);
+        let thread_count = self.recent_times.0.div_duration_f64(self.recent_times.1.max(Duration::from_nanos(1)));
+        self.allocation_duration = duration.mul_f64((thread_count - 1.0).clamp(1.0, CONTENTION_FACTOR_MAX));
+        self.credit += self.allocation_duration / LOSS_DIVISOR;
     }
 
     pub(super) fn record_wait(&mut self, duration: Duration, is_successful: bool) {
@@ -55,13 +63,13 @@ pub(super) struct PageCosts {
 }
 
 impl PageCosts {
-    /// Returns a new buffer of at least 1 MiB, with the pages that were cheaper.
-    pub(super) fn allocate_buffer(&self, length: usize) -> Buffer {
+    /// Returns a new buffer of at least 1 MiB, with the pages that were cheaper, and the processor time that it took.
+    pub(super) fn allocate_buffer(&self, length: usize) -> (Buffer, Duration) {
         let (page_size, start_time) = (self.choose_page_size(), read_thread_time());
         let buffer = Buffer::allocate_new(length, page_size);
         let duration = read_thread_time().saturating_sub(start_time);
         self.record_cost(page_size, duration.as_nanos() as u64 / (length >> 20) as u64);
-        buffer
+        (buffer, duration)
     }
 
     fn choose_page_size(&self) -> PageSize {
@@ -98,7 +106,7 @@ mod tests {
                     continue;
                 }
             }
-            account.record_allocation(ALLOCATION_DURATION);
+            account.record_allocation(ALLOCATION_DURATION, ALLOCATION_DURATION / 2);
             (total_duration, allocation_count) = (total_duration + ALLOCATION_DURATION, allocation_count + 1);
         }
         (total_duration, allocation_count)
@@ -111,6 +119,15 @@ mod tests {
         let (total_duration, allocation_count) = obtain_blocks(&mut account, Duration::MAX);
         assert_eq!(allocation_count, 64);
         assert!(total_duration <= ALLOCATION_DURATION * (64 + 64 / LOSS_DIVISOR + 2), "{total_duration:?}");
+    }
+
+    #[test]
+    fn only_an_oversubscribed_host_waits_longer_than_an_allocation() {
+        for (thread_count, expected_factor) in [(1, 1), (2, 1), (4, 3), (100, 8)] {
+            let mut account = WaitAccount::default();
+            account.record_allocation(ALLOCATION_DURATION, ALLOCATION_DURATION / thread_count);
+            assert_eq!(account.get_wait_limit(), Some(ALLOCATION_DURATION * expected_factor));
+        }
     }
 
     #[test]
