@@ -79,6 +79,7 @@ impl StreamedCheckpoint {
         decomposition: &Decomposition,
         mut destination: Destination<'_>,
     ) -> Result<()> {
+        self.record_size(variable, decomposition);
         let (planner, pending) = self.record_get(variable, decomposition);
         if let Some((window, index)) = pending {
             match window.wait_for_bytes().await {
@@ -95,6 +96,12 @@ impl StreamedCheckpoint {
             }
         }
         destination.run_plan(&planner, planner.plan_read(variable).await?, &self.limit).await
+    }
+
+    /// Tells the limit about a get.
+    pub(super) fn record_size(&self, variable: u32, decomposition: &Decomposition) {
+        let element_bytes = self.index.get_variable(variable).definition.get_element_bytes() as u64;
+        self.limit.record_get(variable, decomposition.get_element_count() * element_bytes);
     }
 
     /// Takes the get from the window, and starts the reads that are now predicted.

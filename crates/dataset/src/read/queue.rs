@@ -189,6 +189,7 @@ impl Worker {
         let Storage::Streams(checkpoint, variable) = &get.variable.storage else {
             return get.variable.run_get(&get.request, get.output.get_bytes()).await.map(|()| Vec::new());
         };
+        checkpoint.record_size(*variable, &get.request.decomposition);
         let planner = self.planners.find_planner(&checkpoint.index, &get.request.decomposition);
         let (plan, limit) = (planner.plan_read(*variable).await?, checkpoint.limit.clone());
         if plan.remainder.is_some() {
