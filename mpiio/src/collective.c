@@ -14,7 +14,6 @@ enum { WINDOW_BYTES_MIN = 1 << 20, WINDOW_BYTES_MAX = 4 << 20 };
 enum { SPARSENESS_MAX = 1024 };
 // An aggregator reads across gaps of up to this size.
 enum { READ_GAP_BYTES_MAX = 4096 };
-enum { LAYOUT_TAG, DATA_TAG };
 
 // The part of this rank's transfer that lies in one aggregator's window.
 typedef struct {
@@ -26,6 +25,12 @@ typedef struct {
     char *packed;
     MPI_Request layout_request, data_request;
 } transfer_part;
+
+// The part of another rank's transfer that lies in this rank's window.
+typedef struct {
+    int peer;
+    byte_layout layout;
+} peer_part;
 
 typedef struct {
     file_transfer *transfer;
@@ -59,8 +64,8 @@ static bool start_part(exchange_state *state, transfer_part *part) {
     part->packed = resize_array(NULL, layout.size, 1);
     state->assigned_bytes += layout.size;
 
-    PMPI_Isend(layout.entries, layout.entry_count * sizeof *layout.entries, MPI_BYTE, aggregator, LAYOUT_TAG,
-               communicator, &part->layout_request);
+    PMPI_Issend(layout.entries, layout.entry_count * sizeof *layout.entries, MPI_BYTE, aggregator, LAYOUT_TAG,
+                communicator, &part->layout_request);
     if (transfer->is_write) {
         copy_packed_bytes(transfer, start, layout.size, part->packed);
         PMPI_Isend(part->packed, layout.size, MPI_BYTE, aggregator, DATA_TAG, communicator, &part->data_request);
@@ -73,7 +78,6 @@ static bool start_part(exchange_state *state, transfer_part *part) {
 static void finish_part(file_transfer *transfer, transfer_part *part) {
     MPI_Status status;
     int byte_count = part->layout.size;
-    PMPI_Wait(&part->layout_request, MPI_STATUS_IGNORE);
     PMPI_Wait(&part->data_request, &status);
     if (!transfer->is_write) {
         // The aggregator omits the bytes beyond the end of the file.
@@ -85,20 +89,49 @@ static void finish_part(file_transfer *transfer, transfer_part *part) {
     free_layout(&part->layout);
 }
 
-static byte_layout receive_layout(MPI_Comm communicator, int source, int entry_count) {
+static byte_layout receive_layout(MPI_Comm communicator, const MPI_Status *status) {
+    int source = status->MPI_SOURCE, byte_count;
+    PMPI_Get_count(status, MPI_BYTE, &byte_count);
+    size_t entry_count = byte_count / sizeof(layout_entry);
     layout_entry *entries = resize_array(NULL, entry_count, sizeof *entries), *last = &entries[entry_count - 1];
-    PMPI_Recv(entries, entry_count * sizeof *entries, MPI_BYTE, source, LAYOUT_TAG, communicator, MPI_STATUS_IGNORE);
+    PMPI_Recv(entries, byte_count, MPI_BYTE, source, LAYOUT_TAG, communicator, MPI_STATUS_IGNORE);
     return (byte_layout){entries, entry_count, entry_count, last->position + last->span.length * last->span.count, 0};
 }
 
-// Returns the union of `layouts`, and of the gaps in it that have at most `gap_bytes_max` bytes.
-static byte_layout merge_layouts(const byte_layout *layouts, int layout_count, int64_t window_bytes,
-                                 int64_t gap_bytes_max) {
+// Collective. Returns the count of the parts that the ranks send to this one, and stores them in `peer_parts`.
+//
+// A rank enters a barrier once its own layouts have been received, and receives until that barrier ends. Unlike an
+// MPI_Alltoall of counts, this costs nothing for the pairs of ranks that exchange no data.
+static int receive_parts(MPI_Comm communicator, transfer_part *parts, int part_count, peer_part **peer_parts) {
+    MPI_Request barrier = MPI_REQUEST_NULL;
+    int peer_count = 0, capacity = 0;
+    for (int sent_count = 0, is_complete = false; !is_complete;) {
+        MPI_Status status;
+        int is_ready;
+        PMPI_Iprobe(MPI_ANY_SOURCE, LAYOUT_TAG, communicator, &is_ready, &status);
+        if (is_ready) {
+            if (peer_count == capacity)
+                *peer_parts = resize_array(*peer_parts, capacity = 2 * capacity + 1, sizeof **peer_parts);
+            (*peer_parts)[peer_count++] = (peer_part){status.MPI_SOURCE, receive_layout(communicator, &status)};
+        } else if (sent_count < part_count) {
+            do PMPI_Test(&parts[sent_count].layout_request, &is_ready, MPI_STATUS_IGNORE);
+            while (is_ready && ++sent_count < part_count);
+        } else if (barrier == MPI_REQUEST_NULL) {
+            PMPI_Ibarrier(communicator, &barrier);
+        } else {
+            PMPI_Test(&barrier, &is_complete, MPI_STATUS_IGNORE);
+        }
+    }
+    return peer_count;
+}
+
+// Returns the union of `parts`, and of the gaps in it that have at most `gap_bytes_max` bytes.
+static byte_layout merge_layouts(const peer_part *parts, int part_count, int64_t window_bytes, int64_t gap_bytes_max) {
     // One flag for each byte of the window, and a final zero that ends the last run.
     char *flags = memset(resize_array(NULL, window_bytes + 1, 1), 0, window_bytes + 1);
-    for (const byte_layout *layout = layouts; layout < layouts + layout_count; layout++) {
-        for (size_t index = 0; index < layout->entry_count; index++) {
-            byte_span span = layout->entries[index].span;
+    for (const peer_part *part = parts; part < parts + part_count; part++) {
+        for (size_t index = 0; index < part->layout.entry_count; index++) {
+            byte_span span = part->layout.entries[index].span;
             for (int64_t run = 0; run < span.count; run++)
                 memset(flags + span.offset + run * span.stride, 1, span.length);
         }
@@ -129,13 +162,12 @@ static void exchange_data(const file_transfer *window, int peer, byte_layout lay
     PMPI_Send(packed, byte_count, MPI_BYTE, peer, DATA_TAG, communicator);
 }
 
-// Transfers this rank's window, of which rank `i` selects `layouts[i]`. It completes all messages even after an error.
+// Transfers the `parts` of this rank's window. It completes all messages even after an error.
 // Its blocking calls cannot deadlock, because every rank has already started the matching ones.
-static int transfer_window(const exchange_state *state, const byte_layout *layouts) {
+static int transfer_window(const exchange_state *state, const peer_part *parts, int part_count) {
     pool_file *file = state->transfer->file;
     bool is_write = state->transfer->is_write;
-    byte_layout merged =
-        merge_layouts(layouts, file->rank_count, state->window_bytes, is_write ? 0 : READ_GAP_BYTES_MAX);
+    byte_layout merged = merge_layouts(parts, part_count, state->window_bytes, is_write ? 0 : READ_GAP_BYTES_MAX);
     char *data = resize_array(NULL, state->window_bytes, 1), *packed = resize_array(NULL, merged.size, 1);
     file_view view = {.displacement = state->round_offset + file->rank * state->window_bytes,
                       .ascending_bytes = merged.size,
@@ -150,10 +182,8 @@ static int transfer_window(const exchange_state *state, const byte_layout *layou
     int error = is_write ? MPI_SUCCESS : read_view(&window);
     bool is_short = !is_write && window.transferred_bytes < merged.size;
     int64_t end_offset = is_short ? find_span(&merged, window.transferred_bytes, 1).offset : INT64_MAX;
-    for (int index = 0; index < file->rank_count; index++) {
-        int peer = (file->rank + index) % file->rank_count;
-        if (layouts[peer].size > 0) exchange_data(&window, peer, layouts[peer], end_offset, packed);
-    }
+    for (const peer_part *part = parts; part < parts + part_count; part++)
+        exchange_data(&window, part->peer, part->layout, end_offset, packed);
     if (is_write) error = write_view(&window);
     free(packed);
     free(data);
@@ -161,36 +191,19 @@ static int transfer_window(const exchange_state *state, const byte_layout *layou
     return error;
 }
 
-// `entry_counts[i]` is the length of the layout that rank `i` sends.
-static int serve_parts(const exchange_state *state, const int *entry_counts) {
-    const pool_file *file = state->transfer->file;
-    byte_layout *layouts = resize_array(NULL, file->rank_count, sizeof *layouts);
-    bool has_parts = false;
-    for (int peer = 0; peer < file->rank_count; peer++) {
-        layouts[peer] =
-            entry_counts[peer] ? receive_layout(file->communicator, peer, entry_counts[peer]) : (byte_layout){0};
-        has_parts |= entry_counts[peer] > 0;
-    }
-    int error = has_parts ? transfer_window(state, layouts) : MPI_SUCCESS;
-    for (int peer = 0; peer < file->rank_count; peer++) free_layout(&layouts[peer]);
-    free(layouts);
-    return error;
-}
-
 static int run_round(exchange_state *state) {
-    const pool_file *file = state->transfer->file;
-    transfer_part *parts = resize_array(NULL, file->rank_count, sizeof *parts), *parts_end = parts;
-    int *entry_counts = resize_array(NULL, file->rank_count, sizeof *entry_counts);
-    memset(entry_counts, 0, file->rank_count * sizeof *entry_counts);
-    for (; start_part(state, parts_end); parts_end++)
-        entry_counts[parts_end->aggregator] = parts_end->layout.entry_count;
-    // MPI_IN_PLACE would make some libraries exchange with one rank at a time.
-    int *received_counts = resize_array(NULL, file->rank_count, sizeof *received_counts);
-    PMPI_Alltoall(entry_counts, 1, MPI_INT, received_counts, 1, MPI_INT, file->communicator);
-    int error = serve_parts(state, received_counts);
-    for (transfer_part *part = parts; part < parts_end; part++) finish_part(state->transfer, part);
-    free(received_counts);
-    free(entry_counts);
+    transfer_part *parts = NULL, part;
+    int part_count = 0, capacity = 0;
+    while (start_part(state, &part)) {
+        if (part_count == capacity) parts = resize_array(parts, capacity = 2 * capacity + 1, sizeof *parts);
+        parts[part_count++] = part;
+    }
+    peer_part *peer_parts = NULL;
+    int peer_count = receive_parts(state->transfer->file->communicator, parts, part_count, &peer_parts);
+    int error = peer_count > 0 ? transfer_window(state, peer_parts, peer_count) : MPI_SUCCESS;
+    for (int index = 0; index < peer_count; index++) free_layout(&peer_parts[index].layout);
+    for (int index = 0; index < part_count; index++) finish_part(state->transfer, &parts[index]);
+    free(peer_parts);
     free(parts);
     return error;
 }

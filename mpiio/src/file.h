@@ -28,6 +28,9 @@ typedef struct {
 // Which calls may have writes in a handle's queue: none, only blocking collective ones, or any.
 typedef enum { QUEUE_EMPTY, QUEUE_COLLECTIVE, QUEUE_INDEPENDENT } queue_state;
 
+// The tags of the messages on a file's communicator.
+enum { LAYOUT_TAG, DATA_TAG, SUMMARY_TAG };
+
 typedef struct pool_file {
     bool is_open;
     LIST_ENTRY(pool_file) list_entry;

@@ -120,29 +120,30 @@ static int find_or_add_connection(const file_location *location, int flags, epoc
     for (tree_connection *connection = connections; connection; connection = connection->next) {
         if (connection->location.kind == location->kind && strcmp(connection->location.tree, location->tree) == 0) {
             *file_system = connection->file_system;
-            return MPI_SUCCESS;
+            return EPOCHSTORE_OK;
         }
     }
-    RETURN_IF_ERROR(convert_error(location->kind == LOCATION_MOUNTED
-                                      ? epochstore_open_mounted_file_system(NULL, location->tree, file_system)
-                                      : epochstore_open_file_system(NULL, location->tree, NULL, flags, file_system)));
+    int status = location->kind == LOCATION_MOUNTED
+                     ? epochstore_open_mounted_file_system(NULL, location->tree, file_system)
+                     : epochstore_open_file_system(NULL, location->tree, NULL, flags, file_system);
+    if (status != EPOCHSTORE_OK) return status;
     tree_connection *connection = resize_array(NULL, 1, sizeof *connection);
     *connection = (tree_connection){connections, *location, *file_system};
     connections = connection;
-    return MPI_SUCCESS;
+    return EPOCHSTORE_OK;
 }
 
 int connect_to_tree(const file_location *location, int flags, epochstore_handle *file_system) {
     pthread_mutex_lock(&connections_mutex);
-    int error = find_or_add_connection(location, flags, file_system);
+    int status = find_or_add_connection(location, flags, file_system);
     pthread_mutex_unlock(&connections_mutex);
-    return error;
+    return status;
 }
 
 int delete_file(const char *name) {
     file_location location;
     epochstore_handle file_system;
     RETURN_IF_ERROR(resolve_location(name, &location));
-    RETURN_IF_ERROR(connect_to_tree(&location, 0, &file_system));
+    RETURN_IF_ERROR(convert_error(connect_to_tree(&location, 0, &file_system)));
     return convert_error(epochstore_remove_file(file_system, location.path));
 }

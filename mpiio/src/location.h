@@ -25,7 +25,8 @@ size_t get_original_length(const char *name);
 // Sets `location->kind` even after an error, which only a name in the pool can cause.
 int resolve_location(const char *name, file_location *location);
 
-// Returns this process's connection to the tree, which stays open. `flags` is 0 or EPOCHSTORE_CREATE.
+// Stores this process's connection to the tree, which stays open. `flags` is 0 or EPOCHSTORE_CREATE. Returns a status of
+// the C library, and prints nothing.
 int connect_to_tree(const file_location *location, int flags, epochstore_handle *file_system);
 
 // Deletes the file that has the prefixed `name`.

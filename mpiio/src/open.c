@@ -1,5 +1,6 @@
 // Opens, syncs, closes and deletes files.
 
+#include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -37,8 +38,8 @@ static int create_parent_directories(epochstore_handle file_system, file_locatio
 static int open_and_export(pool_file *file, open_result *result) {
     int mode = file->access_mode, flags = mode & MPI_MODE_RDONLY ? 0 : EPOCHSTORE_FILE_WRITE;
     RETURN_IF_ERROR(check_access_mode(mode));
-    RETURN_IF_ERROR(
-        connect_to_tree(&result->location, mode & MPI_MODE_CREATE ? EPOCHSTORE_CREATE : 0, &file->file_system));
+    RETURN_IF_ERROR(convert_error(
+        connect_to_tree(&result->location, mode & MPI_MODE_CREATE ? EPOCHSTORE_CREATE : 0, &file->file_system)));
     if (mode & MPI_MODE_CREATE) {
         flags |= mode & MPI_MODE_EXCL ? EPOCHSTORE_FILE_EXCLUSIVE : EPOCHSTORE_FILE_CREATE;
         if (result->location.kind == LOCATION_PREFIXED) {
@@ -59,7 +60,7 @@ static int attach_file(pool_file *file, const open_result *result) {
         return report_error(MPI_ERR_NOT_SAME, "amode is %#x on rank %d but %#x on rank 0", file->access_mode,
                             file->rank, result->access_mode);
     }
-    RETURN_IF_ERROR(connect_to_tree(&result->location, 0, &file->file_system));
+    RETURN_IF_ERROR(convert_error(connect_to_tree(&result->location, 0, &file->file_system)));
     file->path = strcpy(resize_array(NULL, strlen(result->location.path) + 1, 1), result->location.path);
     file->known_size = result->size;
     if (file->access_mode & MPI_MODE_APPEND) file->individual_pointer = file->shared_pointer = result->size;
@@ -87,7 +88,10 @@ static int open_pool_file(MPI_Comm communicator, open_result *result, MPI_File *
     PMPI_File_get_errhandler(MPI_FILE_NULL, &file.error_handler);
     create_view(0, MPI_BYTE, MPI_BYTE, "native", &file.view);
 
+    PMPI_Bcast(result, offsetof(open_result, size), MPI_BYTE, 0, file.communicator);
     if (file.rank == 0 && !result->error) result->error = open_and_export(&file, result);
+    // This overlaps with rank 0's requests. attach_file() repeats it after a failure, such as for a new container.
+    if (file.rank != 0 && !result->error) connect_to_tree(&result->location, 0, &file.file_system);
     PMPI_Bcast(result, sizeof *result, MPI_BYTE, 0, file.communicator);
     int error = result->error ? result->error : attach_file(&file, result);
     error = reduce_error(file.communicator, error ? error : register_file(&file, &entry));

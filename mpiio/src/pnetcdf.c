@@ -29,7 +29,7 @@ static int read_signature(const char *name, char signature[SIGNATURE_BYTES]) {
     file_location location;
     epochstore_handle file_system, file;
     RETURN_IF_ERROR(resolve_location(name, &location));
-    RETURN_IF_ERROR(connect_to_tree(&location, 0, &file_system));
+    RETURN_IF_ERROR(convert_error(connect_to_tree(&location, 0, &file_system)));
     RETURN_IF_ERROR(convert_error(epochstore_open_file(file_system, location.path, 0, 0, &file)));
     epochstore_file_span span = {.length = SIGNATURE_BYTES, .count = 1};
     int error = convert_error(epochstore_read_file(file, &span, 1, signature, NULL));

@@ -7,6 +7,8 @@
 
 #include "interpose.h"
 
+enum { TREE_DEGREE = 16 };
+
 static LIST_HEAD(, pool_file) handles;
 static atomic_bool has_any_queued_writes;
 // Guards `handles`, and the `queue` and `next_handle` of each.
@@ -146,28 +148,41 @@ typedef struct {
     int64_t is_ascending;
 } write_summary;
 
-static void merge_summaries(void *lower_ranks, void *higher_ranks, int *count, MPI_Datatype *type) {
-    (void)type;
-    write_summary *lower = lower_ranks, *higher = higher_ranks;
-    for (int index = 0; index < *count; index++, lower++, higher++) {
-        higher->is_ascending &= lower->is_ascending && lower->accumulated.end <= higher->accumulated.start;
-        higher->error = MAX(lower->error, higher->error);
-        higher->current = merge_ranges(lower->current, higher->current);
-        higher->accumulated = merge_ranges(lower->accumulated, higher->accumulated);
-    }
+static void merge_summaries(write_summary *lower, const write_summary *higher) {
+    lower->is_ascending &= higher->is_ascending && lower->accumulated.end <= higher->accumulated.start;
+    lower->error = MAX(lower->error, higher->error);
+    lower->current = merge_ranges(lower->current, higher->current);
+    lower->accumulated = merge_ranges(lower->accumulated, higher->accumulated);
 }
 
-// The datatype and the operation are freed at once, because MPICH reports those that remain at MPI_Finalize.
-static void reduce_summary(const pool_file *file, write_summary *summary) {
-    MPI_Datatype type;
-    MPI_Op operation;
-    PMPI_Type_contiguous(sizeof *summary / sizeof(int64_t), MPI_INT64_T, &type);
-    PMPI_Type_commit(&type);
-    PMPI_Op_create(merge_summaries, false, &operation);
-    // This library's own PMPI_Allreduce would commit every queue.
-    FIND_NEXT(PMPI_Allreduce)(MPI_IN_PLACE, summary, 1, type, operation, file->communicator);
-    PMPI_Op_free(&operation);
-    PMPI_Type_free(&type);
+// These bypass this library's own functions, which would commit every queue.
+static void send_summary(const pool_file *file, int peer, const write_summary *summary) {
+    FIND_NEXT(PMPI_Send)(summary, sizeof *summary, MPI_BYTE, peer, SUMMARY_TAG, file->communicator);
+}
+
+static write_summary receive_summary(const pool_file *file, int peer) {
+    write_summary summary;
+    FIND_NEXT(PMPI_Recv)(&summary, sizeof summary, MPI_BYTE, peer, SUMMARY_TAG, file->communicator, MPI_STATUS_IGNORE);
+    return summary;
+}
+
+// Reduces along a tree whose subtrees are consecutive ranks. This rank's `summary` covers `stride` of them. For an
+// operation that does not commute, MPI_Allreduce would send log2(rank_count) messages per rank instead of 2.
+static void reduce_summary(const pool_file *file, write_summary *summary, int64_t stride) {
+    if (stride >= file->rank_count) return;
+    int parent = file->rank - file->rank % (stride * TREE_DEGREE);
+    if (parent != file->rank) {
+        send_summary(file, parent, summary);
+        *summary = receive_summary(file, parent);
+        return;
+    }
+    int64_t end = MIN(parent + stride * TREE_DEGREE, file->rank_count);
+    for (int64_t child = parent + stride; child < end; child += stride) {
+        write_summary higher = receive_summary(file, child);
+        merge_summaries(summary, &higher);
+    }
+    reduce_summary(file, summary, stride * TREE_DEGREE);
+    for (int64_t child = parent + stride; child < end; child += stride) send_summary(file, child, summary);
 }
 
 // Collective writes commute unless two ranks write the same byte, so they stay queued and small ones are still packed.
@@ -180,7 +195,7 @@ int order_collective_write(pool_file *file, byte_range range) {
     pthread_mutex_unlock(&order_mutex);
 
     write_summary summary = {error, range, merge_ranges(file->rank_range, range), true};
-    reduce_summary(file, &summary);
+    reduce_summary(file, &summary, 1);
     RETURN_IF_ERROR(summary.error);
     byte_range current = summary.current, queued = file->collective_range;
     if (!summary.is_ascending && current.start < queued.end && queued.start < current.end) {
