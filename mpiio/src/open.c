@@ -88,7 +88,6 @@ static int open_pool_file(MPI_Comm communicator, open_result *result, MPI_File *
     PMPI_File_get_errhandler(MPI_FILE_NULL, &file.error_handler);
     create_view(0, MPI_BYTE, MPI_BYTE, "native", &file.view);
 
-    PMPI_Bcast(result, offsetof(open_result, size), MPI_BYTE, 0, file.communicator);
     if (file.rank == 0 && !result->error) result->error = open_and_export(&file, result);
     // This overlaps with rank 0's requests. attach_file() repeats it after a failure, such as for a new container.
     if (file.rank != 0 && !result->error) connect_to_tree(&result->location, 0, &file.file_system);
@@ -111,12 +110,12 @@ static bool try_open(MPI_Comm communicator, const char *name, int access_mode, M
         is_intercommunicator || PMPI_Comm_rank(communicator, &rank)) {
         return false;
     }
-    open_result result = {.access_mode = access_mode};
+    open_result result = {0};
     if (rank == 0) result.error = resolve_location(name, &result.location);
     if (!result.error) result.error = delete_clobbered_file(name);
-    int is_native = result.location.kind == LOCATION_NATIVE;
-    *error = PMPI_Bcast(&is_native, 1, MPI_INT, 0, communicator);
-    if (!*error && is_native) return false;
+    *error = PMPI_Bcast(&result, offsetof(open_result, location.path), MPI_BYTE, 0, communicator);
+    if (!*error && result.location.kind == LOCATION_NATIVE) return false;
+    result.access_mode = access_mode;
     if (!*error) *error = open_pool_file(communicator, &result, handle);
     return true;
 }

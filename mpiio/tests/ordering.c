@@ -1,6 +1,7 @@
 // Usage: ordering POOL_FILE
 //
 // Tests on 2 ranks that writes take effect in the order of the MPI calls between them, and across a rank's handles.
+// On more ranks it tests only collective writes.
 
 #include <unistd.h>
 
@@ -108,15 +109,15 @@ static void test_file_calls(MPI_File file) {
     CHECK_EQUAL(read_value(file, 0), 1);
 }
 
-// Each rank advances through its own segment, and then overwrites the other's.
+// Each rank advances through its own segment, and then overwrites the next rank's.
 static void test_collective_segments(MPI_File file) {
     enum { SEGMENT_LENGTH = 4 };
     for (int step = 0; step < 2 * SEGMENT_LENGTH; step++) {
-        int index = (rank * SEGMENT_LENGTH + step) % (2 * SEGMENT_LENGTH);
+        int index = (rank * SEGMENT_LENGTH + step) % (rank_count * SEGMENT_LENGTH);
         CHECK_OK(MPI_File_write_at_all(file, index * sizeof step, &step, 1, MPI_INT, MPI_STATUS_IGNORE));
     }
     CHECK_OK(MPI_File_sync(file));
-    for (int index = 0; index < 2 * SEGMENT_LENGTH; index++) {
+    for (int index = rank * SEGMENT_LENGTH; index < (rank + 1) * SEGMENT_LENGTH; index++) {
         CHECK_EQUAL(read_value(file, index), SEGMENT_LENGTH + index % SEGMENT_LENGTH);
     }
 }
@@ -159,8 +160,13 @@ static void test_growing_file(const char *name) {
 
 int main(int argument_count, char **arguments) {
     initialize_mpi();
-    CHECK(argument_count == 2 && rank_count == 2);
+    CHECK(argument_count == 2 && rank_count >= 2);
     MPI_File file = open_file(MPI_COMM_WORLD, arguments[1], MODE);
+    if (rank_count > 2) {
+        test_collective_segments(file);
+        CHECK_OK(MPI_File_close(&file));
+        return MPI_Finalize();
+    }
     test_messages(file);
     test_communicators(file);
     test_windows(file);
