@@ -127,8 +127,11 @@ class File(io.RawIOBase):
         return b"".join(parts)
 
     def write(self, data: Any) -> int:
-        self._has_unreported_writes = False
-        byte_count = self._queue_write(data)
+        try:
+            byte_count = self._queue_write(data)
+        except Error as error:
+            self._has_unreported_writes &= isinstance(error, InvalidArgumentError)
+            raise
         self._has_unreported_writes = True
         return byte_count
 

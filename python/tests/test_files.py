@@ -251,7 +251,12 @@ file._native_file = unittest.mock.Mock(**{"sync_writes.side_effect": epochstore.
 
 @pytest.mark.parametrize(
     ("last_statement", "expected_status"),
-    [("", 1), ("del file", 1), ("unittest.TestCase().assertRaises(epochstore.NoSpaceError, file.flush)", 0)],
+    [
+        ("", 1),
+        ("del file", 1),
+        ("unittest.TestCase().assertRaises(Exception, file.write, None)", 1),
+        ("unittest.TestCase().assertRaises(epochstore.NoSpaceError, file.flush)", 0),
+    ],
 )
 def test_write_error_that_no_call_has_raised_fails_the_exit(
     run: epochstore.Run, last_statement: str, expected_status: int

@@ -263,6 +263,15 @@ def test_long_call_is_one_commit(first: Path, second: Path, mode: str) -> None:
     assert os.geteuid() != 0 or {size % len(data) for size in sizes} <= {0}
 
 
+def test_append_from_a_changing_buffer_has_the_length_of_the_call(first: Path) -> None:
+    buffer = bytearray(3 << 20)
+    with (first / "file").open("ab", buffering=0) as file, ThreadPoolExecutor(1) as executor:
+        write = executor.submit(file.write, buffer)
+        while not write.done():
+            buffer[-8:] = time.monotonic_ns().to_bytes(8)
+        assert write.result() == (first / "file").stat().st_size == len(buffer)
+
+
 SHORT_CALL_SOURCE = """
 import ctypes, mmap, os, resource, sys
 buffer, end = mmap.mmap(-1, 4 << 20), 5 << 19

@@ -33,7 +33,7 @@ pub(crate) struct WriteCall {
     pub(crate) source: WriteSource,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WriteSource {
     Buffer { address: usize, length: usize },
     Vectors { address: usize, count: usize },

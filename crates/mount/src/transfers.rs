@@ -12,7 +12,7 @@ use crate::caller::{WriteCall, check_page_read, find_write_call};
 use crate::inode::Inode;
 use crate::interrupts::{Repetition, run_query};
 use crate::state::{MountState, print_error};
-use crate::write_calls::{CallData, PartialCall};
+use crate::write_calls::PartialCall;
 
 /// Where the kernel puts the bytes of a read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,43 +90,26 @@ impl MountState {
         request: Bytes,
         clears_set_id_bits: bool,
     ) -> Result<()> {
-        let expect_request = |committed: Option<Bytes>| {
-            let remainder = committed.map(|bytes| bytes.slice(request.len()..));
-            if remainder.as_ref().is_none_or(|bytes| !bytes.is_empty()) {
-                let call = PartialCall { next_offset: offset + request.len() as u64, remainder };
-                inode.replace_partial_call(handle, context.pid(), Some(call));
-            }
-        };
-        let previous =
-            inode.replace_partial_call(handle, context.pid(), None).filter(|call| call.next_offset == offset);
-        let is_first = previous.is_none();
-        if let Some(committed) = previous.and_then(|call| call.remainder).filter(|bytes| bytes.starts_with(&request)) {
-            expect_request(Some(committed));
-            return Ok(());
-        }
-
-        let mut is_synchronous = false;
+        let (previous, mut is_synchronous) = (inode.replace_partial_call(handle, context.pid(), None), false);
         let write = async {
             let call = run_query(context, find_write_call(context).map(Ok)).await?;
-            let target = inode.find_write_target(call.as_ref(), open_flags, offset)?;
+            let call = call.as_ref();
             is_synchronous = call.is_some();
-            let data = match call {
-                Some(call) => {
-                    run_query(context, call.read_data(&self.call_budget, offset, &request, is_first).map(Ok)).await?
+            let (partial_call, data) = match previous.filter(|previous| previous.is_continued_by(call, offset)) {
+                Some(previous) if previous.is_committed => return Ok(previous.skip_request(call, request.len())),
+                Some(previous) => (previous, request.clone()),
+                None => {
+                    run_query(context, PartialCall::begin_call(call, &self.call_budget, offset, &request).map(Ok))
+                        .await?
                 }
-                None => CallData::Unknown,
             };
-            let bytes = if let CallData::Copied(bytes) = &data { bytes } else { &request };
-            self.commit_write(context, inode, (target, offset), bytes.clone(), clears_set_id_bits).await.and(Ok(data))
+            let target = inode.find_write_target(call, open_flags, offset)?;
+            self.commit_write(context, inode, (target, offset), data, clears_set_id_bits).await?;
+            Ok(partial_call.skip_request(call, request.len()))
         };
-        let result = write.await;
+        let result: Result<_> = write.await;
         *inode.rollback_handle.lock() = (result.is_err() && !is_synchronous).then_some(handle);
-        match result? {
-            CallData::Request => {}
-            CallData::Copied(bytes) => expect_request(Some(bytes)),
-            // The next request may continue this call, so it must not be taken for the start of the caller's buffer.
-            CallData::Unknown => expect_request(None),
-        }
+        inode.replace_partial_call(handle, context.pid(), result?);
         Ok(())
     }
 

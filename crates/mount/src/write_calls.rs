@@ -2,7 +2,7 @@
 //!
 //! The kernel divides a write into requests of 256 pages, and sends each after the reply to the previous one. A commit per
 //! request would limit a writer to 1 MiB per round trip, and another host's truncation or append could fall between two. So
-//! the mount copies the rest from the blocked caller, and only compares the call's later requests with that copy.
+//! the mount copies the rest from the blocked caller, and only acknowledges the call's later requests.
 
 use std::io::IoSliceMut;
 use std::sync::Arc;
@@ -17,19 +17,15 @@ use crate::caller::{WriteCall, WriteSource};
 const CALL_BYTES_LIMIT: usize = 1 << 31;
 
 /// A thread's call of which further requests may follow.
+#[derive(Clone, Copy)]
 pub(crate) struct PartialCall {
-    pub(crate) next_offset: u64,
-    /// The committed bytes from `next_offset` on. With `None`, each request is committed by itself.
-    pub(crate) remainder: Option<Bytes>,
-}
-
-/// What a request's system call writes.
-pub(crate) enum CallData {
-    /// Nothing in the caller's memory follows the request.
-    Request,
-    /// These bytes, which start with the request's.
-    Copied(Bytes),
-    Unknown,
+    /// `None` if the call is unidentified.
+    source: Option<WriteSource>,
+    next_offset: u64,
+    /// `usize::MAX` if it is unknown.
+    remaining_bytes: usize,
+    /// Otherwise each request is committed by itself.
+    pub(crate) is_committed: bool,
 }
 
 /// An address and a length in the caller's memory, with the layout of `iovec`.
@@ -46,21 +42,61 @@ impl AsRef<[u8]> for CallCopy {
     }
 }
 
+impl PartialCall {
+    /// Describes a new call with its first `request`, and returns the bytes to commit for that.
+    pub(crate) async fn begin_call(
+        call: Option<&WriteCall>,
+        budget: &Arc<WriteBudget>,
+        offset: u64,
+        request: &Bytes,
+    ) -> (Self, Bytes) {
+        let source = call.map(|call| call.source);
+        let mut partial_call = Self { source, next_offset: offset, remaining_bytes: usize::MAX, is_committed: false };
+        if let Some(call) = call
+            && let Some(ranges) = call.list_ranges().await
+        {
+            let total_bytes = ranges.iter().fold(0_usize, |total, [_, length]| total.saturating_add(*length));
+            partial_call.remaining_bytes = total_bytes;
+            if total_bytes > request.len()
+                && let Some(bytes) = call.copy_data(budget, offset, ranges, total_bytes).await
+                // They differ if the call goes to a file system above this one that transforms its bytes.
+                && bytes.starts_with(request)
+            {
+                return (Self { remaining_bytes: bytes.len(), is_committed: true, ..partial_call }, bytes);
+            }
+        }
+        (partial_call, request.clone())
+    }
+
+    /// Returns whether a request of `call` at `offset` can belong to this one.
+    pub(crate) fn is_continued_by(&self, call: Option<&WriteCall>, offset: u64) -> bool {
+        self.next_offset == offset && self.source.zip(call).is_none_or(|(source, call)| source == call.source)
+    }
+
+    /// Returns what remains after a request of `call`.
+    pub(crate) fn skip_request(self, call: Option<&WriteCall>, byte_count: usize) -> Option<Self> {
+        Some(Self {
+            source: self.source.or(call.map(|call| call.source)),
+            next_offset: self.next_offset + byte_count as u64,
+            remaining_bytes: self
+                .remaining_bytes
+                .checked_sub(byte_count)
+                .filter(|&remaining_bytes| remaining_bytes > 0)?,
+            ..self
+        })
+    }
+}
+
 impl WriteCall {
-    /// Returns the data of the call that has sent `request` for `offset`. It is copied only for the call's first request.
-    pub(crate) async fn read_data(
+    /// Copies as many of the `total_bytes` in `ranges` as the kernel is going to write at `offset`.
+    async fn copy_data(
         &self,
         budget: &Arc<WriteBudget>,
         offset: u64,
-        request: &[u8],
-        is_first: bool,
-    ) -> CallData {
-        let Some(ranges) = self.list_ranges().await else { return CallData::Unknown };
-        let total_bytes = ranges.iter().fold(0_usize, |total, [_, length]| total.saturating_add(*length));
-        if total_bytes <= request.len() {
-            return CallData::Request;
-        }
-        let Some(size_limit) = self.get_file_size_limit().filter(|_| is_first) else { return CallData::Unknown };
+        ranges: Vec<MemoryRange>,
+        total_bytes: usize,
+    ) -> Option<Bytes> {
+        let size_limit = self.get_file_size_limit()?;
         let permitted_bytes = usize::try_from(size_limit.saturating_sub(offset)).unwrap_or(usize::MAX);
         let byte_count = total_bytes.min(CALL_BYTES_LIMIT - rustix::param::page_size()).min(permitted_bytes);
         let (reservation, thread_id) = (budget.reserve_bytes(byte_count).await, self.thread_id);
@@ -69,11 +105,7 @@ impl WriteCall {
             let is_complete = read_memory(thread_id, &ranges, &mut copy.buffer.as_mut()[..byte_count]);
             is_complete.then(|| Bytes::from_owner(copy).slice(..byte_count))
         };
-        match tokio::task::spawn_blocking(copy_data).await {
-            // The bytes differ if the call goes to a file system above this one that transforms them.
-            Ok(Some(bytes)) if bytes.starts_with(request) => CallData::Copied(bytes),
-            _ => CallData::Unknown,
-        }
+        tokio::task::spawn_blocking(copy_data).await.ok()?
     }
 
     async fn list_ranges(&self) -> Option<Vec<MemoryRange>> {
