@@ -48,6 +48,8 @@ fn read_formats(config: &ServerConfig, pool: PoolId) -> impl Iterator<Item = (Pa
             sender.send(read_directory_format(&directory, pool).map(|format| (directory, format)))
         });
     }
+    // Otherwise a server with only empty directories would wait for the whole timeout.
+    drop(sender);
     receive_results(receiver, FIRST_READ_TIMEOUT, READ_TIMEOUT)
 }
 
