@@ -26,8 +26,8 @@ from soak_pool import LocalPool, print_record, start_pool
 
 # A sixth of 256 GB, which is a production server's default.
 INDEX_MEMORY = "40GiB"
-# In this time a group archives the last checkpoint, and a returned server gets its index and leads again.
-SETTLE_SECONDS = 12
+# How long a killed server stays down before its new process starts.
+DOWN_SECONDS = 12
 
 
 def parse_options() -> argparse.Namespace:
@@ -36,6 +36,7 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument_group("the full pool").add_argument
     add("--tool", type=Path, required=True, help="the executable of the example full_pool")
     add("--retained", type=int, nargs="+", default=[0, 100], help="the count of checkpoints in each pool, in turn")
+    add("--cache", type=Path, help="a directory that keeps the built indexes for further runs")
     add("--rounds", type=int, default=3, help="how often each pool runs each case")
     parser.set_defaults(servers=20, ranks=125, variables=32, piece_bytes=1061208, keep=1, idle_seconds=0)
     return parser.parse_args()
@@ -54,7 +55,7 @@ def prepare_cases(options: argparse.Namespace, pool: LocalPool, victim: int, sna
         pool.run_command("snapshot", "delete", options.container, snapshot)
     yield "deleting"
     yield "lost"
-    time.sleep(SETTLE_SECONDS)
+    time.sleep(DOWN_SECONDS)
     log_offset, start_time = (pool.get_server_directory(victim) / "log").stat().st_size, time.monotonic()
     with ThreadPoolExecutor(1) as executor:
         start = executor.submit(pool.start_servers, "--timeout", options.timeout)
@@ -102,7 +103,8 @@ def measure_pool(options: argparse.Namespace, directory: Path, retained_count: i
     with start_pool(options.binary, directory, "--servers", options.servers, "--groups", options.servers) as pool:
         os.environ.update(pool.environment)
         pool.run_command("container", "create", options.container)
-        subprocess.run([options.tool, "fill", pool.directory, options.container, str(retained_count)], check=True)
+        arguments = [pool.directory, options.container, str(retained_count), options.cache or directory]
+        subprocess.run([options.tool, "fill", *arguments], check=True)
         pool.environment["EPOCHSTORE_INDEX_MEMORY"] = INDEX_MEMORY
         if options.device_limits:
             pool.environment["EPOCHSTORE_DEVICE_LIMITS"] = options.device_limits

@@ -1,7 +1,7 @@
 //! The parts of `bench/measure_full_pool.py` that need the servers' own libraries.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -22,12 +22,20 @@ const UNIT_BYTES: u32 = 4 << 20;
 /// The count of a checkpoint's streams whose flush record is in one group, and the largest length of such a record.
 const FLUSH_RECORD_COUNT: u32 = 78;
 const FLUSH_RECORD_BYTES: usize = 1280;
+/// A day in 2025.
+const FIRST_GENERATION: Generation = Generation(1_750_000_000);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Parser)]
 enum Command {
     /// Stops a new local cluster, and gives it the indexes of full-size checkpoints under the snapshots `retained-N`
-    Fill { directory: PathBuf, container: String, checkpoint_count: u32 },
+    Fill {
+        directory: PathBuf,
+        container: String,
+        checkpoint_count: u32,
+        /// Keeps the built indexes for further pools with the same server count
+        cache_directory: PathBuf,
+    },
     /// Logs an entry in every group again and again. For each line on stdin, prints the longest wait in seconds
     Probe { pool_file: PathBuf },
 }
@@ -88,6 +96,20 @@ fn build_index(model: DiscardedCheckpoints, scope: StripeScope, members: &[Serve
     Ok(index)
 }
 
+fn load_or_build_index(
+    cache_directory: &Path,
+    model: DiscardedCheckpoints,
+    scope: StripeScope,
+    members: &[ServerId],
+) -> Result<GroupIndex> {
+    let path = cache_directory
+        .join(format!("index-{:08x}", compute_crc32c(&encode(&(model.checkpoint_count, scope, members)))));
+    if !path.exists() {
+        std::fs::write(&path, build_index(model, scope, members)?.encode().into_bytes())?;
+    }
+    GroupIndex::decode(Bytes::from(std::fs::read(&path)?).into()).with_context(|| format!("cannot decode {path:?}"))
+}
+
 fn fill_server(directory: PathBuf, placement: &Placement, indexes: &BTreeMap<GroupId, GroupIndex>) -> Result<()> {
     let (target, replicas) =
         Target::open(TargetOptions { directory, pool: placement.get_map().parameters.pool, capacity_bytes: None })?;
@@ -100,17 +122,21 @@ fn fill_server(directory: PathBuf, placement: &Placement, indexes: &BTreeMap<Gro
     Ok(())
 }
 
-async fn fill_pool(cluster: LocalCluster, container: &str, checkpoint_count: u32) -> Result<()> {
+async fn fill_pool(
+    cluster: LocalCluster,
+    container: &str,
+    checkpoint_count: u32,
+    cache_directory: &Path,
+) -> Result<()> {
     ensure!(cluster.get_options().target_count == 1, "each server must have one target");
     ensure!(cluster.get_server_count() >= 10, "a unit needs a stripe of at least 8+2, and so 10 servers");
     let pool = Pool::connect(cluster.get_pool_path()).await?;
     let (session, container) = (pool.get_session(), pool.open_container(container).await?);
     // This closes the earlier snapshots' epochs too.
-    let now = container.create_snapshot("filled").await?.epoch.to_generation();
+    container.create_snapshot("filled").await?;
     let (container, placement) = (container.get_id(), session.refresh_map().await?);
-    let first_generation = Generation(now.0 - checkpoint_count * DiscardedCheckpoints::INTERVAL_SECONDS);
     let model = DiscardedCheckpoints {
-        first_generation,
+        first_generation: FIRST_GENERATION,
         checkpoint_count,
         width: placement.get_layout(GroupId(0)).members.len() as u8,
     };
@@ -125,10 +151,9 @@ async fn fill_pool(cluster: LocalCluster, container: &str, checkpoint_count: u32
     let scopes =
         Vec::from_iter(groups.map(|group| (StripeScope { container, group }, &placement.get_layout(group).members)));
     let indexes = thread::scope(|threads| {
-        let builders =
-            Vec::from_iter(scopes.iter().map(|&(scope, members)| {
-                threads.spawn(move || Ok((scope.group, build_index(model, scope, members)?)))
-            }));
+        let builders = Vec::from_iter(scopes.iter().map(|&(scope, members)| {
+            threads.spawn(move || Ok((scope.group, load_or_build_index(cache_directory, model, scope, members)?)))
+        }));
         builders.into_iter().map(|builder| builder.join().expect("a builder panicked")).collect::<Result<_>>()
     })?;
     for index in 0..cluster.get_server_count() {
@@ -167,8 +192,8 @@ async fn probe_groups(pool: Pool) -> Result<()> {
 #[tokio::main(worker_threads = 1)]
 async fn main() -> Result<()> {
     match Command::parse() {
-        Command::Fill { directory, container, checkpoint_count } => {
-            fill_pool(LocalCluster::open(&directory)?, &container, checkpoint_count).await
+        Command::Fill { directory, container, checkpoint_count, cache_directory } => {
+            fill_pool(LocalCluster::open(&directory)?, &container, checkpoint_count, &cache_directory).await
         }
         Command::Probe { pool_file } => probe_groups(Pool::connect(pool_file).await?).await,
     }

@@ -22,8 +22,7 @@ use std::time::Duration;
 
 use epochstore_placement::Placement;
 use epochstore_protocol::{
-    CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, RetentionPressure, StripeScope, Threshold,
-    define_threshold,
+    CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope, Threshold, define_threshold,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -44,7 +43,7 @@ pub(crate) const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(2048, 1..
 const CONCURRENT_SCOPE_COUNT_MAX: usize = 8;
 /// With this many fragments, those of one full-size checkpoint, a server's sweeps of all copies are slow ones.
 const SLOW_SWEEP_FRAGMENT_COUNT_MIN: u64 = 1 << 20;
-/// The pause before each full request of a slow sweep, unless space is short. A server then sweeps up to 240 million copies
+/// The pause before each full request of a slow sweep, unless the target is full. A server then sweeps up to 240 million copies
 /// per hour, which takes the leaders a few percent of a core.
 const SLOW_BATCH_DELAY: Duration = Duration::from_millis(250);
 /// Upper bound of the scheduled scopes. The full sweep covers those that do not fit.
@@ -292,7 +291,7 @@ async fn sweep_scope(
             while let Some(copy) = copies.next_if(|_| !BATCH_COUNT_MAX.is_reached_by(batch.len())) {
                 batch.push(copy);
             }
-            if let Some(delay) = batch_delay.filter(|_| store.get_retention_pressure() < RetentionPressure::Severe) {
+            if let Some(delay) = batch_delay.filter(|_| store.get_status().full_target_count == 0) {
                 sleep(delay.mul_f64(batch.len() as f64 / BATCH_COUNT_MAX.get_default() as f64)).await;
             }
             let (garbage, mut undecided) = classify_copies(context, scope, &batch).await?;

@@ -8,11 +8,12 @@
 use std::cmp::Ordering;
 
 use bytes::{Buf, BufMut, Bytes};
+use foldhash::HashMap;
 
 /// The zeros after the last column, with which any code is read by one unaligned load.
 const PADDING_BYTES: usize = size_of::<u128>();
-/// A column whose distances take at most this many bits is not worth the sort that a dictionary needs.
-const PLAIN_CODE_BITS_MAX: u8 = 8;
+/// A column whose distances take at most this many bits is not worth the search for its distinct values.
+const PLAIN_CODE_BITS_MAX: u8 = 10;
 
 /// Rows of `N` integers.
 #[derive(Clone, Debug)]
@@ -137,7 +138,7 @@ fn encode_column(values: &[u64], bytes: &mut Vec<u8>) {
     let distance_mask = values.iter().fold(0, |mask, value| mask | (value - minimum));
     let shift = (distance_mask.trailing_zeros() % u64::BITS) as u8;
     let distance_bits = count_bits(distance_mask >> shift);
-    let dictionary = build_dictionary(values, distance_bits);
+    let (dictionary, codes) = build_dictionary(values, distance_bits).unwrap_or_default();
     let code_bits = dictionary.len().checked_sub(1).map_or(distance_bits, |code_max| count_bits(code_max as u64));
     bytes.put_u64_le(minimum);
     bytes.put_u32_le(dictionary.len() as u32);
@@ -145,7 +146,7 @@ fn encode_column(values: &[u64], bytes: &mut Vec<u8>) {
     dictionary.iter().for_each(|&value| bytes.put_u64_le(value));
     let (mut buffer, mut buffered_bits) = (0u128, 0);
     for value in values {
-        let code = dictionary.binary_search(value).map_or((value - minimum) >> shift, |index| index as u64);
+        let code = codes.get(value).copied().unwrap_or((value - minimum) >> shift);
         buffer |= u128::from(code) << buffered_bits;
         buffered_bits += usize::from(code_bits);
         if buffered_bits >= 64 {
@@ -156,17 +157,24 @@ fn encode_column(values: &[u64], bytes: &mut Vec<u8>) {
     bytes.put_slice(&buffer.to_le_bytes()[..buffered_bits.div_ceil(8)]);
 }
 
-/// Returns the distinct `values` in ascending order, or none if codes of `distance_bits` take less space.
-fn build_dictionary(values: &[u64], distance_bits: u8) -> Vec<u64> {
+/// Returns the distinct `values` in ascending order and the index of each, unless codes of `distance_bits` take less space.
+fn build_dictionary(values: &[u64], distance_bits: u8) -> Option<(Vec<u64>, HashMap<u64, u64>)> {
     if distance_bits <= PLAIN_CODE_BITS_MAX {
-        return Vec::new();
+        return None;
     }
-    let mut dictionary = values.to_vec();
-    dictionary.dedup();
+    let mut codes = HashMap::with_capacity_and_hasher(values.len() / 2, Default::default());
+    for &value in values {
+        codes.insert(value, 0);
+        // Further values only lengthen the dictionary and its codes.
+        let saved_bits = values.len() * usize::from(distance_bits - count_bits(codes.len() as u64 - 1));
+        if saved_bits <= codes.len() * u64::BITS as usize {
+            return None;
+        }
+    }
+    let mut dictionary = Vec::from_iter(codes.keys().copied());
     dictionary.sort_unstable();
-    dictionary.dedup();
-    let saved_bits = values.len() * usize::from(distance_bits - count_bits(dictionary.len() as u64 - 1));
-    if saved_bits > dictionary.len() * u64::BITS as usize { dictionary } else { Vec::new() }
+    codes.extend(dictionary.iter().copied().zip(0..));
+    Some((dictionary, codes))
 }
 
 #[cfg(test)]

@@ -121,7 +121,7 @@ impl FragmentIndex {
     /// locations. `copies` are not empty, and many at once cost far less per copy.
     pub fn insert_copies(&mut self, scope: StripeScope, copies: &mut [StoredCopy]) -> Vec<Location> {
         assert!(!copies.is_empty(), "a scope has at least one page");
-        copies.sort_by_key(|copy| copy.id.fragment);
+        copies.sort_by_key(StoredCopy::get_sort_key);
         for copy in &*copies {
             self.fragment_count += 1;
             self.stored_bytes += u64::from(copy.location.span.length);

@@ -39,6 +39,12 @@ impl StoredCopy {
         Self { id, location: Location { slot, span: Span { start, length } } }
     }
 
+    /// Returns a key that sorts like the fragment id, with fewer branches.
+    pub fn get_sort_key(&self) -> (u128, u8) {
+        let FragmentId { stripe: StripeId { generation, client, sequence }, index } = self.id.fragment;
+        (u128::from(generation.0) << 96 | u128::from(client) << 32 | u128::from(sequence), index)
+    }
+
     /// Takes the location of `newer` and the higher generation, and returns the replaced location.
     pub fn replace_with(&mut self, newer: &Self) -> Location {
         self.id.generation = self.id.generation.max(newer.id.generation);
