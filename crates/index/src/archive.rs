@@ -28,7 +28,7 @@ pub type SectionId = u64;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ArchiveCounters {
-    next_id: SectionId,
+    pub next_id: SectionId,
     /// The count of values that have left the archive for the value table.
     pub unarchived_count: u64,
     /// The count of sections that ended that way.
@@ -63,8 +63,8 @@ pub struct Archive {
     sections: BTreeMap<SectionId, Section>,
     ids_by_dkey: BTreeSet<(ObjectId, Bytes, SectionId)>,
     ids_by_end: BTreeSet<(Epoch, SectionId)>,
-    /// By the highest generation, so that the lookup of a new stripe examines no section.
-    ids_by_generation: BTreeSet<(Generation, SectionId)>,
+    /// The lowest generation by the highest, so that the lookup of a new stripe examines no section.
+    first_generations: BTreeMap<(Generation, SectionId), Generation>,
     /// At least the difference between any section's generations. It only bounds searches.
     generation_span_max: u32,
 }
@@ -170,25 +170,26 @@ impl Archive {
     }
 
     /// Calls `visit` with the section, row and list slot of each stripe from a section's row on, until it breaks.
-    /// Returns the section and row at which it broke, or else those at which later sections will start.
+    /// Returns the section and row at which it broke.
     pub fn visit_stripes(
         &self,
         (first_id, first_row): (SectionId, usize),
         mut visit: impl FnMut(&Section, usize, u32) -> ControlFlow<()>,
-    ) -> ControlFlow<(SectionId, usize), (SectionId, usize)> {
+    ) -> ControlFlow<(SectionId, usize)> {
         for (&id, section) in self.sections.range(first_id..) {
             for (row, slot) in section.iter_list_slots(if id == first_id { first_row } else { 0 }) {
                 visit(section, row, slot).map_break(|()| (id, row))?;
             }
         }
-        ControlFlow::Continue((self.counters.next_id, 0))
+        ControlFlow::Continue(())
     }
 
     /// Returns the section, row and list slot of `stripe`.
     fn find_stripe(&self, stripe: StripeId) -> Option<(SectionId, usize, u32)> {
         let last_generation = Generation(stripe.generation.0.saturating_add(self.generation_span_max));
-        let mut ids = self.ids_by_generation.range((stripe.generation, 0)..=(last_generation, SectionId::MAX));
-        ids.find_map(|&(_, id)| self.sections[&id].find_stripe(stripe).map(|(row, slot)| (id, row, slot)))
+        let ids = self.first_generations.range((stripe.generation, 0)..=(last_generation, SectionId::MAX));
+        ids.filter(|&(_, &first_generation)| first_generation <= stripe.generation)
+            .find_map(|(&(_, id), _)| self.sections[&id].find_stripe(stripe).map(|(row, slot)| (id, row, slot)))
     }
 }
 
@@ -234,7 +235,7 @@ impl Archive {
     fn insert_section(&mut self, id: SectionId, section: Section) {
         let [first_generation, last_generation] = section.get_generations();
         self.generation_span_max = self.generation_span_max.max(last_generation.0.abs_diff(first_generation.0));
-        self.ids_by_generation.insert((last_generation, id));
+        self.first_generations.insert((last_generation, id), first_generation);
         self.ids_by_dkey.insert((section.header.object, section.header.dkey.clone(), id));
         self.ids_by_end.insert((section.header.end, id));
         self.totals.update_sums(&section, u64::strict_add);
@@ -250,7 +251,7 @@ impl Archive {
             self.totals.update_sums(section, u64::strict_add);
             return result;
         }
-        self.ids_by_generation.remove(&(section.get_generations()[1], id));
+        self.first_generations.remove(&(section.get_generations()[1], id));
         self.ids_by_dkey.remove(&(section.header.object, section.header.dkey.clone(), id));
         self.ids_by_end.remove(&(section.header.end, id));
         self.sections.remove(&id);

@@ -25,7 +25,8 @@ impl Container {
     }
 
     /// Scans the table, and then the sections. A stripe that is archived meanwhile gets a section that the scan has not
-    /// reached. After one has moved the other way, the table is scanned again.
+    /// reached. After one has moved the other way, the table is scanned again, unless
+    /// it came from a section that had been scanned.
     pub fn list_stripes(
         &self,
         mut cursor: StripeCursor,
@@ -52,6 +53,11 @@ impl Container {
                 stripes.push(self.stripes.get_location(slot));
             }
         }
+        let end_row = (self.archive.counters.next_id, 0);
+        // Every section was scanned before this pass over the table began, so continual swaps cannot prolong the scan.
+        if cursor.archive_row == end_row {
+            return StripePage { stripes, cursor: None };
+        }
         if !archive_lists.is_empty() {
             let search = self.archive.visit_stripes(cursor.archive_row, |section, row, list_slot| {
                 if is_page_full(stripes.len()) {
@@ -62,13 +68,14 @@ impl Container {
                 }
                 ControlFlow::Continue(())
             });
-            let (ControlFlow::Break(archive_row) | ControlFlow::Continue(archive_row)) = search;
-            cursor.archive_row = archive_row;
-            if search.is_break() {
-                return StripePage { stripes, cursor: Some(StripeCursor { slot: u32::MAX, ..cursor }) };
+            if let ControlFlow::Break(archive_row) = search {
+                return StripePage { stripes, cursor: Some(StripeCursor { slot: u32::MAX, archive_row, ..cursor }) };
             }
         }
         let is_complete = cursor.unarchived_count == unarchived_count;
-        StripePage { stripes, cursor: (!is_complete).then_some(StripeCursor { slot: 0, ..cursor }) }
+        StripePage {
+            stripes,
+            cursor: (!is_complete).then_some(StripeCursor { slot: 0, archive_row: end_row, ..cursor }),
+        }
     }
 }

@@ -15,6 +15,7 @@ use crate::inventory::Inventory;
 use crate::segments::Location;
 
 const FILE_NAME: &str = "discarded-checkpoints";
+const FRAGMENT_BYTES: u64 = 256 << 10;
 /// The count of ranks that write to one group, each in batches of 16 units, and to six other groups in between.
 const RANK_COUNT: u32 = 547;
 
@@ -77,6 +78,8 @@ pub(crate) fn load_fragments(directory: &Path, slot: u32, inventory: &mut Invent
             StoredCopy { id: CopyId { fragment, generation: stripe.generation }, location: Location { slot, span } }
         };
         inventory.add_fragments(scope, &mut Vec::from_iter(model.iter_stripes(checkpoint).map(build_copy)));
+        // The delay of a rebuild follows this.
+        inventory.fragments.stored_bytes += u64::from(DiscardedCheckpoints::UNIT_COUNT) * FRAGMENT_BYTES;
     }
     Ok(())
 }

@@ -311,3 +311,26 @@ fn a_damaged_archive_never_causes_a_panic() {
     }
     assert!(accepted_count > 0);
 }
+
+#[test]
+fn a_scan_ends_although_values_leave_the_archive_before_every_page() {
+    let mut simulation = Simulation::run(0, 0);
+    (0..10).for_each(|_| simulation.write_checkpoint());
+    let Simulation { mut plain, mut cursor, .. } = simulation;
+    plain.aggregate(&plain.retention.pins.clone());
+    while let Some(step) = plain.index.plan_archiving(CONTAINER, &mut cursor) {
+        plain.index.apply_archiving(&step);
+    }
+    let (mut stripes, mut position, mut page_count) =
+        (list_all_stripes(&plain.index), Some(StripeCursor::default()), 0);
+    while let Some(start) = position {
+        let entry_count = plain.index.count_entries();
+        while plain.index.count_entries() == entry_count {
+            let plan = plain.index.plan_stripe_rewrite(CONTAINER, stripes.pop().unwrap().id, 16);
+            let swap = plain.make_swap(plan.unwrap().unwrap());
+            plain.index.apply_swap(&swap);
+        }
+        (position, page_count) = (plain.index.list_stripes(CONTAINER, start, 40, |_| true).cursor, page_count + 1);
+    }
+    assert!((3..20).contains(&page_count), "page_count={page_count}");
+}

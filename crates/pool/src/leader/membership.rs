@@ -79,10 +79,11 @@ impl Leader {
             let (mut changes, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             let change_count = changes.len();
             // Placement gives every server about as much of the indexes as this one has.
-            if node.get_index_bytes.get().is_some_and(|get_bytes| get_bytes() >= DEFERRING_INDEX_BYTES_MIN) {
-                changes.extend(Vec::from_iter(
-                    changes.iter().filter_map(find_arrival).map(MembershipChange::DeferLeadership),
-                ));
+            if node.get_index_bytes.get().is_some_and(|get_bytes| get_bytes() >= DEFERRING_INDEX_BYTES_MIN)
+                && let Ok(map) = self.get_map()
+            {
+                let arrivals = Vec::from_iter(changes.iter().filter_map(|change| find_arrival(&map, change)));
+                changes.extend(arrivals.into_iter().map(MembershipChange::DeferLeadership));
             }
             let result = self.commit_operation(Operation::ChangeMembership(changes)).await.map(drop);
             commit_time = Some(Instant::now());
@@ -136,13 +137,15 @@ impl Leader {
     }
 }
 
-/// Returns the instance that `change` adds to the pool, if it takes effect.
-fn find_arrival(change: &MembershipChange) -> Option<ServerInstance> {
+/// Returns the instance that `change` adds to `map`. A repeated request adds none.
+fn find_arrival(map: &PoolMap, change: &MembershipChange) -> Option<ServerInstance> {
     match *change {
-        MembershipChange::Register { previous, .. } => {
+        MembershipChange::Register { previous, .. } if map.get_instance(previous.server)? == previous => {
             Some(ServerInstance { incarnation: Incarnation(previous.incarnation.0.saturating_add(1)), ..previous })
         }
-        MembershipChange::Readmit(instance) => Some(instance),
+        MembershipChange::Readmit(instance) if map.get_server(instance.server)?.state == ServerState::Down => {
+            Some(instance)
+        }
         _ => None,
     }
 }
