@@ -26,7 +26,7 @@ Merging only the requests that overlap bounds the leader at eight per round trip
 with several active children passes requests on once per interval, and a lone caller is not delayed. With 20 ms, 127 hosts
 that made 508 lookups a second gave the leader 314 a second, and cost it 11% of a core. The interval is now 40 ms, which
 bounds the relayed reads at 200 a second for any pool size. Under contention a lookup can wait that long on each level: two
-relays for 256 servers, three for 1,000.
+relays for 256 servers, three for 1,000. An idle relay first passes a [burst](rank-processes.md) at once.
 
 A relay that refuses, is silent for 0.5 s, or loses its position in a new map is bypassed. A server that lacks a map version
 asks the leader directly, because its own tree may contain the failed server. Connections to the leader and to relays now

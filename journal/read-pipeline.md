@@ -32,3 +32,8 @@ elements, in an order that decides overlaps. A common list of runs would expand 
 
 One ramp for both was rejected too. That of files wastes eight times the bytes of two adjacent reads. That of arrays wastes 8 MiB of
 a rank's 16 MiB, instead of 2.
+
+## Cost
+
+A cached read of a file now maps its bytes through the window's lookup. On a loaded host, sequential reads of 80 bytes from C took 5.6
+and 6.2 µs of CPU time each, against 1.4 and 2.2 µs in fbaf202. Those of 4 KiB took 10 against 8 µs. Larger and strided ones did not change.
