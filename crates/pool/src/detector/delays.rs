@@ -24,6 +24,7 @@ pub(super) const ANSWER_DELAY_MAX: Duration = Duration::from_secs(4);
 const HALF_LIFE: Duration = Duration::from_secs(4);
 /// Once this many servers are late, the timeouts of all servers grow. Fewer raise only their own.
 const SAMPLE_COUNT_MAX: usize = 3;
+const CONGESTED_DELAY_MIN: Duration = Duration::from_millis(800);
 
 /// The latest servers, each with its answer delay in milliseconds.
 pub(crate) type DelaySamples = Vec<(ServerId, u16)>;
@@ -90,20 +91,17 @@ impl Delays {
 
     /// Returns for how long `server` may be silent. `None` stands for the server with the longest timeout.
     pub(super) fn get_response_timeout(&self, now: Instant, server: Option<ServerId>) -> Duration {
-        self.compute_response_timeout(now, |id| server.is_none_or(|server| server == id))
-    }
-
-    /// Returns the timeout of a server that is not itself among the latest.
-    pub fn get_common_response_timeout(&self, now: Instant) -> Duration {
-        self.compute_response_timeout(now, |_| false)
-    }
-
-    fn compute_response_timeout(&self, now: Instant, is_selected: impl Fn(ServerId) -> bool) -> Duration {
         let peaks = self.answer_delays.lock();
-        let own_peak = peaks.iter().find(|(id, _)| is_selected(*id));
+        let own_peak = peaks.iter().find(|(id, _)| server.is_none_or(|server| server == *id));
         let answer_delay = own_peak.or(peaks.get(SAMPLE_COUNT_MAX - 1)).map(|(_, peak)| peak.get_value(now));
         let timeout = RESPONSE_TIMEOUT_MIN + self.get_scheduling_delay(now) * SCHEDULING_DELAY_FACTOR;
         timeout.max(answer_delay.unwrap_or_default() * ANSWER_DELAY_FACTOR).min(RESPONSE_TIMEOUT_MAX)
+    }
+
+    /// Returns whether several servers answer very late. This server's own scheduling delay says nothing about that.
+    pub fn is_pool_congested(&self, now: Instant) -> bool {
+        let peaks = self.answer_delays.lock();
+        peaks.get(SAMPLE_COUNT_MAX - 1).is_some_and(|(_, peak)| peak.get_value(now) > CONGESTED_DELAY_MIN)
     }
 
     pub(super) fn get_ping_interval(&self, server: Option<ServerId>) -> Duration {
@@ -162,10 +160,19 @@ mod tests {
             delays.record_answer_delay(now, ServerId(server), delay);
         }
         assert_eq!(get_timeouts(), [SECOND * 3, RESPONSE_TIMEOUT_MAX, RESPONSE_TIMEOUT_MIN]);
-        assert_eq!(delays.get_common_response_timeout(now), RESPONSE_TIMEOUT_MIN);
         delays.record_answer_delay(now, ServerId(2), SECOND / 2);
         assert_eq!(get_timeouts(), [SECOND * 3, RESPONSE_TIMEOUT_MAX, SECOND * 3 / 2]);
-        assert_eq!(delays.get_common_response_timeout(now), SECOND * 3 / 2);
+    }
+
+    #[test]
+    fn three_late_servers_make_the_pool_congested_for_a_while_and_an_overloaded_observer_does_not() {
+        let (delays, now) = (Delays::default(), Instant::now());
+        delays.record_scheduling_delay(now, SECOND);
+        for (server, expected) in [(0, false), (1, false), (2, true)] {
+            delays.record_answer_delay(now, ServerId(server), SECOND);
+            assert_eq!(delays.is_pool_congested(now), expected, "server={server}");
+        }
+        assert!(!delays.is_pool_congested(now + HALF_LIFE));
     }
 
     #[test]

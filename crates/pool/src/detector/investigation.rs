@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Backoff, ServerId, ServerInstance, draw_random_id};
+use epochstore_protocol::{Backoff, Result, ServerId, ServerInstance, draw_random_id};
 use epochstore_transport::resolve_address;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::delays::{ANSWER_DELAY_MAX, RESPONSE_TIMEOUT_MIN};
+use super::delays::{ANSWER_DELAY_MAX, Delays, RESPONSE_TIMEOUT_MIN};
 use super::{FailureKind, choose_peers};
 use crate::datagram::Probe;
 use crate::message::{PeerRequest, call_peer};
@@ -155,13 +155,23 @@ pub(super) async fn wait_for_refusal(address: &str) {
 pub(crate) async fn is_serving_requests(node: &Node, address: &str) -> bool {
     let send_request =
         async || call_peer::<()>(&node.create_connector(), address, &PeerRequest::Ping, Duration::MAX).await;
+    let server = node.view.get_map().and_then(|map| Some(map.find_server(address)?.0));
+    is_any_attempt_answered(&node.detector.delays, server, send_request).await
+}
+
+/// The attempts are two response timeouts of `server` apart, and none is abandoned before the last.
+async fn is_any_attempt_answered<Attempt: Future<Output = Result<()>>>(
+    delays: &Delays,
+    server: Option<ServerId>,
+    send_request: impl Fn() -> Attempt,
+) -> bool {
     let mut attempts = FuturesUnordered::new();
     for _ in 0..SERVICE_ATTEMPT_COUNT {
         attempts.push(send_request());
         tokio::select! {
             biased;
             true = attempts.by_ref().any(|result| std::future::ready(result.is_ok())) => return true,
-            () = node.detector.delays.wait_for_timeout(None, |timeout| timeout * 2) => {}
+            () = delays.wait_for_timeout(server, |timeout| timeout * 2) => {}
         }
     }
     false
@@ -201,4 +211,25 @@ pub(crate) async fn examine_link(node: &Arc<Node>, ends: [&str; 2]) -> Option<us
     );
     // Without any answer, this server may be the one that is cut off.
     (!is_link_intact && first_count + second_count > 0).then_some(usize::from(second_count <= first_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn service_check_waits_longer_only_if_its_suspect_or_the_pool_is_late() {
+        for (late_servers, expected) in [(&[][..], false), (&[1, 2], false), (&[0], true), (&[1, 2, 3], true)] {
+            let delays = Delays::default();
+            for &server in late_servers {
+                delays.record_answer_delay(Instant::now(), ServerId(server), ANSWER_DELAY_MAX);
+            }
+            let send_request = async || {
+                sleep(RESPONSE_TIMEOUT_MIN * 20).await;
+                Ok(())
+            };
+            let is_answered = is_any_attempt_answered(&delays, Some(ServerId(0)), send_request).await;
+            assert_eq!(is_answered, expected, "late_servers={late_servers:?}");
+        }
+    }
 }

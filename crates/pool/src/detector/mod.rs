@@ -102,11 +102,6 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
-    /// Returns the response timeout that grows with the delays of the whole pool, but not with those of single servers.
-    pub fn get_common_response_timeout(&self) -> Duration {
-        self.delays.get_common_response_timeout(Instant::now())
-    }
-
     pub fn record_leader_hint(&self) {
         *self.leader_hint_time.lock() = Some(Instant::now());
     }

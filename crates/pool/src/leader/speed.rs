@@ -18,9 +18,6 @@ use crate::node::{LEADER_TIMEOUT, Node, run_with_timeout};
 use crate::state::is_another_slow_server_allowed;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-/// No speed changes while delayed probes stretch the response timeout beyond this. A change stops groups until they have
-/// reached the pool service and their clients have the new map, which can take longer than a client's timeout then.
-const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_millis(2500);
 
 /// Returns the next state of a server that is up, or `None` if `state` agrees with `is_slow`.
 pub(crate) fn choose_next_state(state: ServerState, is_slow: bool) -> Option<ServerState> {
@@ -43,7 +40,9 @@ impl Leader {
         changed_version: MapVersion,
         is_slow: bool,
     ) {
-        if node.detector.get_common_response_timeout() > RESPONSE_TIMEOUT_MAX {
+        // A change stops groups until they have reached the pool service and their clients have the new map. Under
+        // congestion, that can take longer than a client's timeout.
+        if node.detector.delays.is_pool_congested(tokio::time::Instant::now()) {
             return;
         }
         let Ok(_exclusive) = self.speed_lock.try_lock() else { return };

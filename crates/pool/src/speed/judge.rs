@@ -10,6 +10,7 @@ use epochstore_protocol::{ServerId, SlowCause, SlowEvidence};
 use serde::{Deserialize, Serialize};
 
 use super::ServerCounters;
+use super::congestion::CongestionHistory;
 use super::quartiles::compute_quartiles;
 use super::rates::{DeviceHistory, LinkHistory, RATE_WINDOW, Rate};
 use super::trains::TrainTable;
@@ -26,6 +27,8 @@ const LINK_DURATION: Duration = Duration::from_millis(400);
 const DEVICE_DURATION: Duration = Duration::from_millis(1200);
 /// The same for quantities that an overloaded host or network disturbs.
 const LONG_DURATION: Duration = Duration::from_secs(4);
+/// The same for a link or a processor in a congested pool.
+const CONGESTED_DURATION: Duration = Duration::from_secs(20);
 /// A rate is also observed until a peer would have transferred this much, so that it is no accident of a few transfers.
 const OBSERVED_BYTES_MIN: f64 = (8 << 20) as f64;
 /// A single stall does not make a device slow, unless its peers agree closely.
@@ -33,6 +36,8 @@ const PROGRESS_COUNT_MIN: u64 = 2;
 
 /// A slow rate is below this percentage of the peers' lower quartile, or below the second if they agree closely.
 const SLOW_RATE_PERCENTAGES: [u64; 2] = [50, 65];
+/// A busy processor can hold a healthy link between this percentage and the second one for seconds.
+const MARGINAL_RATE_PERCENTAGE: u64 = 55;
 /// Peers agree closely if their lower quartile is at least this percentage of the upper one.
 const AGREEMENT_PERCENTAGE: u64 = 80;
 pub(super) const LOSS_PERCENTAGE_MIN: u64 = 6;
@@ -87,6 +92,7 @@ struct Suspicion {
 pub(super) struct Judge {
     pub trains: TrainTable,
     pub summary: Summary,
+    pub congestion: CongestionHistory,
     receive: LinkHistory,
     send: LinkHistory,
     devices: Vec<DeviceHistory>,
@@ -138,6 +144,7 @@ impl Judge {
 
     /// Returns the evidence that has lasted long enough, each with the index of its device if it has one.
     pub fn find_evidence(&mut self, now: Duration, interval: Duration) -> Vec<(Option<usize>, SlowEvidence)> {
+        self.congestion.add_sample(interval, self.are_peers_congested());
         let (receive, send) = (&self.receive, &self.send);
         let mut suspicions = vec![
             (None, self.examine_loss(now)),
@@ -155,7 +162,14 @@ impl Judge {
         }
         let (previous, mut evidence) = (std::mem::take(&mut self.suspicions), Vec::new());
         for (device_index, suspicion) in suspicions {
-            let Some(suspicion) = suspicion else { continue };
+            let Some(mut suspicion) = suspicion else { continue };
+            if device_index.is_none() && self.congestion.is_congested() {
+                // Packet loss that the peers lack is also a fault in a pool whose links are unequal by design.
+                let is_own_loss =
+                    suspicion.evidence.cause == SlowCause::PacketLoss && suspicion.duration_min == LOSS_DURATION;
+                suspicion.duration_min =
+                    suspicion.duration_min.max(if is_own_loss { LONG_DURATION } else { CONGESTED_DURATION });
+            }
             let subject = (device_index, suspicion.evidence.cause);
             let progress_count = device_index.map_or(0, |index| self.devices[index].progress_count);
             // Fewer peers only raise the suspicion, so that more are asked.
@@ -190,6 +204,12 @@ impl Judge {
         if is_received { &mut self.receive.probing_bytes } else { &mut self.send.probing_bytes }
     }
 
+    /// Returns whether a probing load is worth its traffic. In a congested pool, it must be all that a verdict lacks.
+    pub fn is_link_test_allowed(&self, cause: SlowCause) -> bool {
+        !self.congestion.is_congested()
+            || self.suspicions.get(&(None, cause)).is_some_and(|&(fraction, _)| fraction >= 1.0)
+    }
+
     pub fn iter_suspected_causes(&self) -> impl Iterator<Item = SlowCause> {
         self.suspicions.keys().map(|(_, cause)| *cause)
     }
@@ -216,6 +236,27 @@ impl Judge {
 
     fn are_most_peers_saturated(&self, get_rate: impl Fn(&Summary) -> Rate) -> bool {
         2 * self.count_peers(|peer| get_rate(peer).is_measured) > self.peers.len()
+    }
+
+    /// Returns whether most peers lose packets or are late, or their saturated links differ widely.
+    fn are_peers_congested(&self) -> bool {
+        let is_median_above = |limit, get_value: fn(&Summary) -> Option<u64>| {
+            self.compare_peers(get_value).is_some_and(|[_, median, _]| median >= limit)
+        };
+        let are_rates_unequal = |get_rate: fn(&Summary) -> Rate| {
+            let quartiles = self.compare_peers(|peer| get_rate(peer).is_saturated.then(|| get_rate(peer).capacity));
+            quartiles.is_some_and(|[lower, _, upper]| lower < upper / 100 * SLOW_RATE_PERCENTAGES[1])
+        };
+        self.peers.len() >= PEER_COUNT_MIN
+            && (is_median_above(LOSS_PERCENTAGE_MIN / 2, |peer| peer.loss_percentage)
+                || is_median_above(DELAY_MICROSECONDS_MIN, |peer| peer.delay_microseconds)
+                || are_rates_unequal(|peer| peer.receive)
+                || are_rates_unequal(|peer| peer.send))
+    }
+
+    /// Returns whether a change of speed would now interrupt a job.
+    pub fn is_pool_busy(&self) -> bool {
+        self.congestion.is_congested() || 4 * self.count_peers(Summary::is_saturated) > self.peers.len()
     }
 
     fn is_device_shared(&self) -> bool {
@@ -280,7 +321,10 @@ impl Judge {
         }
         // Traffic in the reverse direction delays the grants and acknowledgments of this one.
         let rate = own.transfers.compute_rate().capacity.max(reverse.transfers.rate.current);
-        let suspicion = self.compare_rate(cause, rate, get_rate, LINK_DURATION)?;
+        let mut suspicion = self.compare_rate(cause, rate, get_rate, LINK_DURATION)?;
+        if rate > suspicion.evidence.peer_value / 100 * MARGINAL_RATE_PERCENTAGE {
+            suspicion.duration_min = suspicion.duration_min.max(LONG_DURATION);
+        }
         Some(Suspicion { progress_count_min: if own.has_probing_load() { 0 } else { u64::MAX }, ..suspicion })
     }
 

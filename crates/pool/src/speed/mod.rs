@@ -4,6 +4,7 @@
 //! evidence it asks the pool service's leader to mark it slow, until a probing load shows that it has recovered.
 //! Probes and requests are datagrams, because TCP takes seconds on a lossy link.
 
+mod congestion;
 mod judge;
 mod quartiles;
 mod rates;
@@ -143,7 +144,8 @@ impl MonitorState {
         });
         let is_loss_suspected = self.judge.trains.has_partial_train(std::mem::replace(&mut self.sample_time, now))
             || self.judge.iter_suspected_causes().any(|cause| cause == SlowCause::PacketLoss);
-        let plan = if now < self.loss_test_deadline || is_loss_suspected && !self.evidence.contains_key(&None) {
+        let is_test_useful = !self.evidence.contains_key(&None) && !self.judge.congestion.is_congested();
+        let plan = if now < self.loss_test_deadline || is_loss_suspected && is_test_useful {
             ProbePlan::LOSS_TEST
         } else if now >= self.activity_deadline {
             ProbePlan::IDLE
@@ -162,7 +164,9 @@ impl MonitorState {
             .find_doubtful_rate()
             .filter(|cause| matches!(cause, SlowCause::ReceiveRate | SlowCause::SendRate));
         let is_due = now >= self.link_test_time && !self.evidence.contains_key(&None);
-        cause.filter(|_| is_due).inspect(|_| self.link_test_time = now + LINK_TEST_INTERVAL)
+        cause
+            .filter(|&cause| is_due && self.judge.is_link_test_allowed(cause))
+            .inspect(|_| self.link_test_time = now + LINK_TEST_INTERVAL)
     }
 
     /// Slow devices make their server slow only if they are the majority.

@@ -23,6 +23,9 @@ const FIRST_DELAY_MAX: Duration = Duration::from_secs(1024);
 const STABLE_PERIOD: Duration = Duration::from_secs(300);
 /// The delay between tests doubles from `FIRST_DELAY_MIN` to this.
 const TEST_DELAY_MAX: Duration = Duration::from_secs(16);
+/// A test waits until the pool is not busy in this many consecutive samples, or for the timeout.
+const CALM_SAMPLE_COUNT: u32 = 8;
+const BUSY_POOL_TIMEOUT: Duration = Duration::from_secs(180);
 /// A probing load lasts twice this long. The first half exhausts caches and token buckets, and the second is measured.
 const MEASUREMENT_DURATION: Duration = Duration::from_millis(400);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -65,16 +68,35 @@ pub(super) async fn wait_for_recovery(
     evidence: SlowEvidence,
     first_delay: Duration,
 ) {
-    sleep(first_delay).await;
+    sleep(FIRST_DELAY_MIN).await;
+    // Evidence that the leader has not accepted must not wait, and be accepted when it is out of date.
+    if device_index.is_some() || is_marked_slow(node) {
+        sleep(first_delay - FIRST_DELAY_MIN).await;
+    }
     let mut backoff = Backoff::new(FIRST_DELAY_MIN, TEST_DELAY_MAX);
     loop {
         let delay = backoff.take_mean_delay();
+        let _ = timeout(BUSY_POOL_TIMEOUT, wait_for_calm_pool(node)).await;
         match test_recovery(node, device_index.unwrap_or(0), evidence, delay == TEST_DELAY_MAX).await {
             Ok(true) => return,
             Ok(false) => sleep(delay).await,
             // Without a probing load, the next real one decides, and a relapse doubles `first_delay`.
             Err(error) => return tracing::warn!(%error, "cannot run a probing load"),
         }
+    }
+}
+
+fn is_marked_slow(node: &Node) -> bool {
+    node.view.get_map().zip(node.view.get_instance()).is_some_and(|(map, instance)| map.is_slow(instance.server))
+}
+
+/// A return costs two changes of the map, and a relapse a third. Doing without one server costs a job less.
+async fn wait_for_calm_pool(node: &Node) {
+    let mut calm_count = 0;
+    while calm_count < CALM_SAMPLE_COUNT && is_marked_slow(node) {
+        node.speed.extend_activity();
+        sleep(SAMPLE_INTERVALS[0]).await;
+        calm_count = if node.speed.state.lock().judge.is_pool_busy() { 0 } else { calm_count + 1 };
     }
 }
 

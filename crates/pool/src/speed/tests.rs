@@ -183,6 +183,30 @@ fn congestion_of_every_link_makes_none_slow() {
 }
 
 #[test]
+fn unequal_links_of_a_congested_pool_are_slow_only_if_they_last() {
+    for (period, expected) in [(100, &[][..]), (1000, &[0])] {
+        assert_slow_servers(SlowCause::ReceiveRate, 300, expected, |server, step, _| {
+            let rank = (server + SERVER_COUNT - (step / period) as usize) % SERVER_COUNT;
+            match (step, rank) {
+                (..30, _) => Conditions { loss_probability: 0.04, ..BUSY },
+                (_, 0) => Conditions { capacity: 0.1, ..BUSY },
+                _ => Conditions { capacity: 0.5 * 1.1_f64.powi(rank as i32), ..BUSY },
+            }
+        });
+    }
+}
+
+#[test]
+fn link_slightly_below_the_threshold_is_slow_only_if_that_lasts() {
+    for (end_step, expected) in [(30, &[][..]), (60, &[3])] {
+        assert_slow_servers(SlowCause::ReceiveRate, 60, expected, |server, step, _| Conditions {
+            capacity: if server == 3 && step < end_step { 0.6 } else { 1.0 },
+            ..BUSY
+        });
+    }
+}
+
+#[test]
 fn unequal_shares_of_one_device_are_slow_only_if_they_last() {
     for (period, expected) in [(30, &[][..]), (1000, &[0])] {
         assert_slow_servers(SlowCause::WriteRate, 100, expected, |server, step, _| Conditions {
