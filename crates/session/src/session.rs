@@ -118,6 +118,11 @@ impl Session {
         &self.shared.options
     }
 
+    /// Returns whether this session's reads compete with many waiting writers.
+    pub fn has_write_backlog(&self) -> bool {
+        self.shared.data_connections.main.has_write_backlog()
+    }
+
     /// Returns the placement under the cached map. A server's session has an empty map of version 0, without groups,
     /// until the server has a map.
     pub fn get_placement(&self) -> Arc<Placement> {

@@ -31,7 +31,7 @@ use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
 use crate::dial::connect_stream;
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
-use crate::link::UNSCHEDULED_BYTES_MAX;
+use crate::link::{UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
 use crate::resolver::{refresh_address, resolve_address};
@@ -73,6 +73,7 @@ struct Dialer {
     /// Whether any server has accepted the credential.
     is_credential_verified: AtomicBool,
     is_progress_reported: AtomicBool,
+    write_backlog_time: Mutex<Option<Instant>>,
     longest_answer_delay_milliseconds: AtomicU64,
 }
 
@@ -110,6 +111,7 @@ impl Connector {
             pool: BufferPool::new(),
             is_credential_verified: AtomicBool::new(false),
             is_progress_reported: AtomicBool::new(false),
+            write_backlog_time: Mutex::default(),
             longest_answer_delay_milliseconds: AtomicU64::new(0),
         };
         Self(Arc::new(ConnectionTable {
@@ -187,6 +189,11 @@ impl Connector {
     /// Returns a lower bound of the longest time that any answer since the last call has taken to begin.
     pub fn take_longest_answer_delay(&self) -> Duration {
         Duration::from_millis(self.0.dialer.longest_answer_delay_milliseconds.swap(0, Ordering::Relaxed))
+    }
+
+    /// Returns whether a server that answered a recent read has many writers waiting.
+    pub fn has_write_backlog(&self) -> bool {
+        self.0.dialer.write_backlog_time.lock().is_some_and(|time| time.elapsed() < WRITE_BACKLOG_LIFETIME)
     }
 
     /// Closes the connection to `address`, which fails its outstanding requests.
@@ -416,6 +423,10 @@ impl ConnectionTask {
             FrameKind::Reply => decode(frame.message)?,
             FrameKind::Progress => {
                 self.dialer.is_progress_reported.store(true, Ordering::Relaxed);
+                return Ok(());
+            }
+            FrameKind::WriteBacklog => {
+                *self.dialer.write_backlog_time.lock() = Some(Instant::now());
                 return Ok(());
             }
             FrameKind::Grant => return self.connection.handle_grant(frame.request_id, decode(frame.message)?),

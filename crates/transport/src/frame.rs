@@ -67,6 +67,8 @@ pub(crate) enum FrameKind {
     Payload = 9,
     /// No message. The client will not send an announced payload, or no longer needs a reply's. It still gets a `Reply`.
     Cancellation = 10,
+    /// No message. Many writers wait for the server, so the reader should not read far ahead.
+    WriteBacklog = 11,
 }
 
 /// A verified header.
@@ -105,6 +107,7 @@ impl Header {
             FrameKind::Grant,
             FrameKind::Payload,
             FrameKind::Cancellation,
+            FrameKind::WriteBacklog,
         ];
         let kind = kinds.into_iter().find(|&kind| wire.kind == kind as u16);
         let kind = kind.ok_or_else(|| Error::Malformed(format!("unknown frame kind {}", wire.kind)))?;

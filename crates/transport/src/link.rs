@@ -32,6 +32,8 @@ pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// With many waiting connections the interval grows up to this, so that the reports themselves load no link.
 pub(crate) const PROGRESS_INTERVAL_MAX: Duration = Duration::from_secs(8);
 const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
+/// For how long a reader believes a report of a write backlog. A server repeats it after half of this.
+pub(crate) const WRITE_BACKLOG_LIFETIME: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Both directions of a server's link.
@@ -72,6 +74,10 @@ impl Link {
         for direction in [&self.ingress, &self.egress] {
             direction.update_schedule(|schedule, _| schedule.remove_flow(flow_id));
         }
+    }
+
+    pub(crate) fn has_write_backlog(&self) -> bool {
+        self.ingress.schedule.lock().has_shared_backlog()
     }
 
     /// Returns the totals of received payloads.

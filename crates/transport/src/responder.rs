@@ -18,7 +18,8 @@ use crate::authorization::authorize_response;
 use crate::budget::Budget;
 use crate::frame::{EncodedFrame, FrameKind, Payload};
 use crate::link::{
-    Link, LinkWeights, PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX, TransferId, UNSCHEDULED_BYTES_MAX, Waiter,
+    Link, LinkWeights, PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX, TransferId, UNSCHEDULED_BYTES_MAX,
+    WRITE_BACKLOG_LIFETIME, Waiter,
 };
 use crate::outbox::Outbox;
 
@@ -43,6 +44,7 @@ pub(crate) struct ReplyChannel {
     host_id: usize,
     /// The latest cancelled requests whose reply was not waiting for the link. It may have been sent, or be unfinished.
     cancelled_ids: parking_lot::Mutex<BTreeSet<u64>>,
+    backlog_report_time: parking_lot::Mutex<Option<Instant>>,
     charged_bytes: AtomicUsize,
     window_opened: Notify,
     reply_budget: Arc<Budget>,
@@ -76,6 +78,7 @@ impl ReplyChannel {
             link,
             claims,
             cancelled_ids: <_>::default(),
+            backlog_report_time: <_>::default(),
             outbox: Outbox::new(),
             charged_bytes: AtomicUsize::new(0),
             window_opened: Notify::new(),
@@ -129,6 +132,15 @@ impl ReplyChannel {
     pub(crate) fn report_progress(self: &Arc<Self>) {
         if self.outbox.get_control_bytes() == 0 {
             self.send_control_frame(FrameKind::Progress, 0, &());
+        }
+    }
+
+    fn report_write_backlog(self: &Arc<Self>) {
+        let mut report_time = self.backlog_report_time.lock();
+        if report_time.is_none_or(|time| time.elapsed() >= WRITE_BACKLOG_LIFETIME / 2) && self.link.has_write_backlog()
+        {
+            *report_time = Some(Instant::now());
+            self.send_control_frame(FrameKind::WriteBacklog, 0, &());
         }
     }
 
@@ -305,6 +317,9 @@ impl Responder {
         let frame = frame.or_else(|_| encode(&Err(Error::ResultTooLarge), Payload::new()));
         let frame = frame.expect("a reply without data is within the frame limits");
         charge.raise_to(frame.frame_bytes);
+        if !frame.payload.is_empty() {
+            channel.report_write_backlog();
+        }
         // The charges include the reply's own and one for each unanswered request.
         if frame.payload.is_empty() || channel.get_charged_bytes() <= UNSCHEDULED_BYTES_MAX {
             return channel.outbox.push_frame(frame, Some(charge));

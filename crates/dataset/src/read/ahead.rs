@@ -29,6 +29,7 @@ use crate::geometry::Target;
 const PLANNER_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=2);
 /// The track of a list of boxes counts as those of this many hyperslabs.
 const LIST_TRACK_WEIGHT: usize = 32;
+const CONTENDED_WINDOW_BYTES: u64 = 256 << 10;
 /// The windows are released after this time without a get.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -110,7 +111,9 @@ impl StreamedCheckpoint {
         let GetReadAhead { predictor, planners, executor, reads } =
             read_ahead.get_or_insert_with(|| self.create_read_ahead());
         executor.record_read();
-        predictor.limit_window(self.limit.compute_bytes());
+        // Beside a checkpoint, a long window delays the writers and every reader's next get. The predictor keeps two gets.
+        let has_write_backlog = self.index.object.get_container().get_pool().get_session().has_write_backlog();
+        predictor.limit_window(if has_write_backlog { CONTENDED_WINDOW_BYTES } else { self.limit.compute_bytes() });
         let prediction = predictor.record_get(variable, &DecompositionKey(decomposition.clone()));
         let pending = reads.remove(&prediction.current);
         prediction.evicted.iter().for_each(|id| drop(reads.remove(id)));

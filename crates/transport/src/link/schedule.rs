@@ -21,6 +21,7 @@ const HOST_CHARGE_TIMEOUT: Duration = Duration::from_secs(6);
 const WINDOW_LIFETIME: Duration = Duration::from_secs(5);
 /// A flow's consecutive small transfers are granted together up to this size, so that they share packets and wakeups.
 const QUANTUM_BYTES: usize = 256 << 10;
+const BACKLOG_SENDER_COUNT_MIN: usize = 16;
 /// While the link carries nothing, a grant lasts for that time divided by this. So a partition that heals releases few.
 const STALL_DIVISOR: u32 = 16;
 
@@ -358,7 +359,13 @@ impl<T> LinkSchedule<T> {
     /// Returns how many bytes each recent sender may have unanswered without a grant.
     pub fn get_standing_window_bytes(&self, now: Duration) -> usize {
         let total_bytes = self.window.get_window_bytes().max(self.headroom.get_headroom_bytes(now) as usize);
-        total_bytes / self.senders.current.max(self.senders.previous).max(1)
+        total_bytes / self.senders.get_count().max(1)
+    }
+
+    /// Returns whether many flows wait, as in a checkpoint. A program that copies data is one flow.
+    pub(crate) fn has_shared_backlog(&self) -> bool {
+        self.senders.get_count() >= BACKLOG_SENDER_COUNT_MIN
+            && self.counters.waiting_bytes >= self.window.get_window_bytes() as u64
     }
 
     /// Records a large payload, granted or not, whose last byte arrived `duration` after its header was read. Returns the
@@ -413,6 +420,10 @@ fn get_id_range(flow_id: u64) -> std::ops::RangeInclusive<TransferId> {
 }
 
 impl SenderCounts {
+    fn get_count(&self) -> usize {
+        self.current.max(self.previous)
+    }
+
     fn record_sender(&mut self, now: Duration, flow: &mut Flow) {
         let period = now.as_secs() / STANDING_WINDOW_LIFETIME.as_secs();
         if period != self.period {

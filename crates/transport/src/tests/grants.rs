@@ -102,3 +102,26 @@ async fn a_payload_must_match_one_valid_announcement() {
     }
     server.assert_serving().await;
 }
+
+#[tokio::test]
+async fn a_reader_learns_of_many_waiting_writers_but_not_of_a_few() {
+    let server = TestServer::start_new_pool();
+    let (reader, mut streams) = (Connector::new(server.derive_administrator()), Vec::new());
+    for (writer_count, expected) in [(4, false), (40, true)] {
+        while streams.len() < writer_count {
+            streams.push(server.open_authenticated_stream().await);
+        }
+        // The writers never send a payload, so most of their announcements keep waiting.
+        let encode = |index| {
+            let (request_id, message) = ((100 * writer_count + index) as u64, (PAYLOAD_BYTES_MAX, create_store()));
+            EncodedFrame::new(FrameKind::Announcement, request_id, &message, Payload::new()).unwrap().head.to_vec()
+        };
+        for stream in &mut streams {
+            stream.write_all(&Vec::from_iter((0..8).flat_map(encode))).await.unwrap();
+        }
+        let get_waiting_bytes = || server.service.link.get().unwrap().get_ingress_counters().waiting_bytes as usize;
+        wait_until(|| get_waiting_bytes() >= 5 * writer_count * PAYLOAD_BYTES_MAX).await;
+        server.send_request(&reader, &create_fetch(1000), &[]).await.unwrap();
+        assert_eq!(reader.has_write_backlog(), expected, "writer_count={writer_count}");
+    }
+}
