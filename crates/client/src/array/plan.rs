@@ -1,5 +1,6 @@
 //! The plan of a window of array reads: their lookup, and a prefetch of each stripe that it names.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use crate::{ReadPosition, Result, WindowPlan};
 
 pub(super) struct ArrayPlan {
     selections: Vec<Selection>,
-    prefetches: HashMap<(GroupId, StripeId), Arc<Prefetch>>,
+    /// Ordered, so that the simulator's seed determines the order of the fetches.
+    prefetches: BTreeMap<(GroupId, StripeId), Arc<Prefetch>>,
     memory_bytes: u64,
     /// `None` after a renewal that failed or was cancelled.
     lookup: Mutex<Option<Arc<Lookup>>>,
@@ -35,7 +37,7 @@ pub(super) struct Lookup {
 impl ArrayPlan {
     pub(super) async fn create(array: Array, selections: Vec<Selection>, position: ReadPosition) -> Result<Self> {
         let lookup = Lookup::load(&array, &selections, &position).await?;
-        let (mut prefetches, mut memory_bytes) = (HashMap::default(), 0);
+        let (mut prefetches, mut memory_bytes) = (BTreeMap::new(), 0);
         for read in &lookup.reads {
             memory_bytes += size_of_val(&read.parts[..]) as u64;
             if read.prefetches.is_empty() {
