@@ -73,7 +73,8 @@ impl WriteBudget {
             return buffer;
         }
         let wait_limit = self.wait_account.lock().get_wait_limit();
-        if let Some(wait_limit) = wait_limit
+        // The caller's own reservation returns no buffer.
+        if let Some(wait_limit) = wait_limit.filter(|_| self.count_reserved_bytes() > length)
             && let Some(buffer) = self.wait_for_buffer(length, wait_limit).await
         {
             return buffer;
@@ -89,6 +90,11 @@ impl WriteBudget {
         let mut buffer = self.allocate_buffer(byte_count).await;
         fill(&mut buffer.as_mut()[..byte_count]);
         buffer.freeze().slice(..byte_count)
+    }
+
+    fn count_reserved_bytes(&self) -> usize {
+        let capacity = self.bytes_max + self.bytes_max.min(DEFERRED_BYTES_MAX);
+        capacity - self.copies.available_permits() - self.deferred_copies.available_permits()
     }
 
     async fn acquire_permits(self: &Arc<Self>, semaphore: &Arc<Semaphore>, byte_count: usize) -> Reservation {
@@ -117,5 +123,24 @@ impl WriteBudget {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.budget.on_release.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_suspension_during_an_allocation_causes_no_long_wait() {
+        // No other test leaves a buffer of this length in the pool.
+        const LENGTH: usize = 7 << 20;
+        let mut buffers = Vec::new();
+        for (reservation_count, expected_seconds) in [(1, 0), (2, 1)] {
+            let (budget, start_time) = (WriteBudget::new(2 * LENGTH), Instant::now());
+            budget.wait_account.lock().record_allocation(Duration::from_secs(60), Duration::from_millis(1));
+            let _reservation = budget.reserve_bytes(reservation_count * LENGTH).await;
+            buffers.push(budget.allocate_buffer(LENGTH).await);
+            assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
+        }
     }
 }

@@ -8,6 +8,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// A shorter wait is below the resolution of the runtime's timers.
 const WAIT_DURATION_MIN: Duration = Duration::from_millis(4);
+/// A longer allocation was probably interrupted by a suspension of the process.
+const WAIT_DURATION_MAX: Duration = Duration::from_secs(1);
 /// Waits may lose the time of the allocations divided by this, and one wait more.
 const LOSS_DIVISOR: u32 = 8;
 /// Upper bound of the factor by which an allocation counts as longer on an oversubscribed host.
@@ -38,7 +40,8 @@ impl WaitAccount {
     pub(super) fn record_allocation(&mut self, duration: Duration, processor_time: Duration) {
         self.recent_times = (self.recent_times.0 / 2 + duration, self.recent_times.1 / 2 + processor_time);
         let thread_count = self.recent_times.0.div_duration_f64(self.recent_times.1.max(Duration::from_nanos(1)));
-        self.allocation_duration = duration.mul_f64((thread_count - 1.0).clamp(1.0, CONTENTION_FACTOR_MAX));
+        self.allocation_duration =
+            duration.mul_f64((thread_count - 1.0).clamp(1.0, CONTENTION_FACTOR_MAX)).min(WAIT_DURATION_MAX);
         self.credit += self.allocation_duration / LOSS_DIVISOR;
     }
 
