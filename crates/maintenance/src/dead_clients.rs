@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::INACTIVITY_TIMEOUT;
 use epochstore_protocol::{CopyId, GroupId, GroupReply, GroupRequest};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -18,8 +19,6 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::context::Context;
 use crate::sweep::sweep_new_copies;
 
-/// A client is taken for dead after this long without a store or a refusal. It exceeds a store's wait for compaction.
-const INACTIVITY_TIMEOUT: Duration = Duration::from_millis(2250);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// An observation ends this long after the last refusal.

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_placement::Placement;
+use epochstore_protocol::timeouts::REFUSAL_DELAY;
 use epochstore_protocol::{
     CopyId, Error, Generation, GroupId, GroupReply, GroupRequest, Result, StripeScope, Threshold, define_threshold,
 };
@@ -51,9 +52,6 @@ const SCOPE_COUNT_MAX: usize = 1 << 20;
 /// A requested sweep repeats at this interval while copies are undecided, for longer than an early fence takes.
 const REQUESTED_REPEAT_DELAY: Duration = Duration::from_millis(250);
 const REQUESTED_ROUND_COUNT_MAX: usize = 24;
-/// The delay between a refused store and the sweep. It exceeds the time for which a client retries after `NoSpace`.
-/// Otherwise a write that is larger than the free space would never fail, but reuse the space of its own fragments.
-const REFUSAL_DELAY: Duration = Duration::from_secs(12);
 const ALL_GENERATIONS: Generation = Generation(0);
 
 type CopyFilter<'a> = dyn Fn(&CopyId) -> bool + Sync + 'a;

@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::POOL_REQUEST_TIMEOUT;
 use epochstore_protocol::{
     ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, Result,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::leader::HorizonLimits;
-use crate::leader_call::{REQUEST_TIMEOUT, RETRY_DELAY_MAX, call_leader};
+use crate::leader_call::{RETRY_DELAY_MAX, call_leader};
 use crate::message::LeaderRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::raft::recover_service;
@@ -64,7 +65,7 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
 async fn run_merged(node: &Arc<Node>, request: MergeableRequest) -> Result<u32> {
     let round = merge_request(node, request);
     // The margin lets a round's more specific error arrive first.
-    run_with_timeout(PARENT_TIMEOUT + REQUEST_TIMEOUT + RETRY_DELAY_MAX, round).await
+    run_with_timeout(PARENT_TIMEOUT + POOL_REQUEST_TIMEOUT + RETRY_DELAY_MAX, round).await
 }
 
 async fn read_catalog(
@@ -83,7 +84,7 @@ async fn advance_horizon(node: &Arc<Node>, container: ContainerId, limit: Epoch,
     if !get_record().is_ok_and(|record| record.retention.horizon >= limit) {
         let mut limits = HorizonLimits::default();
         limits.add_limit(container, limit, is_urgent);
-        run_with_timeout(REQUEST_TIMEOUT, merge_request(node, MergeableRequest::AdvanceHorizons(limits))).await?;
+        run_with_timeout(POOL_REQUEST_TIMEOUT, merge_request(node, MergeableRequest::AdvanceHorizons(limits))).await?;
     }
     match get_record() {
         Ok(record) => Ok(PoolReply::Container(record)),

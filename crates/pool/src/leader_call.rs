@@ -3,24 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::{LEADER_TIMEOUT, POOL_REQUEST_TIMEOUT};
 use epochstore_protocol::{Backoff, Error, Result, decode, draw_random_id};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::detector;
 use crate::message::{LeaderRequest, LeaderResponse, PeerRequest};
-use crate::node::{LEADER_TIMEOUT, Node};
+use crate::node::Node;
 use crate::view::LeaderHint;
 
-/// Upper bound of the time that one request takes, retries included.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The delay before a retry at the same leader doubles from the minimum to the maximum.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
 pub(crate) const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
 
 /// Sends `request` until a leader answers it, and applies the update in the response.
 pub(crate) async fn call_leader<T: DeserializeOwned>(node: &Arc<Node>, request: LeaderRequest) -> Result<T> {
-    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    let deadline = Instant::now() + POOL_REQUEST_TIMEOUT;
     let mut backoff = Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX);
     let mut cause = "this server knows no leader: the pool is not formatted, or too few voters are running".to_owned();
     let retry_request = async {
@@ -49,7 +48,7 @@ pub(crate) async fn call_leader<T: DeserializeOwned>(node: &Arc<Node>, request: 
     };
     let result = tokio::time::timeout_at(deadline, retry_request).await;
     result.map_err(|_| {
-        Error::Unavailable(format!("no answer from the pool service within {REQUEST_TIMEOUT:?}: {cause}"))
+        Error::Unavailable(format!("no answer from the pool service within {POOL_REQUEST_TIMEOUT:?}: {cause}"))
     })?
 }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{Error, Result, decode};
 use epochstore_transport::Connector;
 use futures::FutureExt;
@@ -24,8 +25,6 @@ use crate::timekeeping::{self, Timekeeper};
 use crate::view::{Publication, Versions, View};
 use crate::{PoolNodeOptions, dissemination, format, registration};
 
-/// Upper bound of the time for which the leader works on one request.
-pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Lower bound of the lifetime of the connections of `call_server`.
 const CONNECTOR_LIFETIME_MIN: Duration = Duration::from_secs(5);
 

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::HEALTHY_DISK_STALL_MAX;
 use epochstore_protocol::{Error, PoolMap, Result, ServerId, ServerInstance, ServerState};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -21,8 +22,6 @@ const IDENTITY_FILE_NAME: &str = "identity";
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A new map is stored after a random delay in this range, so that the writes do not compete with a failover.
 const STORE_DELAY: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
-/// A server asks for readmission only while its disk stall is below this.
-const HEALTHY_DISK_STALL_MAX: Duration = Duration::from_secs(1);
 
 /// The contents of the identity file.
 #[derive(Serialize, Deserialize)]

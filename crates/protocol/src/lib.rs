@@ -28,6 +28,7 @@ mod status;
 mod strided;
 mod system;
 mod threshold;
+pub mod timeouts;
 
 pub use backoff::*;
 pub use catalog::*;

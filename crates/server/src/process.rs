@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochstore_group::DecodedReplica;
 use epochstore_pool::{PoolNode, PoolNodeOptions, probe_directory};
+use epochstore_protocol::timeouts::DEVICE_FAILURE_TIMEOUT;
 use epochstore_protocol::{DeviceStatus, Error, Result, Role};
 use epochstore_storage::Target;
 use epochstore_transport::{PoolFile, bind_listener, serve};
@@ -23,9 +23,6 @@ use crate::upgrade::wait_for_upgrade;
 /// One thread cannot receive as fast as a device writes. A server with one target has one thread nevertheless, because
 /// hundreds of those share a host.
 const DATA_THREADS_PER_TARGET: usize = 2;
-
-/// The stall of one of several devices counts against its server after this long, in which the device should fail alone.
-const DEVICE_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs a server on the calling thread until SIGTERM, SIGINT or a failure that it cannot survive.
 ///

@@ -5,6 +5,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use epochstore_placement::{GroupLayout, Placement};
+use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{
     Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest, Request, Response,
     Result, ServerId, ServerInstance, StripeScope,
@@ -19,9 +20,6 @@ use crate::watchdog::LAG_TIMEOUT;
 /// A server can hold one request indefinitely while it answers others, for example if the group has lost its backups.
 /// So a request other than a fragment transfer also fails after this many timeouts in total.
 const HELD_REQUEST_TIMEOUT_COUNT: u32 = 4;
-/// A connection to a holder or leader that has been silent for this long is replaced. They answer or report progress
-/// sooner, so the cause is a lost reset, or TCP's backoff, which outlasts a partition by up to its whole duration.
-pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// No reply arrived within the timeout. Unlike an error in a reply, this ends the operation.
 pub(crate) struct TimedOut(pub String);

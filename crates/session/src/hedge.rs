@@ -12,6 +12,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::FREE_HEDGE_TIMEOUT;
 use epochstore_protocol::{MapVersion, PARITY_FRAGMENT_COUNT, Result, ServerEntry, ServerId, StripeLocation};
 use epochstore_transport::Reply;
 use parking_lot::Mutex;
@@ -32,8 +33,6 @@ const BUDGET_BYTES_MAX: i64 = 16 << 20;
 /// the budget, and the session treats the holder as slow for [`SLOW_DURATION`], or for as long as it stays silent.
 const SLOW_LATENCY_FACTOR: u32 = 8;
 const SLOW_DURATION: Duration = Duration::from_secs(3);
-/// A busy holder reports progress sooner, so a hedge after this much silence needs no budget.
-const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least interval of a read's checks for slow and late holders.
 const CHECK_INTERVAL_MIN: Duration = Duration::from_millis(15);
 
@@ -287,7 +286,7 @@ impl<'a> HolderMonitor<'a> {
         if awaited_indexes == 0 || !can_decode_without(self.bypassed_indexes | awaited_indexes) || is_overloaded() {
             return wait_duration / 4;
         }
-        let is_unresponsive = awaited_indexes & !self.find_silent_indexes(UNRESPONSIVE_TIMEOUT) == 0;
+        let is_unresponsive = awaited_indexes & !self.find_silent_indexes(FREE_HEDGE_TIMEOUT) == 0;
         // A read's first hedge would be wasted if it had to wait for a late source.
         let is_exempt = is_unresponsive || self.late_indexes != 0;
         if !shared.hedge_history.0.lock().try_charge_hedge(self.cost.hedge_bytes, is_exempt) {

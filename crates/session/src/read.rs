@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{Error, FragmentId, Result, Span, StripeLocation, StripeScope};
 use epochstore_stripe::{BLOCK_BYTES, FetchPlan, StripeReader};
 
@@ -62,8 +63,7 @@ impl<'a> StripeRead<'a> {
         let (start_time, was_recoverable) = (watchdog.get_active_time(), self.is_recoverable());
         let mut result = self.run_pass(ranges, DownHolders::Skip).await;
         // The caller repeats a read that fails soon. One that has waited in queues has used up that time.
-        let has_waited =
-            || was_recoverable && watchdog.get_active_time() >= start_time + crate::call::RECONNECT_TIMEOUT;
+        let has_waited = || was_recoverable && watchdog.get_active_time() >= start_time + RECONNECT_TIMEOUT;
         // In a saturated network, connects to healthy holders time out.
         for _ in 0..RECONNECT_COUNT_MAX {
             if !matches!(result, Err(Error::DataUnreadable(_))) {

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::NO_SPACE_TIMEOUT;
 use epochstore_protocol::{Backoff, Error, MapVersion, Result, add_jitter};
 use tokio::time::Instant;
 
@@ -19,8 +20,6 @@ const OUTAGE_DELAY_DIVISOR: u32 = 16;
 const OUTAGE_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A new map restarts the timeout of an operation, during this many timeouts after its last progress.
 const MAP_RESTART_TIMEOUT_COUNT: u32 = 4;
-/// Aggregation may be freeing space, so `NoSpace` is retried for this long.
-const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each retry after `NoSpace` sends the data again, so it waits longer than others.
 const NO_SPACE_DELAY: Duration = Duration::from_millis(400);
 

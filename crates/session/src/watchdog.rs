@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::REPORT_TIMEOUT;
 use epochstore_protocol::{MapVersion, ServerEntry, ServerId};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -28,9 +29,6 @@ const TICK_DURATION_MAX: Duration = Duration::from_millis(500);
 pub(crate) const LAG_TIMEOUT: Duration = Duration::from_millis(150);
 /// A server that has been silent for this long is suspected, or disconnected if the map says that it is unreachable.
 pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A suspect is reported after this long, which exceeds the interval of a busy server's progress frames. The servers'
-/// probes find a silent server sooner, so the report matters only for one that answers probes and nothing else.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// If more servers than this are suspected together, the cause is taken to be overload or this client's own network.
 const SILENT_SERVER_COUNT_MAX: usize = 3;
 

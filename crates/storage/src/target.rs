@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochstore_protocol::timeouts::COMPACTION_TIMEOUT;
 use epochstore_protocol::{
     ContainerId, CopyId, DeviceCounters, Error, FragmentId, Generation, RecoveredReplica, ReplicaKey, ReplicaWrite,
     Result, RetentionPressure, SlowCause, Span, StorageStatus, StripeScope, UsageLevel, compute_crc32c,
@@ -36,8 +37,6 @@ use crate::writer::Writer;
 const QUEUED_READ_COUNT_MAX: usize = 1 << 15;
 /// Upper bound of the copies that a listing reads under one hold of the inventory's lock.
 const LISTED_COPY_COUNT_MAX: usize = 8192;
-/// How long a fragment that does not fit waits for compaction before it gets `NoSpace`.
-const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One directory of fragments and index replicas.
 ///

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -27,10 +28,6 @@ use crate::responder::{Charge, ReplyChannel};
 
 /// A connection needs no grant while it has at most this much payload outstanding, in either direction.
 pub(crate) const UNSCHEDULED_BYTES_MAX: usize = 12 << 10;
-/// How often a connection that waits in an advancing queue says so. Well below a client's timeout.
-pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// With many waiting connections the interval grows up to this, so that the reports themselves load no link.
-pub(crate) const PROGRESS_INTERVAL_MAX: Duration = Duration::from_secs(8);
 const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
 /// For how long a reader believes a report of a write backlog. A server repeats it after half of this.
 pub(crate) const WRITE_BACKLOG_LIFETIME: Duration = Duration::from_secs(1);

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
 use epochstore_protocol::{Claims, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
 use serde::Serialize;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
@@ -17,10 +18,7 @@ use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 use crate::authorization::authorize_response;
 use crate::budget::Budget;
 use crate::frame::{EncodedFrame, FrameKind, Payload};
-use crate::link::{
-    Link, LinkWeights, PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX, TransferId, UNSCHEDULED_BYTES_MAX,
-    WRITE_BACKLOG_LIFETIME, Waiter,
-};
+use crate::link::{Link, LinkWeights, TransferId, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME, Waiter};
 use crate::outbox::Outbox;
 
 /// A connection reads no further request while its unanswered requests and unsent replies are charged this much.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::DISK_STALL_TIMEOUT;
 use epochstore_protocol::{Result, ServerInstance};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -14,7 +15,6 @@ use super::{Check, FailureKind, REPEAT_DELAY, choose_peers, start_check};
 use crate::message::{PeerRequest, call_peer};
 use crate::node::{Node, run_with_timeout};
 
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_COUNT: usize = 5;
 /// A peer's disk makes progress if its write and its own stall are this many times shorter than the suspect's stall.
 const SLOWDOWN_MIN: u32 = 10;
@@ -24,7 +24,7 @@ const MEASUREMENT_FILE_NAME: &str = "disk-probe";
 pub(super) fn check_stall(node: &Arc<Node>, instance: ServerInstance) {
     node.speed.idle_tick.notify_waiters();
     let stall = (node.options.get_disk_stall)();
-    if stall < STALL_TIMEOUT {
+    if stall < DISK_STALL_TIMEOUT {
         return;
     }
     start_check(node, Check::Disk, instance, |node, _| async move {

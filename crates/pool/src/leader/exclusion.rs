@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{Result, ServerId, ServerInstance, ServerState};
 use tokio::time::{Instant, sleep};
 
@@ -11,7 +12,7 @@ use super::Leader;
 use crate::detector::{
     FailureKind, Report, confirm_failure, examine_link, is_answering_pings, is_reachable_through, is_serving_requests,
 };
-use crate::node::{LEADER_TIMEOUT, Node, run_with_timeout};
+use crate::node::{Node, run_with_timeout};
 use crate::{MembershipChange, PoolState};
 
 /// A report that has waited for longer is no evidence, and for this long after a refutation its repetitions are ignored.

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_placement::Placement;
+use epochstore_protocol::timeouts::LEADER_TIMEOUT;
 use epochstore_protocol::{MapVersion, PoolMap, Result, ServerId, ServerInstance, ServerState};
 
 use super::Leader;
 use super::redundancy::fetch_group_statuses;
 use crate::MembershipChange;
-use crate::node::{LEADER_TIMEOUT, Node, run_with_timeout};
+use crate::node::{Node, run_with_timeout};
 use crate::state::is_another_slow_server_allowed;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);

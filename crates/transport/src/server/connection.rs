@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use epochstore_protocol::timeouts::PROGRESS_INTERVAL;
 use epochstore_protocol::{
     Error, FRAGMENT_BYTES_MAX, FragmentRequest, PAYLOAD_BYTES_MAX, PoolRequest, Request, Response, Result, Role, decode,
 };
@@ -19,7 +20,7 @@ use super::service::Service;
 use crate::authorization::authorize;
 use crate::credential::Identity;
 use crate::frame::{ANNOUNCEMENT_COUNT_MAX, Frame, FrameKind};
-use crate::link::{PROGRESS_INTERVAL, TransferId, Waiter};
+use crate::link::{TransferId, Waiter};
 use crate::payload_queue::PayloadQueue;
 use crate::reader::FrameReader;
 use crate::responder::{ReplyChannel, Responder};
