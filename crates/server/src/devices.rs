@@ -23,7 +23,7 @@ use epochstore_storage::{Target, TargetOptions};
 use self::condition::DeviceHealth;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::inventory_reports::InventoryReporter;
-pub(crate) use self::replicas::ReplicaStore;
+pub(crate) use self::replicas::{ReplicaStore, locate_host};
 pub(crate) use self::selection::TargetSelector;
 use crate::config::{POOL_DIRECTORY_NAME, ServerConfig};
 

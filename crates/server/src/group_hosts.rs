@@ -9,12 +9,8 @@ use epochstore_protocol::{Error, GroupId, ReplicaKey, Result, RetentionPressure,
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
+use crate::devices::locate_host;
 use crate::group_driver::{DriverHandle, Input};
-
-/// Returns the index of the active target that hosts `group`, by the rule of `HostOptions::target_index`.
-pub(crate) fn locate_host(group: GroupId, target_count: usize) -> usize {
-    usize::from(group.0) % target_count
-}
 
 /// The group hosts of this server, one per target.
 pub(crate) struct LocalHosts(pub(crate) Vec<Arc<DriverHandle>>);

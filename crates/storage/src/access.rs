@@ -1,38 +1,14 @@
 //! Takes a target out of service while its device hangs or fails, without any help from the threads that wait for it.
 
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochstore_protocol::{Error, Result, SlowCause};
-use tokio::sync::Notify;
 
 use crate::Target;
+use crate::access_state::Access;
 use crate::shared::Shared;
 use crate::superblock::read_superblock;
-
-/// Which calls a target serves. Deletions and replica writes are accepted in every state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    /// All.
-    Open,
-    /// Stores and reads fail with `Unavailable`, also those in progress. The fragments are still listed.
-    Suspended,
-    /// Like `Suspended`, but the target also appears to have no fragments.
-    Detached,
-}
-
-#[derive(Default)]
-pub struct AccessState {
-    access: AtomicU8,
-    /// Wakes the stores that wait for staging space.
-    pub suspension: Notify,
-}
-
-impl AccessState {
-    pub fn is_open(&self) -> bool {
-        self.access.load(Ordering::Acquire) == Access::Open as u8
-    }
-}
 
 impl Shared {
     /// Fails unless the access is [`Access::Open`].

@@ -15,7 +15,6 @@ use crate::format::{
     BLOCK_BYTES, BatchDirectory, DataEntry, ENTRY_BYTES, Entry, Record, ReplicaState, align_down, align_up,
 };
 use crate::inventory::{Inventory, PinnedRecord};
-use crate::replica_queue::ReplicaCallback;
 use crate::segments::get_footprint;
 use crate::staging::StagingBuffer;
 
@@ -29,6 +28,9 @@ struct Payload {
     /// The copy that compaction read, if this is a relocation.
     source: Option<PinnedRecord>,
 }
+
+/// Called once all earlier replica writes are durable.
+pub type ReplicaCallback = Box<dyn FnOnce() + Send>;
 
 /// The contents of one write.
 #[derive(Default)]

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, Result, compute_crc32c};
+use epochstore_protocol::{Error, compute_crc32c};
 use foldhash::HashSet;
 use smallvec::smallvec;
 
 use crate::batch::DeviceBatch;
 use crate::format::Record;
-use crate::inventory::PinnedRecord;
+use crate::inventory::{PinnedRecord, RecordRelocation};
 use crate::read_request::{ReadCallback, ReadRequest};
 use crate::segments::{UsedSegment, get_footprint};
 use crate::shared::Shared;
@@ -35,12 +35,6 @@ const PLANNED_SEGMENT_DIVISOR: usize = 8;
 const EARLY_PASS_DELAY_DIVISOR: u32 = 50;
 /// An early pass is followed by a pause this many times as long, because it blocks the writer thread.
 const EARLY_PASS_PAUSE_FACTOR: u32 = 20;
-
-/// A live record that was read from a sparse segment.
-pub struct RecordRelocation {
-    source: PinnedRecord,
-    bytes: Result<Bytes>,
-}
 
 impl RecordRelocation {
     fn get_footprint(&self) -> usize {

@@ -5,7 +5,8 @@
 
 use std::ops::RangeInclusive;
 
-use epochstore_protocol::{CopyId, Generation, ReplicaKey, StripeScope};
+use bytes::Bytes;
+use epochstore_protocol::{CopyId, Generation, ReplicaKey, Result, StripeScope};
 use foldhash::HashMap;
 
 use crate::format::{DataEntry, Record};
@@ -36,6 +37,12 @@ pub struct PinnedRecord {
     pub pin: SegmentPin,
     /// The expected checksum of a part. Fragments carry their own.
     pub checksum: Option<u32>,
+}
+
+/// A live record that was read from a sparse segment.
+pub struct RecordRelocation {
+    pub source: PinnedRecord,
+    pub bytes: Result<Bytes>,
 }
 
 /// The records and segments of one target.

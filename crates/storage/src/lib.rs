@@ -7,6 +7,7 @@
 //! live records is reused in place, and `compaction` empties those with few. `docs/disk-format.md` specifies the files.
 
 mod access;
+mod access_state;
 mod batch;
 mod batch_limit;
 mod buffer;
@@ -49,7 +50,7 @@ mod tests;
 mod worker_queue;
 mod writer;
 
-pub use access::Access;
+pub use access_state::Access;
 #[cfg(feature = "discarding-device")]
 pub use discarded_checkpoints::DiscardedCheckpoints;
 pub use format::STORED_FRAGMENT_BYTES_MAX;

@@ -13,16 +13,13 @@ use epochstore_protocol::{
     ReplicaKey, ReplicaWrite, Result, Rope, Threshold, compute_crc32c, define_threshold, draw_random_id,
 };
 
-use crate::batch::DeviceBatch;
+use crate::batch::{DeviceBatch, ReplicaCallback};
 use crate::format::{ENTRY_BYTES, Entry, Record, ReplicaState};
 use crate::segments::get_footprint;
 
 const PART_BYTES_MAX: Threshold<usize> = define_threshold!(256 << 10, 128..=2048);
 /// What compactions add to a batch, beyond as many bytes as its own records have.
 const COMPACTION_BYTES_PER_BATCH: usize = 512 << 10;
-
-/// Called once all earlier replica writes are durable.
-pub type ReplicaCallback = Box<dyn FnOnce() + Send>;
 
 /// An element of the ordered stream of replica writes.
 pub enum ReplicaRequest {

@@ -9,10 +9,9 @@ use epochstore_protocol::{Error, Result};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::access::AccessState;
-use crate::compaction::RecordRelocation;
+use crate::access_state::AccessState;
 use crate::disk::{Disk, FileSystemSpace};
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, RecordRelocation};
 use crate::options::Tuning;
 use crate::reader::Reader;
 use crate::replica_queue::ReplicaRequest;

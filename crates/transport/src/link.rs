@@ -22,7 +22,8 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-pub use self::schedule::{LinkCounters, LinkSchedule, STANDING_WINDOW_LIFETIME, TransferId};
+pub use self::destinations::TransferId;
+pub use self::schedule::{LinkCounters, LinkSchedule, STANDING_WINDOW_LIFETIME};
 use crate::frame::{EncodedFrame, FrameKind};
 use crate::responder::{Charge, ReplyChannel};
 

@@ -8,14 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochstore_group::{DecodedReplica, find_newest_replica};
-use epochstore_protocol::{RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
+use epochstore_protocol::{GroupId, RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
 use super::{Devices, Failure, TargetSelector};
-use crate::group_hosts::locate_host;
 
 type Writes = Vec<(ReplicaKey, ReplicaWrite)>;
+
+/// Returns the index of the active target that hosts `group`, by the rule of `HostOptions::target_index`.
+pub(crate) fn locate_host(group: GroupId, target_count: usize) -> usize {
+    usize::from(group.0) % target_count
+}
 
 /// Takes the replicas of each open device, and returns those of each active one.
 pub(super) async fn distribute_replicas(

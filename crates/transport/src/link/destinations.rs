@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::schedule::TransferId;
-
 /// A disk gets no grant while its charged bytes exceed the link's window by this much.
 const DISK_EXTRA_BYTES: usize = 2 << 20;
 const INITIAL_HOST_WINDOW_BYTES: usize = 128 << 10;
@@ -19,6 +17,15 @@ pub(super) enum DestinationKind {
     /// It is also charged for late transfers, which are in the queue of its own link. It has a window of its own, which
     /// they halve and the others enlarge. Otherwise all servers would send to a congested host without feedback.
     Host,
+}
+
+/// Names a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TransferId {
+    /// See [`LinkSchedule::add_flow`].
+    pub flow_id: u64,
+    /// Unique among the flow's transfers.
+    pub request_id: u64,
 }
 
 /// A waiting transfer with its finish tag.

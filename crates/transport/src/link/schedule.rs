@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use super::destinations::{DestinationKind, Destinations};
+use super::destinations::{DestinationKind, Destinations, TransferId};
 use super::headroom::Headroom;
 use super::window::CongestionWindow;
 
@@ -24,15 +24,6 @@ const QUANTUM_BYTES: usize = 256 << 10;
 const BACKLOG_SENDER_COUNT_MIN: usize = 16;
 /// While the link carries nothing, a grant lasts for that time divided by this. So a partition that heals releases few.
 const STALL_DIVISOR: u32 = 16;
-
-/// Names a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TransferId {
-    /// See [`LinkSchedule::add_flow`].
-    pub flow_id: u64,
-    /// Unique among the flow's transfers.
-    pub request_id: u64,
-}
 
 /// Totals of one direction of a link. They omit payloads that needed no grant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
