@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use epochstore_protocol::Role;
+use epochstore_protocol::{Backoff, Role};
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -76,14 +76,13 @@ async fn race_attempts<Attempt: Future>(
 ) -> Attempt::Output {
     let first_attempt = pin!(start_attempt());
     let further_attempts = async {
-        let mut interval = ATTEMPT_INTERVAL_MIN;
-        sleep(interval).await;
-        sleep(interval * (get_factor() - 1)).await;
+        let mut backoff = Backoff::new(ATTEMPT_INTERVAL_MIN, ATTEMPT_INTERVAL_MAX);
+        sleep(ATTEMPT_INTERVAL_MIN).await;
+        sleep(ATTEMPT_INTERVAL_MIN * (get_factor() - 1)).await;
         let _permit = budget.acquire().await;
         loop {
-            match timeout(interval * get_factor(), start_attempt()).await {
-                Ok(result) => return result,
-                Err(_) => interval = (interval * 2).min(ATTEMPT_INTERVAL_MAX),
+            if let Ok(result) = timeout(backoff.take_mean_delay() * get_factor(), start_attempt()).await {
+                return result;
             }
         }
     };

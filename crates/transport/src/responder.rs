@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
-use epochstore_protocol::{Claims, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
+use epochstore_protocol::{Backoff, Claims, CredentialId, Error, PAYLOAD_BYTES_MAX, Response, Result};
 use serde::Serialize;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit};
 
@@ -116,14 +116,13 @@ impl ReplyChannel {
 
     /// Reports progress while the replies that hold the reply budget are being delivered.
     async fn report_deliveries(self: &Arc<Self>) -> Infallible {
-        let mut interval = PROGRESS_INTERVAL;
+        let mut backoff = Backoff::new(PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX);
         loop {
             let old_count = self.link.get_egress_counters().delivered_count;
-            tokio::time::sleep(interval).await;
+            tokio::time::sleep(backoff.take_mean_delay()).await;
             if self.link.get_egress_counters().delivered_count != old_count {
                 self.report_progress();
             }
-            interval = PROGRESS_INTERVAL_MAX.min(interval * 2);
         }
     }
 
