@@ -1,11 +1,13 @@
 //! Measures how fast one server takes fragments from many connections, beside a bare receive-and-checksum loop on the
-//! same cores. The senders run on the remaining cores.
+//! same cores. With `--read` it measures how fast the server returns them, beside a loop that only sends. The clients run on
+//! the remaining cores.
 //!
 //! ```sh
 //! cargo build --release -p epochstore --features discarding-device --bins --example server_ingest
 //! EPOCHSTORE_DISCARD_WRITES=6 target/release/examples/server_ingest --binary target/release/epochstore
 //! ```
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -18,8 +20,8 @@ use bytes::Bytes;
 use clap::Parser;
 use epochstore_local_cluster::{ClusterOptions, StartOptions, TemporaryCluster};
 use epochstore_protocol::{
-    ContainerId, CopyId, FragmentId, FragmentRequest, Generation, GroupId, MapVersion, Request, Response, StripeId,
-    StripeScope, StripeShape, compute_crc32c, get_unix_time,
+    ContainerId, CopyId, FragmentId, FragmentRequest, Generation, GroupId, Request, Response, StripeId, StripeScope,
+    StripeShape, compute_crc32c, get_unix_time,
 };
 use epochstore_stripe::encode_stripe;
 use epochstore_transport::{Connector, Payload, PoolFile, bind_listener, configure_stream, raise_open_file_limit};
@@ -33,6 +35,9 @@ const WARM_UP_DURATION: Duration = Duration::from_secs(1);
 /// Each thread of the bare loop receives into this much memory, as a server does into its staging buffers.
 const RING_BYTES: usize = 32 << 20;
 const RECEIPT_BYTES: usize = 32;
+/// With `--read`, each connection stores this many fragments, and then fetches them in turn.
+const FETCHED_FRAGMENT_COUNT: u32 = 4;
+const BARE_THREAD_NAME: &str = "bare-loop";
 
 #[derive(Parser)]
 struct Arguments {
@@ -50,12 +55,27 @@ struct Arguments {
     fragment_kib: u32,
     #[arg(long, default_value_t = 2)]
     seconds: u64,
+    /// Fetch fragments instead of storing them.
+    #[arg(long)]
+    read: bool,
+    /// The default is all remaining cores.
+    #[arg(long)]
+    client_core_count: Option<usize>,
+}
+
+/// The result of one run.
+struct Measurement {
+    gigabytes_per_second: f64,
+    /// The processor time of the server or of the bare loop.
+    cpu_seconds_per_gigabyte: f64,
 }
 
 /// What the senders share.
 #[derive(Default)]
 struct Load {
     payload: Bytes,
+    /// The count of each connection's requests before the measured ones.
+    setup_request_count: u32,
     started_connection_count: AtomicU64,
     fragment_count: AtomicU64,
     is_stopped: AtomicBool,
@@ -65,7 +85,7 @@ impl Load {
     async fn send_fragments(&self, mut send: impl AsyncFnMut(u32) -> Result<()>) -> Result<()> {
         for sequence in (0..).take_while(|_| !self.is_stopped.load(Ordering::Relaxed)) {
             send(sequence).await?;
-            self.started_connection_count.fetch_add((sequence == 0).into(), Ordering::Relaxed);
+            self.started_connection_count.fetch_add((sequence == self.setup_request_count).into(), Ordering::Relaxed);
             self.fragment_count.fetch_add(1, Ordering::Relaxed);
         }
         Ok(())
@@ -83,14 +103,29 @@ fn create_runtime() -> Runtime {
     Builder::new_current_thread().enable_all().build().expect("cannot create a runtime")
 }
 
-/// Runs `run_sender` for each connection index, and returns the GB/s once all are sending.
+/// Returns the processor time of the threads of process `pid` whose names start with `name_prefix`.
+fn read_cpu_seconds(pid: u32, name_prefix: &str) -> Result<f64> {
+    let read_nanoseconds = |thread: std::fs::DirEntry| {
+        let read_file = |name| std::fs::read_to_string(thread.path().join(name)).ok();
+        read_file("comm").filter(|name| name.starts_with(name_prefix))?;
+        read_file("schedstat")?.split_whitespace().next()?.parse::<f64>().ok()
+    };
+    Ok(std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(read_nanoseconds).sum::<f64>() / 1e9)
+}
+
+/// Runs `run_sender` for each connection index, and measures once all are sending.
 fn measure_senders<F: Future<Output = Result<()>> + 'static>(
     arguments: &Arguments,
     cores: Range<usize>,
+    measure_cpu_seconds: impl Fn() -> Result<f64>,
     run_sender: impl Fn(usize, Arc<Load>) -> F + Sync,
-) -> Result<f64> {
+) -> Result<Measurement> {
     select_cores(cores.clone())?;
-    let load = Arc::new(Load { payload: vec![1; (arguments.fragment_kib << 10) as usize].into(), ..Load::default() });
+    let load = Arc::new(Load {
+        payload: vec![1; (arguments.fragment_kib << 10) as usize].into(),
+        setup_request_count: if arguments.read { FETCHED_FRAGMENT_COUNT } else { 0 },
+        ..Load::default()
+    });
     let run_thread = |first_index| {
         tokio::task::LocalSet::new().block_on(&create_runtime(), async {
             let mut senders = JoinSet::new();
@@ -111,17 +146,26 @@ fn measure_senders<F: Future<Output = Result<()>> + 'static>(
             thread::sleep(Duration::from_millis(10));
         }
         thread::sleep(WARM_UP_DURATION);
+        let start_cpu_seconds = measure_cpu_seconds();
         let (start_count, start_time) = (load.fragment_count.load(Ordering::Relaxed), Instant::now());
         thread::sleep(Duration::from_secs(arguments.seconds));
         let byte_count = (load.fragment_count.load(Ordering::Relaxed) - start_count) * load.payload.len() as u64;
-        let rate = byte_count as f64 / start_time.elapsed().as_secs_f64() / 1e9;
+        let (gigabytes, duration, end_cpu_seconds) =
+            (byte_count as f64 / 1e9, start_time.elapsed(), measure_cpu_seconds());
         load.is_stopped.store(true, Ordering::Relaxed);
         threads.into_iter().try_for_each(|thread| thread.join().expect("a sender panicked"))?;
-        Ok(rate)
+        Ok(Measurement {
+            gigabytes_per_second: gigabytes / duration.as_secs_f64(),
+            cpu_seconds_per_gigabyte: (end_cpu_seconds? - start_cpu_seconds?) / gigabytes,
+        })
     })
 }
 
-fn measure_server(arguments: &Arguments, cluster: &TemporaryCluster, sender_cores: Range<usize>) -> Result<f64> {
+fn measure_server(
+    arguments: &Arguments,
+    cluster: &TemporaryCluster,
+    sender_cores: Range<usize>,
+) -> Result<Measurement> {
     cluster.start(&StartOptions::default())?;
     let credential = PoolFile::load(&cluster.get_pool_path())?.credential;
     let address = cluster.get_address(0)?.to_string();
@@ -129,14 +173,28 @@ fn measure_server(arguments: &Arguments, cluster: &TemporaryCluster, sender_core
         Connector::new(credential.clone()).send_request(&address, &Request::GetStatus, Payload::new()).await
     });
     let Response::Status(status) = status?.response else { anyhow::bail!("the server sent no status") };
-    let map_version = status.map_version;
-    measure_senders(arguments, sender_cores, |index, load| {
+    let (map_version, is_read) = (status.map_version, arguments.read);
+    let pid = cluster.find_pid(0)?.context("the server has exited")?;
+    let measure_cpu_seconds = || read_cpu_seconds(pid, "");
+    measure_senders(arguments, sender_cores, measure_cpu_seconds, |index, load| {
         let (connector, address) = (Connector::new(credential.clone()), address.clone());
         async move {
+            let mut fetches = Vec::new();
             let send = async |sequence| {
+                if is_read && sequence >= FETCHED_FRAGMENT_COUNT {
+                    let request = &fetches[(sequence % FETCHED_FRAGMENT_COUNT) as usize];
+                    let reply = connector.send_request(&address, request, Payload::new()).await;
+                    return reply.map(drop).context("cannot fetch a fragment");
+                }
                 let generation = Generation(get_unix_time().as_secs() as u32);
                 let stripe = StripeId { generation, client: index as u64, sequence };
-                let (request, payload) = create_store(map_version, stripe, &load.payload);
+                let (fragment, payload) = (FragmentId { stripe, index: 0 }, encode_fragment(stripe, &load.payload));
+                let scope = StripeScope { container: ContainerId(1), group: GroupId((index % 16) as u16) };
+                let create_request = |request| Request::Fragment { map_version, scope, request };
+                fetches.extend(
+                    is_read.then(|| create_request(FragmentRequest::Fetch { fragment, ranges: <_>::default() })),
+                );
+                let request = create_request(FragmentRequest::Store(CopyId { fragment, generation }));
                 connector.send_request(&address, &request, payload).await.map(drop).context("cannot store a fragment")
             };
             load.send_fragments(send).await
@@ -144,13 +202,10 @@ fn measure_server(arguments: &Arguments, cluster: &TemporaryCluster, sender_core
     })
 }
 
-fn create_store(map_version: MapVersion, stripe: StripeId, bytes: &Bytes) -> (Request, Payload) {
+fn encode_fragment(stripe: StripeId, bytes: &Bytes) -> Payload {
     let shape = StripeShape { payload_bytes: bytes.len() as u32, data_count: 1 };
-    let copy = CopyId { fragment: FragmentId { stripe, index: 0 }, generation: stripe.generation };
-    let scope = StripeScope { container: ContainerId(1), group: GroupId((stripe.client % 16) as u16) };
     // A new owner, so that the senders do not share one reference count for every block.
-    let payload = encode_stripe(stripe, shape, &[Bytes::from_owner(bytes.clone())]).swap_remove(0).parts;
-    (Request::Fragment { map_version, scope, request: FragmentRequest::Store(copy) }, payload)
+    encode_stripe(stripe, shape, &[Bytes::from_owner(bytes.clone())]).swap_remove(0).parts
 }
 
 async fn receive_bare(mut stream: TcpStream, ring: Arc<Mutex<(Vec<u8>, usize)>>, fragment_bytes: usize) -> Result<()> {
@@ -172,28 +227,68 @@ async fn receive_bare(mut stream: TcpStream, ring: Arc<Mutex<(Vec<u8>, usize)>>,
     }
 }
 
-fn measure_bare_loop(arguments: &Arguments, sender_cores: Range<usize>) -> Result<f64> {
-    let fragment_bytes = (arguments.fragment_kib << 10) as usize;
+async fn send_bare(mut stream: TcpStream, ring: Arc<Mutex<(Vec<u8>, usize)>>, fragment_bytes: usize) -> Result<()> {
+    loop {
+        stream.read_exact(&mut [0; RECEIPT_BYTES]).await?;
+        let mut unsent_bytes = fragment_bytes;
+        while unsent_bytes > 0 {
+            stream.writable().await?;
+            let (ring, offset) = &mut *ring.lock().expect("no holder panics");
+            let byte_count = match stream.try_write(&ring[*offset..][..unsent_bytes]) {
+                Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => continue,
+                result => result?,
+            };
+            (*offset, unsent_bytes) = ((*offset + byte_count) % RING_BYTES, unsent_bytes - byte_count);
+        }
+    }
+}
+
+/// Requests one fragment from [`send_bare`], and receives it into a buffer that all connections of this thread share.
+async fn fetch_bare(stream: &mut TcpStream, fragment_bytes: usize) -> Result<()> {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; 512 << 10]));
+    stream.write_all(&[0; RECEIPT_BYTES]).await?;
+    let mut missing_bytes = fragment_bytes;
+    while missing_bytes > 0 {
+        stream.readable().await?;
+        missing_bytes -= match BUFFER.with_borrow_mut(|buffer| stream.try_read(buffer)) {
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => 0,
+            Ok(0) => anyhow::bail!("the connection ended"),
+            result => result?,
+        };
+    }
+    Ok(())
+}
+
+fn measure_bare_loop(arguments: &Arguments, sender_cores: Range<usize>) -> Result<Measurement> {
+    let (fragment_bytes, is_read) = ((arguments.fragment_kib << 10) as usize, arguments.read);
     let mut addresses = Vec::new();
     for _ in 0..arguments.core_count {
         let runtime = create_runtime();
         let listener = runtime.block_on(async { bind_listener(([127, 0, 0, 1], 0).into()) })?;
         addresses.push(listener.local_addr()?);
         let ring = Arc::new(Mutex::new((vec![1; RING_BYTES + fragment_bytes], 0)));
-        thread::spawn(move || {
+        thread::Builder::new().name(BARE_THREAD_NAME.to_owned()).spawn(move || {
             runtime.block_on(async {
                 while let Ok((stream, _)) = listener.accept().await {
-                    tokio::spawn(receive_bare(stream, ring.clone(), fragment_bytes));
+                    if is_read {
+                        tokio::spawn(send_bare(stream, ring.clone(), fragment_bytes));
+                    } else {
+                        tokio::spawn(receive_bare(stream, ring.clone(), fragment_bytes));
+                    }
                 }
             });
-        });
+        })?;
     }
-    measure_senders(arguments, sender_cores, |index, load| {
+    let measure_cpu_seconds = || read_cpu_seconds(std::process::id(), BARE_THREAD_NAME);
+    measure_senders(arguments, sender_cores, measure_cpu_seconds, |index, load| {
         let address = addresses[index % addresses.len()];
         async move {
             let mut stream = TcpStream::connect(address).await?;
             configure_stream(&stream)?;
             let send = async |_| {
+                if is_read {
+                    return fetch_bare(&mut stream, fragment_bytes).await;
+                }
                 // The senders to a server make this pass too.
                 std::hint::black_box(compute_crc32c(&load.payload));
                 stream.write_all(&load.payload).await?;
@@ -206,11 +301,12 @@ fn measure_bare_loop(arguments: &Arguments, sender_cores: Range<usize>) -> Resul
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let sender_cores = arguments.core_count..thread::available_parallelism()?.get();
+    let core_count_max = arguments.client_core_count.map_or(usize::MAX, |count| arguments.core_count + count);
+    let sender_cores = arguments.core_count..thread::available_parallelism()?.get().min(core_count_max);
     ensure!((1..sender_cores.end).contains(&arguments.core_count), "--core-count must leave a core for the senders");
     raise_open_file_limit();
     select_cores(0..arguments.core_count)?;
-    let rate = match &arguments.binary {
+    let Measurement { gigabytes_per_second, cpu_seconds_per_gigabyte } = match &arguments.binary {
         Some(binary) => {
             let options = ClusterOptions { server_count: 5, target_count: arguments.target_count, ..<_>::default() };
             let cluster = TemporaryCluster::create_in(&std::env::temp_dir(), &binary.canonicalize()?, &options)?;
@@ -218,6 +314,6 @@ fn main() -> Result<()> {
         }
         None => measure_bare_loop(&arguments, sender_cores)?,
     };
-    println!("{rate:.1} GB/s");
+    println!("{gigabytes_per_second:.1} GB/s, {cpu_seconds_per_gigabyte:.2} CPU s/GB");
     Ok(())
 }

@@ -1,4 +1,5 @@
 //! A model of a fast device for benchmarks: it discards every write to a segment, after the time that it would take.
+//! A read transfers only its first block, because the kernel would spend processor time on zeros that a device does not.
 //!
 //! A slow disk hides the processor costs that a production server meets. This exists only with the `discarding-device`
 //! feature, which is off because nothing written can be read back. Even then it is used only if

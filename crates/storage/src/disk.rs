@@ -130,6 +130,15 @@ impl Disk {
         self.discarding_device.as_ref().filter(|_| matches!(id, FileId::Segment(_)))
     }
 
+    /// Returns how many bytes at the end of a read of `byte_count` bytes a modelled device omits.
+    pub fn count_omitted_bytes(&self, byte_count: usize) -> usize {
+        #[cfg(feature = "discarding-device")]
+        let is_discarding = self.discarding_device.is_some();
+        #[cfg(not(feature = "discarding-device"))]
+        let is_discarding = false;
+        if is_discarding { byte_count.saturating_sub(BLOCK_BYTES) } else { 0 }
+    }
+
     /// Releases the lock at once, although other threads may still hold the `Disk`.
     pub fn unlock(&self) {
         // Closing the descriptor releases the lock if this fails.

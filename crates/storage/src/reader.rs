@@ -343,7 +343,8 @@ impl ReaderThread {
         let Some(ring) = &mut self.ring else { return started.finish(&self.state, 0) };
         let index = self.unused_indexes.pop().expect("the caller checked for an unused index");
         let descriptor = types::Fd(started.file.file.as_raw_fd());
-        let entry = opcode::Read::new(descriptor, started.lease.get_pointer(), started.read.get_length() as u32)
+        let length = started.read.get_length() - self.state.disk.count_omitted_bytes(started.read.get_length());
+        let entry = opcode::Read::new(descriptor, started.lease.get_pointer(), length as u32)
             .offset(started.read.get_offset() as u64)
             .build()
             .user_data(index as u64);
@@ -365,7 +366,8 @@ impl ReaderThread {
             let index = completion.user_data() as usize;
             let started = self.in_flight[index].take().expect("a completion names a read in flight");
             self.in_flight_bytes -= started.read.get_length();
-            started.finish(&self.state, usize::try_from(completion.result()).unwrap_or(0));
+            let omitted_bytes = self.state.disk.count_omitted_bytes(started.read.get_length());
+            started.finish(&self.state, usize::try_from(completion.result()).unwrap_or(0) + omitted_bytes);
             self.unused_indexes.push(index);
             has_work = true;
         }
