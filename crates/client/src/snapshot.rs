@@ -80,7 +80,7 @@ impl Container {
         let record = self.get_pool().fetch_container_record(ContainerKey::Id(self.get_id())).await?;
         // Reads at these epochs need no check that a server issued them.
         record.snapshots.iter().for_each(|snapshot| self.get_session().observe_epoch(snapshot.epoch));
-        Ok(record.snapshots.clone())
+        Ok(record.snapshots.iter().map(|snapshot| Snapshot::clone(snapshot)).collect())
     }
 
     /// Finds a snapshot by name. Fails with [`Error::NotFound`] if there is none.

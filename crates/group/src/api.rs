@@ -1,5 +1,6 @@
 //! What a driver exchanges with a [`GroupHost`](crate::GroupHost).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -192,6 +193,8 @@ pub enum Action {
 pub struct LeaderView<'a> {
     /// The version index.
     pub index: &'a GroupIndex,
+    /// Includes every container of `index` that has retention or rewrite work.
+    pub active_containers: &'a BTreeSet<ContainerId>,
     /// The logged members. Every later commit, relocation and swap has receipts from these instances only.
     pub members: &'a [ServerInstance],
     /// Whether `members` are those of the host's map. If not, [`Action::GroupChanged`] follows.

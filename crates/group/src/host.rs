@@ -271,10 +271,8 @@ impl GroupHost {
 
 /// Returns the containers that were created or deleted after `old`, or whose retention has changed.
 fn list_changed_containers(old: &Catalog, new: &Catalog) -> Vec<ContainerId> {
-    let records = new.containers.values().filter(|record| record.retention.version > old.version);
-    let mut containers: Vec<_> = records.map(|record| record.id).collect();
-    if (old.last_container, old.containers.len()) != (new.last_container, new.containers.len()) {
-        containers.extend(old.containers.keys().filter(|container| new.is_deleted(**container)));
-    }
-    containers
+    let changed =
+        new.containers.iter_unshared(&old.containers).filter(|(_, record)| record.retention.version > old.version);
+    let deleted = old.containers.iter_unshared(&new.containers).filter(|(container, _)| new.is_deleted(**container));
+    changed.chain(deleted).map(|(container, _)| *container).collect()
 }

@@ -29,6 +29,8 @@ pub struct GroupIndex {
     pub(crate) memory_bytes: usize,
     /// The part of `memory_bytes` that the payloads of inline stripes take.
     pub(crate) inline_bytes: usize,
+    /// The sum of the entry counts of `containers`.
+    pub(crate) entry_count: u64,
     /// Affects no result, and is not in an image.
     pub(crate) write_count: u64,
 }
@@ -119,6 +121,7 @@ impl GroupIndex {
         let Some(container) = self.containers.remove(&container) else { return };
         self.memory_bytes -= container.estimate_memory_bytes();
         self.inline_bytes -= container.stripes.inline.get_memory_bytes();
+        self.entry_count -= container.count_entries();
     }
 }
 
@@ -177,7 +180,7 @@ impl GroupIndex {
 
     /// Returns the count of the entries that are not archived.
     pub fn count_entries(&self) -> u64 {
-        self.containers.values().map(Container::count_entries).sum()
+        self.entry_count
     }
 
     /// Returns a container's counters. `retention` is the catalog's record, if known: a pin that it no longer has is
@@ -241,11 +244,6 @@ impl GroupIndex {
     /// Returns whether [`Self::plan_rewrite`] would return a plan. It is cheap.
     pub fn has_rewrite_work(&self, container: ContainerId) -> bool {
         self.containers.get(&container).is_some_and(Container::has_rewrite_work)
-    }
-
-    /// Returns the containers for which [`Self::has_rewrite_work`] holds.
-    pub fn list_containers_to_rewrite(&self) -> Vec<ContainerId> {
-        self.containers.iter().filter(|(_, container)| container.has_rewrite_work()).map(|(id, _)| *id).collect()
     }
 
     /// Plans the next rewrite of wasteful stripes or small adjacent extents. Apply its swap before planning again.
@@ -331,7 +329,9 @@ impl GroupIndex {
         let entry = self.containers.entry(container);
         let container = entry.and_modify(|existing| self.memory_bytes -= existing.estimate_memory_bytes()).or_default();
         self.inline_bytes -= container.stripes.inline.get_memory_bytes();
+        self.entry_count -= container.count_entries();
         let result = modify(container);
+        self.entry_count += container.count_entries();
         self.inline_bytes += container.stripes.inline.get_memory_bytes();
         self.memory_bytes += container.estimate_memory_bytes();
         result

@@ -78,6 +78,7 @@ fn restore_index((containers, intents, inline_stripes): PrimaryState) -> Result<
     }
     index.memory_bytes = index.containers.values().map(Container::estimate_memory_bytes).sum::<usize>()
         + index.intents.values().map(Intent::estimate_memory_bytes).sum::<usize>();
+    index.entry_count = index.containers.values().map(Container::count_entries).sum();
     index.inline_bytes = index.containers.values().map(|container| container.stripes.inline.get_memory_bytes()).sum();
     Ok(index)
 }

@@ -139,7 +139,10 @@ impl Container {
         let removed_pins: Vec<_> = self.iter_removed_pins(&retention).collect();
         retention.horizon = retention.horizon.min(LAST_EPOCH).max(old_horizon);
         // An epoch that was unreadable once may have lost versions, so a pin cannot bring it back.
-        retention.pins.retain(|&pin| pin < retention.horizon && self.retention.is_readable(pin));
+        let mut old_pins = self.retention.pins.iter();
+        retention.pins.retain(|&pin| {
+            pin < retention.horizon && (old_pins.next() == Some(&pin) || self.retention.is_readable(pin))
+        });
         self.retention = retention;
         for &pin in &removed_pins {
             self.add_sweep(pin, self.round_up_to_readable(pin).min(old_horizon));

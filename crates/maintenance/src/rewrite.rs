@@ -59,7 +59,9 @@ fn is_postponed(context: &Context, group: GroupId, detector: &mut BurstDetector)
 /// Executes one plan per container, so that none starves another. Returns whether any made progress, and fails only if
 /// none did.
 async fn aggregate_containers(context: &Context, group: GroupId) -> Result<bool> {
-    let containers = context.read_group(group, |view| view.index.list_containers_to_rewrite());
+    let containers = context.read_group(group, |view| {
+        Vec::from_iter(view.active_containers.iter().copied().filter(|&id| view.index.has_rewrite_work(id)))
+    });
     let (mut has_progressed, mut outcome) = (false, Ok(false));
     for container in containers.unwrap_or_default() {
         match aggregate_container(context, StripeScope { container, group }).await {

@@ -1,5 +1,6 @@
 //! Containers, snapshots and revoked credentials.
 
+mod container_map;
 mod snapshot_kind;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use container_map::ContainerMap;
 pub use snapshot_kind::*;
 
 use crate::{CatalogVersion, ContainerId, CredentialId, Epoch, Quota, Redundancy};
@@ -106,8 +108,8 @@ pub struct ContainerRecord {
     pub name: String,
     /// The settings.
     pub options: ContainerOptions,
-    /// The snapshots, in creation order.
-    pub snapshots: Vec<Snapshot>,
+    /// The snapshots, in creation order. The versions of a record share them.
+    pub snapshots: Vec<Arc<Snapshot>>,
     /// The horizon and pins.
     pub retention: Retention,
 }
@@ -120,7 +122,7 @@ pub struct Catalog {
     /// The highest container id that was ever assigned.
     pub last_container: ContainerId,
     /// The existing containers.
-    pub containers: BTreeMap<ContainerId, Arc<ContainerRecord>>,
+    pub containers: ContainerMap<Arc<ContainerRecord>>,
     /// Credentials that servers refuse.
     pub revoked_credentials: BTreeSet<CredentialId>,
     /// The quotas of the containers that have one. They are stored separately, because disk format 3 has none.

@@ -160,6 +160,7 @@ impl Leader {
         let state = &self.replica.state;
         LeaderView {
             index: &state.index,
+            active_containers: &self.retention.active_containers,
             members: &state.members,
             are_members_current: self.pending_member_change_count == 0,
             has_witness: self.backfill.is_some(),

@@ -29,7 +29,7 @@ pub(super) struct RetentionSchedule {
     deadline: Option<Duration>,
     /// The containers that a check examines. Any other had no work when it was last examined, and neither its index,
     /// its record nor the members have changed since.
-    active_containers: BTreeSet<ContainerId>,
+    pub active_containers: BTreeSet<ContainerId>,
     /// The containers with a step in the log that is not applied yet.
     stepping_containers: BTreeSet<ContainerId>,
     archive_cursors: BTreeMap<ContainerId, ArchiveCursor>,

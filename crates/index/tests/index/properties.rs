@@ -173,7 +173,7 @@ impl Simulation {
 
     fn restore_checkpoint(&mut self) {
         self.indexes[1] = GroupIndex::decode(self.call_both(|index| index.encode())).unwrap();
-        self.call_both(|index| (index.get_memory_bytes(), index.get_inline_bytes()));
+        self.call_both(|index| (index.get_memory_bytes(), index.get_inline_bytes(), index.count_entries()));
         self.call_both(|index| index.get_usage(CONTAINER, None));
     }
 

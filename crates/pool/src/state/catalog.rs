@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    Catalog, CatalogVersion, ContainerId, ContainerRecord, CredentialId, Error, PoolReply, Quota, Result, Threshold,
-    define_threshold,
+    Catalog, CatalogVersion, ContainerId, ContainerMap, ContainerRecord, CredentialId, Error, PoolReply, Quota, Result,
+    Threshold, define_threshold,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ const LOST_CONTAINER_COUNT: u32 = 1 << 16;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VersionedCatalog {
     catalog: Arc<Catalog>,
-    changed_versions: Arc<BTreeMap<ContainerId, CatalogVersion>>,
+    changed_versions: ContainerMap<CatalogVersion>,
     deletion_version: CatalogVersion,
     revocation_version: CatalogVersion,
     /// Ascending. A version that changed anything else has none.
@@ -108,7 +108,7 @@ impl VersionedCatalog {
             }
             edits.push_back(Arc::new(edit));
         }
-        Arc::make_mut(&mut self.changed_versions).insert(record.id, self.catalog.version);
+        self.changed_versions.insert(record.id, self.catalog.version);
         // A record without a version would be missing from every delta.
         debug_assert_eq!(self.changed_versions.len(), self.catalog.containers.len());
         record
@@ -118,7 +118,7 @@ impl VersionedCatalog {
         let catalog = self.begin_version();
         catalog.containers.remove(&container);
         Arc::make_mut(&mut catalog.quotas).remove(&container);
-        Arc::make_mut(&mut self.changed_versions).remove(&container);
+        self.changed_versions.remove(&container);
         self.deletion_version = self.catalog.version;
         debug_assert_eq!(self.changed_versions.len(), self.catalog.containers.len());
     }
@@ -135,8 +135,11 @@ impl VersionedCatalog {
         catalog.version.0 = catalog.version.0.saturating_add(LOST_VERSION_COUNT);
         catalog.last_container.0 = catalog.last_container.0.saturating_add(LOST_CONTAINER_COUNT);
         let version = catalog.version;
-        catalog.containers.values_mut().for_each(|record| Arc::make_mut(record).retention.version = version);
-        Arc::make_mut(&mut self.changed_versions).values_mut().for_each(|changed_version| *changed_version = version);
+        for mut record in catalog.containers.clone().values().cloned() {
+            Arc::make_mut(&mut record).retention.version = version;
+            catalog.containers.insert(record.id, record);
+        }
+        self.changed_versions = self.changed_versions.keys().map(|&container| (container, version)).collect();
         (self.deletion_version, self.revocation_version) = (version, version);
         let quotas = self.catalog.quotas.iter().filter(|(id, _)| self.catalog.containers.contains_key(id));
         let quotas = quotas.map(|(&id, &quota)| (id, Quota { used_bytes: 0, accounting_version: version, ..quota }));
@@ -198,13 +201,13 @@ impl VersionedCatalog {
         catalog.version = delta.version;
         catalog.last_container = delta.last_container;
         for (version, record) in delta.containers {
-            Arc::make_mut(&mut self.changed_versions).insert(record.id, version);
+            self.changed_versions.insert(record.id, version);
             catalog.containers.insert(record.id, record);
         }
         if let Some((version, remaining)) = delta.remaining_containers {
             self.deletion_version = version;
-            Arc::make_mut(&mut self.changed_versions).retain(|container, _| remaining.contains(container));
-            catalog.containers.retain(|container, _| remaining.contains(container));
+            self.changed_versions.retain_keys(|container| remaining.contains(container));
+            catalog.containers.retain_keys(|container| remaining.contains(container));
         }
         if let Some((version, credentials)) = delta.revoked_credentials {
             self.revocation_version = version;

@@ -189,7 +189,7 @@ impl ContainerTable {
             return Err(Error::EpochReclaimed { epoch: snapshot.epoch, horizon: record.retention.horizon });
         }
         admission?;
-        record.snapshots.push(snapshot.clone());
+        record.snapshots.push(Arc::new(snapshot.clone()));
         self.catalog.put_record(record);
         Ok(snapshot)
     }
@@ -202,12 +202,12 @@ impl ContainerTable {
     pub fn renew_snapshot(&mut self, container: ContainerId, name: &str, expiry_time: Duration) -> Result<Snapshot> {
         let mut record = self.clone_record(container)?;
         let index = find_snapshot(&record, name)?;
-        let Some(recorded_time) = &mut record.snapshots[index].expiry_time else {
+        let Some(recorded_time) = &mut Arc::make_mut(&mut record.snapshots[index]).expiry_time else {
             return Err(Error::InvalidArgument(format!("snapshot {name:?} does not expire, so it cannot be renewed")));
         };
         // Several readers can share a snapshot, and none may shorten the lifetime that another one relies on.
         *recorded_time = expiry_time.max(*recorded_time);
-        Ok(self.catalog.put_record(record).snapshots[index].clone())
+        Ok(Snapshot::clone(&self.catalog.put_record(record).snapshots[index]))
     }
 
     pub fn delete_snapshot(&mut self, container: ContainerId, name: &str, is_expiring_only: bool) -> Result<()> {
@@ -280,10 +280,13 @@ impl ContainerTable {
     /// Replaces the expiry time of every provisional pin and expiring snapshot. `None` removes it.
     fn update_expiry_times(&mut self, compute_time: impl Fn(Duration) -> Option<Duration>) {
         let update_time = |time: &mut Duration| compute_time(*time).map(|new_time| *time = new_time).is_some();
-        for (container, previous) in &self.catalog.get_catalog().clone().containers {
-            let mut record = ContainerRecord::clone(previous);
-            record.snapshots.retain_mut(|snapshot| snapshot.expiry_time.as_mut().is_none_or(update_time));
-            if record != **previous {
+        for (container, previous) in self.catalog.get_catalog().clone().containers.iter() {
+            let is_changed = |snapshot: &Snapshot| snapshot.expiry_time.and_then(&compute_time) != snapshot.expiry_time;
+            if previous.snapshots.iter().any(|snapshot| is_changed(snapshot)) {
+                let mut record = ContainerRecord::clone(previous);
+                record.snapshots.retain_mut(|snapshot| {
+                    !is_changed(snapshot) || Arc::make_mut(snapshot).expiry_time.as_mut().is_none_or(update_time)
+                });
                 self.catalog.put_record(record);
             }
             if let Some(freeze) = self.freezes.get_mut(container) {

@@ -1,6 +1,7 @@
 //! One change of a container's snapshots, horizon or quota, in a size that does not depend on the count of its snapshots.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use epochstore_protocol::{
     CatalogVersion, ContainerId, ContainerRecord, Epoch, Quota, Snapshot, Threshold, define_threshold,
@@ -19,7 +20,7 @@ pub(crate) struct RecordEdit {
     pub(super) quota: Option<Quota>,
     /// The indexes of the snapshots that `inserted` replaces.
     replaced: Range<usize>,
-    inserted: Vec<Snapshot>,
+    inserted: Vec<Arc<Snapshot>>,
 }
 
 impl RecordEdit {
@@ -30,7 +31,7 @@ impl RecordEdit {
         new: &ContainerRecord,
         quota: Option<Quota>,
     ) -> Option<Self> {
-        let is_equal = |(left, right): &(&Snapshot, &Snapshot)| left == right;
+        let is_equal = |(left, right): &(&Arc<Snapshot>, &Arc<Snapshot>)| Arc::ptr_eq(left, right) || left == right;
         let start = old.snapshots.iter().zip(&new.snapshots).take_while(is_equal).count();
         let (old_tail, new_tail) = (&old.snapshots[start..], &new.snapshots[start..]);
         let suffix_length = old_tail.iter().rev().zip(new_tail.iter().rev()).take_while(is_equal).count();

@@ -75,9 +75,13 @@ impl TokenTable {
 
     /// Returns the index of the oldest result of the credential that has most, so that none can evict another's few.
     fn choose_eviction(&self) -> usize {
-        let mut shares = BTreeMap::new();
-        for (index, key) in self.insertion_order.iter().enumerate() {
-            shares.entry(key.get_credential()).or_insert((0, Reverse(index))).0 += 1;
+        let (mut shares, mut index) = (BTreeMap::new(), 0);
+        let slices = <[_; 2]>::from(self.insertion_order.as_slices());
+        for run in
+            slices.iter().flat_map(|keys| keys.chunk_by(|left, right| left.get_credential() == right.get_credential()))
+        {
+            shares.entry(run[0].get_credential()).or_insert((0, Reverse(index))).0 += run.len();
+            index += run.len();
         }
         shares.into_values().max().map_or(0, |(_, Reverse(oldest_index))| oldest_index)
     }

@@ -151,7 +151,11 @@ impl Client {
     }
 
     fn list_snapshots(&self) -> Vec<Snapshot> {
-        self.world.get_cluster().get_pool().get_catalog().containers[&CONTAINER].snapshots.clone()
+        self.world.get_cluster().get_pool().get_catalog().containers[&CONTAINER]
+            .snapshots
+            .iter()
+            .map(|snapshot| Snapshot::clone(snapshot))
+            .collect()
     }
 
     async fn create_snapshot(&self, groups: &[GroupId]) -> Result<()> {

@@ -38,7 +38,7 @@ fn make_deletion(token: u64, name: &str) -> PoolRequest {
 }
 
 fn list_kinds(state: &PoolState) -> Vec<SnapshotKind> {
-    state.get_catalog().containers[&CONTAINER].snapshots.iter().map(Snapshot::get_kind).collect()
+    state.get_catalog().containers[&CONTAINER].snapshots.iter().map(|snapshot| snapshot.get_kind()).collect()
 }
 
 /// Records snapshots with long and then short names until each is refused, and returns the last refusal.
