@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::directory::{NodeDirectory, read_move_count};
 use crate::node::Node;
-use crate::raft::Voter;
+use crate::raft::{LOG_FILE_NAME, Voter};
 use crate::speed::{SpeedSource, monitor_speed};
 use crate::{Caller, forwarding, registration};
 
@@ -53,10 +53,12 @@ pub struct PoolNodeOptions {
 impl PoolNodeOptions {
     /// Returns a value that is highest for a server's current files, if `directory` has a map. Like [`PoolNode::start`], it
     /// fails if a file cannot be read, and with `Error::InvalidArgument` if the directory is another server's. It writes nothing.
-    pub fn read_file_version(&self) -> Result<Option<(MapVersion, u64)>> {
+    pub fn read_file_version(&self) -> Result<Option<(MapVersion, bool, u64)>> {
         crate::files::check_readability(&self.directory)?;
         let move_count = read_move_count(&self.directory)?;
-        Ok(registration::load_publication(self)?.map.map(|map| (map.version, move_count)))
+        // A move writes the voter's log last. If a crash came before that, the previous directory is still complete.
+        let has_log = self.directory.join(LOG_FILE_NAME).exists();
+        Ok(registration::load_publication(self)?.map.map(|map| (map.version, has_log, move_count)))
     }
 }
 

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::directory::NodeDirectory;
 use crate::files::{preallocate_file, remove_file, replace_file};
 
-pub(super) const LOG_FILE_NAME: &str = "raft-log";
+pub(crate) const LOG_FILE_NAME: &str = "raft-log";
 const PREALLOCATION_BYTES: u64 = 256 << 10;
 
 pub(super) enum Write {

@@ -20,6 +20,7 @@ use epochstore_protocol::{Error, PoolReply, PoolRequest, ServerId};
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use log_file::LOG_FILE_NAME;
 pub(crate) use log_store::read_membership;
 pub(crate) use network::{PeerHealth, VoterRequest};
 pub(crate) use quorum_loss::{RecoveryPlan, describe_server, recover_service};

@@ -28,8 +28,10 @@ impl PoolState {
                 "{quota_count} containers have a quota, which is the limit for group_count={group_count}"
             )));
         }
-        let unused = Quota { limit_bytes: 0, used_bytes: 0, accounting_version: catalog.version };
-        let quota = limit_bytes.map(|limit_bytes| Quota { limit_bytes, ..current.unwrap_or(unused) });
+        let accounting_version = current.map_or(catalog.version, |quota| quota.accounting_version);
+        // The published sum is only as precise as the previous limit required.
+        let used_bytes = self.sum_reported_bytes(container);
+        let quota = limit_bytes.map(|limit_bytes| Quota { limit_bytes, used_bytes, accounting_version });
         if quota.is_none() {
             self.usages.remove(&container);
         }
@@ -43,14 +45,18 @@ impl PoolState {
         let Some(quota) = quota.filter(is_current).filter(|_| self.get_configuration(group).is_ok()) else {
             return Ok(());
         };
-        let groups = self.usages.entry(container).or_default();
-        let latest = groups.entry(group).or_default();
+        let latest = self.usages.entry(container).or_default().entry(group).or_default();
         *latest = (log_position, stored_bytes).max(*latest);
-        let used_bytes = groups.values().map(|&(_, stored_bytes)| stored_bytes).fold(0, u64::saturating_add);
+        let used_bytes = self.sum_reported_bytes(container);
         if used_bytes.abs_diff(quota.used_bytes) > quota.limit_bytes.abs_diff(quota.used_bytes) / PRECISION_DIVISOR {
             self.containers.put_quota(container, Some(Quota { used_bytes, ..quota }))?;
         }
         Ok(())
+    }
+
+    fn sum_reported_bytes(&self, container: ContainerId) -> u64 {
+        let reports = self.usages.get(&container).into_iter().flat_map(BTreeMap::values);
+        reports.map(|&(_, stored_bytes)| stored_bytes).fold(0, u64::saturating_add)
     }
 
     pub(crate) fn export_quotas(&self) -> StoredQuotas {

@@ -4,7 +4,7 @@ mod snapshots;
 
 use epochstore_protocol::{
     CatalogVersion, ConfigurationId, ContainerOptions, CredentialId, Incarnation, MapVersion, NewServer, Redundancy,
-    Retention, ServerId, ServerState, decode, encode,
+    Retention, ServerId, ServerState, UsageReport, decode, encode,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -306,4 +306,23 @@ fn few_servers_can_be_slow_and_only_a_failure_or_a_reintegration_ends_their_subs
         set_speed(2, ServerState::Recovered),
     ]);
     assert_eq!(list_states(&state)[..3], [ServerState::Recovered, ServerState::Down, ServerState::Up]);
+}
+
+#[test]
+fn a_lowered_quota_has_the_usage_that_was_too_small_to_publish() {
+    let mut state = create_pool(5);
+    let make_request = |limit_bytes| PoolRequest::SetQuota { container: CONTAINER, limit_bytes: Some(limit_bytes) };
+    state.execute_request(NOW, &make_request(1 << 40)).unwrap();
+    let accounting_version = state.get_catalog().quotas[&CONTAINER].accounting_version;
+    let make_report = |group| UsageReport {
+        container: CONTAINER,
+        accounting_version,
+        group: GroupId(group),
+        log_position: 1,
+        stored_bytes: 100,
+    };
+    state.execute_request(NOW, &PoolRequest::ReportUsage((0..8).map(make_report).collect())).unwrap();
+    assert_eq!(state.get_catalog().quotas[&CONTAINER].used_bytes, 0);
+    state.execute_request(NOW, &make_request(500)).unwrap();
+    assert_eq!(state.get_catalog().quotas[&CONTAINER].used_bytes, 800);
 }

@@ -153,3 +153,24 @@ async fn directory_of_another_server_is_refused() {
     })
     .unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_moved_directory_supersedes_the_previous_one_only_with_the_log() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.wait_for_voters(&[]).await;
+    let (destination, map_version) = (tempfile::tempdir().unwrap(), cluster.get_map(0).version);
+    let old = cluster.make_options(0, Default::default());
+    let mut new = cluster.make_options(0, Default::default());
+    new.directory = destination.path().join("pool");
+    wait_until("the map is stored", || {
+        old.read_file_version().unwrap().is_some_and(|(version, ..)| version == map_version)
+    })
+    .await;
+    cluster.get_node(0).move_files(new.directory.clone(), 0).await.unwrap();
+    let log_path = new.directory.join("raft-log");
+    wait_until("the log has moved", || log_path.exists()).await;
+    cluster.kill_servers([0]).await;
+    assert!(new.read_file_version().unwrap() > old.read_file_version().unwrap());
+    std::fs::remove_file(log_path).unwrap();
+    assert!(new.read_file_version().unwrap() < old.read_file_version().unwrap());
+}
