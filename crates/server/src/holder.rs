@@ -32,8 +32,13 @@ impl DataPlane {
                 self.store_fragment(is_client, scope, copy, FragmentBytes::Received(payload), responder).await
             }
             FragmentRequest::Fetch { fragment, ranges } => {
-                Fetch { context: self.begin_read(is_client, scope, fragment, responder), fragment, ranges }
-                    .submit_read();
+                Fetch {
+                    context: self.begin_read(is_client, scope, fragment, responder),
+                    fragment,
+                    ranges,
+                    was_refused: false,
+                }
+                .submit_read();
             }
             FragmentRequest::Gather(request) => match HolderGather::new(request) {
                 Ok(gather) => {

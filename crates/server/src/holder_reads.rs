@@ -48,6 +48,7 @@ pub(crate) struct Fetch {
     pub(crate) context: ReadContext,
     pub(crate) fragment: FragmentId,
     pub(crate) ranges: SmallVec<[Span; 2]>,
+    pub(crate) was_refused: bool,
 }
 
 impl Fetch {
@@ -71,9 +72,13 @@ impl ReadReceiver for Fetch {
     }
 
     fn handle_refusal(self, byte_count: usize) {
-        let Self { mut context, fragment, ranges } = self;
+        let Self { mut context, fragment, ranges, was_refused } = self;
         context.runtime.clone().spawn(async move {
             context.responder.reserve_payload(byte_count).await;
+            if !was_refused {
+                // Most refusals are for memory, and only this path replies without a copy.
+                return Self { context, fragment, ranges, was_refused: true }.submit_read();
+            }
             let result = context.target.read_fragment(context.scope, fragment, &ranges).await;
             context.send_reply(result);
         });
