@@ -10,7 +10,7 @@ the devices read 1.65 to 1.98 bytes per byte. The queue also worked in rounds, s
 - **The read buffers are the cache.** The device fills huge pages, an entry points into one, and so does a reply that needs no
   trimming. While a quarter of the allowed pages is in use, replies are copies, so a paused client cannot hold many pages.
 - **A gather that spans a quarter of a fragment reads all of it**, and so does the second gather of a fragment.
-- **Readers say what they consume.** A page is reused as soon as its fragments are consumed. The first touch of a huge page took
+- **Readers say what they consume.** Memory is reused as soon as its fragments are consumed. The first touch of a huge page took
   about 6 ms in this virtual machine, and was 30% of all CPU samples, so a cache that simply fills up is expensive.
   If readers overlap, as with halos, the counts exceed the fragment, and eviction becomes first in, first out.
 - **Only gathers use the cache.** Scrub, rebuild and retries are fetches, so they bypass it without a flag. Plain arrays use
@@ -81,3 +81,25 @@ were measured only together, with 1.5 to 1.9 GiB on the loaded machine.
 Opening the read-ahead window fully at the second get changed nothing beyond the noise: 0.83 and 0.89 s against 0.81 to 0.99 s.
 Page faults and heap trimming are about 40% of the time of a client's network thread, because a rank holds most of its window
 before the first batch is complete. That was not addressed.
+
+## Fewer first touches
+
+A restart took twice as long when the virtual machine had to get its pages back from its host, mostly for this cache. A log line
+for each new page showed two causes:
+
+- **A page was reused only as a whole.** With large pieces only 15% to 25% of the cached fragments still had expected readers,
+  but every page had one. A page is now reopened for its longest consumed range, if that has 512 KiB. A minimum of 1 MiB
+  measured the same. Copying the waiting fragments together would cost a pass over them on the reader thread.
+- **One small fragment that all ranks read counted as overlap**, which lasted for a minute and filled the cache. A fragment now
+  counts once, and only for the next 16 fragments. Halos overlap on most fragments, so they keep the effect. I first took this
+  for the whole cause, but it concerns only the holders of such fragments.
+
+| 18 servers, 1.9 GiB, alternating runs on a loaded host | peak memory of a server, MiB | read, s |
+|---|---|---|
+| 64 to 27 ranks, 1 MiB pieces: before | 129, 156 | 1.64, 1.73 |
+| after | 87, 85 | 1.28, 1.49 |
+| 125 to 64 ranks, 62.5 KiB pieces: before | 153, 162 | 1.89, 1.73 |
+| after | 120, 133 | 1.62, 1.35 |
+
+The devices read the same bytes, within 1%. In these runs each further read of an overlapped fragment still counted. That
+expiry alone took one pair of runs of the first case from 122 to 87 MiB.

@@ -1,11 +1,12 @@
 //! A target's read buffers, which are also its cache.
 //!
 //! The device fills consecutive ranges of huge pages, and an entry only points into one, so caching copies nothing. A
-//! fragment's readers arrive within seconds, and each says how many bytes it consumes. A page is reused as soon as
+//! fragment's readers arrive within seconds, and each says how many bytes it consumes. A range is reused as soon as
 //! its fragments are consumed, so the cache grows only while readers are still expected. `journal/holder-cache.md` has the
 //! measurements.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,16 +15,27 @@ use epochstore_protocol::Span;
 use foldhash::HashMap;
 
 use crate::buffer::{BUFFER_RETENTION, HUGE_PAGE_BYTES, IoBuffer};
+use crate::format::{align_down, align_up};
 
 /// Bounds of the *capacity*: the pages that are kept for their entries in any case.
 const PAGE_COUNT_MAX: usize = 64;
 const PAGE_COUNT_MIN: usize = 16;
+/// A fast device's capacity exceeds that bound, up to this fraction of the requested one. Otherwise its unsent replies
+/// would exceed the busy pages, and the one reader thread would copy them.
+const FAST_CAPACITY_DIVISOR: usize = 4;
+/// For how many further fragments one overlapping read makes the cache expect others, and the bound of their sum.
+const OVERLAP_FRAGMENT_COUNT: u32 = 16;
+const OVERLAP_FRAGMENT_COUNT_MAX: u32 = 1024;
 /// Beyond its capacity, the cache grows by one page in this time, which bounds the processor time for first touches, and by
 /// one for each fragment that it has evicted too early.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(60);
 const GROWTH_BURST_DURATION: Duration = Duration::from_millis(250);
 /// Bounds the time for a scan of the pages.
 const GROWN_PAGE_COUNT_MAX: usize = 512;
+/// A page whose other fragments still have expected readers is reopened for a range of at least this size.
+const REUSED_RANGE_BYTES_MIN: usize = 512 << 10;
+/// How many of the oldest pages are searched for such a range.
+const SEARCHED_PAGE_COUNT_MAX: usize = 32;
 /// How long a fragment waits for its expected readers.
 const EXPECTED_READER_TIMEOUT: Duration = Duration::from_secs(60);
 const EVICTED_KEY_COUNT_MAX: usize = 16 << 10;
@@ -68,7 +80,8 @@ impl AsRef<[u8]> for BufferLease {
 struct CachePage {
     id: u64,
     buffer: Arc<IoBuffer>,
-    leased_bytes: usize,
+    /// No lease or entry covers it.
+    unleased: Range<usize>,
     open_time: Instant,
     /// Includes those of all entries that point into this page.
     keys: Vec<CacheKey>,
@@ -93,6 +106,12 @@ struct Entry {
     consumed_bytes: u32,
 }
 
+impl Entry {
+    fn get_page_range(&self) -> Range<usize> {
+        self.page_offset..self.page_offset + self.span.length as usize
+    }
+}
+
 pub struct ReadCache {
     /// In ascending order of id. New leases come from the last.
     pages: VecDeque<CachePage>,
@@ -105,8 +124,9 @@ pub struct ReadCache {
     /// How many of those have been read again, and have not added a page yet.
     repeated_read_count: usize,
     entries: HashMap<CacheKey, Entry>,
-    /// Whether readers decode, or have consumed more than a fragment has. The counts then do not tell when the last has come.
-    do_readers_overlap: bool,
+    /// Positive while readers decode, or consume more than a fragment has. The counts then do not tell when the last has
+    /// come. Each new entry subtracts one, so that a few hedged reads do not make the cache fill up.
+    overlap_fragment_count: u32,
 }
 
 impl ReadCache {
@@ -120,7 +140,7 @@ impl ReadCache {
             evicted_keys: HashMap::default(),
             repeated_read_count: 0,
             entries: HashMap::default(),
-            do_readers_overlap: false,
+            overlap_fragment_count: 0,
         }
     }
 
@@ -131,12 +151,14 @@ impl ReadCache {
 
     /// Sets how many bytes are kept for expected readers in any case, within fixed bounds.
     pub fn set_capacity(&mut self, byte_count: usize) {
-        self.page_count_limit = (byte_count / HUGE_PAGE_BYTES).clamp(PAGE_COUNT_MIN, PAGE_COUNT_MAX);
+        let page_count = byte_count / HUGE_PAGE_BYTES;
+        let fast_page_count = (page_count / FAST_CAPACITY_DIVISOR).min(self.grown_page_count_limit);
+        self.page_count_limit = page_count.clamp(PAGE_COUNT_MIN, PAGE_COUNT_MAX).max(fast_page_count);
     }
 
     /// Returns the length of the longest lease that needs no other page.
     pub fn get_unleased_bytes(&self) -> usize {
-        self.pages.back().map_or(0, |page| HUGE_PAGE_BYTES - page.leased_bytes)
+        self.pages.back().map_or(0, |page| page.unleased.len())
     }
 
     /// Returns whether a reply may keep a lease until it has been sent.
@@ -150,11 +172,11 @@ impl ReadCache {
         if length > self.get_unleased_bytes()
             || self.pages.back().is_none_or(|page| page.open_time + BUFFER_RETENTION <= now)
         {
-            self.open_page(now);
+            self.open_page(length, now);
         }
         let page = self.pages.back_mut().expect("a page is open");
-        page.leased_bytes += length;
-        BufferLease { buffer: Arc::clone(&page.buffer), page_id: page.id, start: page.leased_bytes - length, length }
+        page.unleased.start += length;
+        BufferLease { buffer: Arc::clone(&page.buffer), page_id: page.id, start: page.unleased.start - length, length }
     }
 
     /// Records that `lease` has the bytes of `span`, unless as many bytes of the fragment are cached already.
@@ -167,6 +189,7 @@ impl ReadCache {
             self.entries.insert(key, Entry { page_id: lease.page_id, page_offset: lease.start, span, consumed_bytes });
             let index = self.locate_page(lease.page_id);
             self.pages[index].keys.push(key);
+            self.overlap_fragment_count = self.overlap_fragment_count.saturating_sub(1);
         }
         self.record_consumption(key, consumed_bytes);
     }
@@ -200,9 +223,15 @@ impl ReadCache {
 
     fn record_consumption(&mut self, key: CacheKey, consumed_bytes: u32) {
         let entry = self.entries.get_mut(&key).expect("the caller has found the entry");
-        entry.consumed_bytes = entry.consumed_bytes.saturating_add(consumed_bytes);
         // The margin is for the table at the end of a stream, which each of its readers needs.
-        self.do_readers_overlap |= consumed_bytes == 0 || entry.consumed_bytes > key.fragment.length + (16 << 10);
+        let consumed_bytes_max = key.fragment.length + (16 << 10);
+        let was_exceeded = entry.consumed_bytes > consumed_bytes_max;
+        entry.consumed_bytes = entry.consumed_bytes.saturating_add(consumed_bytes);
+        // A fragment counts once, because all ranks read the manifest, whatever else they share.
+        if consumed_bytes == 0 || entry.consumed_bytes > consumed_bytes_max && !was_exceeded {
+            self.overlap_fragment_count =
+                OVERLAP_FRAGMENT_COUNT_MAX.min(self.overlap_fragment_count + OVERLAP_FRAGMENT_COUNT);
+        }
     }
 
     fn locate_page(&self, id: u64) -> usize {
@@ -212,7 +241,7 @@ impl ReadCache {
     fn is_reader_expected(&self, key: CacheKey, entry: &Entry) -> bool {
         // Nobody consumes the checksums and the padding.
         let payload_bytes = key.fragment.length.saturating_sub(key.fragment.length / 2048 + 32);
-        entry.span == key.fragment && (self.do_readers_overlap || entry.consumed_bytes < payload_bytes)
+        entry.span == key.fragment && (self.overlap_fragment_count > 0 || entry.consumed_bytes < payload_bytes)
     }
 
     fn iter_expected_keys(&self, page: &CachePage) -> impl Iterator<Item = CacheKey> {
@@ -252,8 +281,44 @@ impl ReadCache {
         Some(self.remove_page(index))
     }
 
-    /// Appends an empty page. The page count exceeds its limit only by busy pages, which the callers bound.
-    fn open_page(&mut self, now: Instant) {
+    /// Returns the longest range of `page` that has no fragment with expected readers.
+    fn find_consumed_range(&self, page: &CachePage) -> Range<usize> {
+        let mut ranges = Vec::from_iter(self.iter_expected_keys(page).map(|key| self.entries[&key].get_page_range()));
+        ranges.extend([0..0, HUGE_PAGE_BYTES..HUGE_PAGE_BYTES]);
+        ranges.sort_unstable_by_key(|range| (range.start, range.end));
+        let gaps = ranges.windows(2).map(|pair| align_up(pair[0].end)..align_down(pair[1].start));
+        gaps.max_by_key(Range::len).unwrap_or_default()
+    }
+
+    /// Makes the page with the longest consumed range the last one, and returns false unless that has `length` bytes.
+    fn try_reopen_page(&mut self, length: usize, now: Instant) -> bool {
+        let pages = self.pages.iter().enumerate().filter(|(_, page)| !page.is_busy()).take(SEARCHED_PAGE_COUNT_MAX);
+        let longest =
+            pages.map(|(index, page)| (index, self.find_consumed_range(page))).max_by_key(|(_, range)| range.len());
+        let Some((index, unleased)) = longest.filter(|(_, range)| range.len() >= length.max(REUSED_RANGE_BYTES_MIN))
+        else {
+            return false;
+        };
+        let mut page = self.pages.remove(index).expect("the index is that of a page");
+        // The page has no lease, so only these entries have its id, or can give access to the range.
+        page.keys.retain(|key| {
+            let Some(entry) = self.entries.get_mut(key).filter(|entry| entry.page_id == page.id) else { return false };
+            entry.page_id = self.next_page_id;
+            let range = entry.get_page_range();
+            let is_kept = range.end <= unleased.start || unleased.end <= range.start;
+            if !is_kept {
+                self.entries.remove(key);
+            }
+            is_kept
+        });
+        self.pages.push_back(CachePage { id: self.next_page_id, unleased, open_time: now, ..page });
+        self.next_page_id += 1;
+        true
+    }
+
+    /// Appends a page with `length` unleased bytes. The page count exceeds its limit only by busy pages, which the callers
+    /// bound.
+    fn open_page(&mut self, length: usize, now: Instant) {
         let mut buffer = None;
         while let Some(index) = self
             .pages
@@ -261,11 +326,14 @@ impl ReadCache {
             .position(|page| !page.is_busy() && page.is_expired(now, || self.has_expected_readers(page)))
         {
             buffer = Some(self.remove_page(index));
-            self.do_readers_overlap = false;
+            self.overlap_fragment_count = 0;
         }
         if buffer.is_none() {
             let index = self.pages.iter().position(|page| !page.is_busy() && !self.has_expected_readers(page));
             buffer = index.map(|index| self.remove_page(index));
+        }
+        if buffer.is_none() && self.try_reopen_page(length, now) {
+            return;
         }
         if buffer.is_none() && !self.try_grow(now) {
             buffer = self.evict_page();
@@ -274,7 +342,7 @@ impl ReadCache {
         self.pages.push_back(CachePage {
             id: self.next_page_id,
             buffer,
-            leased_bytes: 0,
+            unleased: 0..HUGE_PAGE_BYTES,
             open_time: now,
             keys: Vec::new(),
         });
@@ -288,7 +356,7 @@ impl ReadCache {
         }
         self.entries.shrink_to_fit();
         (self.evicted_keys, self.repeated_read_count) = Default::default();
-        self.do_readers_overlap = false;
+        self.overlap_fragment_count = 0;
         !self.pages.is_empty()
     }
 
@@ -336,6 +404,16 @@ mod tests {
     }
 
     #[test]
+    fn one_fragment_that_all_ranks_read_does_not_fill_the_cache() {
+        let (mut cache, now) = (ReadCache::new(), Instant::now());
+        cache.set_capacity(PAGE_COUNT_MAX * HUGE_PAGE_BYTES);
+        insert_page(&mut cache, 0, HALF_BYTES, now);
+        (0..1000).for_each(|_| assert!(consume_half(&mut cache, 0, now)));
+        (1..100).for_each(|salt| drop(insert_page(&mut cache, salt, SPAN.length, now)));
+        assert!(cache.pages.len() <= OVERLAP_FRAGMENT_COUNT as usize + 1);
+    }
+
+    #[test]
     fn pages_are_bounded_and_expire_but_are_never_reused_under_a_lease() {
         let (mut cache, now) = (ReadCache::new(), Instant::now());
         let lease = insert_page(&mut cache, 0, 0, now);
@@ -350,6 +428,29 @@ mod tests {
         assert!(cache.release_pages());
         drop(lease);
         assert!(!cache.release_pages() && cache.entries.is_empty());
+    }
+
+    #[test]
+    fn consumed_ranges_are_reused_around_the_fragments_with_expected_readers() {
+        let (mut cache, now) = (ReadCache::new(), Instant::now());
+        let make_key =
+            |salt: u64| CacheKey { salt, fragment: Span { start: 100, length: 200_000 + salt as u32 * 7919 % 60_000 } };
+        // Every eighth fragment has a second reader, which comes 160 fragments later.
+        for salt in 0..1000 {
+            let key @ CacheKey { fragment, .. } = make_key(salt);
+            let lease = cache.lease_range(align_up(fragment.get_end() as usize), now);
+            // SAFETY: the lease is not shared yet.
+            unsafe { lease.get_pointer().write_bytes(salt as u8, lease.length) };
+            let consumed_bytes = if salt % 8 == 0 { 1000 } else { fragment.length };
+            cache.insert_entry(key, fragment, &lease.slice_range(100, fragment.length as usize), consumed_bytes);
+            if salt % 8 == 0
+                && let Some(key) = salt.checked_sub(160).map(make_key)
+            {
+                let lease = cache.look_up_span(key, key.fragment, key.fragment.length - 1000, now).unwrap();
+                assert!(lease.as_ref() == vec![key.salt as u8; lease.length], "fragment {} was overwritten", key.salt);
+            }
+        }
+        assert!(cache.pages.len() <= 10, "page_count={} for 20 expected fragments", cache.pages.len());
     }
 
     /// Returns the count of misses of a reader that follows the first by 100 of 1,000 pages.
