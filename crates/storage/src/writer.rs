@@ -82,6 +82,9 @@ impl Writer {
         drop(queues);
         self.shared.staging_budget.close();
         self.fail_backlog(&reason);
+        // These fragments are in a buffer that another store is filling.
+        let callbacks = self.shared.queues.lock().store_callbacks.take_all();
+        callbacks.for_each(|on_durable| on_durable(Err(reason.clone())));
         self.shared.space_changed.notify_waiters();
     }
 

@@ -196,3 +196,24 @@ fn a_checkpoint_or_a_removal_cancels_the_compaction_of_a_log() {
     drop(target);
     assert_eq!(fixture.open_target().1, [expected]);
 }
+
+#[test]
+fn a_failure_completes_a_store_whose_buffer_another_store_is_filling() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let make_writes = || vec![(get_replica_key(0), ReplicaWrite::Checkpoint(generate_bytes(0, 100).into()))];
+    // The callback keeps the writer from taking the first fragment.
+    let (sender, receiver) = mpsc::sync_channel(0);
+    target.write_replicas(make_writes(), move || (0..2).for_each(|_| sender.send(()).unwrap()));
+    receiver.recv().unwrap();
+    let outcome = start_store(&target, 0, 1, &[1; 100], Priority::Client);
+    let fill = |_: &mut [u8]| {
+        target.shared.disk.faults.simulation.lock().remaining_operation_count = Some(0);
+        target.write_replicas(make_writes(), || ());
+        receiver.recv().unwrap();
+        assert!(matches!(outcome.recv_timeout(TIMEOUT), Ok(Err(Error::Io(_)))));
+        Ok(0)
+    };
+    let on_durable = |result: Result<()>| assert!(result.is_err());
+    pollster::block_on(target.fill_fragment(get_scope(1), get_copy(1, 1), 100, Priority::Client, fill, on_durable));
+}
