@@ -144,8 +144,8 @@ pub(crate) struct Manifest {
     /// For each distinct schema, the index in `variables` of each of its variables.
     pub(crate) schemas: Vec<Vec<u32>>,
     pub(crate) directories: Vec<Directory>,
-    /// The variables of each [`IndexShard`]. Each variable with a deferred directory is in one.
-    pub(crate) index_shards: Vec<Vec<u32>>,
+    /// Each pair of a stream and a variable with a deferred directory is in one.
+    pub(crate) index_shards: Vec<ShardScope>,
     /// The pages of the table of all streams, each with the index of its first one.
     pub(crate) stream_table: Vec<(u32, DirectoryPage)>,
     /// The length of each [`ManifestStream::Pages`].

@@ -35,7 +35,15 @@ pub(crate) enum Tiling {
     Disjoint,
 }
 
-/// The deferred directories of some variables. It is a cache outside the snapshot, so it can vanish at any time.
+/// The regions that an [`IndexShard`] has.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ShardScope {
+    pub(crate) variables: Vec<u32>,
+    /// Indexes in the stream table.
+    pub(crate) streams: Range<usize>,
+}
+
+/// The deferred directories of a [`ShardScope`]. It is a cache outside the snapshot, so it can vanish at any time.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IndexShard {
     /// See [`ManifestStream::open_at`](super::ManifestStream::open_at).

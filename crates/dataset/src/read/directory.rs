@@ -29,8 +29,10 @@ pub(crate) struct DirectoryReader {
     pages: PageSource,
     /// By first name, stream index and offset.
     page_cache: LoadCache<(u64, u32, u64), PageContents>,
-    /// The shard of each variable that has a deferred directory.
-    variable_shards: HashMap<u32, u32>,
+    /// The shards of each variable that has a deferred directory.
+    variable_shards: HashMap<u32, Vec<u32>>,
+    /// Held during the build of a shard, to bound the memory of concurrent gets.
+    pub(crate) build_lock: tokio::sync::Mutex<()>,
     shards: LoadCache<u32, Arc<LoadedShard>>,
     /// Whether this reader may still store shards. `None` in a commit, which neither loads nor stores any.
     is_writable: Option<AtomicBool>,
@@ -64,11 +66,22 @@ impl DirectoryReader {
     ) -> Self {
         let first_name = ManifestStream::get_first_name(&object);
         let pages = PageSource::new(object.clone(), position.clone(), first_name, manifest.page_stream_lengths.clone());
-        let shards = (0..).zip(&manifest.index_shards);
-        let variable_shards =
-            shards.flat_map(|(shard, variables)| variables.iter().map(move |&variable| (variable, shard))).collect();
+        let mut variable_shards = HashMap::<_, Vec<_>>::default();
+        for (index, scope) in (0..).zip(&manifest.index_shards) {
+            scope.variables.iter().for_each(|&variable| variable_shards.entry(variable).or_default().push(index));
+        }
         let (page_cache, shards) = (LoadCache::new(scope), LoadCache::new(scope));
-        Self { object, position, manifest, pages, page_cache, variable_shards, shards, is_writable: None }
+        Self {
+            object,
+            position,
+            manifest,
+            pages,
+            page_cache,
+            variable_shards,
+            build_lock: ().into(),
+            shards,
+            is_writable: None,
+        }
     }
 
     /// Lets this reader share the shards of its checkpoint with other processes. The manifest must be final.
@@ -90,9 +103,12 @@ impl DirectoryReader {
         if self.get_directory(variable).pages.is_some() {
             return Ok(self.manifest.variables[variable as usize].directory);
         }
-        let shard = Box::pin(self.load_shard(self.find_shard(variable)?)).await?;
-        // Every build of a shard has the same classes.
-        Ok(shard.find_directory(variable)?.0[0].saturating_add(self.manifest.directories.len() as u32))
+        let shards = Box::pin(self.load_shards(variable)).await?;
+        // Every build of a shard has the same classes, so the key does not change when one is built again.
+        let shares_directories =
+            |other: &u32| shards.iter().all(|(_, shard)| shard.variables.get(other) == shard.variables.get(&variable));
+        let first = shards[0].1.find_directory(variable)?.0.iter().copied().find(shares_directories);
+        Ok(first.unwrap_or(variable).saturating_add(self.manifest.directories.len() as u32))
     }
 
     /// Returns the entries of `variable` whose hulls, and those of their pages, `is_match` accepts.
@@ -152,8 +168,17 @@ impl DirectoryReader {
     }
 
     async fn find_deferred_leaves(&self, variable: u32, is_match: impl Fn(&Hull) -> bool) -> Result<Vec<Arc<Leaf>>> {
-        let index = self.find_shard(variable)?;
-        let (mut shard, mut is_writable) = (self.load_shard(index).await?, self.is_writable.as_ref());
+        let shards = self.load_shards(variable).await?.into_iter();
+        Ok(run_loads(shards.map(|shard| self.find_shard_leaves(shard, variable, &is_match)).collect()).await?.concat())
+    }
+
+    async fn find_shard_leaves(
+        &self,
+        (index, mut shard): (u32, Arc<LoadedShard>),
+        variable: u32,
+        is_match: impl Fn(&Hull) -> bool,
+    ) -> Result<Vec<Arc<Leaf>>> {
+        let mut is_writable = self.is_writable.as_ref();
         loop {
             match self.find_leaves(&shard.pages, &shard.find_directory(variable)?.1, &is_match).await {
                 // A commit or a deletion has probably removed the pages. If that happens twice, they stay in memory.
@@ -166,8 +191,14 @@ impl DirectoryReader {
         }
     }
 
-    fn find_shard(&self, variable: u32) -> Result<u32> {
-        self.variable_shards.get(&variable).copied().ok_or_else(|| build_missing_shard_error(variable))
+    /// Returns the shards of `variable`, each with its index. There is at least one.
+    async fn load_shards(&self, variable: u32) -> Result<Vec<(u32, Arc<LoadedShard>)>> {
+        let mut shards = Vec::new();
+        // Concurrent loads would claim all shards for this reader.
+        for &index in self.variable_shards.get(&variable).ok_or_else(|| build_missing_shard_error(variable))? {
+            shards.push((index, self.load_shard(index).await?));
+        }
+        Ok(shards)
     }
 
     async fn load_shard(&self, index: u32) -> Result<Arc<LoadedShard>> {

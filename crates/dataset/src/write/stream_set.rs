@@ -18,8 +18,8 @@ use super::directory::{BuiltDirectory, RegionList, build_directory};
 use super::grouping::Grouping;
 use super::pages::PageStreams;
 use crate::format::{
-    Directory, ElementSum, FIRST_FOOTPRINT, FlushRecord, Manifest, Spill, StoredRegion, StreamEntry, Summary, Tiling,
-    decompress_record, get_stored_item,
+    Directory, ElementSum, FIRST_FOOTPRINT, FlushRecord, Manifest, ShardScope, Spill, StoredRegion, StreamEntry,
+    Summary, Tiling, decompress_record, get_stored_item,
 };
 use crate::geometry::Fingerprint;
 
@@ -49,6 +49,8 @@ pub(super) struct StreamSet {
     spills: Vec<Option<Box<Summary>>>,
     readers: Vec<OnceLock<Box<StreamReader>>>,
     grouping: Grouping,
+    /// The streams whose regions the directories get.
+    selected_streams: Range<usize>,
 }
 
 /// Loads the manifest of the run's latest checkpoint, if it is polled.
@@ -68,7 +70,17 @@ impl StreamSet {
             entries.iter().zip(&records).map(|(entry, record)| (entry.schema, &record.summary.assignment));
         let (grouping, spills) = (Grouping::new(&manifest, assignments)?, records.iter().map(|_| None).collect());
         let readers = records.iter().map(|_| OnceLock::new()).collect();
-        Ok(Self { object, position, manifest, entries, records, spills, readers, grouping })
+        Ok(Self {
+            selected_streams: 0..records.len(),
+            object,
+            position,
+            manifest,
+            entries,
+            records,
+            spills,
+            readers,
+            grouping,
+        })
     }
 
     /// Returns the directories of a commit, each with its variables, and [`Manifest::index_shards`].
@@ -76,7 +88,7 @@ impl StreamSet {
         mut self,
         pages: &mut PageStreams,
         earlier: EarlierManifest<'_>,
-    ) -> Result<(Vec<(Vec<u32>, Directory)>, Vec<Vec<u32>>)> {
+    ) -> Result<(Vec<(Vec<u32>, Directory)>, Vec<ShardScope>)> {
         let (record_grouping, loaded_sums) = self.load_spills(self.choose_spills()).await?;
         let (mut candidates, mut deferred) = (Vec::new(), Vec::new());
         for class in &self.grouping.classes {
@@ -116,12 +128,12 @@ impl StreamSet {
             directories
                 .push((class, Directory { tiling, fingerprint: Some(fingerprint), region_count: 0, pages: None }));
         }
-        Ok((directories, divide_variables(&variables, &samples)))
+        Ok((directories, divide_variables(&variables, &samples, set.records.len())))
     }
 
     /// Returns the indexes of the streams whose spills have not been read.
     fn list_unread_spills(&self) -> Vec<usize> {
-        (0..self.records.len()).filter(|&stream| self.is_spill_unread(stream)).collect()
+        self.selected_streams.clone().filter(|&stream| self.is_spill_unread(stream)).collect()
     }
 
     fn is_spill_unread(&self, stream: usize) -> bool {
@@ -146,9 +158,17 @@ impl StreamSet {
         Ok((Some(self.replace_summaries(summaries)?), sums))
     }
 
-    /// Reads what all spills say about `variables`, and returns their classes. Other variables are unusable afterwards.
-    pub(super) async fn load_classes(&mut self, variables: &[u32]) -> Result<Vec<Vec<u32>>> {
-        let (variables, mut summaries) = (HashSet::from_iter(variables), Vec::new());
+    /// Restricts this set to `scope`, reads what the spills say about it, and returns the classes of its variables.
+    pub(super) async fn load_classes(&mut self, scope: &ShardScope) -> Result<Vec<Vec<u32>>> {
+        if self.records.get(scope.streams.clone()).is_none() {
+            return Err(Error::Malformed(format!(
+                "an index shard names streams {:?} of {}",
+                scope.streams,
+                self.records.len()
+            )));
+        }
+        self.selected_streams = scope.streams.clone();
+        let (variables, mut summaries) = (HashSet::from_iter(&scope.variables), Vec::new());
         let schema_indexes = Vec::from_iter(self.manifest.schemas.iter().map(|schema| {
             Vec::from_iter(
                 (0..).zip(schema).filter(|(_, variable)| variables.contains(variable)).map(|(index, _)| index),
@@ -434,7 +454,7 @@ impl StreamSet {
             }
             Ok(())
         };
-        let streams = (0..self.records.len()).filter(|&stream| !stream_needs[stream].is_empty());
+        let streams = self.selected_streams.clone().filter(|&stream| !stream_needs[stream].is_empty());
         let (spilled, unspilled): (Vec<_>, Vec<_>) = streams.partition(|&stream| self.spills[stream].is_some());
         unspilled.into_iter().try_for_each(|stream| add_footprints(stream, 0, &self.records[stream].footprints))?;
         let select_range = |stream, spill: &Spill| {
