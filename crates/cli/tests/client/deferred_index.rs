@@ -83,14 +83,15 @@ async fn readers_build_only_the_shards_that_they_need_despite_abandoned_claims_o
     }
     assert_eq!(count_shards().await, 1);
 
-    // These are the claims of builders that were killed.
     let object = run.get_container().open_object(INDEX_OBJECT).unwrap();
-    for shard in 0..variable_count as u32 {
-        object
-            .put(&[b"c", &shard.to_be_bytes()[..]].concat(), &checkpoint.get_id().to_be_bytes(), "building")
-            .await
-            .unwrap();
-    }
+    let store_claims = async |state: &'static str| {
+        for shard in 0..variable_count as u32 {
+            let dkey = [b"c", &shard.to_be_bytes()[..]].concat();
+            object.put(&dkey, &checkpoint.get_id().to_be_bytes(), state).await.unwrap();
+        }
+    };
+    // These are the claims of builders that were killed.
+    store_claims("building").await;
     let readers = [(); 4].map(|()| attach_reader(&pool));
     join_all(readers.iter().map(|reader| verify_variables(reader, 0..variable_count))).await;
     assert!(count_shards().await > 1);
@@ -100,6 +101,11 @@ async fn readers_build_only_the_shards_that_they_need_despite_abandoned_claims_o
     let marker = load_marker().await.unwrap().value.unwrap();
     verify_variables(&attach_reader(&pool), 0..variable_count).await;
     assert_eq!(load_marker().await.unwrap().value, Some(marker));
+
+    // After a builder has reported a failure, readers build in memory.
+    object.punch_all().await.unwrap();
+    store_claims("failed").await;
+    verify_variables(&attach_reader(&pool), 0..variable_count).await;
 }
 
 async fn write_step(run: &Run, step: i64, random: &mut StdRng, has_gap: bool) -> Result<()> {

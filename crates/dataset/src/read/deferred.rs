@@ -28,8 +28,10 @@ const CLAIM_LIFETIME: Duration = Duration::from_millis(1500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
 /// A builder that takes longer is probably cut off from some servers, so it lets its claim expire.
 const RENEWAL_DURATION_MAX: Duration = Duration::from_secs(20);
-/// After a builder has failed, readers ignore claims for this long. They would otherwise fail one at a time.
+/// After a failure that all builders would share, readers ignore claims for this long, instead of failing one at a time.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(30);
+/// A reader ignores claims after this long, in case their holders keep failing for another reason.
+const WAIT_DURATION_MAX: Duration = Duration::from_secs(90);
 /// A get does not wait longer than this for a pool that refuses writes.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_DELAY_MIN: Duration = Duration::from_millis(20);
@@ -102,8 +104,8 @@ impl<'a> ShardStore<'a> {
     async fn load_or_claim(&self, shard: u32, unreadable_name: Option<u64>) -> Result<Option<IndexShard>> {
         let (mut backoff, mut expiry_time) = (Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX), Instant::now());
         let (shard_count, mut probe_count) = (self.reader.manifest.index_shards.len() as u32, 0);
-        let mut other_shard = draw_random_id()? as u32 % shard_count;
-        loop {
+        let (mut other_shard, start_time) = (draw_random_id()? as u32 % shard_count, Instant::now());
+        while start_time.elapsed() < WAIT_DURATION_MAX {
             if let Some(stored) =
                 self.load_copy(shard).await?.filter(|stored| Some(stored.first_name) != unreadable_name)
             {
@@ -130,6 +132,7 @@ impl<'a> ShardStore<'a> {
             }
             sleep(backoff.take_delay(draw_random_id()?)).await;
         }
+        Err(Error::Unavailable(format!("no other reader has stored it within {WAIT_DURATION_MAX:?}")))
     }
 
     async fn build_claimed_shard(&self, shard: u32) -> Result<AcquiredShard> {
@@ -143,14 +146,17 @@ impl<'a> ShardStore<'a> {
             never = self.renew_claim(shard) => match never {},
             result = build_and_store => result,
         };
-        if let Ok(((stored, _), Ok(()))) = result {
-            return Ok((stored, Vec::new()));
+        let (unstored, error) = match result {
+            Ok(((stored, _), Ok(()))) => return Ok((stored, Vec::new())),
+            Ok((unstored, Err(error))) => (Some(unstored), error),
+            Err(error) => (None, error),
+        };
+        tracing::info!(shard, %error, "an index shard was not stored");
+        if is_failure_shared(&error) {
+            let _ = timeout(CLAIM_LIFETIME, self.object.put(&build_claim_dkey(shard), &self.akey, FAILED)).await;
         }
-        let _ = timeout(CLAIM_LIFETIME, self.object.put(&build_claim_dkey(shard), &self.akey, FAILED)).await;
-        let (unstored, store_result) = result?;
-        tracing::info!(shard, error = ?store_result.err(), "an index shard was not stored");
-        self.is_writable.store(false, Ordering::Relaxed);
-        Ok(unstored)
+        self.is_writable.fetch_and(unstored.is_none(), Ordering::Relaxed);
+        unstored.ok_or(error)
     }
 
     async fn store_shard(&self, shard: u32, built: &IndexShard, page_streams: &[Bytes]) -> Result<()> {
@@ -217,6 +223,11 @@ impl<'a> ShardStore<'a> {
         }
         std::future::pending().await
     }
+}
+
+/// Returns whether every builder would get `error`. After any other, the claim expires and one reader takes it over.
+fn is_failure_shared(error: &Error) -> bool {
+    matches!(error, Error::NoSpace(_) | Error::Corrupt(_) | Error::Malformed(_) | Error::EpochReclaimed { .. })
 }
 
 fn build_claim_dkey(shard: u32) -> Vec<u8> {

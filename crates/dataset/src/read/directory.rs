@@ -33,10 +33,14 @@ pub(crate) struct DirectoryReader {
     variable_shards: HashMap<u32, Vec<u32>>,
     /// Held during the build of a shard, to bound the memory of concurrent gets.
     pub(crate) build_lock: tokio::sync::Mutex<()>,
-    shards: LoadCache<u32, Arc<LoadedShard>>,
+    /// By index. `None` has the latest build.
+    shards: LoadCache<(u32, Option<ShardReplacement>), Arc<LoadedShard>>,
     /// Whether this reader may still store shards. `None` in a commit, which neither loads nor stores any.
     is_writable: Option<AtomicBool>,
 }
+
+/// The first name of an unreadable build of a shard, and whether its replacement may be a stored one.
+type ShardReplacement = (u64, bool);
 
 struct LoadedShard {
     /// The index in `directories` of each variable.
@@ -183,8 +187,8 @@ impl DirectoryReader {
             match self.find_leaves(&shard.pages, &shard.find_directory(variable)?.1, &is_match).await {
                 // A commit or a deletion has probably removed the pages. If that happens twice, they stay in memory.
                 Err(error) if shard.pages.unstored.is_empty() && !matches!(error, Error::Unavailable(_)) => {
-                    shard = self.acquire_shard(index, is_writable.take(), Some(shard.pages.first_name)).await?;
-                    self.shards.insert(index, shard.clone(), shard.get_memory_bytes());
+                    shard = self.load_shard(index, is_writable.take(), Some(shard.pages.first_name)).await?;
+                    self.shards.insert((index, None), shard.clone(), shard.get_memory_bytes());
                 }
                 result => return result,
             }
@@ -196,17 +200,23 @@ impl DirectoryReader {
         let mut shards = Vec::new();
         // Concurrent loads would claim all shards for this reader.
         for &index in self.variable_shards.get(&variable).ok_or_else(|| build_missing_shard_error(variable))? {
-            shards.push((index, self.load_shard(index).await?));
+            shards.push((index, self.load_shard(index, self.is_writable.as_ref(), None).await?));
         }
         Ok(shards)
     }
 
-    async fn load_shard(&self, index: u32) -> Result<Arc<LoadedShard>> {
+    /// Calls [`Self::acquire_shard`] once, also for concurrent callers.
+    async fn load_shard(
+        &self,
+        index: u32,
+        is_writable: Option<&AtomicBool>,
+        unreadable_name: Option<u64>,
+    ) -> Result<Arc<LoadedShard>> {
         let load = || async {
-            let shard = self.acquire_shard(index, self.is_writable.as_ref(), None).await?;
+            let shard = self.acquire_shard(index, is_writable, unreadable_name).await?;
             Ok((shard.clone(), shard.get_memory_bytes()))
         };
-        self.shards.get_or_load(index, load).await
+        self.shards.get_or_load((index, unreadable_name.map(|name| (name, is_writable.is_some()))), load).await
     }
 
     /// Builds the shard in memory if `is_writable` is `None`. See [`ShardStore::acquire_shard`].
