@@ -44,7 +44,7 @@ What remains is one request per touched fragment. These writers have 340 KB each
 
 The guess that larger batches alone would merge the sends was wrong: the budget interrupts a task after 128 operations. The chosen form
 needs 58 MiB for `level` and 92 MiB for `level_loop`. The best times were 4.3 s for `level_loop` and 3.9 s for `volume`, against
-targets of 2 s and 1.5 s. A request with several gathers for one holder is the next step, and was not built. Larger fragments for
+targets of 2 s and 1.5 s. A request with several gathers for one holder was the next step: see [batched-gathers.md](batched-gathers.md). Larger fragments for
 short streams would also divide the requests, but 64 KiB raises their parity from 12% to 40%.
 
 ## Meshes

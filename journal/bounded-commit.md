@@ -39,6 +39,9 @@ and were not timed apart.
 | the same with one patch missing, so that all sums are read | 2.0 | 1.02 | 9 |
 | patches, 40,000 ranks, deferred | 0.78 | 0.24 | 34 |
 
+Later, on an idle host and without further changes to their commit, the columns of 40,000 ranks took 0.79 s, 0.58 CPU s and
+84 MiB on 512 servers, and 64 ranks took 0.35 s there (one run each).
+
 | the deferred index of patches, built by an export | seconds | CPU s | peak MiB |
 |---|---|---|---|
 | 8,000 ranks, first version | 7.9 | 31 | 410 |
@@ -65,8 +68,6 @@ The first two are within the noise, although the bisection was 36% of the profil
 
 ## What is left
 
-- The work for 128 million boxes was moved to the restart, not divided: one process builds the index, on up to 16 threads.
-  The restarting ranks could each build a part.
-- Ranks that each open such a checkpoint themselves build no index, and load every stream's table.
+- The work for 128 million boxes was moved to the restart, not divided. [index-shards.md](index-shards.md) replaced that.
 - Gaps or overlaps that change at every checkpoint cost about 5 CPU s at 40,000 ranks, by extrapolation, and more if a
   union is needed.
