@@ -54,6 +54,20 @@ read-ahead, and the devices read 1.6 bytes per byte, probably because read-ahead
 
 A read can wait longer than a client's timeout in such a disk's queue, so clients with queued reads get a progress frame every 2 s.
 
+## Readers yield to a checkpoint
+
+Ranks that read a quarter of the previous checkpoint still had a p99 of seconds, with a median of 0.2 ms. The disk's queue was not the
+cause: one get waited for a whole window of read-ahead, at a few MB/s. A window that follows the latency would also shrink in a
+restart, which needs long queues to merge reads. So a server at which 16 or more writers wait tells its readers, and those keep two gets ahead.
+
+| 8 writers per modelled disk, 9 per reader; two checkpoints each | get: p50; p99, s | readers, s | checkpoint, s | without readers |
+|---|---|---|---|---|
+| before; 36 servers, idle 8-core machine | 0.0002; 6.5 and 1.9 | 9.9, 9.4 | 13.9, 14.1 | 9.7 |
+| after; 18 servers, load average 240 | 0.03; 0.57 and 0.50 | 6.3, 6.4 | 11.2, 11.2 | 8.9 |
+
+The rows also differ in other changes to the read-ahead's size. A window that began before the checkpoint still completes at the
+shared rate. Arrays and files do not react to the report.
+
 ## One slow disk, and one shared disk
 
 With 36 modelled disks and 125 to 90 ranks, a restart took 3.56 s (79%; the busiest disk has 1.19 times the mean). It took 4.96 s

@@ -55,6 +55,23 @@ loss, so in a model of general congestion the peers looked clean, and three of 2
 
 Foreign TCP flows, two lossy servers and a disk that slows down only for the restart were tested in the unit tests' model alone. In the model without noise, a verdict on a rate takes at most 1 s.
 
+## Verdicts in a congested pool
+
+With 40,000 ranks on 64 unequal machines, a run had 285 verdicts: 132 on read rates, 100 on send rates and 50 on receive rates. They
+clustered on some of the machines, which also ran the ranks, at 5% to 60% of the median rate. In the model, eight random peers also agree
+by chance, and two such samples sufficed. Verdicts that the leader had refused were accepted 20 s later.
+
+- A server remembers, over 3 s, how often its peers differ widely, lose packets, are late, or look slow themselves. The required
+  duration grows with the cube of that fraction, to 20 s. A plain threshold let chance verdicts through in the model's first second.
+- In such a pool a rate must also be below half of the lower quartile, times the ratio of the quartiles. Probing loads and loss tests stop, and
+  evidence that the leader has not accepted is withdrawn.
+- A link between 55% and 65% of its peers needs 4 s. A healthy one on 8 saturated cores was marked at 59%.
+- A slow server tests its recovery only once the load has ended, or after 3 minutes.
+- The leader's gate on changes ignores its own scheduling delay, and a service check uses its own suspect's timeout.
+
+The cost is that a disk at a quarter of the rate can go unnoticed among very unequal servers. These rules were tested in the unit tests'
+model, and not on the 64 machines. On equal modelled disks, before them, 15 IOPS cost a factor of 1.02 and a quarter of the rate 0.97 (single runs).
+
 ## A hung device
 
 A server restarts without a device whose write hangs for about 5 s while another works. At first that was permanent. A

@@ -1,11 +1,13 @@
-//! Whether the whole pool's network is congested. No I/O.
+//! Whether the whole pool is congested: its network, its processors or its shared disks. No I/O.
 //!
-//! Links then differ for many seconds through no fault of theirs, and probes and changes of speed add to the load.
+//! Servers then differ for many seconds through no fault of theirs, and probes and changes of speed add to the load.
 
 use std::time::Duration;
 
-/// One sample of a few peers can look calm by chance, so the samples of about this long decide together.
+/// One sample of a few peers can look uniform by chance, so the samples of about this long decide together.
 const TIME_CONSTANT: Duration = Duration::from_secs(3);
+const CONGESTED_FRACTION_MIN: f64 = 1.0 / 3.0;
+const EVIDENCE_DURATION_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct CongestionHistory {
@@ -19,6 +21,11 @@ impl CongestionHistory {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.congested_fraction > 1.0 / 3.0
+        self.congested_fraction > CONGESTED_FRACTION_MIN
+    }
+
+    /// Returns for how long a suspicion must last at least. The uneven start of a job adds little.
+    pub fn compute_evidence_duration(&self) -> Duration {
+        EVIDENCE_DURATION_MAX.mul_f64((self.congested_fraction / CONGESTED_FRACTION_MIN).min(1.0).powi(3))
     }
 }

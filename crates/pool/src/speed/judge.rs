@@ -27,8 +27,6 @@ const LINK_DURATION: Duration = Duration::from_millis(400);
 const DEVICE_DURATION: Duration = Duration::from_millis(1200);
 /// The same for quantities that an overloaded host or network disturbs.
 const LONG_DURATION: Duration = Duration::from_secs(4);
-/// The same for a link or a processor in a congested pool.
-const CONGESTED_DURATION: Duration = Duration::from_secs(20);
 /// A rate is also observed until a peer would have transferred this much, so that it is no accident of a few transfers.
 const OBSERVED_BYTES_MIN: f64 = (8 << 20) as f64;
 /// A single stall does not make a device slow, unless its peers agree closely.
@@ -66,6 +64,8 @@ pub(crate) struct Summary {
     delay_microseconds: Option<u64>,
     loss_percentage: Option<u64>,
     file_system: u64,
+    /// Whether one of its rates is far below those of its peers.
+    has_low_rate: bool,
 }
 
 impl Summary {
@@ -139,6 +139,7 @@ impl Judge {
             delay_microseconds: compute_quartiles(self.delays.iter().copied(), 3).map(|[_, median, _]| median),
             loss_percentage: (loss.probe_count > 0).then_some(loss.percentage),
             file_system: counters.file_system,
+            has_low_rate: self.suspicions.keys().any(|(_, cause)| RATE_CAUSES.contains(cause)),
         };
     }
 
@@ -162,19 +163,18 @@ impl Judge {
         }
         let (previous, mut evidence) = (std::mem::take(&mut self.suspicions), Vec::new());
         for (device_index, suspicion) in suspicions {
-            let Some(mut suspicion) = suspicion else { continue };
-            if device_index.is_none() && self.congestion.is_congested() {
-                // Packet loss that the peers lack is also a fault in a pool whose links are unequal by design.
-                let is_own_loss =
-                    suspicion.evidence.cause == SlowCause::PacketLoss && suspicion.duration_min == LOSS_DURATION;
-                suspicion.duration_min =
-                    suspicion.duration_min.max(if is_own_loss { LONG_DURATION } else { CONGESTED_DURATION });
-            }
+            let Some(suspicion) = suspicion else { continue };
+            // Packet loss that the peers lack is also a fault in a pool whose servers are unequal by design.
+            let is_own_loss =
+                suspicion.evidence.cause == SlowCause::PacketLoss && suspicion.duration_min == LOSS_DURATION;
+            let duration_max = if is_own_loss { LONG_DURATION } else { Duration::MAX };
+            let duration_min =
+                suspicion.duration_min.max(self.congestion.compute_evidence_duration().min(duration_max));
             let subject = (device_index, suspicion.evidence.cause);
             let progress_count = device_index.map_or(0, |index| self.devices[index].progress_count);
             // Fewer peers only raise the suspicion, so that more are asked.
             let earlier = previous.get(&subject).filter(|_| self.peers.len() >= PEER_COUNT_MIN);
-            let increment = interval.div_duration_f64(suspicion.duration_min).min(0.5);
+            let increment = interval.div_duration_f64(duration_min).min(0.5);
             let (fraction, start_count) =
                 earlier.map_or((0.0, progress_count), |&(fraction, count)| (fraction + increment, count));
             self.suspicions.insert(subject, (fraction, start_count));
@@ -238,20 +238,21 @@ impl Judge {
         2 * self.count_peers(|peer| get_rate(peer).is_measured) > self.peers.len()
     }
 
-    /// Returns whether most peers lose packets or are late, or their saturated links differ widely.
+    /// Returns whether most peers lose packets or are late, several look slow, or their rates under load differ widely.
     fn are_peers_congested(&self) -> bool {
         let is_median_above = |limit, get_value: fn(&Summary) -> Option<u64>| {
             self.compare_peers(get_value).is_some_and(|[_, median, _]| median >= limit)
         };
-        let are_rates_unequal = |get_rate: fn(&Summary) -> Rate| {
-            let quartiles = self.compare_peers(|peer| get_rate(peer).is_saturated.then(|| get_rate(peer).capacity));
-            quartiles.is_some_and(|[lower, _, upper]| lower < upper / 100 * SLOW_RATE_PERCENTAGES[1])
+        let are_rates_unequal = |index: usize| {
+            let quartiles = self.compare_peers(|peer| Some(peer.list_rates()[index].capacity).filter(|&rate| rate > 0));
+            self.count_peers(|peer| peer.list_rates()[index].is_saturated) > 1
+                && quartiles.is_some_and(|[lower, _, upper]| lower < upper / 100 * SLOW_RATE_PERCENTAGES[1])
         };
         self.peers.len() >= PEER_COUNT_MIN
             && (is_median_above(LOSS_PERCENTAGE_MIN / 2, |peer| peer.loss_percentage)
                 || is_median_above(DELAY_MICROSECONDS_MIN, |peer| peer.delay_microseconds)
-                || are_rates_unequal(|peer| peer.receive)
-                || are_rates_unequal(|peer| peer.send))
+                || self.count_peers(|peer| peer.has_low_rate) > 1
+                || (0..RATE_CAUSES.len()).any(are_rates_unequal))
     }
 
     /// Returns whether a change of speed would now interrupt a job.
@@ -361,7 +362,11 @@ impl Judge {
         if value >= lower / 100 * SLOW_RATE_PERCENTAGES[usize::from(do_peers_agree)] {
             return None;
         }
-        let (duration_min, progress_count_min) = if do_peers_agree {
+        // The wider a congested pool's rates spread, the lower a rate must be to stand out.
+        let is_outlier = (value as f64) < lower as f64 * (lower as f64 / upper as f64) / 2.0;
+        let (duration_min, progress_count_min) = if self.congestion.is_congested() && !is_outlier {
+            (Duration::MAX, 0)
+        } else if do_peers_agree {
             (SHORT_DURATION, 0)
         } else if self.are_most_peers_saturated(get_rate) {
             // Saturated peers that disagree with each other show a congested pool, in which rates vary for seconds.

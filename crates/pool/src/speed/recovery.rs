@@ -24,7 +24,7 @@ const STABLE_PERIOD: Duration = Duration::from_secs(300);
 /// The delay between tests doubles from `FIRST_DELAY_MIN` to this.
 const TEST_DELAY_MAX: Duration = Duration::from_secs(16);
 /// A test waits until the pool is not busy in this many consecutive samples, or for the timeout.
-const CALM_SAMPLE_COUNT: u32 = 8;
+const IDLE_SAMPLE_COUNT: u32 = 8;
 const BUSY_POOL_TIMEOUT: Duration = Duration::from_secs(180);
 /// A probing load lasts twice this long. The first half exhausts caches and token buckets, and the second is measured.
 const MEASUREMENT_DURATION: Duration = Duration::from_millis(400);
@@ -76,7 +76,10 @@ pub(super) async fn wait_for_recovery(
     let mut backoff = Backoff::new(FIRST_DELAY_MIN, TEST_DELAY_MAX);
     loop {
         let delay = backoff.take_mean_delay();
-        let _ = timeout(BUSY_POOL_TIMEOUT, wait_for_calm_pool(node)).await;
+        if !is_marked_slow(node) && node.speed.state.lock().judge.congestion.is_congested() {
+            return;
+        }
+        let _ = timeout(BUSY_POOL_TIMEOUT, wait_for_idle_pool(node)).await;
         match test_recovery(node, device_index.unwrap_or(0), evidence, delay == TEST_DELAY_MAX).await {
             Ok(true) => return,
             Ok(false) => sleep(delay).await,
@@ -91,12 +94,12 @@ fn is_marked_slow(node: &Node) -> bool {
 }
 
 /// A return costs two changes of the map, and a relapse a third. Doing without one server costs a job less.
-async fn wait_for_calm_pool(node: &Node) {
-    let mut calm_count = 0;
-    while calm_count < CALM_SAMPLE_COUNT && is_marked_slow(node) {
+async fn wait_for_idle_pool(node: &Node) {
+    let mut idle_count = 0;
+    while idle_count < IDLE_SAMPLE_COUNT && is_marked_slow(node) {
         node.speed.extend_activity();
         sleep(SAMPLE_INTERVALS[0]).await;
-        calm_count = if node.speed.state.lock().judge.is_pool_busy() { 0 } else { calm_count + 1 };
+        idle_count = if node.speed.state.lock().judge.is_pool_busy() { 0 } else { idle_count + 1 };
     }
 }
 

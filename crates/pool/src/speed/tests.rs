@@ -197,6 +197,16 @@ fn unequal_links_of_a_congested_pool_are_slow_only_if_they_last() {
 }
 
 #[test]
+fn no_server_is_slow_if_many_are_held_back_by_their_hosts() {
+    for resource in RATE_CAUSES {
+        assert_slow_servers(resource, 260, &[], |server, step, _| {
+            let capacity = [0.35, 0.7, 1.0, 1.3, 1.8][server % 5];
+            Conditions { capacity: if step < 25 { f64::max(capacity, 0.7) } else { capacity }, demand: 1.5, ..BUSY }
+        });
+    }
+}
+
+#[test]
 fn link_slightly_below_the_threshold_is_slow_only_if_that_lasts() {
     for (end_step, expected) in [(30, &[][..]), (60, &[3])] {
         assert_slow_servers(SlowCause::ReceiveRate, 60, expected, |server, step, _| Conditions {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A disk gets no grant while its charged bytes exceed the link's window by this much.
 const DISK_EXTRA_BYTES: usize = 2 << 20;
 const INITIAL_HOST_WINDOW_BYTES: usize = 128 << 10;
-/// A calm host's first late transfer leaves it this window, so that one lost packet does not stop its other connections.
-const HALVED_HOST_WINDOW_BYTES: usize = 384 << 10;
+/// A late transfer cuts an unused window down to this, so that one lost packet does not stop a host's other connections.
+const UNUSED_HOST_WINDOW_BYTES: usize = 384 << 10;
 
 /// What the transfers of a schedule go to.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -44,12 +44,19 @@ struct Destination {
     charged_bytes: usize,
     /// Applies to a host, which may always have one transfer.
     window_bytes: usize,
+    exempt_flow_id: Option<u64>,
     has_advanced: bool,
 }
 
 impl Default for Destination {
     fn default() -> Self {
-        Self { queue: BTreeSet::new(), charged_bytes: 0, window_bytes: INITIAL_HOST_WINDOW_BYTES, has_advanced: false }
+        Self {
+            queue: BTreeSet::new(),
+            charged_bytes: 0,
+            window_bytes: INITIAL_HOST_WINDOW_BYTES,
+            exempt_flow_id: None,
+            has_advanced: false,
+        }
     }
 }
 
@@ -96,8 +103,14 @@ impl Destinations {
 
     pub fn halve_window(&mut self, destination_id: usize) {
         let destination = self.by_id.entry(destination_id).or_default();
-        let used_bytes = destination.charged_bytes.max(HALVED_HOST_WINDOW_BYTES);
+        let used_bytes = destination.charged_bytes.max(UNUSED_HOST_WINDOW_BYTES);
         destination.window_bytes = used_bytes.min(destination.window_bytes / 2);
+    }
+
+    /// Returns whether `flow_id` is, or has now become, the host's one flow whose late transfers need not be charged.
+    pub fn try_exempt_flow(&mut self, destination_id: usize, flow_id: u64, is_late: impl Fn(u64) -> bool) -> bool {
+        let exempt_flow_id = &mut self.by_id.entry(destination_id).or_default().exempt_flow_id;
+        *exempt_flow_id.insert(exempt_flow_id.filter(|&id| is_late(id)).unwrap_or(flow_id)) == flow_id
     }
 
     pub fn record_handled_transfer(&mut self, destination_id: usize) {

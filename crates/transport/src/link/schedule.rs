@@ -15,7 +15,9 @@ use super::window::CongestionWindow;
 
 /// For how long a sender may use the standing window in a grant, and so the period over which senders are counted.
 pub const STANDING_WINDOW_LIFETIME: Duration = Duration::from_secs(2);
-/// A late transfer without progress for this long no longer counts against its host. Its connection alone may be broken.
+/// A late transfer counts against its host for this long after its grant, because its connection alone may be broken.
+/// The shorter timeout applies to one flow per host at a time.
+const SINGLE_FLOW_CHARGE_TIMEOUT: Duration = Duration::from_secs(1);
 const HOST_CHARGE_TIMEOUT: Duration = Duration::from_secs(6);
 /// After this long without a grant the window starts over, because the next peers may be prompter.
 const WINDOW_LIFETIME: Duration = Duration::from_secs(5);
@@ -298,7 +300,13 @@ impl<T> LinkSchedule<T> {
             else {
                 unreachable!("only granted transfers are in flight or late");
             };
-            if now >= progress_time + HOST_CHARGE_TIMEOUT {
+            let is_late = |flow_id| {
+                self.flows.get(&flow_id).is_some_and(|flow| flow.late_count > 0 && flow.is_waiting_for_network)
+            };
+            let is_exempt = now >= grant_time + SINGLE_FLOW_CHARGE_TIMEOUT
+                && self.charged_late.contains(&id)
+                && self.destinations.try_exempt_flow(destination_id, id.flow_id, is_late);
+            if is_exempt || now >= grant_time + HOST_CHARGE_TIMEOUT {
                 self.remove_late_charge(id);
             }
             if now < progress_time + timeout || !self.in_flight.contains(&id) {

@@ -229,7 +229,7 @@ fn prompt_first_bytes_grow_the_window_only_if_the_transfers_are_short_too() {
 
 #[test]
 fn a_congested_host_gets_few_grants_and_delays_no_other_but_paused_readers_do_not_stop_their_host() {
-    for (are_readers_paused, expected_counts) in [(false, 2..=3), (true, 200..=500)] {
+    for (are_readers_paused, expected_counts) in [(false, 2..=4), (true, 200..=500)] {
         let mut schedule = LinkSchedule::for_hosts();
         for flow_id in 0..1000 {
             schedule.add_flow(flow_id, 1);
@@ -256,4 +256,21 @@ fn a_congested_host_gets_few_grants_and_delays_no_other_but_paused_readers_do_no
         }
         assert_eq!(schedule.get_counters().delivered_count, 1000);
     }
+}
+
+#[test]
+fn one_broken_connection_stops_its_host_for_at_most_a_second() {
+    let mut schedule = LinkSchedule::for_hosts();
+    for flow_id in 0..100 {
+        schedule.add_flow(flow_id, 1);
+        schedule.set_waiting_for_network(flow_id, true);
+        schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 0 }, FRAGMENT_BYTES, 0, ()).unwrap();
+    }
+    for now in (0..=100).map(|tick| Duration::from_millis(10) * tick) {
+        schedule.expire_grants(now);
+        while let Some((id, ())) = schedule.poll_grant(now) {
+            deliver_transfers(&mut schedule, now, Some(id).filter(|id| id.flow_id != 0));
+        }
+    }
+    assert_eq!(schedule.get_counters().delivered_count, 99);
 }
