@@ -23,7 +23,7 @@ Single runs. Each fix was measured together with the others of its row.
 Run 3 still had 233 slow verdicts and 631 changes of speed. The target was none on healthy servers. Some of these machines
 were indeed slower than their peers, so the count of wrong verdicts is unknown.
 
-## Restarts
+## Restarts that failed
 
 27,000 ranks read the third checkpoint with one machine's servers down. **No attempt succeeded.**
 
@@ -49,24 +49,49 @@ Checkpoints of 26 GiB then passed on the same machines. The third was lost to my
 minute. The sampled machine had 89,000 sockets and almost no queued bytes, and servers closed 6,215 connections for lack of a
 handshake within 20 s. So at this size connections are the suspect, not payloads.
 
-The third release passed this restart in two runs ([overload](overload.md#runs)), on other machines. It was not run on these,
-so **a regression is not ruled out**. The next step is that comparison. The candidates are the read-ahead, which connects to more
-servers at once, the shorter retransmission timeout, and the connect timeout of 20 s, which now exceeds the 12 s after which a
-client replaces a silent connection. Most of the errors name that replacement.
+The third release had passed this restart on other machines ([overload](overload.md#runs)), so I suspected a regression.
+
+## The cause
+
+Eight machines with the same ranks per machine reproduce it at an eighth of the cost, once one machine's link is capped.
+With 512 servers there, the third release failed the restart even without the cap, where this code took 17 s. So it was no regression.
+
+**My guess, too many connections, was wrong.** The capped machine offered up to 70 MB/s to a link of 25 MB/s. A late reply
+stopped counting against its server's window, so that a paused reader would delay nobody. Under loss every reply is late, and the
+servers then sent without feedback. The handshakes that starved were a consequence.
+
+3,375 ranks restart 3.2 GiB from 128 servers, 8 of them down, with one machine at 200 Mbit/s. Without the cap this takes 14 s.
+Single runs:
+
+| change | seconds | MB that the capped machine sent |
+|---|---|---|
+| none | 42 | 1,170 |
+| a window of stripe reads per process, adapted to their latency | 45 | 1,080 |
+| such a window of connects instead | failed | 1,179 |
+| each server keeps a window per client host, which late replies count against for 2 s; at least 256 KiB | failed | 1,116 |
+| that, and TCP's backoff bounded by 1 s in handshakes and 2 s afterwards | 34 | 1,212 |
+| those two, and the window of stripe reads | 33 | 1,242 |
+| the host window alone, but down to **one reply**, and with late replies counted for 6 s | 28 | 648 |
+| that, and the bounded backoff | 26 | 681 |
+
+The last two rows fill the link. Both client windows were dropped: a rank's lookups already pace its connects.
+The backoff is bounded by 3 s, as a compromise with the first checkpoint run above.
+
+At 80 Mbit/s the link stayed full too, but three of three runs failed: of about 350,000 connections, a few were silent for 30 s
+by chance. So an answer that takes over 1 s now extends its session's timeout, up to threefold. My first version counted a prompt
+answer to a map check on a connection with a held request, which an existing test caught. With the extension, one of two restarts
+passed at that rate, in 98 s, and a checkpoint failed. That link carries one 60,000-byte packet per writer every 4 s.
+
+With these changes the restart on 27,000 ranks [passes](../docs/scaling.md#figures).
 
 ## Costs
 
-A model-labelled review found these by reading the code. None was reproduced or changed.
-
-- A read with three silent holders can take two timeouts, because the wait for readmission starts its own. Changing maps can
-  extend any call to five.
-- One lost SYN raises a connection's maximum retransmission timeout from 1 s to about 10 s, for its whole life.
-- An overloaded leader stops all changes of speed, including its own.
-- One unrelated late server can extend the exclusion of a server that answers only probes to 96 s.
+- A failure that follows a late answer takes up to 90 s to report instead of 30 s. A late refusal, or a suspended client, counts too.
+- New maps restart a call's timeout during its first four timeouts.
+- The kernel derives from the bound of the backoff when it gives a connection up: after about 14 to 39 s. The session then reconnects.
 
 ## Not built
 
-- **A window per client host.** Each of a machine's 422 ranks reads all its 12 MiB ahead at once, from about 120 servers. A server
-  paces its own link, but nothing bounds what 504 servers send to one machine. This is one suspected cause at the larger size; it was not isolated.
-- **A budget for reconnects.** A client replaces a connection after 12 s of silence, and repeats its requests, whatever the delay.
+- **A window per client host for writes.** A server cannot tell a paused sender from a congested one. In a checkpoint the capped machine
+  briefly offered six times its link's rate; the checkpoint still took 30 s, with the link full.
 - **Shared connections for the ranks of a host**, which would divide the sockets and handshakes by the ranks per host.
