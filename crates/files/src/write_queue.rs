@@ -114,6 +114,7 @@ fn partition_by_commit(ranges: Vec<Range<u64>>, mut bytes: Bytes, chunk_bytes: u
     let mut commits = vec![Vec::new(); chunk_spans.len()];
     for Range { start, end } in ranges {
         let index = chunk_spans.partition_point(|span| span.end <= start / chunk_bytes);
+        debug_assert!(end.div_ceil(chunk_bytes) <= chunk_spans[index].end, "a range must lie in one commit");
         commits[index].push((start, bytes.split_to((end - start) as usize)));
     }
     commits
@@ -272,6 +273,7 @@ pub(crate) fn copy_bytes(data: &[u8]) -> Bytes {
 
 /// Both lists are sorted by their starts. With a `margin` of 1, adjacent ranges count too.
 fn has_overlap(mut left: &[Range<u64>], mut right: &[Range<u64>], margin: u64) -> bool {
+    debug_assert!([left, right].iter().all(|ranges| ranges.is_sorted_by_key(|range| range.start)));
     while let (Some(left_range), Some(right_range)) = (left.first(), right.first()) {
         if left_range.end + margin <= right_range.start {
             left = &left[1..];
