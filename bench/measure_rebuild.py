@@ -17,7 +17,9 @@ from rebuild_links import start_linked_pool
 from soak_pool import MEBIBYTE, LocalPool, Record, print_record, start_pool
 
 LOADS = ["idle", "reads", "critical-reads", "writes"]
-WRITE_BYTES = 4 * MEBIBYTE
+# Smaller than the stripes of a checkpoint, so that each group of a scaled-down pool still has many.
+WRITE_BYTES = MEBIBYTE
+CHUNK_BYTES = 16 * MEBIBYTE
 WRITER_COUNT = 64
 # One read is 128 KiB in scattered ranges, as for a time series.
 RANGE_BYTES = 8 << 10
@@ -32,7 +34,8 @@ TIMEOUT_SECONDS = 300
 
 def write_data(array: epochstore.ByteArray, start_offset: int, byte_count: int) -> Record:
     data, start_time = random.Random(0).randbytes(WRITE_BYTES), time.monotonic()
-    offsets = range(start_offset, start_offset + byte_count, WRITE_BYTES)
+    # Concurrent writes go to different groups, and so share no stripe.
+    offsets = sorted(range(start_offset, start_offset + byte_count, WRITE_BYTES), key=lambda it: it % CHUNK_BYTES)
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         list(executor.map(lambda offset: array.write(offset, data), offsets))
     return {"write_mib_per_second": byte_count / MEBIBYTE / (time.monotonic() - start_time)}

@@ -43,7 +43,7 @@ def configure_host(process_id: int, device: str, host_index: int, host_count: in
     ]
     for peer_index in set(range(host_count)) - {host_index}:
         commands.append(
-            f"neighbour add {get_address(peer_index)} lladdr {get_hardware_address(peer_index)} dev {device}"
+            f"neighbour replace {get_address(peer_index)} lladdr {get_hardware_address(peer_index)} dev {device}"
         )
     run_batch(process_id, "ip", commands)
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_group::{LeaderView, MaintenanceCommand};
@@ -14,26 +15,30 @@ use epochstore_protocol::{
 use epochstore_session::Session;
 use epochstore_storage::Target;
 use epochstore_stripe::verify_fragment;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
+use crate::backoff::Backoff;
 use crate::dead_clients::ClientActivity;
 use crate::delete::DeleteQueue;
 use crate::downtime::DowntimeTable;
 use crate::led_group::LedGroup;
 use crate::outstanding::OutstandingRequests;
 use crate::pressure::PressureMonitor;
+use crate::request_window::RequestWindow;
 use crate::scrub::ScrubState;
 use crate::status::Counters;
 use crate::sweep::SweepSchedule;
 use crate::throttle::Throttle;
-use crate::{FragmentStore, GroupHosts, MaintenanceOptions, rebuild, rewrite};
+use crate::{FragmentStore, GroupHosts, MaintenanceOptions, rebuild, repair, rewrite};
 
 /// Upper bound of the stripes that are read from the index under one acquisition of a host's lock.
 pub(crate) const PAGE_STRIPE_COUNT_MAX: usize = 1024;
+const RECONFIGURATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Context {
     pub instance: ServerInstance,
@@ -52,6 +57,7 @@ pub(crate) struct Context {
     pub repair_orders: OutstandingRequests,
     /// The fetches of the orders that this server executes, by holder.
     pub source_fetches: OutstandingRequests,
+    pub fetch_window: RequestWindow,
     pub order_finished: Notify,
     pub deletes: DeleteQueue,
     pub sweeps: SweepSchedule,
@@ -81,6 +87,7 @@ impl Context {
             downtimes: Mutex::default(),
             repair_orders: OutstandingRequests::default(),
             source_fetches: OutstandingRequests::default(),
+            fetch_window: RequestWindow::new(repair::FETCH_WINDOW),
             order_finished: Notify::new(),
             deletes: DeleteQueue::default(),
             sweeps: SweepSchedule::default(),
@@ -133,6 +140,22 @@ impl Context {
         result.ok_or_else(|| Error::GroupNotReady { group, reason: "this server is not its serving leader".into() })
     }
 
+    /// Like [`Self::read_group`], but waits for a reconfiguration of `group` while this server remains its leader.
+    pub async fn read_led_group<R>(&self, group: GroupId, read: impl FnOnce(LeaderView<'_>) -> R + Copy) -> Result<R> {
+        let (mut backoff, deadline) = (Backoff::default(), Instant::now() + RECONFIGURATION_TIMEOUT);
+        loop {
+            match self.read_group(group, read) {
+                Err(_) if self.is_leader(group) && Instant::now() < deadline => {}
+                result => return result,
+            }
+            backoff.wait_after_failure().await;
+        }
+    }
+
+    pub fn is_leader(&self, group: GroupId) -> bool {
+        self.get_placement().get_layout(group).get_leader() == Some(self.instance.server)
+    }
+
     /// Returns, in pages, the stripes of `group` whose holder list satisfies `is_selected`. A scan that cannot finish
     /// ends with an error.
     pub fn scan_stripes<'a>(
@@ -140,23 +163,23 @@ impl Context {
         group: GroupId,
         is_selected: impl Fn(&[ServerId]) -> bool + Copy + Send + 'a,
     ) -> impl Stream<Item = Result<(StripeScope, Vec<StripeLocation>)>> + Send + 'a {
-        let containers = self.read_group(group, |view| view.index.list_containers());
         let read_page = move |(mut containers, cursor): (Vec<ContainerId>, StripeCursor)| async move {
             let Some(&container) = containers.last() else { return Ok(None) };
             tokio::task::yield_now().await;
-            let page = self.read_group(group, |view| {
-                view.index.list_stripes(container, cursor, PAGE_STRIPE_COUNT_MAX, is_selected)
-            })?;
+            let page = self
+                .read_led_group(group, move |view| {
+                    view.index.list_stripes(container, cursor, PAGE_STRIPE_COUNT_MAX, is_selected)
+                })
+                .await?;
             if page.cursor.is_none() {
                 containers.pop();
             }
             let stripes = (StripeScope { container, group }, page.stripes);
             Ok(Some((stripes, (containers, page.cursor.unwrap_or_default()))))
         };
-        match containers {
-            Ok(containers) => stream::try_unfold((containers, StripeCursor::default()), read_page).left_stream(),
-            Err(error) => stream::iter([Err(error)]).right_stream(),
-        }
+        stream::once(self.read_led_group(group, |view| view.index.list_containers()))
+            .map_ok(move |containers| stream::try_unfold((containers, StripeCursor::default()), read_page))
+            .try_flatten()
     }
 
     /// Raises the session's generations to the expiry fence of `group`, which can be ahead of this server's time. A

@@ -1,7 +1,5 @@
 //! Distributes a group's repairs over its servers, so that no fragment passes through the leader.
-//!
-//! The count of outstanding orders follows their latency. It grows until it saturates any hardware, but keeps the queues
-//! of slow hardware far below the sessions' timeouts. See `journal/rebuild.md`.
+//! See `journal/rebuild.md`.
 
 use std::time::Duration;
 
@@ -10,18 +8,18 @@ use epochstore_protocol::{
     CopyId, FragmentId, FragmentMove, FragmentRequest, RepairOrder, RepairReceipt, RepairReply, Response, Result,
     ServerId, StripeLocation, StripeScope,
 };
-use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::context::{Context, create_response_error};
 use crate::led_group::LedGroup;
+use crate::request_window::{RequestWindow, WindowOptions};
 
 /// Upper bound of one group's outstanding orders. The executors' throttles bound their bytes.
 pub(crate) const ORDER_COUNT_MAX: usize = 1024;
-/// The window grows while orders take less than this, and shrinks while they take more.
-const TARGET_LATENCY: Duration = Duration::from_secs(2);
+/// The latency is far below the sessions' timeouts.
+const ORDER_WINDOW: WindowOptions =
+    WindowOptions { target_latency: Duration::from_secs(2), size_min: 1, size_initial: 8, size_max: ORDER_COUNT_MAX };
 /// How long a deferred order stops its group. Meanwhile the servers that the group shares with critical work serve that.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(500);
 
@@ -29,14 +27,19 @@ const DEFERRAL_DELAY: Duration = Duration::from_millis(500);
 pub(crate) struct Dispatcher<'a> {
     context: &'a Context,
     group: &'a LedGroup,
-    window: OrderWindow,
+    window: RequestWindow,
     /// Separate, so that critical orders never wait for deferred ones.
-    critical_window: OrderWindow,
+    critical_window: RequestWindow,
 }
 
 impl<'a> Dispatcher<'a> {
     pub fn new(context: &'a Context, group: &'a LedGroup) -> Self {
-        Self { context, group, window: OrderWindow::new(), critical_window: OrderWindow::new() }
+        Self {
+            context,
+            group,
+            window: RequestWindow::new(ORDER_WINDOW),
+            critical_window: RequestWindow::new(ORDER_WINDOW),
+        }
     }
 
     /// Has the fragments of `moves` stored, from those with `source_indexes`. Returns the relocations to log.
@@ -52,7 +55,7 @@ impl<'a> Dispatcher<'a> {
         let window = if order.is_critical() { &self.critical_window } else { &self.window };
         let key = (scope.container, stripe.id);
         loop {
-            let slot = window.acquire_slot().await;
+            let slot = window.acquire_slot(1).await;
             order.expiry_fence = self.context.read_group(scope.group, |view| view.expiry_fence)?;
             let executor = self.choose_executor(&order);
             let _request = self.context.repair_orders.begin_request(executor);
@@ -103,110 +106,4 @@ fn list_relocations(order: &RepairOrder, receipts: Vec<RepairReceipt>) -> Vec<Re
         new_holder: holder,
     });
     relocations.filter(|relocation| relocation.old_holder != relocation.new_holder.server).collect()
-}
-
-struct WindowState {
-    /// The allowed count of outstanding orders, which is at least 1.
-    size: f64,
-    outstanding_count: usize,
-    reset_count: u64,
-}
-
-/// A delay-based congestion window.
-struct OrderWindow {
-    state: Mutex<WindowState>,
-    /// A first-in, first-out queue, of which only the head waits for `slot_released`.
-    queue: tokio::sync::Mutex<()>,
-    slot_released: Notify,
-}
-
-/// One outstanding order, until it is dropped.
-struct OrderSlot<'a> {
-    window: &'a OrderWindow,
-    start_time: Instant,
-    reset_count: u64,
-}
-
-impl OrderWindow {
-    fn new() -> Self {
-        let state = Mutex::new(WindowState { size: 4.0, outstanding_count: 0, reset_count: 0 });
-        Self { state, queue: tokio::sync::Mutex::new(()), slot_released: Notify::new() }
-    }
-
-    async fn acquire_slot(&self) -> OrderSlot<'_> {
-        let _queue_guard = self.queue.lock().await;
-        loop {
-            {
-                let mut state = self.state.lock();
-                if state.outstanding_count < state.size as usize {
-                    state.outstanding_count += 1;
-                    return OrderSlot { window: self, start_time: Instant::now(), reset_count: state.reset_count };
-                }
-            }
-            self.slot_released.notified().await;
-        }
-    }
-}
-
-impl OrderSlot<'_> {
-    /// Per round trip, the window at most doubles or halves.
-    fn record_latency(&self) {
-        let mut state = self.window.state.lock();
-        if state.reset_count == self.reset_count {
-            let increment = (1.0 - self.start_time.elapsed().div_duration_f64(TARGET_LATENCY)).max(-0.5);
-            state.size = (state.size + increment).clamp(1.0, ORDER_COUNT_MAX as f64);
-        }
-    }
-
-    /// Makes this the only slot. The orders that are outstanding no longer enlarge the window.
-    fn reset_window(&self) {
-        let mut state = self.window.state.lock();
-        (state.size, state.reset_count) = (1.0, state.reset_count + 1);
-    }
-}
-
-impl Drop for OrderSlot<'_> {
-    fn drop(&mut self) {
-        self.window.state.lock().outstanding_count -= 1;
-        self.window.slot_released.notify_one();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-    use futures::future::join_all;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn the_window_saturates_fast_and_slow_hardware_with_a_bounded_latency() {
-        const ORDER_COUNT: u32 = 3000;
-        for service_time in [1, 20, 500].map(Duration::from_millis) {
-            let (window, bottleneck, start_time) = (OrderWindow::new(), tokio::sync::Mutex::new(()), Instant::now());
-            let execute_order = async |_| {
-                let slot = window.acquire_slot().await;
-                sleep(Duration::from_millis(50)).await;
-                let _guard = bottleneck.lock().await;
-                sleep(service_time).await;
-                slot.record_latency();
-                slot.start_time.elapsed()
-            };
-            let latency_max = join_all((0..ORDER_COUNT).map(execute_order)).await.into_iter().max().unwrap();
-            assert!(latency_max < 2 * TARGET_LATENCY, "service_time={service_time:?} latency_max={latency_max:?}");
-            assert!(start_time.elapsed() < (service_time * ORDER_COUNT).mul_f64(1.1), "service_time={service_time:?}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_deferred_order_stops_its_group_until_it_is_sent_again() {
-        let window = OrderWindow::new();
-        let mut slots = join_all((0..4).map(|_| window.acquire_slot())).await;
-        let deferred = slots.pop().unwrap();
-        deferred.reset_window();
-        slots.into_iter().for_each(|slot| slot.record_latency());
-        assert!(window.acquire_slot().now_or_never().is_none());
-        drop(deferred);
-        assert!(window.acquire_slot().now_or_never().is_some());
-    }
 }

@@ -36,6 +36,7 @@ mod pressure;
 mod rebuild;
 mod repair;
 mod replacements;
+mod request_window;
 mod rewrite;
 mod scrub;
 mod scrub_pacer;

@@ -16,7 +16,7 @@ use epochstore_protocol::{
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::context::Context;
@@ -36,6 +36,7 @@ const GRACE_PERIOD: Duration = Duration::from_secs(5);
 const BATCH_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 /// How long a relocation waits for others to share its log entry, which costs a flush on every index replica.
 const BATCH_DELAY_MAX: Duration = Duration::from_millis(100);
+const REPORT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A pass ends after this many failed stripes, because their cause is then probably common to all.
 const PASS_FAILURE_COUNT_MAX: usize = 1024;
 
@@ -96,11 +97,15 @@ impl<'a> Rebuild<'a> {
         let mut backoff = Backoff::default();
         while self.context.read_group(self.group.id, |_| ()).is_ok() {
             // Every step runs even if an earlier one fails.
-            let outcome = verify_holders(self.context, self.group, self.servers)
+            let outcome = self
+                .serve_reports_during(verify_holders(self.context, self.group, self.servers))
                 .await
                 .and(check_reports(self.context, self.group, self.servers).await)
                 .and(self.repair_stripes(WorkClass::Critical, self.scan_damaged_stripes()).await)
-                .and(self.repair_stripes(WorkClass::Rebuild, self.scan_damaged_stripes()).await);
+                .and(
+                    self.serve_reports_during(self.repair_stripes(WorkClass::Rebuild, self.scan_damaged_stripes()))
+                        .await,
+                );
             epochstore_stripe::release_buffers();
             damage_checked.notify_one();
             self.group.damage.lock().repair_obstacle = outcome.as_ref().err().cloned().map(Obstacle::Failure);
@@ -144,6 +149,21 @@ impl<'a> Rebuild<'a> {
                 damage_checked.notified().await;
             }
         }
+    }
+
+    /// Awaits `step`, which can take minutes, and meanwhile repairs the stripes that new reports show to be critical.
+    async fn serve_reports_during(self, step: impl Future<Output = Result<()>>) -> Result<()> {
+        let step_ended = Notify::new();
+        let serve_reports = async {
+            while timeout(REPORT_CHECK_INTERVAL, step_ended.notified()).await.is_err() {
+                if self.group.damage.lock().has_reports() {
+                    // Each report has also requested another round, which repeats what fails here.
+                    _ = check_reports(self.context, self.group, self.servers).await;
+                    _ = self.repair_stripes(WorkClass::Critical, self.scan_damaged_stripes()).await;
+                }
+            }
+        };
+        future::join(step.inspect(|_| step_ended.notify_one()), serve_reports).await.0
     }
 
     /// Returns the former members whose fragments must not move yet, each with the time at which they may.

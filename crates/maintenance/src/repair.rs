@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochstore_placement::Placement;
 use epochstore_protocol::{
     CopyId, Error, FragmentId, FragmentMove, FragmentRequest, RepairOrder, RepairReceipt, RepairReply, Response,
     Result, StripeScope,
@@ -18,8 +19,20 @@ use smallvec::smallvec;
 use tokio::time::timeout;
 
 use crate::context::{Context, create_response_error};
+use crate::plan::is_reachable;
+use crate::request_window::{RequestSlot, WindowOptions};
 use crate::throttle::WorkClass;
 
+/// A holder paces its replies by its own link, and cannot see a queue before the executor's. That queue would delay
+/// clients, and slow the holder's other replies. The minimum is four fragments of a checkpoint.
+pub(crate) const FETCH_WINDOW: WindowOptions = WindowOptions {
+    target_latency: Duration::from_millis(50),
+    size_min: 1 << 20,
+    size_initial: 1 << 20,
+    size_max: 1 << 30,
+};
+/// The least weight of a fetch in that window.
+const FETCH_BYTES_MIN: usize = 16 << 10;
 /// The coding buffers are freed this long after the last order.
 const BUFFER_RETENTION_TIME: Duration = Duration::from_secs(1);
 
@@ -37,7 +50,18 @@ pub(crate) async fn execute_order(context: &Context, scope: StripeScope, order: 
         try_join_all(order.moves.iter().zip(fragments).map(|(item, fragment)| repair.store_fragment(item, fragment)))
             .await
     };
-    let receipts = receipts.await;
+    // Requests to a silent server would occupy the window until they time out, just when stripes have become critical.
+    let sources = order.source_indexes.iter().map(|&index| order.stripe.holders[usize::from(index)]);
+    let servers: Vec<_> = sources.chain(order.moves.iter().map(|item| item.destination)).collect();
+    let has_failed_server =
+        |placement: &Placement| servers.iter().any(|&server| !is_reachable(placement.get_map(), server));
+    let receipts = tokio::select! {
+        biased;
+        receipts = receipts => receipts,
+        () = context.wait_for_placement(has_failed_server) => {
+            Err(Error::Unavailable(format!("one of servers {servers:?} failed during a repair")))
+        }
+    };
     context.order_finished.notify_one();
     Ok(RepairReply::Executed { receipts, damaged_indexes: repair.damaged_indexes.into_inner() })
 }
@@ -60,7 +84,13 @@ struct Repair<'a> {
 impl Repair<'_> {
     /// A source without an intact copy fails the repair and becomes a damage record, so the next order decodes instead.
     async fn copy_fragments(&self) -> Result<Vec<EncodedFragment>> {
-        let stored = try_join_all(self.order.moves.iter().map(|item| self.fetch_source(item.index))).await?;
+        let stored = try_join_all(
+            self.order
+                .moves
+                .iter()
+                .map(async |item| self.fetch_source(item.index, self.acquire_fetch_slot().await).await),
+        )
+        .await?;
         Ok(stored.into_iter().map(|(_, bytes)| EncodedFragment { parts: smallvec![bytes] }).collect())
     }
 
@@ -68,30 +98,42 @@ impl Repair<'_> {
     /// the server that shares the most groups with the lost one sets the duration of the rebuild.
     async fn decode_fragments(&self) -> Result<Vec<EncodedFragment>> {
         let (placement, stripe) = (self.context.get_placement(), &self.order.stripe);
-        let mut candidates = self.order.source_indexes.clone();
-        candidates.sort_by_cached_key(|&index| {
-            let holder = stripe.holders[usize::from(index)];
-            (placement.get_map().is_slow(holder), self.context.source_fetches.get_count(holder))
-        });
-        let (mut candidates, mut sources) = (candidates.into_iter(), Vec::new());
-        loop {
-            let required_count = usize::from(stripe.shape.data_count) - sources.len();
-            let fetches =
-                Vec::from_iter(candidates.by_ref().take(required_count).map(|index| self.fetch_source(index)));
-            if fetches.is_empty() {
-                break;
+        let candidates = Mutex::new(self.order.source_indexes.clone());
+        let take_candidate = || {
+            let mut candidates = candidates.lock();
+            let get_cost = |&position: &usize| {
+                let holder = stripe.holders[usize::from(candidates[position])];
+                let is_remote = holder != self.context.instance.server;
+                (is_remote, placement.get_map().is_slow(holder), self.context.source_fetches.get_count(holder))
+            };
+            let position = (0..candidates.len()).min_by_key(get_cost)?;
+            Some(candidates.remove(position))
+        };
+        let fetch_any_source = async |_| loop {
+            let slot = self.acquire_fetch_slot().await;
+            if let Ok(source) = self.fetch_source(take_candidate()?, slot).await {
+                return Some(source);
             }
-            sources.extend(join_all(fetches).await.into_iter().flatten());
-        }
+        };
+        let sources: Vec<_> =
+            join_all((0..stripe.shape.data_count).map(fetch_any_source)).await.into_iter().flatten().collect();
         let indexes: Vec<_> = self.order.moves.iter().map(|item| item.index).collect();
         rebuild_fragments(stripe.id, stripe.shape, &sources, &indexes)
     }
 
-    async fn fetch_source(&self, index: u8) -> Result<(u8, Bytes)> {
+    async fn acquire_fetch_slot(&self) -> RequestSlot<'_> {
+        let fragment_bytes = self.order.stripe.shape.get_fragment_bytes() as usize;
+        self.context.fetch_window.acquire_slot(fragment_bytes.max(FETCH_BYTES_MIN)).await
+    }
+
+    async fn fetch_source(&self, index: u8, slot: RequestSlot<'_>) -> Result<(u8, Bytes)> {
         let stripe = &self.order.stripe;
         let holder = stripe.holders[usize::from(index)];
         let _request = self.context.source_fetches.begin_request(holder);
         if let Some(stored) = self.context.fetch_fragment(self.scope, stripe, index).await? {
+            if holder != self.context.instance.server {
+                slot.record_latency();
+            }
             return Ok((index, stored));
         }
         self.damaged_indexes.lock().push(index);

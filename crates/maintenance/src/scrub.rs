@@ -132,16 +132,22 @@ impl<'a> Scrub<'a> {
             }
             size
         };
-        // A scan fails only if the group has a new leader, whose next pass covers it.
-        let pages = stream::iter(groups.clone()).flat_map(|group| self.context.scan_stripes(group, |_| true));
-        let stripes = pages
-            .flat_map(stream::iter)
+        // The next pass of a new leader covers its group.
+        let scan_group = |group| {
+            let pages = self.context.scan_stripes(group, |_| true);
+            pages.filter(move |page| std::future::ready(page.is_ok() || self.context.is_leader(group)))
+        };
+        let mut scan_outcome = Ok(());
+        let stripes = stream::iter(groups.clone())
+            .flat_map(scan_group)
+            .flat_map(|page| stream::iter(page.map_err(|error| scan_outcome = Err(error))))
             .flat_map(|(scope, stripes)| stream::iter(stripes).map(move |stripe| (scope, stripe.id)));
         let concurrent_count = CONCURRENT_STRIPE_COUNT_MAX * self.context.targets.len().max(1);
         self.verify_items(stripes.boxed(), concurrent_count, get_size, |(scope, stripe)| {
             self.verify_parity(scope, stripe)
         })
-        .await
+        .await?;
+        scan_outcome
     }
 
     /// Starts at another item in each incarnation, so that frequent restarts leave no item unverified forever.
@@ -199,8 +205,11 @@ impl<'a> Scrub<'a> {
 
     async fn verify_parity(&self, scope: StripeScope, stripe: StripeId) -> Result<u64> {
         // A background scrub reaches a stripe long after it listed it, so the location is read again.
-        let stripe = self.context.read_group(scope.group, |view| view.index.get_stripe(scope.container, stripe));
-        let (Ok(Some(stripe)), Some(group)) = (stripe, self.context.get_group(scope.group)) else { return Ok(0) };
+        let stripe = match self.context.read_group(scope.group, |view| view.index.get_stripe(scope.container, stripe)) {
+            Err(_) if !self.context.is_leader(scope.group) => None,
+            stripe => stripe?,
+        };
+        let (Some(stripe), Some(group)) = (stripe, self.context.get_group(scope.group)) else { return Ok(0) };
         let _permit = self.context.throttle.admit_work(WorkClass::Scrub, stripe.shape.payload_bytes as usize).await;
         let mut sources = Vec::new();
         for (index, stored) in self.fetch_reachable(scope, &stripe).await? {
