@@ -8,6 +8,8 @@ running checkpoint little. `epochstore wait` must never return early.
 
 ## Design
 
+Leaders no longer decode by themselves: see [distributed-rebuild](distributed-rebuild.md).
+
 - **One pure function** (`plan_repair`) decides per stripe: copy, decode, repair in place, rewrite narrower, or wait.
 - **No rebuild state.** A round starts only when the group's logged members equal the map's, so every later commit is
   already on the right servers and one scan finds the rest. A change of the group's servers cancels the round, which
@@ -21,7 +23,7 @@ running checkpoint little. `epochstore wait` must never return early.
 
 ## Yielding to clients
 
-This was the first rule. Aggregation and scrub still follow it; rebuild now has [a budget](#a-budget-of-bytes-per-target).
+This was the first rule. Aggregation still follows it, [scrub](scrub.md) has its own pace, and rebuild now has [a budget](#a-budget-of-bytes-per-target).
 
 A fixed rate is wrong for every machine but one. Instead, while a server sees client requests, it runs one background
 operation at a time and then pauses for three times its duration. Load lengthens the operations, and so the pauses.

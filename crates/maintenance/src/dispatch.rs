@@ -1,5 +1,5 @@
 //! Distributes a group's repairs over its servers, so that no fragment passes through the leader.
-//! See `journal/rebuild.md`.
+//! See `journal/distributed-rebuild.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Decides how long rebuild waits for a server that is down.
 //!
 //! The delay is proportional to the data that a return would save from being rebuilt. It applies only to stripes that
-//! still have a parity to spare. `journal/rebuild.md` estimates its risk.
+//! still have a parity to spare. `journal/distributed-rebuild.md` estimates its risk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
