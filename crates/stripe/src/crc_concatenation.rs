@@ -3,17 +3,24 @@
 //! `crc(a + b) = crc(a) * x^(8 * b.len()) + crc(b)` modulo the CRC's polynomial. `crc_fast::checksum_combine` derives the
 //! factor anew in each call, which costs more than reading a block again. Polynomials have x^0 in their highest bit.
 
+use crate::format::BLOCK_BYTES;
+
 const POLYNOMIAL: u32 = 0x82f6_3b78;
 
-/// Entry `i` is the factor for a length of `2^i` bytes.
-const LENGTH_FACTORS: [u32; usize::BITS as usize] = {
-    let mut factors = [1 << (31 - 8); _];
-    let mut index = 1;
-    while index < factors.len() {
-        factors[index] = multiply_polynomials(factors[index - 1], factors[index - 1]);
-        index += 1;
+/// Entry `[i][j][k]` is the product of `k << 4 * j` and the factor for a length of `2^i` bytes.
+static PRODUCTS: [[[u32; 16]; 8]; BLOCK_BYTES.ilog2() as usize + 1] = {
+    let (mut products, mut factor) = ([[[0; 16]; 8]; _], 1 << (31 - 8));
+    let mut exponent = 0;
+    while exponent < products.len() {
+        let mut index = 0;
+        while index < 8 * 16 {
+            let (position, nibble) = (index / 16, index % 16);
+            products[exponent][position][nibble] = multiply_polynomials(factor, (nibble as u32) << (4 * position));
+            index += 1;
+        }
+        (exponent, factor) = (exponent + 1, multiply_polynomials(factor, factor));
     }
-    factors
+    products
 };
 
 const fn multiply_polynomials(mut left: u32, mut right: u32) -> u32 {
@@ -25,11 +32,13 @@ const fn multiply_polynomials(mut left: u32, mut right: u32) -> u32 {
     product
 }
 
-/// Returns the CRC of the bytes with `first_crc`, followed by `second_bytes` bytes with `second_crc`.
+/// Returns the CRC of the bytes with `first_crc`, followed by `second_bytes` bytes with `second_crc`, which are at most
+/// one block.
 pub(crate) fn concatenate_crcs(first_crc: u32, second_crc: u32, mut second_bytes: usize) -> u32 {
     let mut crc = first_crc;
     while second_bytes != 0 {
-        crc = multiply_polynomials(LENGTH_FACTORS[second_bytes.trailing_zeros() as usize], crc);
+        let products = &PRODUCTS[second_bytes.trailing_zeros() as usize];
+        crc = (0..8).fold(0, |sum, position| sum ^ products[position][(crc >> (4 * position)) as usize % 16]);
         second_bytes &= second_bytes - 1;
     }
     crc ^ second_crc
