@@ -74,7 +74,7 @@ I had rejected the first option above because receipts, replicas and comparisons
 | state on the device | solution |
 |---|---|
 | index replicas | They are in memory. The driver writes an image of each to another device, which also completes the writes that hang. No group fails over. |
-| the pool service's files | The same. A move count tells the new directory from the old one when both have one map. |
+| the pool service's files | The same. A move count tells the new directory from the old one when both have one map, once the voter's log has arrived. The old one stays until the next start: a deletion that hangs could later remove files that have moved back, and a voter recovers from an old log anyway. |
 | comparisons of the inventory | The holder asks each leader for another one, and tells later leaders too. Bumping the map entry instead would deliver that for free, but a leader cannot tell it from a change of speed. |
 | receipts | The failed target's inventory is still in memory. The holder classifies it as a sweep does, and reports only when every copy is referenced or below the expiry fence. After 2 s it asks for an early fence. |
 | stores and reads in progress | Their callbacks are in tables that another thread can empty. The blocked threads keep the buffers. |

@@ -66,3 +66,39 @@ history window, 19 checkpoints of 41 GiB in all left 19 GB of files, so segments
 
 I expected fewer device requests to shorten the checkpoint on 512 servers. As in `commit-pacing.md`, any gain is smaller than
 the disk's drift within a series.
+
+## Reads, and the profile with grants
+
+`server_ingest --read` fetches whole fragments. The modelled device transfers only the first block of a read, because the kernel
+would spend processor time on zeros that a real device does not. These are single runs on 4 cores with 2 targets and 2,000
+connections, at a load average of 150 on 32 cores. They rank the costs, and do not show whether the target is met.
+
+| | GB/s | server CPU s per GB |
+|---|---|---|
+| stores: bare loop; server | 6.3; 2.9 | 0.24; 0.62 |
+| fetches: bare loop | 8.0 | 0.31 |
+| fetches before the two changes below | 3.4, 3.4 | 0.58, 0.59 |
+| after; after, with the profiler | 3.9; 2.7 | 0.64; 0.65 |
+
+A device's one reader thread copied most replies, which bounds a device by one core's copy rate. There were two causes:
+
+- A fetch that had waited for reply memory took the path of background reads, which always copies. With more connections than the
+  reply budget has fragments, that is nearly every fetch. It now returns to the ordinary queue.
+- Unsent replies could occupy only 32 MiB of a target's pages. A fast device now gets about 60 ms of its rate.
+
+Neither shows a gain here: the copies still cost half as much as the kernel's send copy. Two targets at this rate still
+have more unsent replies than that bound, because they share a budget of 256 MiB. Eight have 32 MiB each; that was not measured.
+
+| share of the server's samples during stores | |
+|---|---|
+| the kernel's copy into staging | 15% |
+| checksums | 6% |
+| combining the block checksums bit by bit, since replaced by tables | 3% |
+| the link schedule | 3% |
+| waiting for locks | below 1% |
+
+I expected the server-wide locks to matter, and they do not on 4 cores. Sending grants and receipts takes 21% of the network threads,
+as much as reading the payloads. On loopback that includes the delivery to the client and its wakeup.
+
+A device still has one write and flush in flight. Recovery relies on only the last batch being torn, and the writer thread has 12% of
+the samples. Whether that bounds a real NVMe device needs one to measure.

@@ -25,9 +25,32 @@ on an overloaded machine, so only the ratios count. Each number is one run. The 
 
 The first run after the change still had two more scans over all containers, in the horizon requests and in aggregation.
 
+The guess that whole records explained the cost of kept checkpoints was wrong: edits gave no gain in CPU time above the noise
+on 5 servers.
+
+## The remaining factor of 1.4
+
+Each profile was flat, so I subtracted the profile of a new pool from the others.
+
+| cause | change |
+|---|---|
+| Each version allocated and freed every snapshot name of the record, on every server. | The versions of a record share their snapshots. |
+| Each version copied the map of all containers, and each group host scanned it for changes. | The map has shared pages of 64 ids, and a host examines only the changed pages. A persistent tree would be a new dependency for this one map. |
+| The check for memory pressure counted the entries of all containers four times a second. | The index keeps the sum. |
+| Aggregation examined all containers after each retention step. | It examines the leader's active containers. |
+| The expiry of a pin copied every record. | It copies those that change. |
+
+Milliseconds of server CPU per checkpoint, with release builds. The host's load differed between the runs and within them, so only a
+column's trend counts.
+
+| pool | before | after |
+|---|---|---|
+| new | 212 | 147 |
+| 1,000 kept checkpoints in the run | 269 | 151 |
+| a new run beside that one and 1,000 other containers | 364 | 132 |
+
 ## What remains
 
-The guess that whole records explained the cost of kept checkpoints was wrong: edits gave no gain in CPU time above the noise
-on 5 servers. The profile is flat, with allocation and copying at the top. What still grows with the run is the copy of its
-record for each version, the client's listings of its snapshots, and the pins in each logged retention step. What still grows
-with the containers is a copy of the catalog's map for each version, and the periodic scans of background work.
+With the run grow a copy of one pointer and one pin per snapshot for each version, the client's listings of its snapshots, and the
+pins in each logged retention step. With the containers grow two background scans, for staging arrays and for new holders, and
+the search for a container by name.
