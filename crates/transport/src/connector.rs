@@ -31,11 +31,11 @@ use crate::descriptors::{LASTING_SOCKETS, OPEN_SOCKETS};
 use crate::dial::connect_stream;
 use crate::frame::{EncodedFrame, Frame, FrameKind, Payload};
 use crate::handshake::{HANDSHAKE_TIMEOUT, authenticate_server};
-use crate::link::{UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
+use crate::link::{GRANT_AGE_MAX, UNSCHEDULED_BYTES_MAX, WRITE_BACKLOG_LIFETIME};
 use crate::outbox::Outbox;
 use crate::reader::FrameReader;
 use crate::resolver::{refresh_address, resolve_address};
-use crate::socket::{acknowledge_received_bytes, bound_retransmission_timeout, convert_io_error};
+use crate::socket::{acknowledge_received_bytes, bound_retransmission_timeout, convert_io_error, measure_receive_age};
 
 /// Long enough for the kernel to back off. Redialling sooner keeps a congested link full of SYNs whose answers come too late.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -286,11 +286,14 @@ impl Connection {
         Ok(())
     }
 
-    fn handle_grant(&self, request_id: u64, standing_window_bytes: usize) -> Result<()> {
+    fn handle_grant(&self, request_id: u64, standing_window_bytes: usize, stream: &TcpStream) -> Result<()> {
         // The lock is held until the frame is queued, so that a cancellation finds the payload in one of the two.
         let mut requests = self.requests.lock();
         requests.outstanding.set_standing_window(standing_window_bytes);
-        if let Some(payload) = requests.outstanding.take_announced_payload(request_id) {
+        let is_expired = || measure_receive_age(stream) > GRANT_AGE_MAX;
+        if requests.outstanding.try_renew_grant(request_id, is_expired) {
+            self.outbox.push_frame(EncodedFrame::new(FrameKind::Renewal, request_id, &(), Payload::new())?, ());
+        } else if let Some(payload) = requests.outstanding.take_announced_payload(request_id) {
             self.outbox.push_frame(EncodedFrame::new(FrameKind::Payload, request_id, &(), payload)?, ());
         }
         Ok(())
@@ -397,7 +400,7 @@ impl ConnectionTask {
             self.record_answer();
             while let Some(frame) = reader.take_frame()? {
                 unacknowledged_bytes += frame.payload_bytes;
-                self.complete_request(frame)?;
+                self.complete_request(frame, stream)?;
             }
             // The server counts a paced reply against its link until it is acknowledged.
             if unacknowledged_bytes >= UNSCHEDULED_BYTES_MAX {
@@ -418,7 +421,7 @@ impl ConnectionTask {
         }
     }
 
-    fn complete_request(&self, frame: Frame<'_>) -> Result<()> {
+    fn complete_request(&self, frame: Frame<'_>, stream: &TcpStream) -> Result<()> {
         let result: Result<Response> = match frame.kind {
             FrameKind::Reply => decode(frame.message)?,
             FrameKind::Progress => {
@@ -429,7 +432,7 @@ impl ConnectionTask {
                 *self.dialer.write_backlog_time.lock() = Some(Instant::now());
                 return Ok(());
             }
-            FrameKind::Grant => return self.connection.handle_grant(frame.request_id, decode(frame.message)?),
+            FrameKind::Grant => return self.connection.handle_grant(frame.request_id, decode(frame.message)?, stream),
             FrameKind::Refusal => return Err(decode(frame.message)?),
             kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),
         };
@@ -484,8 +487,10 @@ impl Drop for ReplyFuture {
         let mut requests = self.connection.requests.lock();
         let is_server_waiting = match outbox.cancel_frame(request_id) {
             Some(FrameKind::Payload) => true,
+            None | Some(FrameKind::Renewal) => {
+                self.is_fetch || requests.outstanding.take_announced_payload(request_id).is_some()
+            }
             Some(_) => return drop(requests.outstanding.remove_request(request_id)),
-            None => self.is_fetch || requests.outstanding.take_announced_payload(request_id).is_some(),
         };
         if is_server_waiting {
             let frame = EncodedFrame::new(FrameKind::Cancellation, request_id, &(), Payload::new());

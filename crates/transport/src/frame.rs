@@ -69,6 +69,8 @@ pub(crate) enum FrameKind {
     Cancellation = 10,
     /// No message. Many writers wait for the server, so the reader should not read far ahead.
     WriteBacklog = 11,
+    /// No message. The client has read a `Grant` too late, and asks for another.
+    Renewal = 12,
 }
 
 /// A verified header.
@@ -108,6 +110,7 @@ impl Header {
             FrameKind::Payload,
             FrameKind::Cancellation,
             FrameKind::WriteBacklog,
+            FrameKind::Renewal,
         ];
         let kind = kinds.into_iter().find(|&kind| wire.kind == kind as u16);
         let kind = kind.ok_or_else(|| Error::Malformed(format!("unknown frame kind {}", wire.kind)))?;

@@ -32,6 +32,9 @@ pub(crate) const UNSCHEDULED_BYTES_MAX: usize = 12 << 10;
 const PROGRESS_INTERVAL_PER_CONNECTION: Duration = Duration::from_millis(4);
 /// For how long a reader believes a report of a write backlog. A server repeats it after half of this.
 pub(crate) const WRITE_BACKLOG_LIFETIME: Duration = Duration::from_secs(1);
+/// A sender renews a grant that has waited this long in its socket. The server has granted others meanwhile, and the senders
+/// of a stalled host would all resume at once.
+pub(crate) const GRANT_AGE_MAX: Duration = Duration::from_millis(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Both directions of a server's link.

@@ -34,6 +34,7 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
 /// Offsets in `struct tcp_info`. The `libc` crate's definition lacks the last two.
 const UNACKED_OFFSET: usize = 24;
+const LAST_DATA_RECV_OFFSET: usize = 52;
 const TOTAL_RETRANS_OFFSET: usize = 100;
 const MIN_RTT_OFFSET: usize = 148;
 const RCV_OOOPACK_OFFSET: usize = 224;
@@ -146,6 +147,11 @@ pub(crate) fn count_unacknowledged_bytes(stream: &TcpStream) -> u64 {
     // SAFETY: the descriptor is open while `stream` is borrowed, and this request writes one `c_int`.
     unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
     byte_count.max(0) as u64
+}
+
+/// Returns how long ago the kernel received the latest bytes.
+pub(crate) fn measure_receive_age(stream: &TcpStream) -> Duration {
+    Duration::from_millis(read_tcp_counter(stream, LAST_DATA_RECV_OFFSET).into())
 }
 
 pub(crate) fn count_packets_in_flight(stream: &TcpStream) -> u32 {

@@ -26,7 +26,9 @@ pub(super) struct OutstandingRequests {
 enum PayloadState {
     /// This many bytes, possibly none, were sent with the request.
     Unscheduled(usize),
-    Announced,
+    Announced {
+        is_renewed: bool,
+    },
 }
 
 impl OutstandingRequests {
@@ -57,11 +59,21 @@ impl OutstandingRequests {
     pub fn add_announcement(&mut self, request_id: u64, sender: ReplySender, payload: Payload) {
         self.announcement_count += 1;
         self.announced_payloads.insert(request_id, payload);
-        self.requests.insert(request_id, (sender, PayloadState::Announced));
+        self.requests.insert(request_id, (sender, PayloadState::Announced { is_renewed: false }));
     }
 
     pub fn set_standing_window(&mut self, byte_count: usize) {
         self.standing_window = Some((byte_count, Instant::now() + STANDING_WINDOW_LIFETIME));
+    }
+
+    /// Returns whether a grant must be renewed. That happens once, so a sender that is always late still advances.
+    pub fn try_renew_grant(&mut self, request_id: u64, is_expired: impl FnOnce() -> bool) -> bool {
+        let payload_bytes = self.announced_payloads.get(&request_id).into_iter().flatten().map(|part| part.len()).sum();
+        let is_needed = self.is_grant_needed(payload_bytes) && is_expired();
+        match self.requests.get_mut(&request_id) {
+            Some((_, PayloadState::Announced { is_renewed })) if is_needed => !std::mem::replace(is_renewed, true),
+            _ => false,
+        }
     }
 
     /// Returns `None` if the payload has been granted or cancelled already.
@@ -73,7 +85,7 @@ impl OutstandingRequests {
         let (sender, state) = self.requests.remove(&request_id)?;
         match state {
             PayloadState::Unscheduled(byte_count) => self.unscheduled_bytes -= byte_count,
-            PayloadState::Announced => {
+            PayloadState::Announced { .. } => {
                 self.announcement_count -= 1;
                 self.announced_payloads.remove(&request_id);
             }

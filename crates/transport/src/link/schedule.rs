@@ -38,6 +38,8 @@ pub struct LinkCounters {
     pub loss_count: u64,
     /// The count of grants that timed out.
     pub late_count: u64,
+    /// The count of grants that their senders read too late to use.
+    pub renewal_count: u64,
     /// The time for which a transfer was waiting for the link, and not for its destination.
     pub backlog_duration: Duration,
     /// The bytes that wait for a grant now.
@@ -269,8 +271,7 @@ impl<T> LinkSchedule<T> {
             State::Waiting { tag, item } => {
                 self.destinations.set_queued(destination_id, (tag, id), false);
                 self.counters.waiting_bytes -= byte_count as u64;
-                let flow = self.flows.get_mut(&id.flow_id).expect("a flow outlives its transfers");
-                flow.last_tag = flow.last_tag.saturating_sub((byte_count as u64).div_ceil(flow.weight));
+                self.refund_tag(id.flow_id, byte_count);
                 return Some(item);
             }
             State::Granted { start_time, .. } => {
@@ -283,6 +284,23 @@ impl<T> LinkSchedule<T> {
             }
         }
         None
+    }
+
+    /// Queues a granted transfer again, without charging its flow twice.
+    pub(crate) fn renew_grant(&mut self, now: Duration, id: TransferId, item: T) {
+        let Some(&Transfer { byte_count, destination_id, state: State::Granted { .. } }) = self.transfers.get(&id)
+        else {
+            return;
+        };
+        self.remove_transfer(id);
+        self.refund_tag(id.flow_id, byte_count);
+        self.counters.renewal_count += 1;
+        assert!(self.add_transfer(now, id, byte_count, destination_id, item).is_ok(), "{id:?} was just removed");
+    }
+
+    fn refund_tag(&mut self, flow_id: u64, byte_count: usize) {
+        let flow = self.flows.get_mut(&flow_id).expect("a flow outlives its transfers");
+        flow.last_tag = flow.last_tag.saturating_sub((byte_count as u64).div_ceil(flow.weight));
     }
 
     /// Like [`Self::remove_transfer`], but leaves a transfer that has been granted.

@@ -90,6 +90,13 @@ impl<'a, S: Service> Connection<'a, S> {
     async fn dispatch_frame(&mut self, frame: Frame<'_>) -> Result<()> {
         match frame.kind {
             FrameKind::Announcement => return self.accept_announcement(&frame).await,
+            FrameKind::Renewal => {
+                let (id, waiter) = (
+                    self.channel.get_transfer_id(frame.request_id),
+                    Waiter { channel: self.channel.clone(), reply: None },
+                );
+                self.channel.link.ingress.update_schedule(|schedule, now| schedule.renew_grant(now, id, waiter));
+            }
             FrameKind::Cancellation => self.cancel_request(frame.request_id),
             _ => {
                 let (transfer, accepted) = (self.find_transfer(&frame), self.accept_request(&frame).await?);

@@ -125,3 +125,27 @@ async fn a_reader_learns_of_many_waiting_writers_but_not_of_a_few() {
         assert_eq!(reader.has_write_backlog(), expected, "writer_count={writer_count}");
     }
 }
+
+#[tokio::test]
+async fn a_sender_that_reads_its_grants_late_renews_each_once() {
+    let (server, mut paused_streams) = (TestServer::start_new_pool(), Vec::new());
+    // Further senders make the standing window smaller than the payload.
+    for _ in 0..8 {
+        paused_streams.push(open_granted_stream(&server).await);
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (credential, address) = (server.derive_administrator(), server.address.clone());
+    let store = async move {
+        let reply = Connector::new(credential).send_request(&address, &create_store(), create_payload(&PAYLOAD));
+        let stall_thread = async {
+            loop {
+                std::thread::sleep(4 * crate::link::GRANT_AGE_MAX);
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! { reply = reply => reply, never = stall_thread => never }
+    };
+    let reply = limit_time(tokio::task::spawn_blocking(move || runtime.block_on(store))).await.unwrap();
+    assert!(reply.unwrap().payload == PAYLOAD[..]);
+    assert_eq!(server.service.link.get().unwrap().get_ingress_counters().renewal_count, 1);
+}
