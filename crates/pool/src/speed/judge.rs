@@ -34,6 +34,8 @@ const PROGRESS_COUNT_MIN: u64 = 2;
 
 /// A slow rate is below this percentage of the peers' lower quartile, or below the second if they agree closely.
 const SLOW_RATE_PERCENTAGES: [u64; 2] = [50, 65];
+/// Replaces the first for reads and replies. They come in bursts, in which caches and token buckets overstate a capacity.
+const SLOW_READ_PERCENTAGE: u64 = 33;
 /// A busy processor can hold a healthy link between this percentage and the second one for seconds.
 const MARGINAL_RATE_PERCENTAGE: u64 = 55;
 /// Peers agree closely if their lower quartile is at least this percentage of the upper one.
@@ -359,7 +361,10 @@ impl Judge {
     ) -> Option<Suspicion> {
         let [lower, peer_value, upper] = self.compare_peers(|peer| Some(get_rate(peer).capacity))?;
         let do_peers_agree = lower >= upper / 100 * AGREEMENT_PERCENTAGE && self.are_most_peers_saturated(get_rate);
-        if value >= lower / 100 * SLOW_RATE_PERCENTAGES[usize::from(do_peers_agree)] {
+        let is_burst = matches!(cause, SlowCause::ReadRate | SlowCause::SendRate) && !do_peers_agree;
+        let percentage =
+            if is_burst { SLOW_READ_PERCENTAGE } else { SLOW_RATE_PERCENTAGES[usize::from(do_peers_agree)] };
+        if value >= lower / 100 * percentage {
             return None;
         }
         // The wider a congested pool's rates spread, the lower a rate must be to stand out.

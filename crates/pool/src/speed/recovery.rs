@@ -70,13 +70,13 @@ pub(super) async fn wait_for_recovery(
 ) {
     sleep(FIRST_DELAY_MIN).await;
     // Evidence that the leader has not accepted must not wait, and be accepted when it is out of date.
-    if device_index.is_some() || is_marked_slow(node) {
+    if !is_awaiting_leader(node) {
         sleep(first_delay - FIRST_DELAY_MIN).await;
     }
     let mut backoff = Backoff::new(FIRST_DELAY_MIN, TEST_DELAY_MAX);
     loop {
         let delay = backoff.take_mean_delay();
-        if !is_marked_slow(node) && node.speed.state.lock().judge.congestion.is_congested() {
+        if is_awaiting_leader(node) && node.speed.state.lock().judge.congestion.is_congested() {
             return;
         }
         let _ = timeout(BUSY_POOL_TIMEOUT, wait_for_idle_pool(node)).await;
@@ -87,6 +87,11 @@ pub(super) async fn wait_for_recovery(
             Err(error) => return tracing::warn!(%error, "cannot run a probing load"),
         }
     }
+}
+
+/// One slow device of several needs no change of the map.
+fn is_awaiting_leader(node: &Node) -> bool {
+    node.speed.get_evidence(None).is_some() && !is_marked_slow(node)
 }
 
 fn is_marked_slow(node: &Node) -> bool {

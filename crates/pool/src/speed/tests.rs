@@ -121,6 +121,17 @@ fn server_that_throttles_its_peers_is_compared_with_their_earlier_rate() {
 }
 
 #[test]
+fn reads_at_their_limit_are_not_slow_beside_the_bursts_of_idle_peers() {
+    for resource in [SlowCause::ReadRate, SlowCause::SendRate] {
+        assert_slow_servers(resource, 40, &[], |server, step, _| match (server, step) {
+            (_, ..10) => Conditions { demand: 2.8, capacity: 3.0, ..BUSY },
+            (3, _) => BUSY,
+            _ => Conditions { demand: 0.9, ..BUSY },
+        });
+    }
+}
+
+#[test]
 fn one_or_two_lossy_servers_are_found_and_their_peers_are_not() {
     for (lossy_servers, loss_probability) in [(&[3][..], 0.15), (&[3, 4], 0.15), (&[3, 4], 0.3)] {
         for step_count in [15, 100] {
