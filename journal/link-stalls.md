@@ -48,6 +48,29 @@ Where packets are no limit, on 8 idle cores with 100 Mbit/s and 256 and 180 rank
 | a server silent at 40% | 9.26 | 9.84 |
 | at 95% | 9.52 | 13.34 |
 
+## Senders that resume together
+
+A machine's first run, in which the ranks stall on first touches of memory, still had 29,000 drops once in two runs, and reached 56%.
+The server grants about 1 MiB more every 30 ms while nobody answers, and must, because senders may be paused for good. So the sender now
+asks the kernel how long a grant has waited in its socket, and after 60 ms renews it instead of sending.
+
+With all 125 ranks paused for 1 s, on 18 links of 100 Mbit/s and a loaded host, three alternating runs had 6,492, 5,008 and 4,120 drops
+without renewals, and none with them. The checkpoints took 6.7, 7.1 and 7.0 s against 6.7, 6.6 and 7.0 s.
+
+## Faults at 200 Mbit/s
+
+On 32 idle cores, before renewals. The healthy runs after the machine's first took 10.5 and 10.2 s; 9.0 and 9.1 s.
+
+| condition | checkpoint, s | restart, s |
+|---|---|---|
+| a server silent at 40% | 10.9, 10.9, 11.0 | 10.6, 10.4, 9.6 |
+| at 95% | 10.6 | 12.8 |
+| one link at a quarter | 10.4 | 9.1 |
+| 15% loss, in an earlier series | 10.4 | 9.1 |
+
+The suspected stall of 50 s did not recur in five silent runs. With writes discarded on 128 servers, warm checkpoints reached 8.2 to
+8.9 GiB/s with grants and 8.4 to 8.9 without, and first ones 7.4 to 8.2 against 8.2 to 8.8 (three alternating runs).
+
 ## A window per client host
 
 An expired reply no longer counted, so every server kept sending to a host whose own link was congested. With 128 servers and one
