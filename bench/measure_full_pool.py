@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compare the main job on an empty pool and on one whose servers each hold the index of many full-size checkpoints.
+"""Compare the main job on pools whose servers each hold the index of one, or of many, full-size checkpoints.
 
 Takes the options of run_ranks.py, and prints one JSON line per checkpoint and per comparison. README.md has the build.
 """
@@ -26,6 +26,7 @@ from soak_pool import LocalPool, print_record, start_pool
 
 # A sixth of 256 GB, which is a production server's default.
 INDEX_MEMORY = "40GiB"
+FIGURE_NAMES = ["seconds", "server_cpu_seconds", "device_bytes_per_byte", "busiest_bytes_over_median"]
 # How long a killed server stays down before its new process starts.
 DOWN_SECONDS = 12
 
@@ -35,7 +36,7 @@ def parse_options() -> argparse.Namespace:
     parser.description = __doc__
     add = parser.add_argument_group("the full pool").add_argument
     add("--tool", type=Path, required=True, help="the executable of the example full_pool")
-    add("--retained", type=int, nargs="+", default=[0, 100], help="the count of checkpoints in each pool, in turn")
+    add("--retained", type=int, nargs="+", default=[1, 100], help="the count of checkpoints in each pool, in turn")
     add("--cache", type=Path, help="a directory that keeps the built indexes for further runs")
     add("--rounds", type=int, default=3, help="how often each pool runs each case")
     parser.set_defaults(servers=20, ranks=125, variables=32, piece_bytes=1061208, keep=1, idle_seconds=0)
@@ -80,13 +81,16 @@ def run_rounds(
     command = [options.tool, "probe", pool.environment["EPOCHSTORE_POOL"]]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as probe:
         for round_index in range(options.rounds):
+            # Real checkpoints are 15 minutes apart, so this work of the previous round would have ended.
+            while pool.get_status()["unverified_holder_count"]:
+                time.sleep(1)
             snapshot = f"retained-{round_index}" if round_index < retained_count else None
             for case in prepare_cases(options, pool, servers.victim_index, snapshot):
                 step += 1
                 overrides = {"checkpoints": step, "kill_at": 0.4 if case == "lost" else None}
                 earlier_wait = read_longest_wait(probe)
                 figures = measure_checkpoint(argparse.Namespace(**vars(options) | overrides), servers, writers, step)
-                selected = {name: figures[name] for name in ("seconds", "server_cpu_seconds")}
+                selected = {name: figures[name] for name in FIGURE_NAMES} | figures["phase_seconds"]
                 waits = {"longest_wait_before": earlier_wait, "longest_wait": read_longest_wait(probe)}
                 print_record(case, retained=retained_count, **selected, **waits)
                 yield case, figures["seconds"]
@@ -127,10 +131,12 @@ def main() -> None:
         for retained_count in options.retained:
             for case, seconds in measure_pool(options, directory, retained_count):
                 times[retained_count, case].append(seconds)
+    # A pool without any data rebuilds a lost server after 5 s and is then slower, so the default has one checkpoint.
+    baseline = min(options.retained)
     for (retained_count, case), samples in times.items():
-        if retained_count and (0, case) in times:
-            ratio = statistics.median(samples) / statistics.median(times[0, case])
-            print_record("ratio", case=case, retained=retained_count, median_over_empty=ratio)
+        if retained_count != baseline:
+            ratio = statistics.median(samples) / statistics.median(times[baseline, case])
+            print_record("ratio", case=case, retained=retained_count, median_over_baseline=ratio)
 
 
 if __name__ == "__main__":

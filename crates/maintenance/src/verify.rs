@@ -18,8 +18,10 @@ use crate::plan::is_readable;
 
 /// Upper bound of the reports of one group that are checked concurrently.
 const CONCURRENT_CHECK_COUNT_MAX: usize = 8;
-/// The pause per page of compared stripes under heavy client load. A group of five million stripes then takes two minutes.
-const LOADED_PAGE_DELAY: Duration = Duration::from_millis(20);
+/// The pause per holder and page of compared stripes under heavy client load. It limits a leader to 100,000 lookups per second.
+const LOADED_PAGE_DELAY: Duration = Duration::from_millis(10);
+/// Fewer holders count as this many, because 18 leaders ask one restarted holder at once.
+const LOADED_HOLDER_COUNT_MIN: usize = 9;
 const CATALOG_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Compares every unverified holder with the index, in one scan. A holder that fails does not stop the others.
@@ -36,7 +38,7 @@ pub(crate) async fn verify_holders(context: &Context, group: &LedGroup, servers:
         compared_count += stripes.len();
         if compared_count >= PAGE_STRIPE_COUNT_MAX && context.throttle.is_client_load_heavy() {
             compared_count = 0;
-            sleep(LOADED_PAGE_DELAY).await;
+            sleep(LOADED_PAGE_DELAY * remaining.len().max(LOADED_HOLDER_COUNT_MIN) as u32).await;
         }
         let calls = remaining.iter().map(|holder| find_missing(context, group, scope, &stripes, holder.server));
         let mut results = join_all(calls).await.into_iter();

@@ -74,7 +74,7 @@ impl<const N: usize> PackedTable<N> {
     }
 
     /// Returns one value. `row` must be below the row count.
-    #[inline]
+    #[inline(always)]
     pub fn get_cell(&self, row: usize, column: usize) -> u64 {
         assert!(row < self.row_count, "row={row} is outside row_count={}", self.row_count);
         let Column { minimum, shift, code_bits, dictionary_length, code_offset } = self.columns[column];
@@ -109,8 +109,13 @@ impl<const N: usize> PackedTable<N> {
     ) -> Result<usize, usize> {
         let compare_with_key = |position| {
             let row = get_row(position);
-            let mut orders = (first_column..).zip(key).map(|(column, value)| self.get_cell(row, column).cmp(value));
-            orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+            for (index, value) in key.iter().enumerate() {
+                let order = self.get_cell(row, first_column + index).cmp(value);
+                if order.is_ne() {
+                    return order;
+                }
+            }
+            Ordering::Equal
         };
         let (mut start, mut end, mut is_found) = (0, self.row_count, false);
         while start < end {
@@ -123,7 +128,7 @@ impl<const N: usize> PackedTable<N> {
         if is_found { Ok(end) } else { Err(end) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn load_array<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
         *self.bytes[offset..].first_chunk().expect("the padding follows every column")
     }
