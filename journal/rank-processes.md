@@ -47,6 +47,26 @@ fixed 16 MiB lost in [checkpoint-read-ahead](checkpoint-read-ahead.md). The runs
 | a put buffer of 8 MiB | 5.8 and 6.2 s instead of 8.6 to 9.4 on the small machine, but no put overlaps with computation on any host |
 | 4 or 16 yields after each first touch | 8.7 and 8.1 s; 6.8 and 7.2 s. The longer wait gains as much, and ends when a block returns. |
 | 3 background threads | It removed the last rank's tail on the stolen machine, with no clear gain in total. Real ranks have one core. |
+| `full-size` on a second quiet machine, where it took 3.23, 3.49 and 3.35 s: segments of 32 MiB from the start; 16 MiB of staging from the start | 2.87 and 3.47 s; 3.03 and 3.13 s |
+| that staging, and segments of 128 MiB | 2.95 and 2.87 s. This is the best remaining option, but its cost in reclaimed space and memory is not measured. |
+| a put buffer of 40 MiB there | 3.59 and 3.46 s, with twice the flushes |
+| 4 MiB of reads in flight per target; 300 KiB | restarts of 2.75 and 2.62 s; 3.09 and 3.13 s, against 2.84, 2.78 and 2.90. Other jobs' commits would wait behind the longer queue. |
+
+I expected small first segments or the staging budget to explain the slow first 0.6 s, but it remained in all those variants. One second
+checkpoint of the same processes did not have it, so the host's first access to new buffers is the likelier cause. That run fell to
+0.4 GiB/s after 1 s, for a reason that I did not determine; plain writes once fell to 0.7 GiB/s there too.
+
+## Result
+
+All six targets are still **missed**. On the quiet machine, with the other phases, and against a program that writes and reads as fio does:
+
+| case | checkpoint, s | limit, GiB/s | share | restart, s | limit, GiB/s | share |
+|---|---|---|---|---|---|---|
+| `full-size` | 3.26 | 4.24 | 67% | 2.81 | 5.13 | 57% |
+| `large` | 2.77 | 5.36 | 58% | 2.80 | 4.87 | 56% |
+| `large-512`, with the limits of `full-size` | 4.34 | 4.24 | 50% | 3.64 | 5.13 | 43% |
+
+That disk was faster than the one of the earlier measurements, so the shares are not comparable with theirs.
 
 ## Two checks
 
