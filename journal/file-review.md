@@ -42,4 +42,4 @@ fsspec, so it does not cover the kernel's cache.
 - If the container is rolled back while a mount writes a file beyond its first chunk, other hosts can see too small a size until
   the writer's next sync or close.
 - A mount does not clear set-ID bits that another host set after its last `stat`. Mounts are `nosuid`.
-- A write above 16 MiB is several commits, and a truncation can fall between them. The manual states that limit.
+- A write above 16 MiB was several commits. It is [now one](file-consistency.md#long-writes).

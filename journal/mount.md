@@ -53,6 +53,14 @@ Three alternating runs on 18 servers, MB/s. The host had a load average of 80, a
 | 16 MiB | 40, 49, 49 | 176, 214, 163 |
 | `cp`, which also needs the `st_blksize` of 16 MiB | 40, 41, 46 | 193, 181, 160 |
 
+Two alternating runs on an idle 32-core machine gave 244 and 205 against 239 and 231 with 1 MiB calls, 258 and 253 against 460 and 428
+with 4 MiB, 269 and 250 against 643 and 606 with 16 MiB, and 266 and 241 against 547 and 610 for `cp`. The queued mount's 1.1 GiB/s
+for `cp` is not reached.
+
+The first version kept the copy, and compared each later request with it. A model-labelled review found that a buffer which changes
+during an append was appended twice, and that a killed caller kept its copy in the budget. Later requests are now recognized by their
+offset and their call's arguments.
+
 Calls of up to 1 MiB gain nothing, and cannot without a queue. Every write now reads `/proc`, because the mount must never take a
 call's later request for its first.
 

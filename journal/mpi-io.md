@@ -43,8 +43,12 @@ ranks and verified by 12, three times in alternation:
 | ROMIO on a local file | 2.4, 2.7, 1.6 | 2.7, 2.0, 2.5 | | |
 
 An extent therefore costs about 420 bytes, which is 1.3% of a 32 KiB run. That set the threshold; it was not tuned by timing.
-The ranks agree on it in `MPI_File_set_view`, so collective writes of long runs involve no message. A round of the exchange
-has one `MPI_Alltoall` of a count, as in ROMIO. Aggregators write only selected bytes, so they need no lock and no read.
+The ranks agree on it in `MPI_File_set_view`, so collective writes of long runs exchange no data. Aggregators write only
+selected bytes, so they need no lock and no read.
+
+A round first had an `MPI_Alltoall` of counts, as in ROMIO: 1.6 billion entries with 40,000 ranks. Now a rank sends synchronously to
+its aggregators only, and a non-blocking barrier ends the round. With 16 ranks the record took 1.15 and 0.65 s, against 1.08 and
+0.94 s, on a loaded host. No larger job was timed.
 
 ## Other programs
 
