@@ -40,14 +40,14 @@ Each profile was flat, so I subtracted the profile of a new pool from the others
 | Aggregation examined all containers after each retention step. | It examines the leader's active containers. |
 | The expiry of a pin copied every record. | It copies those that change. |
 
-Milliseconds of server CPU per checkpoint, with release builds. The host's load differed between the runs and within them, so only a
-column's trend counts.
+On a loaded host the benchmark's ratios ranged from 0.7 to 2.2, because the load changed between its phases. So three pools wrote
+their checkpoints at the same time. These are milliseconds of server CPU per checkpoint, in three rounds of 50, with release builds.
 
-| pool | before | after |
-|---|---|---|
-| new | 212 | 147 |
-| 1,000 kept checkpoints in the run | 269 | 151 |
-| a new run beside that one and 1,000 other containers | 364 | 132 |
+| pool | before | ratio | after | ratio |
+|---|---|---|---|---|
+| new | 113, 103, 107 | | 101, 106, 102 | |
+| 1,000 kept checkpoints in the run | 137, 124, 130 | 1.21 | 113, 115, 114 | 1.11 |
+| 1,000 other containers | 125, 114, 123 | 1.13 | 109, 112, 112 | 1.08 |
 
 ## What remains
 
