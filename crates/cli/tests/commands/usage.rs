@@ -36,6 +36,8 @@ fn version_names_both_formats() {
     let directory = tempfile::tempdir().unwrap();
     let actual = Shell(directory.path()).get_text("--version");
     let version = env!("CARGO_PKG_VERSION");
+    let release = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR")].map(|part| part.parse().unwrap());
+    assert!(release >= [0, WIRE_FORMAT_VERSION.max(DISK_FORMAT_VERSION)], "a new format needs a new package version");
     let expected =
         format!("epochstore {version} (wire format {WIRE_FORMAT_VERSION}, disk format {DISK_FORMAT_VERSION})");
     assert_eq!(actual.trim_end(), expected);
