@@ -234,11 +234,13 @@ class LocalServers:
         """Log the Unix times in which the server was short of space, which suspends the history window."""
         start_time = None
         for line in self._get_path(index, "log").read_text().splitlines():
-            if "shortage=" in line or " listening " in line:
+            if "retention_pressure=" in line or " listening " in line:
                 line_time = datetime.fromisoformat(line.split()[0]).timestamp()
                 if start_time is not None:
                     self._log.record_event("pressure", period=[start_time, line_time])
-                start_time = line_time if "shortage=" in line and "shortage=None" not in line else None
+                start_time = (
+                    line_time if "retention_pressure=" in line and "retention_pressure=None" not in line else None
+                )
         if start_time is not None:
             self._log.record_event("pressure", period=[start_time, time.time()])
 
