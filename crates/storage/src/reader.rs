@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{mem, slice, thread};
 
 use bytes::Bytes;
+use epochstore_protocol::timeouts::PROGRESS_INTERVAL;
 use epochstore_protocol::{Error, Result, Span};
 use io_uring::{IoUring, opcode, types};
 use parking_lot::Mutex;
@@ -42,8 +43,6 @@ const CACHE_DEMAND_FACTOR: usize = 5;
 const PAGE_REST_BYTES_MIN: usize = 264 << 10;
 /// A cached read that spans at least this fraction of its fragment reads all of it, for the fragment's other readers.
 const WHOLE_FRAGMENT_DIVISOR: u32 = 4;
-/// How often the clients with queued reads learn that the queue advances. Well below their timeout.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 struct ReaderState {
     disk: Arc<Disk>,
