@@ -1,5 +1,6 @@
 //! The states of an attempt's streams. Each is in the group of its stream's first unit, so no group hears from all ranks.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -127,7 +128,12 @@ impl WriterTable {
     /// `is_fenced` by that, because an older one is still open, the removal of its markers refuses further states.
     pub(crate) async fn close(&self, fence: u64, is_fenced: bool) -> Result<Vec<WriterState>> {
         let index_dkeys = open_index_object(self.object.get_container()).list_group_dkeys(INDEX_DKEY_PREFIX);
-        let closes = self.dkeys.iter().zip(&index_dkeys).map(|dkeys| self.close_group(dkeys, fence, is_fenced));
+        let has_failed_writer = AtomicBool::new(false);
+        let closes = self
+            .dkeys
+            .iter()
+            .zip(&index_dkeys)
+            .map(|dkeys| self.close_group(dkeys, fence, is_fenced, &has_failed_writer));
         Ok(try_join_all(Vec::from_iter(closes)).await?.into_iter().flatten().collect())
     }
 
@@ -147,6 +153,7 @@ impl WriterTable {
         (dkey, index_dkey): (&Bytes, &Bytes),
         fence: u64,
         is_fenced: bool,
+        has_failed_writer: &AtomicBool,
     ) -> Result<Vec<WriterState>> {
         let mut batch = self.object.get_container().begin_batch();
         batch.raise_dkey_fence(&self.object, dkey, fence);
@@ -161,9 +168,17 @@ impl WriterTable {
             Err(Error::EpochReclaimed { .. }) => self.load_group(dkey, ReadPosition::Latest).await?,
             result => result?,
         };
+        // These states are final and fail the commit, so no group needs to wait. A failed rank never removes its
+        // `InBlock`, which is usually in another group.
+        if states.iter().any(|state| matches!(state, WriterState::Open | WriterState::Failed(_))) {
+            has_failed_writer.store(true, Ordering::Relaxed);
+        }
         // The sum of the delays excludes failovers, and any time for which the job is suspended.
         let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
-        while states.contains(&WriterState::InBlock) && wait_duration < BLOCK_EXIT_TIMEOUT {
+        while states.contains(&WriterState::InBlock)
+            && wait_duration < BLOCK_EXIT_TIMEOUT
+            && !has_failed_writer.load(Ordering::Relaxed)
+        {
             let delay = backoff.take_mean_delay();
             tokio::time::sleep(delay).await;
             wait_duration += delay;

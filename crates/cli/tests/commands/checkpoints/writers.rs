@@ -54,6 +54,27 @@ async fn commit_waits_for_a_flushed_rank_to_leave_its_block() {
 }
 
 #[tokio::test]
+async fn commit_with_a_failed_rank_does_not_wait_for_the_block_exit_timeout() {
+    let block_exit_timeout = std::time::Duration::from_secs(5);
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for (reports_failure, expected_message) in [(true, "the solver diverged"), (false, "not flushed")] {
+        let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+        let rank = attach_rank(&cluster, &checkpoint).await;
+        rank.enter_block();
+        put_element(&define_row(&rank, "row", false).await, 0, 1).await.unwrap();
+        rank.flush().await.unwrap();
+        if reports_failure {
+            rank.report_failure(expected_message).await.unwrap();
+        } else {
+            rank.announce_puts().await.unwrap();
+        }
+        let result = tokio::time::timeout(block_exit_timeout, checkpoint.commit()).await;
+        assert_error(result.expect("the commit waited for a failed rank to leave its block"), expected_message);
+    }
+}
+
+#[tokio::test]
 async fn rollback_does_not_reopen_a_committed_overlapping_attempt() {
     let cluster = start_cluster(5);
     let run = start_job(&cluster).await;
