@@ -72,6 +72,12 @@ by chance, and two such samples sufficed. Verdicts that the leader had refused w
 The cost is that a disk at a quarter of the rate can go unnoticed among very unequal servers. These rules were tested in the unit tests'
 model, and not on the 64 machines. On equal modelled disks, before them, 15 IOPS cost a factor of 1.02 and a quarter of the rate 0.97 (single runs).
 
+On 36 one-core machines with links of 200 Mbit/s, a restart of 2,000 ranks had 14 changes of the map and reached 64%. Six runs with these
+rules had 0, 4, 0, 3, 0 and 3, and reached 69%, 65%, 65%, 69%, 75% and 68%. **Both targets are missed.** The last four also required a read or send
+rate below 33% of peers that disagree, because a disk at its cap of 20 MiB/s had been compared with bursts of 61. The verdicts were not the main
+cost. For the first 12 s a sampled server had no idle time, and its largest item was first touches in the reader thread, which runs far
+ahead of the link. A lower priority for that thread, in the last run, did not help. Pacing it by the link's backlog was not built.
+
 ## A hung device
 
 A server restarts without a device whose write hangs for about 5 s while another works. At first that was permanent. A
