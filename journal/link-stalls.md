@@ -57,6 +57,11 @@ asks the kernel how long a grant has waited in its socket, and after 60 ms renew
 With all 125 ranks paused for 1 s, on 18 links of 100 Mbit/s and a loaded host, three alternating runs had 6,492, 5,008 and 4,120 drops
 without renewals, and none with them. The checkpoints took 6.7, 7.1 and 7.0 s against 6.7, 6.6 and 7.0 s.
 
+**That was not the cause in the first runs.** With untouched memory for every run, three alternating pairs reached 72%, 67% and 62% with
+renewals and 63%, 70% and 66% without, all with 7,000 to 28,500 drops. Their restarts reached 76% to 79%. The window grew to 7 to 13 MB while
+most grants expired, because the few prompt senders showed no queue. A window above 1 MiB now shrinks if a quarter of its grants expire.
+That rule has a test, but **those runs were not repeated**. On 18 links of 200 Mbit/s with 256 ranks it changed nothing: 89% and 84%; 93% to 95%, no drop.
+
 ## Faults at 200 Mbit/s
 
 On 32 idle cores, before renewals. The healthy runs after the machine's first took 10.5 and 10.2 s; 9.0 and 9.1 s.

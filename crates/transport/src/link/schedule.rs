@@ -335,6 +335,7 @@ impl<T> LinkSchedule<T> {
             }
             self.release_grant(id, byte_count, destination_id);
             self.counters.late_count += 1;
+            self.window.record_late_grant();
             self.change_late_count(id.flow_id, 1);
             if self.flows[&id.flow_id].is_waiting_for_network {
                 self.charged_late.insert(id);

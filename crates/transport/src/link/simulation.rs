@@ -274,3 +274,14 @@ fn one_broken_connection_stops_its_host_for_at_most_a_second() {
     }
     assert_eq!(schedule.get_counters().delivered_count, 99);
 }
+
+#[test]
+fn prompt_senders_do_not_grow_the_window_while_many_grants_expire() {
+    let mut schedule = create_backlog();
+    for now in (0..100).map(|tick| Duration::from_millis(30) * tick) {
+        schedule.expire_grants(now);
+        let ids = take_grants(&mut schedule, now);
+        deliver_transfers(&mut schedule, now + STEP, ids.into_iter().filter(|id| id.flow_id % 2 == 0));
+        assert!(schedule.get_counters().window_bytes < 2 << 20, "{:?}", schedule.get_counters());
+    }
+}

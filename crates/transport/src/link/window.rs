@@ -25,6 +25,9 @@ const ROUND_SAMPLE_COUNT_MIN: u32 = 4;
 const QUEUE_SAMPLE_COUNT_MIN: u32 = 16;
 /// The queue has overflowed if more than one in this many transfers of a round lost a packet.
 const LOSS_DIVISOR: u32 = 4;
+/// A window above `IDLE_GROWTH_BYTES_MAX` shrinks if more than one in this many grants of a round expire. Each expiry admits
+/// further bytes beyond the window.
+const LATE_DIVISOR: u32 = 4;
 /// The mean delay is taken over about this many transfers.
 const DELAY_SAMPLE_COUNT: u32 = 8;
 const GRANT_TIMEOUT_MIN: Duration = Duration::from_millis(25);
@@ -43,6 +46,7 @@ struct Round {
     byte_count: usize,
     sample_count: u32,
     loss_count: u32,
+    late_count: u32,
     /// The transfers that took long because they shared the link with others.
     contended_count: u32,
     least_delay: Option<Duration>,
@@ -99,6 +103,10 @@ impl CongestionWindow {
         self.record_sample(byte_count, delay - self.base_delay);
     }
 
+    pub fn record_late_grant(&mut self) {
+        self.round.late_count += 1;
+    }
+
     /// Records that the link carried nothing for the whole timeout of a grant.
     pub fn record_idle_grant(&mut self, byte_count: usize) {
         if self.window_bytes < IDLE_GROWTH_BYTES_MAX {
@@ -123,7 +131,9 @@ impl CongestionWindow {
             self.base_delay += least_delay;
         }
         let is_contended = round.contended_count * 2 > round.sample_count;
-        if has_queue || is_contended || round.loss_count * LOSS_DIVISOR > round.sample_count {
+        let is_overcommitted =
+            self.window_bytes > IDLE_GROWTH_BYTES_MAX && round.late_count * LATE_DIVISOR > round.sample_count;
+        if has_queue || is_contended || is_overcommitted || round.loss_count * LOSS_DIVISOR > round.sample_count {
             let factor = QUEUE_DELAY_TARGET.div_duration_f64(least_delay).clamp(0.5, 0.8);
             self.window_bytes = WINDOW_BYTES_MIN.max((self.window_bytes as f64 * factor) as usize);
         } else if round.was_limiting && !round.were_destinations_full {
