@@ -26,10 +26,14 @@ current ones.
 - [overload](overload.md): why 40,000 ranks first collapsed the pool, and five runs at that size.
 - [receiver-grants](receiver-grants.md): scheduling the payloads on a server's link, and what that costs where the processor is the limit.
 - [congestion-budgets](congestion-budgets.md): 40,000 ranks with 8 MiB each, and the reactions to delay that collapsed the slowest machines.
+- [link-stalls](link-stalls.md): why grants overflowed queues on a stalling network; fewer packets; a window per client host.
 - [slow-disks](slow-disks.md): the cache's growth for late readers, and short batches beside reads.
 - [first-groups](first-groups.md): dealing the groups of streams in turn.
 - [bounded-commit](bounded-commit.md): bounded flush records, deferred directories, and the commit of 40,000 ranks.
 - [analyst-reads](analyst-reads.md): piece tables by variable, shared layouts, samples of meshes, and one cache budget.
+- [batched-gathers](batched-gathers.md): one request per holder for gets across many streams.
+- [index-shards](index-shards.md): readers divide the building of deferred directories.
+- [rank-processes](rank-processes.md): timelines and profiles of checkpoints and restarts, and the growing get buffer.
 - [rank-measurements](rank-measurements.md): every target for one process per rank, with its measured value.
 - [release-4-measurements](release-4-measurements.md): the fourth release on limited links, one disk and models' shapes, against its targets.
 - [release-3-measurements](release-3-measurements.md): the third release on one machine.
@@ -49,6 +53,7 @@ current ones.
 - [array-read-ahead](array-read-ahead.md): reading ahead without weakening reads of the latest state.
 - [retries-and-hosts](retries-and-hosts.md): one timeout per call, releasing zero-copy buffers, name lookups and floating-point traps.
 - [write-buffer](write-buffer.md): one write buffer, zero-copy puts in any layout, and the cost of first touches.
+- [read-pipeline](read-pipeline.md): one executor and budget for the read-ahead of arrays, files and checkpoints.
 - [checkpoint-read-ahead](checkpoint-read-ahead.md): one window for all selections, and what it may evict.
 
 ## Groups and the index
@@ -59,6 +64,7 @@ current ones.
 - [cross-group-commit](cross-group-commit.md): a two-phase commit in which nobody waits for a client.
 - [expiry-fence](expiry-fence.md): when results and uncommitted fragments can be dropped, under clock skew.
 - [version-index](version-index.md): lookups whose cost does not depend on hidden versions.
+- [index-size](index-size.md): the memory and the stalls of a hundred retained checkpoints, and the archive of packed sections.
 - [admission-control](admission-control.md): refusing commits by index memory and log space.
 
 ## The pool
@@ -73,6 +79,8 @@ current ones.
 - [exclusion-check](exclusion-check.md): checking `pool exclude` against the redundancy that the data has.
 - [credential-scope](credential-scope.md): snapshot kinds, catalog shares, commit id scoping and handshake binding.
 - [shared-pool-administration](shared-pool-administration.md): audit records, the credential register and checkpoint sizes.
+- [container-quota](container-quota.md): a quota without a request on the write's path.
+- [upgrades](upgrades.md): a new server writes nothing until the pool moves to its release.
 - [shared-pool-cost](shared-pool-cost.md): the cost of a checkpoint beside other containers and kept checkpoints.
 
 ## Storage
@@ -84,11 +92,13 @@ current ones.
 - [idle-servers](idle-servers.md): returning free memory after a burst of work, and the wakeups of voters.
 - [log-space](log-space.md): the bound of the log, its reserve, and when images replace it.
 - [read-errors](read-errors.md): unreadable against corrupt blocks, and the reader's lost wakeup.
-- [device-failure](device-failure.md): why a failed device starts a new incarnation.
+- [device-failure](device-failure.md): failing a device, first by a restart and then in the running process.
 
 ## Background work
 
 - [rebuild](rebuild.md): finding and repairing missing fragments while clients write.
+- [distributed-rebuild](distributed-rebuild.md): orders to all members, the executor's window, and the risk of waiting for a reboot.
+- [scrub](scrub.md): a byte budget per device that avoids checkpoints.
 - [aggregation-policy](aggregation-policy.md): what aggregation drops, copies and merges.
 - [aggregation-at-scale](aggregation-at-scale.md): that policy on real servers with 10 million extents.
 - [garbage-collection](garbage-collection.md): how holders find and delete unreferenced fragments.
@@ -115,6 +125,8 @@ current ones.
 - [files](files.md): the namespace, sizes without a hot key, and the mount's caching.
 - [mpi-io](mpi-io.md): interception, committing writes before messages, and merging short runs.
 - [mpi-io-write-order](mpi-io-write-order.md): which MPI calls commit queued writes, and what ordered collective writes cost.
+- [ior](ior.md): 256 ranks against the disk limit, the reduction of collective writes, and a new pool's first write.
+- [public-errors](public-errors.md): why applications have their own error enum, and why most variants keep a message.
 - [file-consistency](file-consistency.md): reads at one epoch, ordered blocks, truncation and appends.
 - [mount](mount.md): committing each write, keeping the kernel's zero padding out of reads, and signals.
 - [boxes-and-runs](boxes-and-runs.md): gets and coverage without work per element or per pair of boxes.
@@ -134,6 +146,7 @@ current ones.
 - [separate-machines](separate-machines.md): replay from many hosts, 256 servers, power loss, and the operations page.
 - [simulating-production-clients](simulating-production-clients.md): one paused runtime per simulated process, and the faults that it found.
 - [tiny-thresholds](tiny-thresholds.md): seeded tiny values for the sizes that select a method, and the differential test of checkpoints.
+- [test-duration](test-duration.md): one build for all Rust tests, and suites side by side.
 - [checkpoint-review](checkpoint-review.md): a model-labelled review of the fixes to checkpoints.
 - [file-review](file-review.md): the same for files, the mount and MPI-IO.
 - [grants-review](grants-review.md): the same for grants and the commit's merge.
