@@ -114,7 +114,7 @@ def measure_pool(options: argparse.Namespace, directory: Path, retained_count: i
             pool.environment["EPOCHSTORE_DEVICE_LIMITS"] = options.device_limits
         print_record("start", retained=retained_count, seconds=pool.start_servers("--timeout", options.timeout))
         pool.print_usage("usage", retained=retained_count)
-        hosts = HostGroup(0, 1, None, options.timeout)
+        hosts = HostGroup(0, 1, "", options.timeout)
         with start_job(options, hosts, options.ranks, keep_count=options.keep) as writers:
             writers.run_phase("connect")
             yield from run_rounds(options, pool, Servers(options, hosts, pool), writers, retained_count)
