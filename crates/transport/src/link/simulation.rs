@@ -146,6 +146,21 @@ fn a_slow_destination_that_takes_batches_keeps_the_window_small() {
 }
 
 #[test]
+fn a_stalled_transfer_is_delivered_after_the_window_was_reset() {
+    let mut schedule = LinkSchedule::default();
+    let [stalled_id, new_id] = [0, 1].map(|flow_id| TransferId { flow_id, request_id: 0 });
+    let resume_time = Duration::from_secs(60);
+    for (id, now) in [(stalled_id, Duration::ZERO), (new_id, resume_time)] {
+        schedule.add_flow(id.flow_id, 1);
+        schedule.add_transfer(now, id, FRAGMENT_BYTES, 0, ()).unwrap();
+        assert_eq!(take_grants(&mut schedule, now), [id]);
+        schedule.record_progress(now, stalled_id);
+    }
+    schedule.record_delivery(resume_time, stalled_id, false);
+    assert_eq!(schedule.get_counters().delivered_count, 1);
+}
+
+#[test]
 fn one_near_peer_does_not_hold_the_window_of_distant_ones() {
     let (mut schedule, mut now) = (create_backlog(), Duration::ZERO);
     for round_index in 0..50 {

@@ -35,7 +35,7 @@ const GRANT_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct CongestionWindow {
     window_bytes: usize,
-    /// The least recent delay, which stands for the round trip.
+    /// The least recent delay, which stands for the round trip. `Duration::MAX` before the first sample.
     base_delay: Duration,
     mean_delay: Duration,
     round: Round,
@@ -89,7 +89,9 @@ impl CongestionWindow {
 
     /// Records a transfer that took `duration` from its first byte to its last. It is part of `started_bytes`.
     pub fn record_delivery(&mut self, duration: Duration, started_bytes: usize, has_loss: bool) {
-        let duration_max = self.base_delay * SLOW_START_ROUND_TRIP_COUNT + TRANSFER_DURATION_TARGET;
+        // A stalled transfer may have started under an earlier window, so that this one has no `base_delay` yet.
+        let duration_max =
+            self.base_delay.saturating_mul(SLOW_START_ROUND_TRIP_COUNT).saturating_add(TRANSFER_DURATION_TARGET);
         self.round.contended_count += u32::from(duration > duration_max && started_bytes > WINDOW_BYTES_MIN);
         self.round.loss_count += u32::from(has_loss);
     }
