@@ -45,7 +45,7 @@ With 25 Mbit/s, 54 to 60 MiB lost, and stripes of 1 MiB:
 
 On those links fbaf202 took 182 s on 21 servers, and did not finish in 300 s on 36 or 72: its own traffic had servers marked down, 259 times
 on 36. With 100 Mbit/s on 72 servers the host could not fill the links, and there was no gain: 13.5 and 9.2 s at load 150, against 11.4 and 8.1 s at
-load 90. Without limited links, 24 servers on one disk read 1.2 to 1.7 GiB/s, against 1.4 to 1.9 GiB/s.
+load 90. Without limited links, 24 servers on one disk read 1.2 to 1.9 GiB/s, against 1.4 to 1.9 GiB/s.
 
 Under load, on 36 servers, as a share of the same pool's idle rate:
 
@@ -58,6 +58,21 @@ Under load, on 36 servers, as a share of the same pool's idle rate:
 
 After two exclusions, the stripes without redundancy took 2.0 and 4.0 s, against 9.5 s. An executor with such work defers other orders, and a
 deferral stops the sender's whole group for 0.5 s, which also relieves the sources.
+
+## Measurements on separate machines
+
+`bench/measure_rebuild.py --pool FILE --mib-per-server 96`, with one server per one-core virtual machine, and links limited to 100 Mbit/s.
+The machines' tunnels use their cores, whose speeds differ by up to a factor of two. Each figure is one exclusion with 108 to 115 MiB lost, in
+seconds. Every byte was verified afterwards, and no server was marked down or slow.
+
+| servers | 21 | 36 | 72 |
+|---|---|---|---|
+| leaders decode (fbaf202) | 16.2 | 14.6 | 15.9, 11.8 |
+| **all members decode** | 10.4 | 7.1 | 5.4, 5.5 |
+
+That is 74%, 62% and 40% of all links together, so the time falls more slowly than the pool grows. On 72 servers rebuild had 109% of its idle
+rate with 7 reads/s, whose slowest took 0.24 s. With 64 writers it had 92%, and they had 85% of their own rate. But those writers ran on one
+machine and filled only half the links, so a saturating checkpoint remains unmeasured.
 
 ## The wait
 
