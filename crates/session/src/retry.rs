@@ -45,8 +45,10 @@ impl RetrySchedule {
     /// Returns the delay before the next attempt, or the error for the application. `random_number` sets the jitter.
     pub fn handle_failure(&mut self, now: Duration, error: &Error, random_number: u64) -> Result<Duration> {
         let failure_duration = now.saturating_sub(*self.first_failure_time.get_or_insert(now));
-        if matches!(error, Error::NoSpace(_)) && failure_duration <= NO_SPACE_TIMEOUT.min(self.timeout) {
-            return Ok(add_jitter(NO_SPACE_DELAY, random_number));
+        if matches!(error, Error::NoSpace(_))
+            && let Some(remaining_duration) = NO_SPACE_TIMEOUT.min(self.timeout).checked_sub(failure_duration)
+        {
+            return Ok(add_jitter(NO_SPACE_DELAY, random_number).min(remaining_duration.max(FAILOVER_DELAY_MAX)));
         }
         if let Error::ReclaimingSpace(message) = error {
             let is_retried = failure_duration <= self.timeout;
@@ -249,6 +251,9 @@ mod tests {
         let mut schedule = RetrySchedule::new("a write", TIMEOUT);
         let error = Error::NoSpace("server 3".into());
         assert_eq!(schedule.handle_failure(Duration::ZERO, &error, NO_JITTER), Ok(NO_SPACE_DELAY));
+        let last_delay = NO_SPACE_DELAY / 2;
+        assert_eq!(schedule.handle_failure(NO_SPACE_TIMEOUT - last_delay, &error, NO_JITTER), Ok(last_delay));
+        assert_eq!(schedule.handle_failure(NO_SPACE_TIMEOUT, &error, NO_JITTER), Ok(FAILOVER_DELAY_MAX));
         assert_eq!(schedule.handle_failure(NO_SPACE_TIMEOUT * 2, &error, NO_JITTER), Err(error));
     }
 
