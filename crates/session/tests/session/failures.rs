@@ -169,16 +169,18 @@ async fn concurrent_writers_survive_a_crash_a_pause_and_restarts() {
         })
     };
     let writers: Vec<_> = (0..WRITER_COUNT).map(run_writer).collect();
-    pool.wait_until(|state| state.commits.len() >= 10).await;
+    // Packing can put all writes into fewer than 30 commits, so the faults follow the count of writes.
+    let count_writes =
+        |state: &PoolState| state.commits.iter().map(|(_, commit)| commit.parts[0].writes.len() as u64).sum::<u64>();
+    pool.wait_until(|state| count_writes(state) >= 2 * WRITER_COUNT).await;
     pool.kill_server(ServerId(4)).await;
     pool.lock_state().commit_faults.extend((0..10).map(|_| CommitFault::LoseReply));
-    pool.wait_until(|state| state.commits.len() >= 30).await;
+    pool.wait_until(|state| count_writes(state) >= 4 * WRITER_COUNT).await;
     pool.pause_server(ServerId(9));
     pool.lock_state().change_server(ServerId(2), |entry| entry.incarnation.0 += 1);
 
     let writes: Vec<_> = join_all(writers).await.into_iter().flat_map(Result::unwrap).collect();
-    let applied_count: usize = pool.lock_state().commits.iter().map(|(_, commit)| commit.parts[0].writes.len()).sum();
-    assert_eq!(applied_count as u64, WRITER_COUNT * WRITE_COUNT);
+    assert_eq!(count_writes(&pool.lock_state()), WRITER_COUNT * WRITE_COUNT);
     for (epoch, expected) in writes {
         assert!(pool.read_write(&session, epoch).await == expected, "wrong bytes at epoch {epoch}");
     }
