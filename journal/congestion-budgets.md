@@ -18,7 +18,7 @@ Single runs. Each fix was measured together with the others of its row.
 |---|---|---|---|
 | 1 | Failed, with 22 exclusions. 164 servers called themselves slow. | One machine made 973,000 retransmissions and 157,000 dials. | The bounds of the retransmission timeout follow the handshake's time. A process races at most two dials. Map polls are 16 round trips apart, up to 4 s. A slow verdict needs longer evidence while probes are late. |
 | 2 | Failed, with 9 exclusions and 50 slow verdicts. | One machine's round trip exceeded the connect timeout of 5 s, and 400,000 retransmitted SYNs kept it there. Stripes that had waited in advancing queues had no timeout left at the next map change. | A connect has 20 s, and its race follows the last handshake. A new map restarts a retry timeout, for up to four timeouts in all. |
-| 3 | Three checkpoints without a client error or a wrong exclusion ([figures](../docs/scaling.md#figures)). | | |
+| 3 | Three checkpoints without a client error or a wrong exclusion: 84, 102 and 133 s. | | |
 
 Run 3 still had 233 slow verdicts and 631 changes of speed. The target was none on healthy servers. Some of these machines
 were indeed slower than their peers, so the count of wrong verdicts is unknown.
@@ -82,7 +82,12 @@ by chance. So an answer that takes over 1 s now extends its session's timeout, u
 answer to a map check on a connection with a held request, which an existing test caught. With the extension, one of two restarts
 passed at that rate, in 98 s, and a checkpoint failed. That link carries one 60,000-byte packet per writer every 4 s.
 
-With these changes the restart on 27,000 ranks [passes](../docs/scaling.md#figures).
+With these changes the restart on 27,000 ranks passed in both runs, on staggered columns. At `2d4902b` a checkpoint with one
+machine's servers killed took 76 s and its restart 84 s, with 285 slow verdicts. `7af56d3` has stricter verdicts, and gave
+[the manual's figures](../docs/scaling.md#figures) with 29. The failed attempts had 3-D blocks and other machines, and were not repeated.
+
+`bench/tcp_fanout.c` with the same bytes and fan-out failed on all 64 machines, so there is no plain TCP figure to compare with.
+The manual's rows for capped disks precede the stricter verdicts and the renewal of grants.
 
 ## Costs
 
