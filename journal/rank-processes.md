@@ -2,7 +2,7 @@
 
 ## Problem
 
-`full-size`, `large` and `large-512` of `bench/run_ranks.py` missed all six targets ([release-4-measurements](release-4-measurements.md)).
+The cases `full-size`, `large` and `large-512` missed all six targets ([release-4-measurements](release-4-measurements.md)).
 I sampled the disk every 10 ms, profiled all processes, and traced rank 0's requests. The figures are from three virtual machines:
 **quiet** (32 cores), **stolen** (32 cores, which waited for their host longer than they ran) and **small** (8 cores; it returns free
 memory to its host, so most first touches are cold). Variants alternated. Times are of the transfer phase.

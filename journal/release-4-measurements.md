@@ -1,13 +1,10 @@
 # The fourth release's targets against measurements
 
-`fbaf202` (old) and `d6e895c` (new) ran alternately in three rounds; [docs/performance.md](../docs/performance.md) has the method.
-Later changes to retransmissions, retry timeouts and slow verdicts under congestion are not included. Cells list every run in order.
+`fbaf202` (old) and `8a3a929` (new) ran alternately in three rounds; [docs/performance.md](../docs/performance.md) has the method.
+Cells list every run in order. No run failed. Two later changes to the windows of grants, `e08c331` and `54d0e9a`, are not included.
 
-- The host was noisy. The virtual CPUs waited 378, 250 and 19 s in the old commit's rounds, and 797, 70 and 339 s in the new one's.
-- A 240 s timeout for all link cases ended round 1 during `silent-late`. The overall deadline ended round 3 during `silent`, before
-  the lossless and disk cases. That `silent` run may have lasted up to 50 s by then, so a stall is not ruled out.
-- `run_analysts.py` did not run, because NumPy was not installed. See [analyst-reads.md](analyst-reads.md) for earlier figures.
-- Also not measured: IOR, the mount, zero-copy puts, and `patches-commit` at 8,000 ranks. Nothing was profiled.
+- The virtual CPUs waited 57, 54 and 2 s in the old commit's rounds, and 76, 71 and 11 s in the new one's.
+- Only the new commit ran the link cases. The overall deadline left no time for `silent-late` and the lossless case in round 3.
 
 ## Links
 
@@ -15,35 +12,41 @@ Targets are for the checkpoint; the restart. Ratios are of medians over the heal
 
 | case | checkpoint, s | restart, s | target | result |
 |---|---|---|---|---|
-| lossless, old | 11.19, 9.34, 9.28 | 9.84, 8.46, 8.18 | | 87%; 86% |
-| lossless | 9.14, 8.74 | 8.86, 7.93 | 92%; 90% | 89%; 82% (**missed**), then 93%; 91% |
-| `healthy` | 13.75, 13.21, 20.39 | 11.97, 11.88, 17.71 | 85%; 85% | 59%; 61%: **both missed** |
-| `slow-link` | 13.48, 12.88, 14.92 | 15.05, 11.91, 11.52 | 1.15; 1.1 | 0.98; 0.99 |
-| `lossy` | 15.53, 14.15, 13.90 | 15.30, 11.51, 14.21 | 1.15; 1.1 | 1.03; 1.19 (**missed**) |
-| `slow-link-reads` | 14.95, 14.07, 14.06 | 15.95, 14.73, 13.67 | restart 1.4 | 1.23 |
-| `lossy-reads` | 15.44, 12.49, 14.38 | 21.83, 15.48, 17.19 | restart 1.55 | 1.44 |
-| `silent` | 16.90, 14.44 | 14.29, 12.29 | + 0.7 s | + 3.2 and + 1.2 s: **missed** |
-| `silent-late` | 9.90 | 12.94 | + 1.5 s; 1.55 | - 3.3 s; 1.09 |
+| lossless | 11.08, 8.78 | 7.78, 7.83 | 92%; 90% | 74% (**missed**) and 93%; 93% twice |
+| `healthy` | 10.59, 10.67, 10.53 | 9.07, 8.99, 8.86 | 85%; 85% | 77%; 81%: **both missed** |
+| `slow-link` | 10.96, 11.99, 10.95 | 9.51, 9.67, 9.52 | 1.15; 1.1 | 1.03; 1.06 |
+| `lossy` | 11.02, 11.19, 10.50 | 9.45, 9.33, 9.03 | 1.15; 1.1 | 1.04; 1.04 |
+| `slow-link-reads` | 10.71, 11.13, 10.59 | 11.62, 11.93, 11.80 | restart 1.4 | 1.31 |
+| `lossy-reads` | 10.20, 10.66, 10.37 | 12.66, 13.33, 13.24 | restart 1.55 | 1.47 |
+| `silent` | 10.81, 10.71, 10.88 | 9.53, 10.41, 10.45 | + 0.7 s | + 0.22, + 0.04 and + 0.35 s |
+| `silent-late` | 11.19, 10.19 | 12.85, 12.87 | + 1.5 s; 1.55 | + 0.60 and - 0.48 s; 1.43 |
 
-In earlier runs the old commit took 29 (26-33) and 35 (34-38) s in `healthy`. The new one still had 33,000 to 45,000 queue drops per
-run. Its slow healthy time lowers every ratio, and in round 1 the restarts of `slow-link` (1.26) and `lossy-reads` (1.82) missed too.
+A run had at most 120 queue drops. The slow lossless checkpoint was not analysed.
+
+On other machines, the old commit took 29 (26-33) and 35 (34-38) s in `healthy`, and 9.3 and 8.5 s on lossless links. `d6e895c`, before
+the changes of [link-stalls](link-stalls.md), took 13.8 and 12.0 s in `healthy` (59%; 61%), with 33,000 to 45,000 drops per run.
 
 ## Disk
 
-All six targets are **missed**, and the runs show no clear difference between the commits.
+All six targets are **missed**. This machine's write rate was unstable: fio's limit ranged from 1.5 to 3.8 GiB/s between cases. The 98% is
+a share of the lowest one, and no gain. The commits' ranges overlap in every case, though the new `full-size` checkpoint was slower in each round.
 
 | case | checkpoint, s | share, % | restart, s | share, % | targets, % |
 |---|---|---|---|---|---|
-| `large`, old | 3.61, 4.08, 4.22 | 61, 85, 85 | 2.85, 2.99, 3.06 | 60, 57, 57 | |
-| new | 3.79, 3.87 | 81, 83 | 2.84, 2.74 | 58, 63 | 85; 70 |
-| `full-size`, old | 3.54, 4.49, 4.29 | 67, 82, 91 | 2.81, 2.85, 3.09 | 63, 67, 64 | |
-| new | 3.86, 4.23 | 80, 82 | 2.82, 2.99 | 66, 65 | 90; 85 |
-| `large-512`, old | 5.11, 5.02, 5.75 | 51, 71, 71 | 4.62, 3.89, 3.99 | 39, 48, 50 | |
-| new | 4.54, 5.61 | 73, 64 | 4.22, 3.47 | 43, 55 | 75; 60 |
+| `large`, old | 10.44, 7.13, 5.50 | 33, 48, 61 | 3.33, 3.09, 3.29 | 50, 56, 55 | |
+| new | 4.82, 7.04, 5.57 | 48, 50, 62 | 3.86, 2.81, 3.23 | 46, 60, 57 | 85; 70 |
+| `full-size`, old | 5.62, 7.17, 6.49 | 59, 80, 52 | 3.90, 3.00, 2.93 | 47, 69, 61 | |
+| new | 6.18, 8.99, 7.01 | 98, 42, 54 | 3.33, 3.27, 2.90 | 56, 56, 66 | 90; 85 |
+| `large-512`, old | 4.52, 11.91, 11.31 | 74, 30, 30 | 4.43, 4.28, 3.48 | 59, 42, 50 | |
+| new | 8.52, 9.17, 8.58 | 43, 58, 44 | 3.99, 4.02, 3.47 | 48, 47, 53 | 75; 60 |
+
+The machine matters more than the commit. On another one, `d6e895c` wrote these three checkpoints at 81-83%, 80-82% and 64-73% of the
+limit, and restarted at 58-63%, 65-66% and 43-55%, also with no clear difference from the old commit. On a third, they took 2.8, 3.3
+and 4.3 s. [rank-processes](rank-processes.md) has those runs and their profiles.
 
 ## Models
 
-All of `run_models.py` ran once on the new commit, verified, in 152 s. The old figures are from earlier runs.
+All of `run_models.py` ran once on `d6e895c` (new), verified, in 152 s. The old figures are from earlier runs.
 
 | case | old | target | new |
 |---|---|---|---|
