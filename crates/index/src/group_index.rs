@@ -211,8 +211,20 @@ impl GroupIndex {
         data_count_max: u8,
     ) -> Option<RetentionStep> {
         let state = self.containers.get(&container)?;
-        let has_work = state.has_retention_work(&self.restrict_retention(container, retention), data_count_max);
-        has_work.then(|| RetentionStep { container, retention: retention.clone(), data_count_max })
+        let mut retention = retention.clone();
+        // If an object is destroyed after an intent's check, its tombstone must last until it has discarded the intent's
+        // extents. The proposals cover a destruction that is resolved before this step is applied. The limit is part of
+        // the step, so that existing logs replay as before.
+        for intent in self.intents.values().filter(|intent| intent.update.container == container) {
+            let tombstone_epochs = intent.update.iter_mutations().filter_map(|mutation| {
+                let Mutation::WriteExtents { object, .. } = mutation else { return None };
+                state.destroyed_objects.get(object).copied()
+            });
+            let first_needed_epoch = tombstone_epochs.fold(intent.proposal, Epoch::min);
+            retention.horizon = retention.horizon.min(Epoch(first_needed_epoch.0.saturating_sub(1)));
+        }
+        let has_work = state.has_retention_work(&self.restrict_retention(container, &retention), data_count_max);
+        has_work.then_some(RetentionStep { container, retention, data_count_max })
     }
 
     /// Applies a step, in a few milliseconds. A step with an older retention only continues the outstanding work.

@@ -128,6 +128,20 @@ fn a_write_that_races_with_a_destruction_leaves_no_bytes() {
 }
 
 #[test]
+fn a_pending_write_retains_the_tombstone_of_its_object() {
+    let (mut driver, id) = (Driver { last_epoch: make_epoch(9), ..Driver::default() }, make_commit_id(1));
+    driver.index.hold_intent(id, make_epoch(5), make_update(make_small_write(1)));
+    driver.index.apply_update(&make_metadata_update(vec![Mutation::DestroyObject(OBJECT)]), make_epoch(2));
+    driver.set_retention(driver.last_epoch, &[]);
+    while let Some(step) = driver.index.plan_retention(CONTAINER, &driver.retention, 16) {
+        driver.index.apply_retention(&step);
+    }
+    driver.index.commit_intent(id, make_epoch(5));
+    driver.aggregate(&[]);
+    assert_eq!(driver.get_usage().stripe_count, 0);
+}
+
+#[test]
 fn an_intent_retains_the_epochs_that_it_needs() {
     let mut driver = Driver::default();
     let region = make_region(0, &[(0, MIB)]);
