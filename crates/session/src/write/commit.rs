@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochstore_protocol::{
     Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, MapVersion, Mutation, Redundancy, Request,
-    Result,
+    Result, Role,
 };
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
@@ -58,12 +58,14 @@ pub struct AttemptHistory {
     /// The first error that leaves open whether an attempt was applied.
     ambiguous_error: Option<Error>,
     is_idempotent: bool,
+    /// Servers refuse every commit of a read-only credential, so none of its attempts is ambiguous.
+    is_read_only: bool,
 }
 
 impl AttemptHistory {
     /// Records the error of an attempt. `generation` is that of the commit id.
     pub fn handle_error(&mut self, generation: Generation, error: &Error) -> NextStep {
-        if is_ambiguous(error) {
+        if is_ambiguous(error) && !self.is_read_only {
             self.ambiguous_error.get_or_insert_with(|| error.clone());
         }
         match *error {
@@ -130,7 +132,8 @@ impl Session {
         }
         let mut admission = Admission::Queued(queue_head.filter(|_| !plan.is_inline()));
         let mut retrier = Retrier::new(self, "a commit");
-        let mut history = AttemptHistory { ambiguous_error: None, is_idempotent: batch.is_idempotent };
+        let is_read_only = matches!(self.get_credential().claims.role, Role::ReadOnly(_));
+        let mut history = AttemptHistory { ambiguous_error: None, is_idempotent: batch.is_idempotent, is_read_only };
         let mut guard = None;
         let mut last_request = None;
         let start_time = shared.watchdog.get_active_time();
@@ -322,5 +325,15 @@ mod tests {
             replay_errors(&[make_disconnected(true)]).0.explain_failure(denied),
             Error::OutcomeUnknown(_)
         ));
+    }
+
+    #[test]
+    fn a_denial_after_a_lost_reply_is_final_only_for_a_read_only_credential() {
+        for is_read_only in [false, true] {
+            let mut history = AttemptHistory { is_read_only, ..Default::default() };
+            history.handle_error(Generation(1), &Error::OutcomeUnknown("lost reply".into()));
+            let error = history.explain_failure(Error::PermissionDenied("no write access".into()));
+            assert_eq!(matches!(error, Error::PermissionDenied(_)), is_read_only, "{error:?}");
+        }
     }
 }
