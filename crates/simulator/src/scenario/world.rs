@@ -161,7 +161,9 @@ impl World {
     pub fn is_copy_referenced(&self, holder: ServerId, scope: StripeScope, copy: CopyId) -> bool {
         let cluster = self.read_cluster();
         let view = cluster.get_recorded_view(scope.group);
-        view.is_some_and(|view| view.index.is_copy_referenced(scope.container, copy.fragment, holder))
+        // A group drops a deleted container's index only after the deletion, which has already made all its copies garbage.
+        !cluster.get_pool().get_catalog().is_deleted(scope.container)
+            && view.is_some_and(|view| view.index.is_copy_referenced(scope.container, copy.fragment, holder))
     }
 
     pub fn verify_inclusion(&self, operation: &str, epoch: Epoch, acknowledged_epoch: Epoch) {

@@ -48,6 +48,8 @@ struct Handle {
     index: usize,
     /// The start of the last call that dropped the caches.
     refresh_time: Duration,
+    /// Until this time an attached handle may use the size at the export, which began at `refresh_time`.
+    exported_size_expiry_time: Duration,
     /// The cell after the previous read.
     read_offset: usize,
 }
@@ -144,10 +146,12 @@ impl FileClient {
     async fn open_handle(&self, index: usize) -> Result<Handle> {
         let (node, refresh_time) = (self.world.files.borrow()[index].node, self.world.get_time());
         let mut file = self.tree.open_node(node, true).await?;
+        let mut exported_size_expiry_time = Duration::ZERO;
         if self.world.draw_bool(0.1) {
             file = self.tree.attach_file(file.export_handle().await?)?;
+            exported_size_expiry_time = self.world.get_time() + CACHE_LIFETIME;
         }
-        Ok(Handle { file, index, refresh_time, read_offset: 0 })
+        Ok(Handle { file, index, refresh_time, exported_size_expiry_time, read_offset: 0 })
     }
 
     async fn run_random_read(&self, handle: &mut Handle) -> Result<()> {
@@ -167,7 +171,10 @@ impl FileClient {
     }
 
     async fn read_cells(&self, handle: &Handle, range: Range<usize>) -> Result<()> {
-        let start_time = handle.refresh_time.max(self.world.get_time().saturating_sub(CACHE_LIFETIME));
+        let start_time = match self.world.get_time() {
+            now if now < handle.exported_size_expiry_time => handle.refresh_time,
+            now => handle.refresh_time.max(now.saturating_sub(CACHE_LIFETIME)),
+        };
         let mut buffer = vec![0xff; range.len() * CELL_BYTES];
         let byte_count = handle.file.read_at((range.start * CELL_BYTES) as u64, &mut buffer).await?;
         let cells = buffer[..byte_count].chunks(CELL_BYTES).map(|cell| {
