@@ -215,7 +215,7 @@ impl File {
             self.0.is_exported.store(true, Ordering::SeqCst);
         }
         self.wait_for_writes().await?;
-        let (size, reserved_bytes) = (self.refresh_size().await?, *self.0.reserved_bytes.lock().await);
+        let (size, reserved_bytes) = (self.refresh_size(Epoch::ZERO).await?, *self.0.reserved_bytes.lock().await);
         let validated_epoch = size.epoch.max(self.0.handle.validated_epoch);
         Ok(FileHandle { size: Some(size), reserved_bytes, validated_epoch, ..self.0.handle.clone() })
     }

@@ -125,15 +125,17 @@ impl File {
         if let Some(size) = self.infer_size(&data_end, end, cached, read_time).await? {
             return Ok(size);
         }
-        let mut size = self.refresh_size().await?;
+        let mut size = self.refresh_size(Epoch::ZERO).await?;
         if (size.record_epoch..=size.epoch).contains(&data_end.epoch) && size.byte_count == data_end.value {
             return Ok(size.byte_count);
         }
         let mut restart_count = 0;
         while ranges.iter().any(|range| range.start < size.byte_count) {
             match self.fetch_ranges(ranges, &ReadPosition::Epoch(size.epoch), buffer).await {
-                Err(FileError::Store(error)) if position.allows_restart(&error, restart_count) => {
-                    (size, restart_count) = (self.refresh_size().await?, restart_count + 1);
+                Err(FileError::Store(error @ Error::EpochReclaimed { horizon, .. }))
+                    if position.allows_restart(&error, restart_count) =>
+                {
+                    (size, restart_count) = (self.refresh_size(horizon).await?, restart_count + 1);
                 }
                 result => return result.and(Ok(size.byte_count)),
             }
@@ -203,10 +205,10 @@ impl File {
         result.map_err(|error| convert_data_error(data, error))
     }
 
-    /// Determines the committed size, and caches it.
-    pub(crate) async fn refresh_size(&self) -> Result<FileSize> {
+    /// Determines the committed size at an epoch of at least `minimum`, and caches it.
+    pub(crate) async fn refresh_size(&self, minimum: Epoch) -> Result<FileSize> {
         let (file_system, node, cache_token) = (&self.0.file_system, self.get_node(), self.begin_cache_update());
-        let size = file_system.find_size(node, file_system.read_record(node).await?, Epoch::ZERO).await?;
+        let size = file_system.find_size(node, file_system.read_record(node).await?, minimum).await?;
         self.store_size(cache_token, size);
         Ok(size)
     }

@@ -2,7 +2,7 @@
 //!
 //! Every commit that shortens a file puts its record. So between two epochs with the same record, the size only grows.
 
-use epochstore_client::{Epoch, ReadPosition, Versioned};
+use epochstore_client::{Epoch, Error, ReadPosition, Versioned};
 use serde::{Deserialize, Serialize};
 
 use crate::error::reject_argument;
@@ -22,11 +22,15 @@ pub(crate) struct FileSize {
 
 impl FileSystem {
     /// Returns the size at an epoch of at least `minimum`. `record` has just been read.
-    pub(crate) async fn find_size(&self, node: Node, mut record: StoredRecord, minimum: Epoch) -> Result<FileSize> {
+    pub(crate) async fn find_size(&self, node: Node, mut record: StoredRecord, mut minimum: Epoch) -> Result<FileSize> {
         let mut restart_count = 0;
         loop {
             match self.try_find_size(node, record, minimum).await {
-                Err(FileError::Store(error)) if self.get_position().allows_restart(&error, restart_count) => {
+                Err(FileError::Store(error @ Error::EpochReclaimed { horizon, .. }))
+                    if self.get_position().allows_restart(&error, restart_count) =>
+                {
+                    // The latest epoch of an idle group can stay below the horizon of another.
+                    minimum = minimum.max(horizon);
                     (record, restart_count) = (self.read_record(node).await?, restart_count + 1);
                 }
                 result => return result,
