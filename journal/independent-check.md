@@ -372,3 +372,49 @@ program's commit fail at random. The failure model's "nobody else waits" did omi
 The deduction needs a commit that was refused with `ConditionFailedError`, and a rank of its attempt that flushed and never left
 its block. The call's whole duration, less 5 s and the pauses of its own process, must be below the same 4 s. Three pairs of
 histories in `test_audit.py` check each condition from both sides.
+
+## Before the fourth release
+
+These checks follow packed index sections, distributed rebuild, device failure without a restart, and quotas. All used optimized
+builds on a loaded host. The audit's checks did not change.
+
+| check | code | size | violations |
+|---|---|---|---|
+| audit, seed 701, 8 servers, all 25 faults | `5b705b7` | 170,683 calls, 15.3 GB | 1 |
+| the same with seed 702, on a memory file system | `7af56d3` | 431,237 calls, 32.7 GB | 1 |
+| simulator | `14c8d72` | 5,780 seeds | 2 |
+| | `54d0e9a` | 6,080 seeds | 1 |
+| | `212692c` | 14,840 seeds | 6 |
+| | `77d6039` | 5,500 seeds | 0 |
+
+The 32,200 seeds are distinct: 9,120 ordinary ones, 8,360 with device faults, 5,740 with limited links and 8,980 with files. They
+lie between 900,000 and 980,000 above the first seed of their kind.
+
+Seed 701 first had 1,570 reports of an early `EpochReclaimed`, because the recorder missed a renamed log field. They vanished once
+the 95 periods of pressure were read from the same logs. Seed 702 had no pressure, so it checks the history window throughout.
+
+### Findings in the product
+
+| seed | finding | cause | fix |
+|---|---|---|---|
+| audit 701 | P6: a commit waited 4.3 s, until its own process was paused. A newer job then fenced it. | A rank had flushed, left its block by an exception and reported that. The commit still waited for its `InBlock` state. The documented 5 s are for a rank that is inside its block, so the checker was right. | `8a3a929`: a failed or unflushed rank ends the wait in all groups. |
+| audit 702 | A read-only client's `set_retention` got `OutcomeUnknown` within the redundancy. | Its connection was reset, and the denial of the retry counted as no verdict on the first attempt. | `5c66f1f`: no commit of a read-only credential is ambiguous. |
+| 500,900,179 and 500,900,985 | A server panicked. | A transfer stalled for over 5 s, and ended after the congestion window was reset. The unset base delay overflowed. | `54d0e9a` |
+| 500,901,312 | A refusal took 7.2 s, with a limit of 7 s. | The first counted `NoSpace` came after 1.6 s on a limited link, and a whole retry delay followed the last refusal within the timeout. | `212692c` limits that delay. The 7 s still have no term for a link's rate. |
+| 1,000,903,416 | A removed file kept a stripe. | A pending write committed above its object's destruction, after the horizon had removed the tombstone. | `2b5c565`: the horizon stays below that tombstone. The first version limited it when a step is applied, which would have changed the replay of existing logs. |
+| 1,000,904,725 | A file call failed with `EpochReclaimed`. | All ten restarts chose the same latest epoch of one group, which was below another's horizon. | `77d6039`: a restart uses at least that horizon. Only the seed verified it. |
+
+### Findings in the simulator's checks
+
+`35ef4b5` corrects both.
+
+| seed | report | why the check was wrong |
+|---|---|---|
+| 923,876, 500,903,584 and 1,000,904,876 | I8: a sweep deleted a referenced copy. | In each, the pool service had already deleted the container, and the group had not yet dropped its index. |
+| 1,000,903,201 | A read ended at a file size that was 7 s old. | An attached handle uses the size at the export for 1 s, as the manual says. The check now allows a state from the start of the export during that second. |
+
+### Not covered
+
+- No audit ran after the last four fixes.
+- A rank that raises an exception only after the commit has closed its group still costs the commit 5 s.
+- A read-only client's interrupted update of the pool service, as opposed to a commit, can still end as `OutcomeUnknown`.
