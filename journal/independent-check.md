@@ -418,3 +418,9 @@ the 95 periods of pressure were read from the same logs. Seed 702 had no pressur
 - No audit ran after the last four fixes.
 - A rank that raises an exception only after the commit has closed its group still costs the commit 5 s.
 - A read-only client's interrupted update of the pool service, as opposed to a commit, can still end as `OutcomeUnknown`.
+
+### Power loss with the fourth release
+
+At `f03aa1b`, eight two-core machines lost power together five times, once with the loss of two disks, and one of them once more.
+The audit with seed 703 compared 8.8 GB in 109,648 calls, and found no violation. The 10 s after each total loss were declared as
+outages, as above. Four `connect` calls failed in them, while every server was down.

@@ -19,3 +19,11 @@ features of `rustix` or `tokio`. So each compiled most of the workspace again, a
 
 No change was timed alone. A crate that depends on the union of all features would let the builds share more, but it would put
 Tokio's `test-util` into the product.
+
+## Result
+
+On 32 loaded cores, the builds of a fresh clone took 426 s, with the tools installed already. In three later runs the suites took
+155 to 225 s. No single run was both cold and complete.
+
+With the Rust tests in six parts on 2 cores each, 832 of 833 passed. `check_detects_a_skipped_sync` failed: the check reported no
+violation after 11 kills of all servers with that deliberate bug. The cause is not established, and the test is unchanged.
