@@ -148,14 +148,14 @@ mod tests {
             compute_encoding_digest::<Entry>(),
         ];
         let expected = [1043122807, 3063583958, 3063827236];
-        assert_eq!((WIRE_FORMAT_VERSION, digests), (4, expected), "{CHANGED_ENCODING_MESSAGE}");
+        assert_eq!((WIRE_FORMAT_VERSION, digests), (5, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 
     #[test]
     fn log_entries_keep_their_encoding_within_a_disk_format_version() {
         assert_eq!(
             (DISK_FORMAT_VERSION, compute_encoding_digest::<Entry>()),
-            (4, 3063827236),
+            (5, 3063827236),
             "the encoding of a log entry has changed: raise DISK_FORMAT_VERSION unless it is unreleased, and add a fixture"
         );
     }
