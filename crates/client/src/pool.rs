@@ -231,7 +231,7 @@ impl Pool {
     }
 
     pub(crate) fn start_retry_timer(&self) -> RetryTimer {
-        RetryTimer::new(self.get_session().get_options().timeout)
+        RetryTimer::for_session(self.get_session())
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::directory::STAGING_PREFIX;
 
 use epochstore_protocol::{Backoff, NAME_BYTES_MAX, draw_random_id};
+use epochstore_session::Session;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
@@ -19,28 +20,63 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 /// Exponential delays between the attempts of an operation with a timeout.
 #[derive(Clone)]
 pub struct RetryTimer {
-    start_time: Instant,
+    clock: TimerClock,
+    /// `None` until the first failure, if the timeout starts there.
+    start_time: Option<Duration>,
     timeout: Duration,
     backoff: Backoff,
 }
 
+#[derive(Clone)]
+enum TimerClock {
+    /// The time since this instant.
+    Elapsed(Instant),
+    /// The session's active time, which excludes a suspension of the process.
+    Active(Session),
+}
+
 impl RetryTimer {
-    /// Starts the timer.
+    /// Starts a timer of elapsed time.
     pub fn new(timeout: Duration) -> Self {
-        Self { start_time: Instant::now(), timeout, backoff: Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX) }
+        Self::from_clock(TimerClock::Elapsed(Instant::now()), timeout).start_timeout()
+    }
+
+    /// Returns a timer with the timeout of `session`, which starts at the first failure and excludes suspensions.
+    pub fn for_session(session: &Session) -> Self {
+        Self::from_clock(TimerClock::Active(session.clone()), session.get_options().timeout)
+    }
+
+    fn from_clock(clock: TimerClock, timeout: Duration) -> Self {
+        Self { clock, start_time: None, timeout, backoff: Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX) }
+    }
+
+    /// Makes the first attempt count towards the timeout.
+    pub(crate) fn start_timeout(self) -> Self {
+        Self { start_time: Some(self.get_time()), ..self }
+    }
+
+    fn get_time(&self) -> Duration {
+        match &self.clock {
+            TimerClock::Elapsed(origin) => origin.elapsed(),
+            TimerClock::Active(session) => session.get_active_time(),
+        }
     }
 
     pub(crate) fn has_time_for(&self, duration: Duration) -> bool {
-        self.start_time.elapsed() + duration < self.timeout
+        self.start_time.map_or(Duration::ZERO, |start_time| self.get_time() - start_time) + duration < self.timeout
     }
 
     /// Sleeps until the next attempt and returns `true`, or returns `false` if it would start after the timeout.
     pub async fn wait_for_retry(&mut self) -> bool {
+        self.start_time = self.start_time.or(Some(self.get_time()));
         let delay = self.backoff.take_delay(draw_random_id().unwrap_or_default());
         if !self.has_time_for(delay) {
             return false;
         }
-        tokio::time::sleep(delay).await;
+        match &self.clock {
+            TimerClock::Elapsed(_) => tokio::time::sleep(delay).await,
+            TimerClock::Active(session) => session.sleep_in_active_time(delay).await,
+        }
         true
     }
 }

@@ -84,7 +84,8 @@ impl<'a> View<'a> {
             ReadPosition::Epoch(epoch) => ReadEpoch::Unverified(*epoch),
             ReadPosition::Snapshot(name) => ReadEpoch::Issued(container.get_snapshot(name).await?.epoch),
         };
-        let (is_latest, timer) = (*position == ReadPosition::Latest, container.get_pool().start_retry_timer());
+        let (is_latest, timer) =
+            (*position == ReadPosition::Latest, container.get_pool().start_retry_timer().start_timeout());
         Ok(Self { container, epoch, is_latest, move_count: 0, attempt_start_time: Instant::now(), timer })
     }
 

@@ -21,7 +21,7 @@ impl FileSystem {
 
     /// Repeats `attempt`, which runs one transaction, until it has no conflict.
     pub(crate) async fn retry_conflicts<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
-        let mut timer = RetryTimer::new(self.get_container().get_pool().get_session().get_options().timeout);
+        let mut timer = RetryTimer::for_session(self.get_container().get_pool().get_session());
         loop {
             match attempt().await {
                 Err(FileError::Store(Error::ConditionFailed(_))) if timer.wait_for_retry().await => {}

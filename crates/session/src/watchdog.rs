@@ -92,6 +92,17 @@ impl Drop for Activity<'_> {
 }
 
 impl Session {
+    /// Returns a clock that advances only while this process runs and an operation of this session is active.
+    pub fn get_active_time(&self) -> Duration {
+        self.shared.watchdog.get_active_time()
+    }
+
+    /// Sleeps for `delay`, during which the active time advances.
+    pub async fn sleep_in_active_time(&self, delay: Duration) {
+        let _activity = self.begin_activity();
+        sleep(delay).await;
+    }
+
     pub(crate) fn begin_activity(&self) -> Activity<'_> {
         let watchdog = &self.shared.watchdog;
         watchdog.activity_count.fetch_add(1, Ordering::SeqCst);
