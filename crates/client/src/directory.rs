@@ -286,7 +286,7 @@ pub(crate) async fn list_arrays(view: &mut View<'_>, prefix: &str) -> Result<Vec
 async fn list_arrays_of_dkeys(view: &mut View<'_>, dkeys: Range<u8>, prefix: &str) -> Result<Vec<Array>> {
     let container = view.container;
     let groups = dkeys.clone().map(|dkey| container.locate_dkey(DIRECTORY_OBJECT, &[dkey])).collect();
-    view.fix_epoch(groups).await?;
+    view.fix_epoch(groups, Some(DIRECTORY_OBJECT)).await?;
     let mut akeys = Vec::new();
     for dkey in dkeys {
         akeys.extend(

@@ -134,7 +134,7 @@ async fn build_record_puts(object: &Object, epoch: Epoch) -> Result<Vec<WriteOpe
 }
 
 async fn compute_differences(view: &mut View<'_>, base: Epoch, base_arrays: &[Array]) -> Result<Vec<Difference>> {
-    view.fix_epoch(view.container.get_pool().list_groups()).await?;
+    view.fix_epoch(view.container.get_pool().list_groups(), None).await?;
     if base > view.get_epoch() {
         let target = view.get_epoch();
         return Err(Error::InvalidArgument(format!("diff needs base={base} at or below target={target}; swap them")));

@@ -1,9 +1,9 @@
 //! Evaluates all queries of one read at one epoch.
 //!
 //! A read of the latest state has no epoch until its first queries run. A single query lets its leader choose. Several
-//! queries first ask their groups for their last epochs and use the maximum. Later queries keep that epoch.
+//! queries first ask their groups for the epochs of their latest states and use the maximum. Later queries keep that epoch.
 
-use epochstore_protocol::{Epoch, GroupId, GroupReply, GroupRequest, Query, QueryResult, ReadEpoch};
+use epochstore_protocol::{Epoch, GroupId, GroupReply, GroupRequest, ObjectId, Query, QueryResult, ReadEpoch};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -107,13 +107,17 @@ impl<'a> View<'a> {
         self.epoch = ReadEpoch::Issued(epoch);
     }
 
-    /// Chooses the epoch of a latest read that is going to query `groups`, unless it has one.
-    pub(crate) async fn fix_epoch(&mut self, mut groups: Vec<GroupId>) -> Result<()> {
+    /// Chooses the epoch of a latest read that is going to query `groups`, unless it has one. `object` is the only
+    /// object that it reads, if there is just one.
+    pub(crate) async fn fix_epoch(&mut self, mut groups: Vec<GroupId>, object: Option<ObjectId>) -> Result<()> {
         if let ReadEpoch::Latest { minimum } = self.epoch {
             groups.sort_unstable();
             groups.dedup();
-            let last_epoch = self.container.get_pool().find_highest_epoch(&groups, GroupRequest::GetLastEpoch).await?;
-            self.epoch = ReadEpoch::Issued(last_epoch.max(minimum));
+            let (container, latest) = (self.container, ReadEpoch::Latest { minimum: Epoch::ZERO });
+            let requests =
+                groups.into_iter().map(|group| send_query(container, group, latest, Query::EpochOnly(object)));
+            let replies = run_requests(requests.collect()).await?;
+            self.epoch = ReadEpoch::Issued(replies.iter().flatten().map(|reply| reply.epoch).fold(minimum, Epoch::max));
         }
         Ok(())
     }
@@ -124,7 +128,7 @@ impl<'a> View<'a> {
         queries: Vec<(GroupId, Query)>,
     ) -> Result<Vec<Option<QueryResult>>> {
         if queries.len() > 1 {
-            self.fix_epoch(queries.iter().map(|(group, _)| *group).collect()).await?;
+            self.fix_epoch(queries.iter().map(|(group, _)| *group).collect(), find_only_object(&queries)).await?;
         }
         let (container, epoch) = (self.container, self.epoch);
         let requests = queries.into_iter().map(|(group, query)| send_query(container, group, epoch, query)).collect();
@@ -180,6 +184,20 @@ impl<'a> View<'a> {
             _ => Err(error),
         }
     }
+}
+
+/// Returns the object that `queries` read, or `None` if they read several.
+fn find_only_object(queries: &[(GroupId, Query)]) -> Option<ObjectId> {
+    let intersect = |left: Option<ObjectId>, right| left.filter(|_| left == right);
+    let objects = queries.iter().map(|(_, query)| match query {
+        Query::Extents { object, .. } | Query::ListKeys { object, .. } | Query::ListChunks { object, .. } => {
+            Some(*object)
+        }
+        Query::Values(keys) => keys.iter().map(|key| Some(key.object)).reduce(intersect)?,
+        Query::Changes { .. } => None,
+        Query::EpochOnly(object) => *object,
+    });
+    objects.reduce(intersect)?
 }
 
 async fn send_query(

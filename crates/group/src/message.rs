@@ -118,9 +118,17 @@ pub(crate) enum TransactionMessage {
     /// The participant has applied the commit.
     Resolved(CommitId),
     /// Participant to coordinator. Answered by `Resolve`, or by `Undecided` if the demand allows it.
-    Inquire { id: CommitId, demand: Demand },
-    /// The commit will be aborted or get an epoch above `closed`.
-    Undecided { id: CommitId, closed: Epoch },
+    Inquire { id: CommitId, demand: Demand, round: InquiryRound },
+    /// The commit will be aborted or get an epoch above `closed`. It was undecided when the inquiry of `round` arrived.
+    Undecided { id: CommitId, closed: Epoch, round: InquiryRound },
+}
+
+/// Tells a participant which of its reads arrived before an inquiry was sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct InquiryRound {
+    /// That of the sending leader.
+    pub configuration: ConfigurationId,
+    pub number: u64,
 }
 
 /// What a participant needs from the coordinator of an undecided commit.
@@ -147,7 +155,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [1043122807, 3063583958, 3063827236];
+        let expected = [1428588676, 3973960121, 3063827236];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (5, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 

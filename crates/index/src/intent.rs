@@ -44,6 +44,7 @@ impl Intent {
 /// A superset of what a query reads.
 pub enum QueryScope<'a> {
     Container,
+    Object(ObjectId),
     /// The bounding box in each chunk of an object.
     Regions(ObjectId, BTreeMap<u64, Bounds>),
     Chunks(ObjectId),
@@ -64,7 +65,8 @@ impl<'a> QueryScope<'a> {
             Query::Values(keys) => Self::Keys(keys.iter().collect()),
             Query::ListKeys { object, dkey_prefix, .. } => Self::DkeyPrefix(*object, dkey_prefix),
             Query::ListChunks { object, .. } => Self::Chunks(*object),
-            Query::Changes { .. } => Self::Container,
+            Query::EpochOnly(Some(object)) => Self::Object(*object),
+            Query::Changes { .. } | Query::EpochOnly(None) => Self::Container,
         }
     }
 
@@ -95,14 +97,14 @@ impl<'a> QueryScope<'a> {
                 *own_object == object
                     && regions.any(|region| chunks.get(&region.chunk).is_some_and(|own| own.overlaps(&region.bounds.0)))
             }
-            Self::Container | Self::Chunks(_) => self.overlaps_object(object),
+            Self::Container | Self::Object(_) | Self::Chunks(_) => self.overlaps_object(object),
             Self::Keys(_) | Self::DkeyPrefix(..) => false,
         }
     }
 
     fn overlaps_dkey(&self, object: ObjectId, dkey: &[u8]) -> bool {
         match self {
-            Self::Container => true,
+            Self::Container | Self::Object(_) => self.overlaps_object(object),
             Self::Keys(keys) => keys.iter().any(|key| key.object == object && key.dkey == dkey),
             Self::DkeyPrefix(own_object, prefix) => *own_object == object && dkey.starts_with(prefix),
             Self::Regions(..) | Self::Chunks(_) => false,
@@ -113,9 +115,10 @@ impl<'a> QueryScope<'a> {
         match self {
             Self::Container => true,
             Self::Keys(keys) => keys.iter().any(|key| key.object == object),
-            Self::Regions(own_object, _) | Self::Chunks(own_object) | Self::DkeyPrefix(own_object, _) => {
-                *own_object == object
-            }
+            Self::Object(own_object)
+            | Self::Regions(own_object, _)
+            | Self::Chunks(own_object)
+            | Self::DkeyPrefix(own_object, _) => *own_object == object,
         }
     }
 }

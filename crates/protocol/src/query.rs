@@ -11,7 +11,8 @@ pub const RESULT_ENTRY_COUNT_MAX: usize = 65_536;
 /// The epoch at which a leader answers a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadEpoch {
-    /// The group's last epoch, after the leader has confirmed that it still leads, or `minimum` if that is higher.
+    /// The group's last epoch, or `minimum` if that is higher. The leader first confirms that it still leads, and
+    /// applies the decided cross-group commits that overlap the query.
     Latest {
         /// An epoch that a server issued.
         minimum: Epoch,
@@ -60,6 +61,9 @@ pub enum Query {
         /// The `cursor` of the previous result.
         cursor: Option<Bytes>,
     },
+    /// Reads nothing, but gets the epoch that a read of all of an object, or of the container, would get. Answered by
+    /// [`QueryResult::Empty`].
+    EpochOnly(Option<ObjectId>),
 }
 
 /// A part of an extent that no later write or punch hides.
@@ -126,4 +130,6 @@ pub enum QueryResult {
         /// Present if another page follows.
         cursor: Option<Bytes>,
     },
+    /// The query has no result.
+    Empty,
 }

@@ -16,7 +16,7 @@ use super::quota::sum_stored_bytes;
 use super::{Leader, TRANSACTION_RETRY_INTERVAL, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry, LoggedPart};
-use crate::message::{Demand, TransactionMessage};
+use crate::message::{Demand, InquiryRound, TransactionMessage};
 use crate::state::are_receipts_valid;
 
 /// Upper bound of the commits that wait for votes.
@@ -33,6 +33,14 @@ pub(super) struct Coordinator {
     /// Decisions that every participant has applied. They are dropped in one entry at the next check.
     finished: Vec<CommitId>,
     last_attempt: u64,
+}
+
+/// A participant's question about the commit `id`.
+#[derive(Clone, Copy)]
+pub(super) struct Inquiry {
+    pub participant: GroupId,
+    pub id: CommitId,
+    pub round: InquiryRound,
 }
 
 /// A commit that waits for votes.
@@ -240,42 +248,41 @@ impl Leader {
         }
     }
 
-    pub(super) fn handle_inquiry(&mut self, participant: GroupId, id: CommitId, demand: Demand, context: &mut Context) {
-        let state = &self.replica.state;
+    pub(super) fn handle_inquiry(&mut self, inquiry: Inquiry, demand: Demand, context: &mut Context) {
+        let (id, state) = (inquiry.id, &self.replica.state);
         let entry = match (state.get_outcome(id, &context.options), demand) {
             (Some(Err(Error::Expired { .. })), _) | (None, Demand::Abort) => Entry::Abort { id, error: Error::Aborted },
+            (Some(_), _) => return self.send_verdict(inquiry, context),
             (None, Demand::Close(epoch)) if epoch > state.last_epoch => Entry::Close(epoch),
-            _ => return self.send_verdict(participant, id, context),
+            // A successor may have decided the commit.
+            (None, _) => {
+                let waiter = Waiter::Inquiry { inquiry, is_abort: false };
+                return self.log.request_confirmation(waiter, context.now.monotonic);
+            }
         };
         let is_abort = matches!(entry, Entry::Abort { .. });
         context.count_rare_event(if is_abort { "abort logged for an inquiry" } else { "close logged for an inquiry" });
-        self.append_entry(entry, Waiter::Inquiry { participant, id, is_abort }, context);
+        self.append_entry(entry, Waiter::Inquiry { inquiry, is_abort }, context);
     }
 
-    /// Continues an inquiry whose `Abort` or `Close` entry is applied.
-    pub(super) fn continue_inquiry(
-        &mut self,
-        participant: GroupId,
-        id: CommitId,
-        is_abort: bool,
-        context: &mut Context,
-    ) {
-        if is_abort {
-            self.send_verdict(participant, id, context);
+    /// Continues an inquiry whose `Abort` or `Close` entry is applied, or for which leadership is confirmed.
+    pub(super) fn continue_inquiry(&mut self, inquiry: Inquiry, is_abort: bool, context: &mut Context) {
+        if is_abort || self.replica.state.get_outcome(inquiry.id, &context.options).is_none() {
+            self.send_verdict(inquiry, context);
         } else {
-            self.handle_inquiry(participant, id, Demand::Close(Epoch::ZERO), context);
+            self.handle_inquiry(inquiry, Demand::Close(Epoch::ZERO), context);
         }
     }
 
     /// A commit whose decision is gone is applied by all its participants. Whoever still asks has no part in it, or
     /// is a deposed leader that can no longer log the answer, so an abort is the right answer.
-    fn send_verdict(&self, participant: GroupId, id: CommitId, context: &mut Context) {
+    fn send_verdict(&self, Inquiry { participant, id, round }: Inquiry, context: &mut Context) {
         let state = &self.replica.state;
         let message = if state.decisions.contains_key(&id) || state.outcomes.get_outcome(id).is_some() {
             let decision = state.decisions.get(&id).filter(|decision| decision.participants.contains(&participant));
             TransactionMessage::Resolve { id, decision: decision.map(|decision| decision.epoch) }
         } else {
-            TransactionMessage::Undecided { id, closed: state.last_epoch }
+            TransactionMessage::Undecided { id, closed: state.last_epoch, round }
         };
         send_transaction(self.group, participant, message, context);
     }

@@ -25,7 +25,7 @@ use epochstore_protocol::{
 
 use self::admission::Allowances;
 use self::backfill::Backfill;
-use self::coordinator::Coordinator;
+use self::coordinator::{Coordinator, Inquiry};
 use self::expiry::ExpirySchedule;
 use self::log::ReplicatedLog;
 use self::participant::Participant;
@@ -91,10 +91,9 @@ enum Waiter {
         id: CommitId,
         coordinator: Option<GroupId>,
     },
-    /// A participant's `Inquire`, for which an `Abort` or else a `Close` was logged.
+    /// A participant's `Inquire`, for which an `Abort` or a `Close` was logged, or a confirmation requested.
     Inquiry {
-        participant: GroupId,
-        id: CommitId,
+        inquiry: Inquiry,
         is_abort: bool,
     },
     /// A read whose epoch the entry closes.
@@ -215,8 +214,10 @@ impl Leader {
             }
             TransactionMessage::Resolve { id, decision } => self.handle_resolve(source, id, decision, context),
             TransactionMessage::Resolved(id) => self.handle_resolved(source, id, context),
-            TransactionMessage::Inquire { id, demand } => self.handle_inquiry(source, id, demand, context),
-            TransactionMessage::Undecided { id, closed } => self.handle_undecided(id, closed),
+            TransactionMessage::Inquire { id, demand, round } => {
+                self.handle_inquiry(Inquiry { participant: source, id, round }, demand, context)
+            }
+            TransactionMessage::Undecided { id, closed, round } => self.handle_undecided(id, closed, round),
         }
     }
 
@@ -253,6 +254,7 @@ impl Leader {
             self.continue_waiter(waiter, Outcome::Done, context);
         }
         self.retry_unblocked_reads(context);
+        self.send_inquiry_round(context);
         self.check_retention(context);
         self.log.flush(&mut self.replica, context);
         if self.transaction_deadline.is_none() && !(self.coordinator.is_idle() && self.participant.is_idle()) {
@@ -356,12 +358,9 @@ impl Leader {
                 send_transaction(self.group, coordinator, TransactionMessage::Vote { attempt, id, proposal }, context);
             }
             Waiter::Resolution { id, coordinator } => self.finish_resolution(id, coordinator, context),
-            Waiter::Inquiry { participant, id, is_abort } => self.continue_inquiry(participant, id, is_abort, context),
+            Waiter::Inquiry { inquiry, is_abort } => self.continue_inquiry(inquiry, is_abort, context),
             Waiter::Read(read) => self.evaluate_read(read, context),
-            Waiter::LatestRead(mut read) => {
-                read.epoch = read.epoch.max(self.replica.state.last_epoch);
-                self.evaluate_read(read, context);
-            }
+            Waiter::LatestRead(read) => self.await_decided_intents(read, context),
             Waiter::LastEpoch { token, minimum } => {
                 context.send_reply(token, Ok(GroupReply::Epoch(minimum.max(self.replica.state.last_epoch))));
             }

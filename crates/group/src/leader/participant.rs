@@ -3,6 +3,9 @@
 //! An intent excludes nobody. A read that overlaps one asks its coordinator, which returns the decision or closes the
 //! read's epoch, so a read waits for servers only. A decision always goes through this group's log before anything
 //! relies on it, because a deposed leader can be told "abort" about a commit that its successor has applied.
+//!
+//! Another group may already show a commit that is still an intent here. So a latest read gets its epoch only after each
+//! overlapping intent is resolved, or reported as undecided in answer to an inquiry that was sent after the read arrived.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +17,7 @@ use super::reads::Read;
 use super::{Leader, TRANSACTION_WAIT_TIMEOUT, Waiter, send_transaction};
 use crate::context::Context;
 use crate::entry::{CommitHeader, Entry};
-use crate::message::{Demand, TransactionMessage};
+use crate::message::{Demand, InquiryRound, TransactionMessage};
 
 /// How long an intent may block a conditional write or a rollback. A live commit normally ends well within this.
 const BLOCKING_INTENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -27,6 +30,9 @@ pub(super) struct Participant {
     watches: BTreeMap<CommitId, IntentWatch>,
     blocked_reads: Vec<BlockedRead>,
     is_recheck_due: bool,
+    /// The number of the last round of inquiries.
+    round: u64,
+    is_round_due: bool,
 }
 
 struct IntentWatch {
@@ -35,6 +41,9 @@ struct IntentWatch {
     closed: Epoch,
     /// The highest epoch that the coordinator was asked to close.
     requested: Epoch,
+    /// The highest round whose answer a latest read needs.
+    required_round: u64,
+    answered_round: u64,
     abort_time: Duration,
     send_time: Option<Duration>,
 }
@@ -43,6 +52,8 @@ struct BlockedRead {
     read: Box<Read>,
     /// Later intents have higher proposals than the read's epoch, so this list only shrinks.
     intents: Vec<CommitId>,
+    /// The round that a latest read waits for before it gets its epoch.
+    round: Option<u64>,
     deadline: Duration,
 }
 
@@ -57,11 +68,15 @@ impl Participant {
 }
 
 impl IntentWatch {
-    fn send_inquiry(&mut self, group: GroupId, id: CommitId, context: &mut Context) {
+    fn has_unanswered_read(&self) -> bool {
+        self.requested > self.closed || self.required_round > self.answered_round
+    }
+
+    fn send_inquiry(&mut self, group: GroupId, id: CommitId, round: InquiryRound, context: &mut Context) {
         let now = context.now.monotonic;
         self.send_time = Some(now);
         let demand = if now >= self.abort_time { Demand::Abort } else { Demand::Close(self.requested) };
-        send_transaction(group, self.coordinator, TransactionMessage::Inquire { id, demand }, context);
+        send_transaction(group, self.coordinator, TransactionMessage::Inquire { id, demand, round }, context);
     }
 }
 
@@ -108,9 +123,14 @@ impl Leader {
         }
     }
 
-    pub(super) fn handle_undecided(&mut self, id: CommitId, closed: Epoch) {
+    pub(super) fn handle_undecided(&mut self, id: CommitId, closed: Epoch, round: InquiryRound) {
         if let Some(watch) = self.participant.watches.get_mut(&id) {
             watch.closed = watch.closed.max(closed);
+            if round.configuration == self.replica.configuration.id {
+                watch.answered_round = watch.answered_round.max(round.number);
+            }
+            // An answered inquiry must not delay the request for an abort.
+            watch.send_time = watch.send_time.filter(|_| watch.has_unanswered_read());
             self.participant.is_recheck_due = true;
         }
     }
@@ -132,6 +152,8 @@ impl Leader {
                 coordinator: intent.coordinator,
                 closed: intent.proposal,
                 requested: intent.proposal,
+                required_round: 0,
+                answered_round: 0,
                 abort_time: context.now.monotonic + context.options.intent_timeout,
                 send_time: None,
             });
@@ -147,26 +169,67 @@ impl Leader {
         }
     }
 
+    fn get_inquiry_round(&self) -> InquiryRound {
+        InquiryRound { configuration: self.replica.configuration.id, number: self.participant.round }
+    }
+
+    /// Evaluates the latest `read` once each overlapping intent is resolved, or is known to be still undecided.
+    pub(super) fn await_decided_intents(&mut self, read: Box<Read>, context: &mut Context) {
+        let intents = self.replica.state.index.find_overlapping_intents(read.container, &read.query, Epoch::MAX);
+        if intents.is_empty() {
+            return self.evaluate_latest_read(read, context);
+        }
+        let round = self.participant.round + 1;
+        for id in &intents {
+            if let Some(watch) = self.participant.watches.get_mut(id) {
+                watch.required_round = round;
+            }
+        }
+        self.participant.is_round_due = true;
+        self.block_read(read, intents, Some(round), context);
+    }
+
+    /// Sends one inquiry per intent for all new latest reads.
+    pub(super) fn send_inquiry_round(&mut self, context: &mut Context) {
+        if !std::mem::take(&mut self.participant.is_round_due) {
+            return;
+        }
+        self.participant.round += 1;
+        let round = self.get_inquiry_round();
+        for (id, watch) in &mut self.participant.watches {
+            if watch.required_round == round.number {
+                watch.send_inquiry(self.group, *id, round, context);
+            }
+        }
+    }
+
     /// Answers `read` once each of `intents` is resolved, or is known to commit above the read's epoch.
     pub(super) fn await_intents(&mut self, read: Box<Read>, mut intents: Vec<CommitId>, context: &mut Context) {
+        let round = self.get_inquiry_round();
         intents.retain(|id| {
             let watch = self.participant.watches.get_mut(id).filter(|watch| watch.closed < read.epoch);
             let Some(watch) = watch else { return false };
             if watch.requested < read.epoch {
                 watch.requested = read.epoch;
-                watch.send_inquiry(self.group, *id, context);
+                watch.send_inquiry(self.group, *id, round, context);
             }
             true
         });
         if intents.is_empty() {
             self.answer_read(&read, context);
-        } else if self.participant.blocked_reads.len() >= BLOCKED_READ_COUNT_MAX {
+        } else {
+            self.block_read(read, intents, None, context);
+        }
+    }
+
+    fn block_read(&mut self, read: Box<Read>, intents: Vec<CommitId>, round: Option<u64>, context: &mut Context) {
+        if self.participant.blocked_reads.len() >= BLOCKED_READ_COUNT_MAX {
             let reason = format!("{BLOCKED_READ_COUNT_MAX} reads are waiting for cross-group commits");
             context.send_not_ready(read.token, self.group, reason);
         } else {
             context.count_rare_event("read blocked by an intent");
             let deadline = context.now.monotonic + TRANSACTION_WAIT_TIMEOUT;
-            self.participant.blocked_reads.push(BlockedRead { read, intents, deadline });
+            self.participant.blocked_reads.push(BlockedRead { read, intents, round, deadline });
         }
     }
 
@@ -176,22 +239,29 @@ impl Leader {
         }
         let Participant { watches, blocked_reads, .. } = &mut self.participant;
         let is_unblocked = |blocked: &mut BlockedRead| {
-            blocked.intents.retain(|id| watches.get(id).is_some_and(|watch| watch.closed < blocked.read.epoch));
+            let is_blocking = |watch: &IntentWatch| match blocked.round {
+                Some(round) => watch.answered_round < round,
+                None => watch.closed < blocked.read.epoch,
+            };
+            blocked.intents.retain(|id| watches.get(id).is_some_and(is_blocking));
             blocked.intents.is_empty()
         };
         for blocked in blocked_reads.extract_if(.., is_unblocked).collect::<Vec<_>>() {
-            self.answer_read(&blocked.read, context);
+            match blocked.round {
+                Some(_) => self.evaluate_latest_read(blocked.read, context),
+                None => self.answer_read(&blocked.read, context),
+            }
         }
     }
 
     pub(super) fn check_intents(&mut self, retry_interval: Duration, context: &mut Context) {
-        let now = context.now.monotonic;
+        let (now, round) = (context.now.monotonic, self.get_inquiry_round());
         let Participant { watches, blocked_reads, .. } = &mut self.participant;
         for (id, watch) in watches.iter_mut() {
-            let is_answer_needed = now >= watch.abort_time || watch.requested > watch.closed;
+            let is_answer_needed = now >= watch.abort_time || watch.has_unanswered_read();
             let is_retry_due = watch.send_time.is_none_or(|time| now >= time + retry_interval);
             if is_answer_needed && is_retry_due {
-                watch.send_inquiry(self.group, *id, context);
+                watch.send_inquiry(self.group, *id, round, context);
             }
         }
         for blocked in blocked_reads.extract_if(.., |blocked| blocked.deadline <= now) {

@@ -19,8 +19,8 @@ const UNVERIFIED_EPOCH_LEAD_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Read {
     pub token: u64,
     pub epoch: Epoch,
-    container: ContainerId,
-    query: Query,
+    pub container: ContainerId,
+    pub query: Query,
 }
 
 impl Leader {
@@ -64,6 +64,12 @@ impl Leader {
 
     fn is_closed(&self, epoch: Epoch, context: &Context) -> bool {
         epoch <= self.replica.state.last_epoch || context.options.has_fault(InjectedFault::SkipClose)
+    }
+
+    /// Continues a latest read once every overlapping commit that was decided before its arrival is applied.
+    pub(super) fn evaluate_latest_read(&mut self, mut read: Box<Read>, context: &mut Context) {
+        read.epoch = read.epoch.max(self.replica.state.last_epoch);
+        self.evaluate_read(read, context);
     }
 
     /// Continues a read whose epoch is closed.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use epochstore_protocol::{Commit, Epoch, Error, GroupId, Mutation, ReadEpoch, Value, ValueData};
-use epochstore_simulator::Cluster;
+use epochstore_protocol::{Commit, Epoch, Error, GroupId, GroupRequest, Mutation, Query, ReadEpoch, Value, ValueData};
+use epochstore_simulator::{CONTAINER, Cluster};
 
 use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, get_epoch, invalidate_receipt};
 
@@ -203,5 +203,27 @@ fn every_group_closes_the_epochs_of_all_writes_of_a_commit() {
     for group in [FIRST, SECOND] {
         assert_eq!(cluster.read(group, LATEST), Ok(Some((epoch.add_ticks(1), 2))));
         assert_eq!(cluster.read(group, ReadEpoch::Issued(epoch)), Ok(Some((epoch, 1))));
+    }
+}
+
+#[test]
+fn a_latest_read_sees_a_commit_that_another_group_has_shown() {
+    let queries = [Query::Values(vec![KEY]), Query::EpochOnly(Some(KEY.object)), Query::EpochOnly(None)];
+    for query in queries {
+        let mut cluster = Cluster::start(1);
+        let link = (cluster.get_leader(FIRST), cluster.get_leader(SECOND));
+        let commit = cluster.build_commit(&[FIRST, SECOND], 1);
+        cluster.submit_commit(&commit);
+        cluster.run_until(|cluster| cluster.get_view(SECOND).unwrap().index.get_intent(commit.id).is_some());
+        // Loses the decision, but not the record that precedes it.
+        cluster.get_server(link.0).disk_delay = Duration::from_millis(50);
+        cluster.run_for(Duration::from_millis(20));
+        cluster.cut_links.insert(link);
+        cluster.run_until(|cluster| cluster.get_view(FIRST).unwrap().index.has_value(CONTAINER, &KEY));
+        cluster.cut_links.clear();
+        let (epoch, _) = cluster.read(FIRST, LATEST).unwrap().unwrap();
+        assert!(cluster.get_view(SECOND).unwrap().index.get_intent(commit.id).is_some());
+        let request = GroupRequest::Read { container: CONTAINER, epoch: LATEST, query };
+        assert_eq!(cluster.call_group(SECOND, request).map(get_epoch), Ok(epoch));
     }
 }

@@ -1,0 +1,23 @@
+# A latest read saw half of a cross-group commit
+
+**Found by** a model, as a tester.
+
+**Symptom.** During a rename, one thread found a file under neither name. Ranks that created one directory at once got `ENOENT`.
+
+**Cause.** A participant answered a latest read at its own last epoch, which is below the epoch of a commit that it still holds as an
+intent, although other groups already showed that commit. `GetLastEpoch`, from which a read of several groups took its epoch, ignored
+intents too.
+
+**Fix.** A latest read sends a new inquiry about each overlapping intent, and takes the group's last epoch only after the answers.
+Inquiries carry the leader's configuration and a round number, so a delayed answer does not count. The coordinator confirms its
+leadership before it answers "undecided". A read of several groups takes its epoch from latest reads with the new `Query::EpochOnly`,
+which overlaps the intents of the object that it is going to read.
+
+**Rejected.** The client's seen epoch as the minimum helps only that process. A container in `GetLastEpoch` would make a read wait for
+the coordinators of all other arrays.
+
+**Cost.** A latest read that overlaps an intent takes a round trip to the coordinator and a probe round there, and is unavailable while
+that group is. The wire format changes.
+
+**Tests.** `a_latest_read_sees_a_commit_that_another_group_has_shown`, and the cases `rename_observed_half_applied`,
+`cross_group_write_observed_half_applied`, `concurrent_makedirs_not_found` and `mpiio_concurrent_directory_creation`.
