@@ -111,8 +111,12 @@ fn load_or_build_index(
 }
 
 fn fill_server(directory: PathBuf, placement: &Placement, indexes: &BTreeMap<GroupId, GroupIndex>) -> Result<()> {
-    let (target, replicas) =
-        Target::open(TargetOptions { directory, pool: placement.get_map().parameters.pool, capacity_bytes: None })?;
+    let (target, replicas) = Target::open(TargetOptions {
+        directory,
+        pool: placement.get_map().parameters.pool,
+        server_address: None,
+        capacity_bytes: None,
+    })?;
     for replica in replicas {
         let image = DecodedReplica::new(&replica).replace_index(indexes[&replica.key.group].clone())?;
         let (sender, receiver) = std::sync::mpsc::channel();

@@ -23,6 +23,11 @@ impl DecodedReplica {
         Self { key: recovered.key, result: Replica::recover(recovered, &HostOptions::new(instance, 0, 1)) }
     }
 
+    /// Returns the servers that have a replica under the same configuration, or none if this one is invalid.
+    pub fn list_replica_servers(&self) -> &[ServerInstance] {
+        self.result.as_ref().map_or(&[], |replica| &replica.configuration.replicas)
+    }
+
     /// Returns this replica's image with `index` instead of its own. Benchmarks build large states with it.
     pub fn replace_index(self, index: GroupIndex) -> Result<Rope> {
         let mut replica = self.result?;

@@ -14,11 +14,14 @@ use epochstore_protocol::{Error, Result};
 use tokio::sync::watch;
 
 use crate::files::{
-    convert_io_error, encode_file, is_out_of_space, probe_directory, read_records, replace_file, run_in_background,
-    sync_parent,
+    PROBE_FILE_NAME, convert_io_error, encode_file, get_spare_path, is_out_of_space, probe_directory, read_records,
+    remove_file, replace_file, run_in_background, sync_parent,
 };
 
 const MOVE_COUNT_FILE_NAME: &str = "move-count";
+/// The files of a node, each of which can have a spare. Other entries are never read, copied or deleted. `identity` is
+/// last, because a start prefers a directory that has it.
+const FILE_NAMES: &[&str] = &["raft-log", "disk-probe", PROBE_FILE_NAME, MOVE_COUNT_FILE_NAME, "identity"];
 
 #[derive(Clone)]
 pub(crate) struct DirectoryLocation {
@@ -63,6 +66,7 @@ impl NodeDirectory {
 
     /// Durably replaces the file `name` with the result of `encode_contents` for the directory's id.
     pub async fn replace_file(&self, name: &'static str, encode_contents: impl Fn(u64) -> Vec<u8>) -> Result<()> {
+        debug_assert!(FILE_NAMES.contains(&name), "FILE_NAMES lacks {name}");
         let mut locations = self.location.subscribe();
         loop {
             let DirectoryLocation { path, directory_id } = locations.borrow_and_update().clone();
@@ -85,9 +89,7 @@ impl NodeDirectory {
     pub async fn move_files(&self, path: &Path, directory_id: u64, files: Vec<(&'static str, Vec<u8>)>) -> Result<()> {
         let (directory, move_count) = (self.clone(), self.last_move_count.fetch_add(1, Ordering::Relaxed) + 1);
         let write_files = move |path: &Path| {
-            if path.try_exists()? {
-                fs::remove_dir_all(path)?;
-            }
+            remove_node_files(path)?;
             create_directory(path)?;
             sync_parent(path)?;
             replace_file(&path.join(MOVE_COUNT_FILE_NAME), &encode_file(&move_count), 0)?;
@@ -110,4 +112,62 @@ pub(crate) fn read_move_count(path: &Path) -> Result<u64> {
 
 fn create_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Returns the paths of all files that a node can have in `directory`.
+pub(crate) fn iter_file_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    FILE_NAMES.iter().map(|name| directory.join(name)).flat_map(|path| [get_spare_path(&path), path])
+}
+
+/// Returns whether `directory` has a file of a pool node, other than a spare.
+pub fn has_node_files(directory: &Path) -> bool {
+    FILE_NAMES.iter().any(|name| directory.join(name).exists())
+}
+
+/// Returns an entry of `directory` that no pool node has created, or `directory` itself if it is a file.
+pub fn find_foreign_entry(directory: &Path) -> Option<PathBuf> {
+    if directory.is_file() {
+        return Some(directory.to_owned());
+    }
+    let mut paths = fs::read_dir(directory).ok()?.map_while(Result::ok).map(|entry| entry.path());
+    paths.find(|path| iter_file_paths(directory).all(|known_path| known_path != *path))
+}
+
+/// Deletes a pool node's files in `directory`, and then the directory if it exists and has no other entry.
+pub fn remove_node_files(directory: &Path) -> io::Result<()> {
+    iter_file_paths(directory).try_for_each(|path| remove_file(&path))?;
+    // A directory without a node's files has no effect.
+    let _ = fs::remove_dir(directory);
+    Ok(())
+}
+
+/// Durably replaces a pool node's files in `destination` with those in `source`.
+pub fn copy_node_files(source: &Path, destination: &Path) -> io::Result<()> {
+    remove_node_files(destination)?;
+    create_directory(destination)?;
+    sync_parent(destination)?;
+    FILE_NAMES.iter().try_for_each(|name| match fs::read(source.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        contents => replace_file(&destination.join(name), &contents?, 0).map(drop),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn foreign_entries_are_neither_copied_nor_deleted() {
+        let root = tempfile::tempdir().unwrap();
+        let [source, destination] = ["source", "destination"].map(|name| root.path().join(name));
+        create_directory(&source).unwrap();
+        replace_file(&source.join("identity"), b"contents", 0).unwrap();
+        assert_eq!(find_foreign_entry(&source), None);
+        fs::write(source.join("pool.toml"), "key").unwrap();
+        copy_node_files(&source, &destination).unwrap();
+        assert_eq!(fs::read(destination.join("identity")).unwrap(), b"contents");
+        [&source, &destination].into_iter().for_each(|directory| remove_node_files(directory).unwrap());
+        assert_eq!(find_foreign_entry(&source), Some(source.join("pool.toml")));
+        assert!(!has_node_files(&source) && !destination.exists());
+    }
 }

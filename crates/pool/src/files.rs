@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use epochstore_protocol::{Error, Result, compute_crc32c, decode, encode, retry_on_resource_exhaustion};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -14,9 +14,11 @@ use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::directory::iter_file_paths;
+
 /// The last disk format version that changed these files. The superblock has the version of the whole directory.
 const FILE_FORMAT_VERSION: u16 = 1;
-const PROBE_FILE_NAME: &str = "failure-probe";
+pub(crate) const PROBE_FILE_NAME: &str = "failure-probe";
 
 pub(crate) fn append_record(buffer: &mut Vec<u8>, value: &impl Serialize) {
     let bytes = encode(value);
@@ -64,17 +66,12 @@ pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     Ok(records)
 }
 
-/// Fails if a file in `directory` cannot be read. The directory need not exist.
+/// Fails if one of a node's files in `directory` cannot be read. The directory need not exist.
 pub(crate) fn check_readability(directory: &Path) -> Result<()> {
-    let entries = match retry_on_resource_exhaustion(|| fs::read_dir(directory)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        result => result.map_err(|error| convert_io_error(directory, error))?,
-    };
-    for entry in entries {
-        let path = entry.map_err(|error| convert_io_error(directory, error))?.path();
-        retry_on_resource_exhaustion(|| fs::read(&path)).map_err(|error| convert_io_error(&path, error))?;
-    }
-    Ok(())
+    iter_file_paths(directory).try_for_each(|path| match retry_on_resource_exhaustion(|| fs::read(&path)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(convert_io_error(&path, error)),
+        _ => Ok(()),
+    })
 }
 
 /// Fails if the device under a pool node's `directory` fails reads or durable writes. A full one does not. This blocks.
@@ -99,12 +96,16 @@ pub(crate) fn preallocate_file(file: &File, length: u64) -> io::Result<u64> {
     }
 }
 
+pub(crate) fn get_spare_path(path: &Path) -> PathBuf {
+    path.with_extension("spare")
+}
+
 /// Replaces `path` atomically and durably, with `extra_bytes` of zeros at its end if they fit. Returns the open file.
 ///
 /// The contents overwrite a spare file, which is then exchanged with the current one. A replacement therefore needs
 /// no new blocks, and works on a file system that another process has filled.
 pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io::Result<File> {
-    let spare_path = path.with_extension("spare");
+    let spare_path = get_spare_path(path);
     let open_spare = || File::options().write(true).create(true).truncate(false).mode(0o600).open(&spare_path);
     let file = retry_on_resource_exhaustion(open_spare)?;
     let mut padded = contents.to_vec();

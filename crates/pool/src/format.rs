@@ -1,6 +1,6 @@
 //! Pool creation.
 //!
-//! The server that receives `Format` asks every listed server whether it belongs to a pool. Only if none does, one of
+//! The server that receives `Format` asks every listed server whether it belongs to a pool. Only if all are empty, one of
 //! them founds a Raft group with itself as the only voter. From there the ordinary paths apply: the leader commits
 //! `Format`, or compares it with the existing pool, and adds voters until there are five. Each step can be
 //! repeated after a crash.
@@ -20,6 +20,15 @@ use crate::{Caller, PoolState};
 /// Upper bound of the connections that are open at once.
 const INSPECTION_COUNT_MAX: usize = 128;
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a server's data directories say about its pool, apart from the node's own files.
+#[derive(Clone, Debug, Default)]
+pub struct StoredData {
+    /// The lineage that they name. A pool with another one refuses the registration.
+    pub lineage: Option<u64>,
+    /// Why they may hold the data of a pool. The server then takes part in no new one.
+    pub format_obstacle: Option<String>,
+}
 
 pub(crate) async fn format_pool(node: &Arc<Node>, servers: Vec<NewServer>, group_count: u16) -> Result<PoolReply> {
     let addresses: Vec<_> = servers.iter().map(|server| server.address.clone()).collect();
@@ -78,7 +87,12 @@ pub(crate) fn handle_inspect(node: &Node, address: &str) -> Result<bool> {
         let advertised_address = node.get_address();
         return Err(Error::InvalidArgument(format!("the server at {address} advertises {advertised_address}")));
     }
-    Ok(is_formatted(node))
+    match (is_formatted(node), &node.options.stored_data.format_obstacle) {
+        (false, Some(obstacle)) => Err(Error::InvalidArgument(format!(
+            "server {address} cannot be part of a new pool, because {obstacle}; a new pool needs empty, working directories"
+        ))),
+        (is_formatted, _) => Ok(is_formatted),
+    }
 }
 
 pub(crate) fn is_formatted(node: &Node) -> bool {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Catalog, CatalogUsage, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, SharedClock,
-    SlowEvidence, decode,
+    Catalog, CatalogUsage, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServerInstance,
+    SharedClock, SlowEvidence, decode,
 };
 use epochstore_transport::Credential;
 use tokio::runtime::Handle;
@@ -19,7 +19,7 @@ use crate::directory::{NodeDirectory, read_move_count};
 use crate::node::Node;
 use crate::raft::{LOG_FILE_NAME, Voter};
 use crate::speed::{SpeedSource, monitor_speed};
-use crate::{Caller, forwarding, registration};
+use crate::{Caller, StoredData, forwarding, registration};
 
 /// Threads for file writes and name resolution. Each ends when it has been idle for `BLOCKING_THREAD_IDLE_TIMEOUT`.
 /// Each hung device can keep three.
@@ -38,6 +38,8 @@ pub struct PoolNodeOptions {
     pub directory_id: u64,
     /// Whether all other files of the data directory had `directory_id`. If not, files were misplaced one by one.
     pub is_directory_consistent: bool,
+    /// What the server's data directories contain.
+    pub stored_data: StoredData,
     /// The pool's server credential.
     pub credential: Credential,
     /// The UDP address for probes, with the same port as the TCP listener.
@@ -59,6 +61,13 @@ impl PoolNodeOptions {
         // A move writes the voter's log last. If a crash came before that, the previous directory is still complete.
         let has_log = self.directory.join(LOG_FILE_NAME).exists();
         Ok(registration::load_publication(self)?.map.map(|map| (map.version, has_log, move_count)))
+    }
+
+    /// Returns the lineage of the map in `directory`, and this server's id in it. It writes nothing.
+    pub fn read_stored_identity(&self) -> Result<Option<(u64, ServerId)>> {
+        let publication = registration::load_publication(self)?;
+        let entry = publication.map.as_ref().and_then(|map| map.find_server(&self.advertised_address));
+        Ok(entry.map(|(server, _)| (publication.stamp.lineage, server)))
     }
 }
 
@@ -126,6 +135,11 @@ impl PoolNode {
             error = self.wait_for_failure() => Err(error),
             instance = self.node.view.wait_for_state(|state| state.instance) => Ok(instance),
         }
+    }
+
+    /// Returns a value that differs between pools that were formatted with the same key. Call it after the registration.
+    pub fn get_lineage(&self) -> u64 {
+        self.node.view.get_state().publication.stamp.lineage
     }
 
     /// Returns the pool time, which has started by the registration.

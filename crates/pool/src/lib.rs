@@ -28,7 +28,9 @@ mod timekeeping;
 mod upgrade;
 mod view;
 
+pub use directory::{copy_node_files, find_foreign_entry, has_node_files, remove_node_files};
 pub use files::probe_directory;
+pub use format::StoredData;
 pub use handle::{PoolNode, PoolNodeOptions};
 pub use speed::{ServerCounters, SpeedSource};
 pub use state::{Caller, MembershipChange, PoolState};

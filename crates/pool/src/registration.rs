@@ -78,11 +78,17 @@ async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
     loop {
         let Publication { map, stamp, .. } = node.view.get_state().publication.clone();
         let entry = map.as_ref().and_then(|map| map.find_server(node.get_address()));
+        let version = map.as_ref().map(|map| map.version);
+        // The data directories tie the server to their pool even if it has no stored map.
+        let known_map = match node.options.stored_data.lineage {
+            Some(lineage) => Some((version.unwrap_or_default(), MapStamp { lineage, ..stamp })),
+            None => version.map(|version| (version, stamp)),
+        };
         let registration = Registration {
             address: node.get_address().into(),
             previous: entry.map(|(_, entry)| entry.incarnation).unwrap_or_default(),
             process_token,
-            known_map: map.as_ref().map(|map| (map.version, stamp)),
+            known_map,
         };
         match call_leader(node, LeaderRequest::Register(registration)).await {
             Ok(Some(instance)) => return Ok(instance),

@@ -138,6 +138,7 @@ impl ServerConfig {
             directory: data_directory.join(POOL_DIRECTORY_NAME),
             directory_id,
             is_directory_consistent: true,
+            stored_data: Default::default(),
             credential: key.credential.clone(),
             bind_address: self.listen,
             advertised_address: self.get_advertised_address(),

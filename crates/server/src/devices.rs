@@ -8,6 +8,7 @@ mod condition;
 mod drain;
 mod inventory_reports;
 mod monitor;
+mod ownership;
 mod pool_directory;
 mod recovery;
 mod replicas;
@@ -23,6 +24,7 @@ use epochstore_storage::{Target, TargetOptions};
 use self::condition::DeviceHealth;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::inventory_reports::InventoryReporter;
+pub(crate) use self::ownership::{Ownership, find_common_lineage};
 pub(crate) use self::replicas::{ReplicaStore, locate_host};
 pub(crate) use self::selection::TargetSelector;
 use crate::config::{POOL_DIRECTORY_NAME, ServerConfig};
@@ -81,6 +83,7 @@ pub(crate) struct RecoveredDevices {
     pub(crate) replicas: Vec<Vec<RecoveredReplica>>,
     /// The index of the active device with the pool service's files.
     pub(crate) pool_device_index: usize,
+    pub(crate) ownership: Ownership,
 }
 
 impl Devices {
@@ -93,8 +96,12 @@ impl Devices {
         create_node_options: impl Fn(&Device) -> PoolNodeOptions,
     ) -> Result<RecoveredDevices, Failure> {
         let is_usable = |directory: &&PathBuf| !contains_directory(failed, directory);
-        let create_options =
-            |directory: &PathBuf| TargetOptions { directory: directory.clone(), pool, capacity_bytes: config.capacity };
+        let create_options = |directory: &PathBuf| TargetOptions {
+            directory: directory.clone(),
+            pool,
+            server_address: Some(config.get_advertised_address()),
+            capacity_bytes: config.capacity,
+        };
         let options = config.iter_directories().filter(is_usable).map(create_options).collect();
         let (mut active, mut draining, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
         let results = recovery::open_targets(options, config.directories.iter().filter(is_usable).count());
@@ -117,10 +124,11 @@ impl Devices {
             return Err(first_error.unwrap_or_else(|| Error::Io("all data directories have failed".to_owned())).into());
         }
         let devices = Self { selector: Arc::new(TargetSelector::new(&active, &draining)), active, draining, failed };
-        // This comes first, because it refuses the directory of another server.
+        let ownership =
+            Ownership::verify_devices(&devices, &replicas, config.get_advertised_address(), &create_node_options)?;
         let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;
         let replicas = futures::executor::block_on(replicas::distribute_replicas(&devices, replicas))?;
-        Ok(RecoveredDevices { devices, replicas, pool_device_index })
+        Ok(RecoveredDevices { devices, replicas, pool_device_index, ownership })
     }
 
     /// Returns the active devices, and then the draining ones.

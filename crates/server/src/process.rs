@@ -15,10 +15,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::ServerConfig;
 use crate::coalescing::coalesce_wakeups;
 use crate::data_plane::DataPlane;
-use crate::devices::{Device, Devices, Failure, RecoveredDevices, contains_directory, log_failure};
+use crate::devices::{
+    Device, Devices, Failure, RecoveredDevices, contains_directory, find_common_lineage, log_failure,
+};
 use crate::metrics::serve_metrics;
 use crate::service::ServerService;
-use crate::upgrade::wait_for_upgrade;
+use crate::upgrade::{read_formats, wait_for_upgrade};
 
 /// One thread cannot receive as fast as a device writes. A server with one target has one thread nevertheless, because
 /// hundreds of those share a host.
@@ -45,7 +47,12 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
             key.credential.claims.role
         )));
     }
-    wait_for_upgrade(&config, &key)?;
+    let formats = Vec::from_iter(read_formats(&config, key.credential.claims.pool));
+    // Recovery writes to a directory, so this precedes it. `Ownership` repeats it for devices that were too slow.
+    find_common_lineage(
+        formats.iter().filter_map(|(path, format)| Some((&**path, format.owner.as_ref()?.pool_lineage))),
+    )?;
+    wait_for_upgrade(&config, &key, formats)?;
     let mut failed = Vec::new();
     loop {
         let Err(Failure { error, directory }) = run_without_devices(&config, &key, &failed) else { return Ok(()) };
@@ -98,7 +105,7 @@ fn create_node_options(
 }
 
 async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: RecoveredDevices) -> Result<(), Failure> {
-    let RecoveredDevices { devices, replicas, pool_device_index } = recovered;
+    let RecoveredDevices { devices, replicas, pool_device_index, ownership } = recovered;
     // The node registers as soon as it starts, and groups then wait for this server.
     let decode_replicas =
         |replicas: Vec<_>| replicas.into_iter().map(|replica| DecodedReplica::new(&replica)).collect();
@@ -115,7 +122,8 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         Ok(()) => error.into(),
         Err(error) => Failure { error, directory: Some(pool_device.directory.clone()) },
     };
-    let node = PoolNode::start(create_node_options(config, &key, pool_device, devices.list_active_targets()))
+    let options = create_node_options(config, &key, pool_device, devices.list_active_targets());
+    let node = PoolNode::start(PoolNodeOptions { stored_data: ownership.stored_data.clone(), ..options })
         .map_err(attribute_error)?;
     // Closing a target would wait for its device, so from here on they stay open until the process exits.
     std::mem::forget(devices.clone());
@@ -127,6 +135,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
     tracing::info!(listen = %config.listen, %metrics_address, target_count = devices.active.len(), "listening");
 
     let start_data_plane = async {
+        ownership.confirm_owner(&devices, node.wait_for_registration().await?.server, node.get_lineage())?;
         let (credential, scrub_interval) = (key.credential, config.get_scrub_interval());
         let plane = DataPlane::start(
             node.clone(),

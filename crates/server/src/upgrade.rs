@@ -18,9 +18,13 @@ const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Blocks until the server may open its directories, which converts them. It writes nothing.
-pub(crate) fn wait_for_upgrade(config: &ServerConfig, key: &PoolFile) -> Result<()> {
+pub(crate) fn wait_for_upgrade(
+    config: &ServerConfig,
+    key: &PoolFile,
+    formats: Vec<(PathBuf, DirectoryFormat)>,
+) -> Result<()> {
     let (mut earlier_directories, mut has_data) = (Vec::new(), false);
-    for (directory, format) in read_formats(config, key.credential.claims.pool) {
+    for (directory, format) in formats {
         if format.version == DISK_FORMAT_VERSION {
             // An earlier start has passed this wait.
             return Ok(());
@@ -40,7 +44,7 @@ pub(crate) fn wait_for_upgrade(config: &ServerConfig, key: &PoolFile) -> Result<
 }
 
 /// Yields the directories that have an intact superblock. Each has a thread, so a hung device cannot prevent the start.
-fn read_formats(config: &ServerConfig, pool: PoolId) -> impl Iterator<Item = (PathBuf, DirectoryFormat)> {
+pub(crate) fn read_formats(config: &ServerConfig, pool: PoolId) -> impl Iterator<Item = (PathBuf, DirectoryFormat)> {
     let (sender, receiver) = mpsc::channel();
     for directory in config.iter_directories().cloned() {
         let sender = sender.clone();

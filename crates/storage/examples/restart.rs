@@ -40,7 +40,7 @@ struct Arguments {
 }
 
 fn get_options(directory: &Path) -> TargetOptions {
-    TargetOptions { directory: directory.into(), pool: PoolId(1), capacity_bytes: None }
+    TargetOptions { directory: directory.into(), pool: PoolId(1), server_address: None, capacity_bytes: None }
 }
 
 fn measure_resident_bytes() -> Result<u64> {

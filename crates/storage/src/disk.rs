@@ -25,6 +25,7 @@ use crate::speed_meter::SpeedMeter;
 /// Entries that belong to the pool service and to the file system.
 const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];
 const SUPERBLOCK_NAME: &str = "superblock";
+const OWNER_NAME: &str = "owner";
 const SPARE_NAME: &str = "spare";
 const SEGMENT_NAME_PREFIX: &str = "segment-";
 
@@ -32,6 +33,8 @@ const SEGMENT_NAME_PREFIX: &str = "segment-";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileId {
     Superblock,
+    /// Repeats the superblock's identity and owner.
+    Owner,
     /// Allocated blocks without contents, which become a segment if the file system is full.
     Spare,
     /// The segment file with this slot number. The number says nothing about the contents.
@@ -42,6 +45,7 @@ impl FileId {
     pub fn get_name(self) -> String {
         match self {
             Self::Superblock => SUPERBLOCK_NAME.to_owned(),
+            Self::Owner => OWNER_NAME.to_owned(),
             Self::Spare => SPARE_NAME.to_owned(),
             Self::Segment(slot) => format!("{SEGMENT_NAME_PREFIX}{slot:08}"),
         }
@@ -49,7 +53,10 @@ impl FileId {
 
     fn parse_name(name: &str) -> Option<Self> {
         let slot = name.strip_prefix(SEGMENT_NAME_PREFIX).and_then(|slot| slot.parse().ok());
-        [Self::Superblock, Self::Spare].into_iter().chain(slot.map(Self::Segment)).find(|id| id.get_name() == name)
+        [Self::Superblock, Self::Owner, Self::Spare]
+            .into_iter()
+            .chain(slot.map(Self::Segment))
+            .find(|id| id.get_name() == name)
     }
 }
 
@@ -166,7 +173,7 @@ impl Disk {
             let name = entry.file_name().to_string_lossy().into_owned();
             match FileId::parse_name(&name) {
                 Some(FileId::Segment(slot)) => listing.segments.push((slot, entry.metadata().map_err(convert)?.len())),
-                Some(FileId::Superblock | FileId::Spare) => {}
+                Some(_) => {}
                 None if IGNORED_NAMES.contains(&name.as_str()) => {}
                 None => listing.foreign_name = Some(name),
             }

@@ -69,12 +69,23 @@ pub struct LogPosition {
     pub offset: u32,
 }
 
+/// The server whose data a directory holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirectoryOwner {
+    /// Differs between pools that were formatted with the same key.
+    pub pool_lineage: u64,
+    /// The server's address in the pool map, which has at most 255 bytes.
+    pub address: String,
+}
+
 /// Identifies a directory, and bounds the length of its log from below.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Superblock {
     pub identity: Identity,
     /// Everything before this position was durable, so an invalid batch there is not a torn tail.
     pub watermark: LogPosition,
+    /// `None` before format 5, and until the server has joined a pool.
+    pub owner: Option<DirectoryOwner>,
 }
 
 /// The contents of a replica: the first `part_count` parts of a lineage.
@@ -215,6 +226,10 @@ impl Superblock {
             self.identity.encode(body);
             body.put_u64_le(self.watermark.generation);
             body.put_u32_le(self.watermark.offset);
+            if let Some(owner) = &self.owner {
+                body.put_u64_le(owner.pool_lineage);
+                body.put_slice(owner.address.as_bytes());
+            }
         })
     }
 
@@ -228,7 +243,11 @@ impl Superblock {
         let mut body = frame.filter(|frame| READABLE_DISK_FORMAT_VERSIONS.contains(&frame.version))?.body;
         let identity = Identity::decode(&mut body)?;
         let watermark = LogPosition { generation: decode_generation(&mut body)?, offset: body.try_get_u32_le().ok()? };
-        Some(Self { identity, watermark })
+        let owner = match body.try_get_u64_le() {
+            Ok(pool_lineage) => Some(DirectoryOwner { pool_lineage, address: str::from_utf8(body).ok()?.to_owned() }),
+            Err(_) => None,
+        };
+        Some(Self { identity, watermark, owner })
     }
 }
 

@@ -27,6 +27,7 @@ mod inventory;
 mod limited_device;
 mod log;
 mod options;
+mod owner;
 mod pacing;
 mod read_cache;
 mod read_monitor;
@@ -53,7 +54,7 @@ mod writer;
 pub use access_state::Access;
 #[cfg(feature = "discarding-device")]
 pub use discarded_checkpoints::DiscardedCheckpoints;
-pub use format::STORED_FRAGMENT_BYTES_MAX;
+pub use format::{DirectoryOwner, STORED_FRAGMENT_BYTES_MAX};
 pub use options::{Priority, TargetOptions, Tuning};
 pub use read_request::{ReadBytes, ReadReceiver};
 pub use superblock::{DirectoryFormat, read_directory_format};

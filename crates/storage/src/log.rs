@@ -227,6 +227,17 @@ impl Log {
         Ok(())
     }
 
+    /// Stores the directory's owner if it is new.
+    pub fn store_owner(&mut self) -> Result<()> {
+        if self.superblock.superblock.owner.is_none()
+            && let Some(owner) = self.shared.owner.get()
+        {
+            self.superblock.superblock.owner = Some(owner.clone());
+            self.rewrite_superblock()?;
+        }
+        Ok(())
+    }
+
     /// Records the end of the durable log in the superblock.
     pub fn advance_watermark(&mut self) -> Result<()> {
         match self.head.as_ref().filter(|head| head.unwritten_header.is_none()) {

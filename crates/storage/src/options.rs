@@ -12,6 +12,8 @@ pub struct TargetOptions {
     pub directory: PathBuf,
     /// A directory of another pool is refused.
     pub pool: PoolId,
+    /// A directory whose owner has another address is refused. `None` accepts any owner.
+    pub server_address: Option<String>,
     /// Upper bound of the segment files' total size. The file system's free space limits it in any case.
     pub capacity_bytes: Option<u64>,
 }

@@ -24,6 +24,7 @@ use crate::fragment_page::StoredCopy;
 use crate::inventory::Inventory;
 use crate::log::{RecoveredLog, write_summary};
 use crate::options::TargetOptions;
+use crate::owner::{read_owner_file, verify_owner};
 use crate::reader::{READ_BYTES_MAX, Reader};
 use crate::scan::{SegmentScan, scan_segment};
 use crate::segments::{FreeSegment, Location, SegmentPin};
@@ -42,7 +43,7 @@ pub struct Recovered {
     pub log: RecoveredLog,
     pub states: BTreeMap<ReplicaKey, ReplicaState>,
     pub replicas: Vec<RecoveredReplica>,
-    /// Whether the directory had a superblock, and no segment of another directory.
+    /// Whether the directory had no file of another directory.
     pub was_consistent: bool,
 }
 
@@ -168,7 +169,7 @@ fn create_superblock(
         (None, None) => Identity { pool: options.pool, reserved: 0, directory_id: draw_random_id()? },
     };
     let generation = headers.iter().flatten().map(|header| header.generation + 1).max().unwrap_or(0);
-    Ok(Superblock { identity, watermark: LogPosition { generation, offset: 0 } })
+    Ok(Superblock { identity, watermark: LogPosition { generation, offset: 0 }, owner: None })
 }
 
 /// Formats or recovers the directory. A refused directory is left unchanged.
@@ -176,19 +177,23 @@ pub async fn recover_target(disk: &Disk, reader: &Reader, options: &TargetOption
     let listing = disk.list_files()?;
     let files: Vec<_> = listing.segments.iter().map(|&(slot, bytes)| (SegmentPin::new(slot), bytes)).collect();
     let headers = read_headers(reader, &files).await.into_iter().collect::<Result<Vec<_>>>()?;
+    let stored_superblock = read_superblock(disk)?;
+    let owner_records = Vec::from_iter(stored_superblock.clone().into_iter().chain(read_owner_file(disk)?));
     // Another target's superblock among segments that disagree with it is a misplaced file, not a misplaced directory.
-    let stored_superblock = read_superblock(disk)?
+    let stored_superblock = stored_superblock
         .filter(|stored| find_common_identity(&headers, options.pool, Some(stored.identity)) == Some(stored.identity));
-    let superblock =
+    let is_superblock_new = stored_superblock.is_none();
+    let mut superblock =
         stored_superblock.map_or_else(|| create_superblock(options, &headers, listing.foreign_name), Ok)?;
     check_identity(superblock.identity, options)?;
-    let superblock_file = SuperblockFile::create(disk, superblock)?;
-    if stored_superblock.is_none() {
+    superblock.owner = verify_owner(&owner_records, superblock.identity, options)?;
+    let superblock_file = SuperblockFile::create(disk, superblock.clone())?;
+    if is_superblock_new {
         disk.claim_directory()?;
     }
 
-    let is_unanimous = headers.iter().flatten().all(|header| header.identity == superblock.identity);
-    let was_consistent = stored_superblock.is_some() && is_unanimous;
+    let was_consistent = headers.iter().flatten().all(|header| header.identity == superblock.identity)
+        && owner_records.iter().all(|record| record.identity == superblock.identity);
 
     let mut recovery = Recovery {
         disk,

@@ -11,6 +11,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::access_state::AccessState;
 use crate::disk::{Disk, FileSystemSpace};
+use crate::format::DirectoryOwner;
 use crate::inventory::{Inventory, RecordRelocation};
 use crate::options::Tuning;
 use crate::reader::Reader;
@@ -43,6 +44,8 @@ pub struct Shared {
     pub disk: Arc<Disk>,
     pub reader: Reader,
     pub access: AccessState,
+    /// The writer stores it before its next batch.
+    pub owner: OnceLock<DirectoryOwner>,
     pub inventory: Mutex<Inventory>,
     pub queues: Mutex<Queues>,
     pub work_queued: Condvar,
@@ -81,6 +84,7 @@ impl Shared {
             disk,
             reader,
             access: AccessState::default(),
+            owner: OnceLock::new(),
             inventory: Mutex::new(inventory),
             queues: Mutex::default(),
             work_queued: Condvar::new(),

@@ -9,7 +9,8 @@ use epochstore_protocol::{DISK_FORMAT_VERSION, Error, PoolId, Result};
 
 use crate::buffer::IoBuffer;
 use crate::disk::{Disk, DiskFile, FileId, tolerate_damage};
-use crate::format::{BLOCK_BYTES, LogPosition, READABLE_DISK_FORMAT_VERSIONS, Superblock};
+use crate::format::{BLOCK_BYTES, DirectoryOwner, LogPosition, READABLE_DISK_FORMAT_VERSIONS, Superblock};
+use crate::owner::write_owner_file;
 
 const COPY_COUNT: usize = 2;
 
@@ -42,6 +43,8 @@ pub struct DirectoryFormat {
     pub directory_id: u64,
     /// Whether the log has ever had a record.
     pub has_data: bool,
+    /// As [`Target::get_owner`](crate::Target::get_owner).
+    pub owner: Option<DirectoryOwner>,
 }
 
 /// Reads the superblock in `directory`, and writes nothing. Returns `None` unless it is intact and belongs to `pool`.
@@ -50,10 +53,15 @@ pub fn read_directory_format(directory: &Path, pool: PoolId) -> Option<Directory
     let read_copy = |copy_index: usize| {
         let mut block = [0; BLOCK_BYTES];
         file.read_exact_at(&mut block, (copy_index * BLOCK_BYTES) as u64).ok()?;
-        let Superblock { identity, watermark } =
+        let Superblock { identity, watermark, owner } =
             Superblock::decode(&block).filter(|copy| copy.identity.pool == pool)?;
         let version = Superblock::decode_version(&block)?;
-        Some(DirectoryFormat { version, directory_id: identity.directory_id, has_data: watermark.generation > 0 })
+        Some(DirectoryFormat {
+            version,
+            directory_id: identity.directory_id,
+            has_data: watermark.generation > 0,
+            owner,
+        })
     };
     (0..COPY_COUNT).filter_map(read_copy).max_by_key(|format| (format.version, format.has_data))
 }
@@ -77,6 +85,9 @@ impl SuperblockFile {
             created.write_copy(disk)?;
             disk.sync_file(&created.file)?;
         }
+        if created.superblock.owner.is_some() {
+            write_owner_file(disk, &created.superblock)?;
+        }
         Ok(created)
     }
 
@@ -86,7 +97,7 @@ impl SuperblockFile {
         if disk.is_replaced(&self.file) {
             disk.remove_file(FileId::Superblock)?;
         }
-        *self = Self::create(disk, self.superblock)?;
+        *self = Self::create(disk, self.superblock.clone())?;
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::disk::Disk;
-use crate::format::{Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
+use crate::format::{DirectoryOwner, Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
 use crate::log::Log;
 use crate::options::{Priority, TargetOptions, Tuning};
 use crate::read_cache::CacheKey;
@@ -96,6 +96,9 @@ impl Target {
         let recovered = pollster::block_on(tokio::task::unconstrained(recover_target(&disk, &reader, options)))?;
         let shared = Arc::new(Shared::new(disk, reader, recovered.inventory, options.capacity_bytes, tuning)?);
         let directory_id = recovered.log.superblock.superblock.identity.directory_id;
+        if let Some(owner) = &recovered.log.superblock.superblock.owner {
+            shared.owner.get_or_init(|| owner.clone());
+        }
         let log = Log::new(Arc::clone(&shared), recovered.log);
         let writer = Writer::new(Arc::clone(&shared), log, ReplicaQueue::new(recovered.states));
         let thread = thread::Builder::new()
@@ -399,7 +402,18 @@ impl Target {
         self.directory_id
     }
 
-    /// Returns whether the superblock and all segments had that id when the target was opened.
+    /// Returns the server whose data the directory holds, if it names one.
+    pub fn get_owner(&self) -> Option<&DirectoryOwner> {
+        self.shared.owner.get()
+    }
+
+    /// Gives the directory an owner unless it has one. That becomes durable before any later write.
+    pub fn assign_owner(&self, owner: &DirectoryOwner) {
+        self.shared.owner.get_or_init(|| owner.clone());
+        self.shared.signal_writer(|_| ());
+    }
+
+    /// Returns whether all intact files had the directory's id when the target was opened.
     pub fn was_directory_consistent(&self) -> bool {
         self.was_consistent
     }

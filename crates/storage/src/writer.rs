@@ -94,6 +94,7 @@ impl Writer {
             self.pacer.wait_for_batch();
             let is_closing = self.collect_work();
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
+            self.log.store_owner()?;
             let has_work = self.has_work() || self.shared.is_renewal_requested.load(Ordering::Relaxed);
             let is_blocked = has_work && !self.commit_batch()?;
             self.pacer.publish_expected_duration(Duration::ZERO);

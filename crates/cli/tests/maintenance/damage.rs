@@ -26,7 +26,7 @@ fn find_files(test: &TestPool, server: usize, name: &str) -> Vec<PathBuf> {
     paths
 }
 
-fn swap_files(first: &Path, second: &Path) {
+pub fn swap_files(first: &Path, second: &Path) {
     let temporary = first.with_extension("swapped");
     for (source, destination) in [(first, &*temporary), (second, first), (&temporary, second)] {
         std::fs::rename(source, destination).unwrap();

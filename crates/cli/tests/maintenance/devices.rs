@@ -9,6 +9,7 @@ use epochstore_local_cluster::ClusterOptions;
 use epochstore_protocol::{DeviceState, DeviceStatus, ServerId, ServerState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::damage::swap_files;
 use crate::harness::{ARRAY_BYTES, TIMEOUT, TestPool, list_files};
 
 const SERVER_COUNT: usize = 5;
@@ -281,4 +282,41 @@ async fn a_full_pool_takes_data_again_after_devices_are_added() {
     restart_with_targets(&test, &[0, 1, 2, 3], &[]);
     test.overwrite_array().await;
     assert_eq!(test.settle_and_audit().await.problems, [""; 0]);
+}
+
+#[tokio::test]
+async fn servers_refuse_exchanged_devices_also_if_those_name_no_owner() {
+    let options = ClusterOptions { server_count: 8, ..get_options(2) };
+    let mut test = TestPool::start(options).await;
+    test.overwrite_array().await;
+    test.settle_and_audit().await;
+    test.cluster.stop().unwrap();
+    let directories = [0, 4].map(|server| get_directory(&test, server, 1));
+    swap_files(&directories[0], &directories[1]);
+    for expected_error in ["belongs to the server at", "has the index replicas of one of servers"] {
+        test.cluster.start_server(0).unwrap();
+        let has_refused = || std::fs::read_to_string(test.cluster.get_log_path(0)).unwrap().contains(expected_error);
+        let wait_for_exit = async {
+            while !has_refused() || test.cluster.find_pid(0).unwrap().is_some() {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, wait_for_exit).await.expect(expected_error);
+        remove_owner(&directories[0]);
+    }
+    swap_files(&directories[0], &directories[1]);
+    test.start_servers();
+    test.settle_and_audit().await;
+}
+
+/// Shortens both superblock frames to their length before format 5, and empties the file `owner`.
+fn remove_owner(directory: &Path) {
+    let mut superblock = std::fs::read(directory.join("superblock")).unwrap();
+    for frame in superblock.chunks_mut(4096) {
+        frame[12..16].copy_from_slice(&40u32.to_le_bytes());
+        let checksum = epochstore_protocol::compute_crc32c(&frame[4..64]);
+        frame[..4].copy_from_slice(&checksum.to_le_bytes());
+    }
+    std::fs::write(directory.join("superblock"), superblock).unwrap();
+    std::fs::write(directory.join("owner"), "").unwrap();
 }

@@ -119,6 +119,7 @@ impl Cluster {
             directory: self.get_directory(index),
             directory_id: 0,
             is_directory_consistent: true,
+            stored_data: Default::default(),
             credential: self.credential.clone(),
             bind_address: self.addresses[index],
             advertised_address: self.addresses[index].to_string(),

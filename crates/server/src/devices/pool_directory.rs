@@ -7,19 +7,13 @@
 
 use std::cmp::Reverse;
 use std::convert::Infallible;
-use std::fs::{self, DirBuilder, File};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
 use std::time::Duration;
 
-use epochstore_pool::{PoolNode, PoolNodeOptions};
+use epochstore_pool::{PoolNode, PoolNodeOptions, copy_node_files, has_node_files, remove_node_files};
 use epochstore_protocol::describe_io_error;
 
 use super::{Device, Devices, Failure};
 
-/// The name of the pool directory while it is incomplete.
-const TEMPORARY_EXTENSION: &str = "partial";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns the index of the active device that has the current files, or that gets new ones.
@@ -30,7 +24,7 @@ pub(super) fn select_device(
     let mut candidates = Vec::new();
     for (index, device) in devices.iter_open().enumerate() {
         let version = create_node_options(device).read_file_version().map_err(|error| device.attribute_error(error))?;
-        if device.get_pool_directory().exists() {
+        if has_node_files(&device.get_pool_directory()) {
             candidates.push((version, index, device));
         }
     }
@@ -44,11 +38,9 @@ pub(super) fn select_device(
         return Ok(index);
     }
     let destination = &devices.active[0];
-    remove_files(destination)?;
     let path = destination.get_pool_directory();
     // The source was just read whole, so an error is the destination's.
-    copy_directory(&current.get_pool_directory(), &path)
-        .and_then(|()| File::open(&destination.directory)?.sync_all())
+    copy_node_files(&current.get_pool_directory(), &path)
         .map_err(|error| destination.attribute_error(describe_io_error("create", &path, error)))?;
     remove_files(current)?;
     Ok(0)
@@ -83,32 +75,5 @@ impl Devices {
 
 fn remove_files(device: &Device) -> Result<(), Failure> {
     let path = device.get_pool_directory();
-    remove_directory(&path).map_err(|error| device.attribute_error(describe_io_error("delete", &path, error)))
-}
-
-/// Deletes `path`, if it exists, in one step.
-fn remove_directory(path: &Path) -> io::Result<()> {
-    let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
-    if temporary_path.try_exists()? {
-        fs::remove_dir_all(&temporary_path)?;
-    }
-    if path.try_exists()? {
-        fs::rename(path, &temporary_path)?;
-        fs::remove_dir_all(&temporary_path)?;
-    }
-    Ok(())
-}
-
-/// Creates `destination` in one step.
-fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
-    let temporary_path = destination.with_extension(TEMPORARY_EXTENSION);
-    DirBuilder::new().mode(0o700).create(&temporary_path)?;
-    for entry in fs::read_dir(source)? {
-        let entry = entry?;
-        let copy_path = temporary_path.join(entry.file_name());
-        fs::copy(entry.path(), &copy_path)?;
-        File::open(copy_path)?.sync_all()?;
-    }
-    File::open(&temporary_path)?.sync_all()?;
-    fs::rename(temporary_path, destination)
+    remove_node_files(&path).map_err(|error| device.attribute_error(describe_io_error("delete", &path, error)))
 }

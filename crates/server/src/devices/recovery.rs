@@ -11,6 +11,8 @@ use epochstore_protocol::{Error, RecoveredReplica, Result};
 use epochstore_storage::{Target, TargetOptions};
 use rustix::fs::{Mode, OFlags};
 
+use super::ownership::check_pool_entry;
+
 /// A recovery takes as long as it needs, while its device ends each small write within this time.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -22,7 +24,9 @@ pub(super) fn open_targets(options: Vec<TargetOptions>, active_count: usize) -> 
     let (sender, receiver) = mpsc::channel();
     for (index, options) in options.into_iter().enumerate() {
         let sender = sender.clone();
-        thread::spawn(move || drop(sender.send((index, Target::open(options)))));
+        thread::spawn(move || {
+            drop(sender.send((index, check_pool_entry(&options).and_then(|()| Target::open(options)))))
+        });
     }
     let mut results: Vec<Option<Recovery>> = directories.iter().map(|_| None).collect();
     let mut probes: Vec<Option<JoinHandle<_>>> = directories.iter().map(|_| None).collect();

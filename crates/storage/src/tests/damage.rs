@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use super::fixture::*;
 use crate::format::BLOCK_BYTES;
-use crate::{Priority, Target};
+use crate::{DirectoryOwner, Priority, Target};
 
 pub const FRAGMENT_COUNT: u32 = 100;
 pub const FRAGMENT_BYTES: usize = 60_000;
@@ -258,4 +258,29 @@ fn a_scrub_does_not_reuse_the_superblock_file_of_another_running_target() {
     store_fragments(&other, 0..FRAGMENT_COUNT, FRAGMENT_BYTES);
     drop(other);
     assert_eq!(fixture.open_target().1, [replica]);
+}
+
+#[test]
+fn the_directory_of_another_server_is_refused_unchanged_despite_one_damaged_file() {
+    for damaged_name in ["spare", "superblock", "owner"] {
+        let mut fixture = Fixture::new();
+        let (target, owner) = (fixture.open_target().0, DirectoryOwner { pool_lineage: 3, address: "a:1".into() });
+        target.assign_owner(&owner);
+        store_fragments(&target, 0..1, 10);
+        drop(target);
+        let directory = fixture.options.directory.clone();
+        fs::write(directory.join(damaged_name), "damaged").unwrap();
+        let read_files = || ["superblock", "owner", "segment-00000000"].map(|name| fs::read(directory.join(name)).ok());
+        let expected_files = read_files();
+        fixture.options.server_address = Some("b:1".into());
+        let error = fixture.try_open().err().unwrap();
+        assert!(error.to_string().contains("belongs to the server at a:1"), "{damaged_name}: {error}");
+        assert!(read_files() == expected_files, "{damaged_name}");
+
+        fixture.options.server_address = Some("a:1".into());
+        let (target, _) = fixture.open_target();
+        assert_eq!(target.get_owner(), Some(&owner));
+        assert!(target.was_directory_consistent());
+        verify_fragments(&target, 0..1, 10);
+    }
 }

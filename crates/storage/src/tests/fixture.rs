@@ -31,7 +31,12 @@ impl Fixture {
     /// Uses the smallest segments and short delays, so that little data reaches every path.
     pub fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        let options = TargetOptions { directory: directory.path().join("data"), pool: PoolId(7), capacity_bytes: None };
+        let options = TargetOptions {
+            directory: directory.path().join("data"),
+            pool: PoolId(7),
+            server_address: None,
+            capacity_bytes: None,
+        };
         let tuning = Tuning {
             segment_bytes_max: 2 * MIB as u32,
             compaction_delay: Duration::from_millis(5),
@@ -52,7 +57,7 @@ impl Fixture {
     pub fn list_segments(&self) -> Vec<PathBuf> {
         let paths = fs::read_dir(&self.options.directory).unwrap().map(|entry| entry.unwrap().path());
         let mut paths: Vec<_> =
-            paths.filter(|path| path != &self.get_superblock_path() && !path.ends_with("spare")).collect();
+            paths.filter(|path| path.file_name().unwrap().as_encoded_bytes().starts_with(b"segment-")).collect();
         paths.sort();
         paths
     }

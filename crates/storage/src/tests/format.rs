@@ -16,7 +16,7 @@ use crate::scan::scan_segment;
 const SALT: u64 = 0x0102_0304_0506_0708;
 const IDENTITY: Identity = Identity { pool: PoolId(7), reserved: 1 << 16, directory_id: 5 };
 const SUPERBLOCK: Superblock =
-    Superblock { identity: IDENTITY, watermark: LogPosition { generation: 1, offset: 8192 } };
+    Superblock { identity: IDENTITY, watermark: LogPosition { generation: 1, offset: 8192 }, owner: None };
 
 /// Returns the frames of a segment with one batch, whose payloads are zeros.
 fn create_frames() -> (SegmentHeader, BatchDirectory, Vec<DataEntry>) {

@@ -1,0 +1,119 @@
+//! Verifies that all data directories belong to this server in one pool, before a replica moves or a file is deleted.
+//!
+//! A target refuses another server's address by itself. This module compares what needs several directories, or the pool:
+//! the lineage, which tells apart two pools with the same key, and the owner of a directory that names none.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use epochstore_group::DecodedReplica;
+use epochstore_pool::{PoolNodeOptions, StoredData, find_foreign_entry};
+use epochstore_protocol::{Error, RecoveredReplica, Result, ServerId};
+use epochstore_storage::{DirectoryOwner, TargetOptions, read_directory_format};
+
+use super::{Device, Devices, Failure};
+use crate::config::POOL_DIRECTORY_NAME;
+
+/// What the open directories say about their owner.
+pub(crate) struct Ownership {
+    pub(crate) stored_data: StoredData,
+    address: String,
+    /// For each directory that names no owner, the servers that all of its index replicas name.
+    possible_owners: Vec<(PathBuf, BTreeSet<ServerId>)>,
+}
+
+impl Ownership {
+    /// Compares the open devices, given with their `replicas`. Empty ones get the owner of the others.
+    pub(super) fn verify_devices(
+        devices: &Devices,
+        replicas: &[Vec<RecoveredReplica>],
+        address: String,
+        create_node_options: impl Fn(&Device) -> PoolNodeOptions,
+    ) -> Result<Self, Failure> {
+        let (mut lineages, mut possible_owners, mut empty_devices) = (Vec::new(), Vec::new(), Vec::new());
+        let mut format_obstacle = devices.failed.first().map(|failed| format!("{} has failed", failed.directory));
+        let mut stored_server = None;
+        for (device, replicas) in devices.iter_open().zip(replicas) {
+            let Device { directory, target } = device;
+            let identity = create_node_options(device).read_stored_identity();
+            if let Some((lineage, server)) = identity.map_err(|error| device.attribute_error(error))? {
+                lineages.push((directory.as_path(), lineage));
+                stored_server = Some(server);
+            }
+            match target.get_owner() {
+                Some(owner) => lineages.push((directory, owner.pool_lineage)),
+                None if replicas.is_empty() && target.get_status().fragment_count == 0 => {
+                    empty_devices.push(device);
+                    continue;
+                }
+                None => possible_owners.push((directory.clone(), find_common_servers(replicas))),
+            }
+            format_obstacle = Some(format!("{} has the data of a pool", directory.display()));
+        }
+        let lineage = find_common_lineage(lineages)?;
+        let ownership = Self { stored_data: StoredData { lineage, format_obstacle }, address, possible_owners };
+        stored_server.map_or(Ok(()), |server| ownership.check_server(server))?;
+        // They get index replicas before the registration.
+        lineage.into_iter().for_each(|lineage| ownership.assign_owner(empty_devices.iter().copied(), lineage));
+        Ok(ownership)
+    }
+
+    /// Names the owner in all directories, once the pool of `lineage` has registered this process as `server`.
+    pub(crate) fn confirm_owner(&self, devices: &Devices, server: ServerId, lineage: u64) -> Result<()> {
+        self.check_server(server)?;
+        self.assign_owner(devices.iter_open(), lineage);
+        Ok(())
+    }
+
+    fn assign_owner<'a>(&self, devices: impl Iterator<Item = &'a Device>, pool_lineage: u64) {
+        let owner = DirectoryOwner { pool_lineage, address: self.address.clone() };
+        devices.for_each(|device| device.target.assign_owner(&owner));
+    }
+
+    fn check_server(&self, server: ServerId) -> Result<()> {
+        let foreign = self.possible_owners.iter().find(|(_, owners)| !owners.is_empty() && !owners.contains(&server));
+        let Some((directory, owners)) = foreign else { return Ok(()) };
+        Err(Error::InvalidArgument(format!(
+            "data directory {} has the index replicas of one of servers {:?}, but this is server {server}",
+            directory.display(),
+            Vec::from_iter(owners.iter().map(|owner| owner.0))
+        )))
+    }
+}
+
+fn find_common_servers(replicas: &[RecoveredReplica]) -> BTreeSet<ServerId> {
+    let list_servers = |replica| {
+        BTreeSet::from_iter(DecodedReplica::new(replica).list_replica_servers().iter().map(|instance| instance.server))
+    };
+    let server_sets = replicas.iter().map(list_servers).filter(|servers| !servers.is_empty());
+    server_sets.reduce(|left, right| &left & &right).unwrap_or_default()
+}
+
+/// Returns the pool lineage that the directories name, and fails if they name several.
+pub(crate) fn find_common_lineage<'a>(lineages: impl IntoIterator<Item = (&'a Path, u64)>) -> Result<Option<u64>> {
+    let mut lineages = lineages.into_iter();
+    let Some((directory, lineage)) = lineages.next() else { return Ok(None) };
+    let Some((other_directory, other)) = lineages.find(|&(_, other)| other != lineage) else {
+        return Ok(Some(lineage));
+    };
+    Err(Error::InvalidArgument(format!(
+        "data directories {} (lineage={lineage:016x}) and {} (lineage={other:016x}) belong to different pools that were \
+         formatted with the same key; remove that of the other pool from the configuration",
+        directory.display(),
+        other_directory.display()
+    )))
+}
+
+/// Refuses a directory that is not a target yet, and whose entry `pool` is not the pool service's.
+pub(super) fn check_pool_entry(options: &TargetOptions) -> Result<()> {
+    match find_foreign_entry(&options.directory.join(POOL_DIRECTORY_NAME)) {
+        Some(path) if read_directory_format(&options.directory, options.pool).is_none() => {
+            Err(Error::InvalidArgument(format!(
+                "data directory {} is not empty and is not a directory of this pool: it contains {}",
+                options.directory.display(),
+                path.display()
+            )))
+        }
+        _ => Ok(()),
+    }
+}
