@@ -1,100 +1,138 @@
 """Makes Zarr's updates of shapes, attributes and consolidated metadata atomic.
 
 Zarr writes a node's whole metadata from the handle's own copy, which would undo what other handles have stored since.
-The wrappers here reload that copy, make the write conditional on the reloaded version, and repeat both after a
-conflict. They change nothing for other stores. See journal/zarr-conditional-writes.md.
+The wrappers here apply the change to a newly loaded copy, in a transaction, and repeat both after a conflict. They
+change nothing for other stores. See journal/zarr-conditional-writes.md and journal/bug-zarr-multi-key-updates.md.
 """
 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import copy
 import functools
+import itertools
 import json
-import random
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextvars import ContextVar
-from dataclasses import dataclass, field
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import zarr.api.asynchronous
-from zarr import AsyncArray, AsyncGroup
+import zarr.core.array
+from zarr import AsyncArray, AsyncGroup, Group
 from zarr.core.attributes import Attributes
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.common import ShapeLike, parse_shapelike
+from zarr.core.indexing import BasicIndexer
+from zarr.errors import ContainsArrayError
+from zarr.storage._common import ensure_no_existing_node, make_store_path
 
-from epochstore._zarr_updates import Condition, Method, is_conditional, set_context, wrap_method
-from epochstore.errors import ConditionFailedError
+from epochstore._zarr_calls import set_context
+from epochstore._zarr_deletion import finish_deletions, require_finished_deletions
+from epochstore._zarr_hooks import Method, wrap_method
+from epochstore._zarr_shapes import ShapeMarker, clear_outer_elements, copy_with_shape, read_outer_shape
+from epochstore._zarr_transactions import (
+    StaleHandleError,
+    Transaction,
+    find_transaction,
+    finish_writes_on_error,
+    format_generation_key,
+    format_shape_marker_key,
+    open_transaction,
+    retry_conflicts,
+)
+from epochstore._zarr_updates import ConditionalStore, Conditions, get_conditional_store, is_conditional
+from epochstore.errors import ConditionFailedError, EpochReclaimedError, Error, InvalidArgumentError
 
 Node: TypeAlias = "AsyncArray[Any] | AsyncGroup"
 
-# Every conflict means that another writer has succeeded, so this bounds only starvation.
-_ATTEMPT_COUNT_MAX = 200
-_BACKOFF_SECONDS_PER_ATTEMPT = 0.005
+# After this many conflicts an append stores its marker first, so that shorter updates cannot starve it.
+_OPTIMISTIC_ATTEMPT_COUNT = 2
+_ATTRIBUTES_EPOCH_ATTRIBUTE = "_epochstore_attributes_epoch"
+_SHAPE_EPOCH_ATTRIBUTE = "_epochstore_shape_epoch"
 
 
-@dataclass
-class MetadataUpdate:
-    """One attempt to update a node."""
+class Resize(NamedTuple):
+    """The arguments of one `resize`."""
 
-    conditions: dict[str, Condition] = field(default_factory=dict)
-    """By key, the version that the attempt read first."""
-    unchanged_key: str | None = None
-    """A key that must not be written. Format 2 has two documents, and only one can be replaced atomically."""
+    array: AsyncArray[Any]
+    """A handle with the shape that the caller has seen."""
+    shape: tuple[int, ...]
+    deletes_chunks: bool
 
 
-current_update: ContextVar[MetadataUpdate | None] = ContextVar("current_update", default=None)
+class Assignment(NamedTuple):
+    """What each chunk write of one assignment requires."""
+
+    store: ConditionalStore
+    conditions: Conditions
+
+
+current_assignment: ContextVar[Assignment | None] = ContextVar("current_assignment", default=None)
+# If set, `resize` changes only its handle, and adds its arguments to this list.
+deferred_resizes: ContextVar[list[Resize] | None] = ContextVar("deferred_resizes", default=None)
 # Zarr removes attributes from the handle before it calls `update_attributes`, whose reload would restore them.
 _is_attribute_removed: ContextVar[Callable[[str], bool]] = ContextVar("is_attribute_removed", default=lambda _: False)
 
 
-async def _retry_conflicts(run_attempt: Callable[[], Awaitable[Any]]) -> Any:
-    for attempt_count in range(1, _ATTEMPT_COUNT_MAX):
-        try:
-            return await run_attempt()
-        except _StaleHandleError:
-            raise
-        except ConditionFailedError:
-            # The default generator belongs to the application, which may have seeded it.
-            await asyncio.sleep(random.SystemRandom().uniform(0, attempt_count * _BACKOFF_SECONDS_PER_ATTEMPT))
-    return await run_attempt()
+class _ConcurrentCreationError(ContainsArrayError):
+    """Another writer has created the array after this call had found none."""
 
 
-class _StaleHandleError(ConditionFailedError):
-    """Repeating the call through the same handle cannot succeed."""
+async def _update_node(node: Node, apply_change: Callable[[Transaction], Awaitable[Any]]) -> tuple[Any, int]:
+    """Return the result of `apply_change` and the epoch of its commit."""
+
+    async def run_attempt() -> tuple[Any, int]:
+        async with open_transaction(get_conditional_store(node.store_path)) as transaction:
+            result = await apply_change(transaction)
+        await finish_deletions(transaction)
+        return result, transaction.commit_epoch
+
+    node.store_path.store._check_writable()
+    result, epoch = await retry_conflicts(run_attempt)
+    return result, epoch
 
 
-async def _update_node(
-    node: Node, apply_change: Callable[[], Awaitable[Any]], *, changes_shape: bool = False, checks_shape: bool = False
-) -> Any:
-    async def run_attempt() -> Any:
-        update = MetadataUpdate(unchanged_key=_format_key(node, ".zattrs") if changes_shape else None)
-        with set_context(current_update, update):
-            await _reload_metadata(node, checks_shape)
-            return await apply_change()
-
-    return await _retry_conflicts(run_attempt)
-
-
-async def _reload_metadata(node: Node, checks_shape: bool) -> None:
+async def _reload_metadata(transaction: Transaction, node: Node, checks_shape: bool = False) -> Any:
+    """Return a copy of `node` that has the stored metadata, and make `transaction` require that version."""
     stored: Node
+    condition_count = len(transaction.conditions)
     if isinstance(node, AsyncGroup):
-        use_consolidated = False if node.metadata.consolidated_metadata is None else None
-        stored = await AsyncGroup.open(node.store_path, node.metadata.zarr_format, use_consolidated)
-        object.__setattr__(node.metadata, "consolidated_metadata", stored.metadata.consolidated_metadata)
+        stored = await AsyncGroup.open(node.store_path, node.metadata.zarr_format)
     else:
         stored = await AsyncArray.open(node.store_path, node.metadata.zarr_format)
         if not _has_same_encoding(node, stored) or (checks_shape and stored.shape != node.shape):
-            raise _StaleHandleError(
-                f"another writer has resized or replaced Zarr array {node.name!r}: it has shape={stored.shape} and "
-                f"dtype={stored.dtype}, and this handle has shape={node.shape} and dtype={node.dtype}; "
-                "open it again, without consolidated metadata"
-            )
-        object.__setattr__(node.metadata, "shape", stored.shape)
-    # The metadata is updated in place, because a consolidated parent shares it.
-    node.metadata.attributes.clear()
-    node.metadata.attributes.update(stored.metadata.attributes)
+            raise _build_stale_handle_error(node, stored)
+    key = _format_key(node, _get_document_name(node))
+    if len(transaction.conditions) == condition_count and key not in transaction.conditions:
+        raise InvalidArgumentError(f"{node.store_path.store!r} caches {key!r}, so a write could undo another writer's")
+    reloaded = copy.copy(node)
+    object.__setattr__(reloaded, "metadata", stored.metadata)
+    return reloaded
+
+
+def _build_stale_handle_error(array: AsyncArray[Any], stored: AsyncArray[Any]) -> StaleHandleError:
+    return StaleHandleError(
+        f"another writer has resized or replaced Zarr array {array.name!r}: it has shape={stored.shape} and "
+        f"dtype={stored.dtype}, and this handle has shape={array.shape} and dtype={array.dtype}; "
+        "open it again, without consolidated metadata"
+    )
+
+
+async def _prepare_resize(transaction: Transaction, array: AsyncArray[Any], checks_shape: bool = False) -> Any:
+    """Like `_reload_metadata`, and clear the elements that an unfinished append or shrink has left."""
+    outer_shape = await read_outer_shape(transaction, array.path)
+    stored = await _reload_metadata(transaction, array, checks_shape)
+    if outer_shape is not None:
+        await clear_outer_elements(transaction, stored, outer_shape)
+    return stored
+
+
+def _set_handle_shape(array: AsyncArray[Any], shape: tuple[int, ...], epoch: int) -> None:
+    # The calls of threads that share the handle may return in another order than they have committed.
+    if epoch >= vars(array).get(_SHAPE_EPOCH_ATTRIBUTE, 0):
+        vars(array).update({"metadata": array.metadata.update_shape(shape), _SHAPE_EPOCH_ATTRIBUTE: epoch})
 
 
 def _has_same_encoding(first: AsyncArray[Any], second: AsyncArray[Any]) -> bool:
@@ -114,67 +152,162 @@ def _format_key(node: Node, name: str) -> str:
     return (node.store_path / name).path
 
 
-async def _clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...]) -> None:
-    """Reset the elements beyond `shape` in the chunks that remain, because later writes to those chunks keep them."""
-    chunk_shape = array.shards or array.chunks
-    ends = [min(old, -(-new // chunk) * chunk) for old, new, chunk in zip(array.shape, shape, chunk_shape, strict=True)]
-    fill_value = np.zeros((), array.dtype) if array.metadata.fill_value is None else array.metadata.fill_value
-    # Each chunk has its own condition, and may be written once per axis.
-    with set_context(current_update, None):
-        for axis, length in enumerate(shape):
-            if length < ends[axis]:
-                region = tuple(slice(length if index == axis else 0, end) for index, end in enumerate(ends))
-                await array.setitem(region, fill_value)
+async def resize_arrays(resizes: Sequence[Resize]) -> int:
+    """Change the shapes of arrays of one store in one commit, and return its epoch."""
+    shrinks = [resize for resize in resizes if any(np.less(resize.shape, resize.array.shape))]
+
+    async def apply_change(transaction: Transaction) -> None:
+        # The caller may have computed the new shape from the handle's, so a stale one would truncate an append.
+        arrays = [await _prepare_resize(transaction, resize.array, checks_shape=True) for resize in resizes]
+        for stored, resize in zip(arrays, resizes, strict=True):
+            await stored._save_metadata(stored.metadata.update_shape(resize.shape))
+        for array, _, deletes_chunks in shrinks:
+            transaction.updates[format_generation_key(array.path)] = None
+            if deletes_chunks:
+                transaction.updates |= ShapeMarker(array.shape, is_appending=False).build_update(array.path)
+
+    _, epoch = await _update_node(resizes[0].array, apply_change)
+    for resize in shrinks:
+        # The resize has taken effect. After a failure here, the next change of the shape clears the elements.
+        with contextlib.suppress(Error, FileNotFoundError):
+            await _update_node(resize.array, functools.partial(_prepare_resize, array=resize.array))
+    return epoch
 
 
 async def _resize_array(
     original: Method, array: AsyncArray[Any], new_shape: ShapeLike, delete_outside_chunks: bool = True
 ) -> None:
-    async def apply_change() -> None:
-        if delete_outside_chunks and array.size:
-            await _clear_truncated_elements(array, parse_shapelike(new_shape))
-        await original(array, new_shape, delete_outside_chunks)
-
-    # The caller may have computed the new shape from the handle's, so a stale one would truncate an append.
-    await _update_node(array, apply_change, changes_shape=True, checks_shape=True)
+    resize = Resize(copy.copy(array), parse_shapelike(new_shape), delete_outside_chunks)
+    if len(resize.shape) != array.ndim:
+        raise InvalidArgumentError(f"new_shape={resize.shape} has another dimension count than shape={array.shape}")
+    if (resizes := deferred_resizes.get()) is None:
+        _set_handle_shape(array, resize.shape, await resize_arrays([resize]))
+    else:
+        resizes.append(resize)
+        object.__setattr__(array, "metadata", array.metadata.update_shape(resize.shape))
 
 
 async def _append_values(original: Method, array: AsyncArray[Any], data: Any, axis: int = 0) -> Any:
     values = data if hasattr(data, "shape") else np.asanyarray(data)
-    axis = range(array.ndim)[axis]
+    axis, attempt_indexes = range(array.ndim)[axis], itertools.count()
 
-    async def reserve_region() -> tuple[int, ...]:
-        shape = array.shape
+    async def apply_change(transaction: Transaction) -> tuple[int, ...]:
+        stored = await _prepare_resize(transaction, array)
+        shape: tuple[int, ...] = stored.shape
         if len(values.shape) != len(shape) or values.shape != (*shape[:axis], values.shape[axis], *shape[axis + 1 :]):
             raise ValueError(f"data of shape={values.shape} cannot be appended to shape={shape} along axis={axis}")
         shape = (*shape[:axis], shape[axis] + values.shape[axis], *shape[axis + 1 :])
-        await _resize_without_reload(array, shape)
+        region = [slice(length - count, length) for length, count in zip(shape, values.shape, strict=True)]
+        resized = copy_with_shape(stored, shape)
+        transaction.marker = ShapeMarker(shape, is_appending=True).build_update(array.path)
+        if next(attempt_indexes) >= _OPTIMISTIC_ATTEMPT_COUNT:
+            await asyncio.to_thread(transaction.commit_updates)
+        await resized.setitem(tuple(region), values)
+        transaction.marker = transaction.updates[format_shape_marker_key(array.path)] = None
+        await resized._save_metadata(resized.metadata)
         return shape
 
-    # The two steps are retried separately, so that a conflict on a chunk does not grow the array again.
-    shape = await _update_node(array, reserve_region, changes_shape=True)
-    region = [slice(length - count, length) for length, count in zip(shape, values.shape, strict=True)]
-    # Another thread's reload may give the shared handle an older shape meanwhile.
-    resized = copy.copy(array)
-    object.__setattr__(resized, "metadata", array.metadata.update_shape(shape))
-    await _retry_conflicts(lambda: resized.setitem(tuple(region), values))
+    shape, epoch = await _update_node(array, apply_change)
+    _set_handle_shape(array, shape, epoch)
     return shape
+
+
+async def _validate_assignment(array: AsyncArray[Any], indexer: Any) -> Assignment:
+    """Refuse a selection outside the stored shape. Return the conditions under which it stays inside."""
+    store, key = get_conditional_store(array.store_path), format_generation_key(array.path)
+    (epoch,) = await asyncio.to_thread(store._read_epochs, [key])
+    async with open_transaction(store) as transaction:
+        stored = await _reload_metadata(transaction, array)
+        if any(np.less(stored.shape, array.shape)) and _exceeds_shape(indexer, stored):
+            raise _build_stale_handle_error(array, stored)
+        if epoch is None:
+            transaction.conditions[key], transaction.updates[key] = None, memoryview(b"")
+    return Assignment(store, {key: transaction.commit_epoch if epoch is None else epoch})
+
+
+def _exceeds_shape(indexer: Any, array: AsyncArray[Any]) -> bool:
+    chunk_shape = array.shards or array.chunks
+    return any(
+        np.any(coordinate * chunk + np.arange(chunk)[index] >= length)
+        for coordinates, selection, *_ in indexer
+        for coordinate, index, chunk, length in zip(coordinates, selection, chunk_shape, array.shape, strict=True)
+    )
+
+
+async def _set_selection(original: Method, array: AsyncArray[Any], indexer: Any, value: Any, **options: Any) -> None:
+    if find_transaction(get_conditional_store(array.store_path)):
+        await original(array, indexer, value, **options)
+        return
+    array.store_path.store._check_writable()
+    validate_assignment = functools.partial(_validate_assignment, copy.copy(array), indexer)
+    assignment = await retry_conflicts(validate_assignment)
+    while True:
+        try:
+            async with finish_writes_on_error():
+                with set_context(current_assignment, assignment):
+                    await original(array, indexer, value, **options)
+            return
+        except ConditionFailedError:
+            # Only a concurrent shrink that has kept the selection repeats the assignment.
+            previous, assignment = assignment, await retry_conflicts(validate_assignment)
+            if assignment == previous:
+                raise
+
+
+async def _set_item(
+    original: Method, array: AsyncArray[Any], selection: Any, value: Any, prototype: Any = None
+) -> None:
+    """Zarr's version bypasses the method `_set_selection`."""
+    indexer = BasicIndexer(selection, shape=array.shape, chunk_grid=array.metadata.chunk_grid)
+    await array._set_selection(indexer, value, prototype=prototype or default_buffer_prototype())
 
 
 async def _update_attributes(original: Method, node: Node, new_attributes: dict[str, Any]) -> Any:
     attributes = dict(new_attributes)
 
-    async def apply_change() -> Any:
-        for name in [*filter(_is_attribute_removed.get(), node.metadata.attributes)]:
-            del node.metadata.attributes[name]
-        return await original(node, attributes)
+    async def apply_change(transaction: Transaction) -> Any:
+        if isinstance(node, AsyncArray):
+            await read_outer_shape(transaction, node.path)
+        stored = await _reload_metadata(transaction, node)
+        for name in [*filter(_is_attribute_removed.get(), stored.metadata.attributes)]:
+            del stored.metadata.attributes[name]
+        await original(stored, attributes)
+        return stored.metadata.attributes
 
-    return await _update_node(node, apply_change)
+    stored_attributes, epoch = await _update_node(node, apply_change)
+    if epoch >= vars(node).get(_ATTRIBUTES_EPOCH_ATTRIBUTE, 0):
+        vars(node)[_ATTRIBUTES_EPOCH_ATTRIBUTE] = epoch
+        # The update is in place, because a consolidated parent shares the dictionary. Other threads may be reading it.
+        node.metadata.attributes.update(stored_attributes)
+        for name in node.metadata.attributes.keys() - stored_attributes.keys():
+            del node.metadata.attributes[name]
+    return node
+
+
+async def _replace_group_attributes(original: Method, group: Group, new_attributes: dict[str, Any]) -> Group:
+    with set_context(_is_attribute_removed, lambda _: True):
+        return Group(await group._async_group.update_attributes(new_attributes))
 
 
 async def _delete_member(original: Method, group: AsyncGroup, key: str) -> None:
-    delete_member = functools.partial(original, group, key)
-    await (_update_node(group, delete_member) if group.metadata.consolidated_metadata else delete_member())
+    async def apply_change(transaction: Transaction) -> None:
+        stored = await _reload_metadata(transaction, group)
+        await (group.store_path / key).delete_dir()
+        _remove_consolidated_member(stored.metadata, key)
+        # The write also fails a concurrent consolidation that has listed the member.
+        await stored._save_metadata()
+
+    await _update_node(group, apply_change)
+    _remove_consolidated_member(group.metadata, key)
+
+
+def _remove_consolidated_member(metadata: object, key: str) -> None:
+    name, _, remainder = key.strip("/").partition("/")
+    if consolidated := getattr(metadata, "consolidated_metadata", None):
+        if remainder:
+            _remove_consolidated_member(consolidated.metadata.get(name), remainder)
+        else:
+            consolidated.metadata.pop(name, None)
 
 
 async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_parents: bool = False) -> None:
@@ -182,25 +315,54 @@ async def _save_metadata(original: Method, node: Node, *arguments: Any, ensure_p
     if not ensure_parents:
         await original(node, *arguments)
         return
-    attributes, attributes_key = dict(node.metadata.attributes), _format_key(node, ".zattrs")
-    conditions = dict.fromkeys([_format_key(node, _get_document_name(node)), attributes_key], Condition(None))
-    try:
-        with set_context(current_update, MetadataUpdate(conditions, attributes_key)):
-            await original(node, *arguments, ensure_parents=True)
-    except ConditionFailedError:
-        await _reload_metadata(node, checks_shape=True)
-    else:
-        if node.metadata.zarr_format == 3:
-            return
-    await node.update_attributes(attributes)
+
+    async def create_node(transaction: Transaction) -> bool:
+        await require_finished_deletions(transaction, node.path)
+        if await (node.store_path / _get_document_name(node)).get() is not None:
+            return False
+        if node.metadata.zarr_format == 2:
+            await ensure_no_existing_node(node.store_path, zarr_format=2)
+        transaction.updates |= dict.fromkeys([format_generation_key(node.path), format_shape_marker_key(node.path)])
+        await original(node, *arguments, ensure_parents=True)
+        return True
+
+    is_created, _ = await _update_node(node, create_node)
+    if not is_created:
+        if isinstance(node, AsyncArray):
+            raise _ConcurrentCreationError(f"another writer has created a Zarr node at path {node.path!r}")
+        await node.update_attributes(node.metadata.attributes)
 
 
-async def _consolidate_metadata(original: Method, store: object, *arguments: Any, **options: Any) -> Any:
-    async def run_attempt() -> Any:
-        with set_context(current_update, MetadataUpdate()):
-            return await original(store, *arguments, **options)
+async def _open_or_create_array(original: Method, *arguments: Any, **options: Any) -> Any:
+    with contextlib.suppress(_ConcurrentCreationError):
+        return await original(*arguments, **options)
+    return await original(*arguments, **options)
 
-    return await _retry_conflicts(run_attempt)
+
+async def _consolidate_metadata(
+    original: Method, store: Any, path: str | None = None, *arguments: Any, **options: Any
+) -> Any:
+    async def run_attempt(reads_at_epoch: bool) -> Any:
+        async with open_transaction(get_conditional_store(store)) as transaction:
+            if reads_at_epoch and not transaction.store.read_only:
+                transaction.read_epoch = await asyncio.to_thread(transaction.store._read_latest_epoch)
+            # Zarr replaces this document of format 2 without reading it.
+            await (await make_store_path(store, path=path) / ".zmetadata").get()
+            return await original(store, path, *arguments, **options)
+
+    if not is_conditional(store):
+        return await original(store, path, *arguments, **options)
+    # At one epoch the members are consistent, so their concurrent updates are no conflicts.
+    with contextlib.suppress(EpochReclaimedError):
+        return await retry_conflicts(functools.partial(run_attempt, reads_at_epoch=True))
+    return await retry_conflicts(functools.partial(run_attempt, reads_at_epoch=False))
+
+
+async def _list_stored_shards(original: Method, array: AsyncArray[Any]) -> tuple[str, ...]:
+    """Zarr's version also lists the arrays whose names start with this one's."""
+    prefix = f"{array.path}/" if array.path else ""
+    keys = {key.removeprefix(prefix) async for key in array.store_path.store.list_prefix(prefix)}
+    return tuple(key for key in array._iter_shard_keys() if key in keys)
 
 
 def _change_attributes(attributes: Attributes, added: dict[str, Any], is_removed: Callable[[str], bool]) -> None:
@@ -222,7 +384,7 @@ def _replace_attributes(original: Method, attributes: Attributes, d: dict[str, A
     _change_attributes(attributes, d, lambda _: True)
 
 
-def _wrap_node_method(owner: type, name: str, wrapper: Method) -> None:
+def _wrap_node_method(owner: object, name: str, wrapper: Method) -> None:
     def dispatch_call(original: Method, target: Any, *arguments: Any, **options: Any) -> Any:
         node = target._obj if isinstance(target, Attributes) else target
         method = functools.partial(wrapper, original) if is_conditional(node.store_path) else original
@@ -231,7 +393,12 @@ def _wrap_node_method(owner: type, name: str, wrapper: Method) -> None:
     wrap_method(owner, name, dispatch_call)
 
 
-_resize_without_reload = AsyncArray.resize
+_wrap_node_method(AsyncArray, "_set_selection", _set_selection)
+_wrap_node_method(AsyncArray, "setitem", _set_item)
+_wrap_node_method(Group, "update_attributes_async", _replace_group_attributes)
+_wrap_node_method(zarr.core.array, "_shards_initialized", _list_stored_shards)
+wrap_method(zarr.api.asynchronous, "open_array", _open_or_create_array)
+wrap_method(AsyncGroup, "require_array", _open_or_create_array)
 _wrap_node_method(AsyncArray, "resize", _resize_array)
 _wrap_node_method(AsyncArray, "append", _append_values)
 _wrap_node_method(AsyncGroup, "delitem", _delete_member)

@@ -9,21 +9,25 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
-import inspect
 import os
 import weakref
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from abc import abstractmethod
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextvars import ContextVar
-from typing import Any, NamedTuple, TypeAlias, TypeVar
+from typing import Any, NamedTuple, TypeAlias, cast
 
 from zarr.abc.store import Store
 from zarr.core.codec_pipeline import BatchedCodecPipeline
 from zarr.storage import StorePath, WrapperStore
 
-ValueT = TypeVar("ValueT")
-Method: TypeAlias = Callable[..., Any]
+from epochstore._zarr_calls import set_context
+from epochstore._zarr_hooks import Method, wrap_method
+
+# By key, the epoch of its last write, or `None` if it must not exist.
+Conditions: TypeAlias = dict[str, int | None]
+# By key, its new value, or `None` for a deletion.
+Updates: TypeAlias = dict[str, memoryview | None]
 
 _QUEUE_TIMEOUT_SECONDS = 3.0
 _CONDITION_ATTRIBUTE = "_epochstore_condition"
@@ -37,8 +41,33 @@ _last_updates: weakref.WeakValueDictionary[Hashable, Future[None]] = weakref.Wea
 os.register_at_fork(after_in_child=_last_updates.clear)
 
 
+class Blob(NamedTuple):
+    """The result of a read of one key."""
+
+    epoch: int
+    byte_count: int
+    data: bytes
+    """The requested range."""
+
+
 class ConditionalStore(Store):
     """A store to which the wrappers apply."""
+
+    @abstractmethod
+    def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
+        """Return the bytes `[start:stop]` of `key`."""
+
+    @abstractmethod
+    def _read_epochs(self, keys: Sequence[str]) -> Sequence[int | None]:
+        """Return the epoch of each key's last write."""
+
+    @abstractmethod
+    def _read_latest_epoch(self) -> int:
+        """Return an epoch that includes every acknowledged write."""
+
+    @abstractmethod
+    def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
+        """Apply `updates` atomically if `conditions` hold, and return the epoch."""
 
 
 class Condition(NamedTuple):
@@ -50,34 +79,19 @@ class Condition(NamedTuple):
 
 def is_conditional(target: object) -> bool:
     """Return whether `target` is a `ConditionalStore`, a wrapper of one, or a path in either."""
+    return isinstance(_unwrap_store(target), ConditionalStore)
+
+
+def get_conditional_store(target: object) -> ConditionalStore:
+    """Return the innermost store of a `target` for which `is_conditional` holds."""
+    return cast(ConditionalStore, _unwrap_store(target))
+
+
+def _unwrap_store(target: object) -> object:
     store = target.store if isinstance(target, StorePath) else target
     while isinstance(store, WrapperStore):
         store = store._store
-    return isinstance(store, ConditionalStore)
-
-
-def wrap_method(owner: object, name: str, wrapper: Method) -> None:
-    """Replace `owner.name` by `wrapper`, whose first argument is the original."""
-    original = getattr(owner, name)
-
-    def call_wrapper(*arguments: Any, **options: Any) -> Any:
-        return wrapper(original, *arguments, **options)
-
-    async def await_wrapper(*arguments: Any, **options: Any) -> Any:
-        return await wrapper(original, *arguments, **options)
-
-    replacement = await_wrapper if inspect.iscoroutinefunction(original) else call_wrapper
-    setattr(owner, name, functools.wraps(original)(replacement))
-
-
-@contextlib.contextmanager
-def set_context(variable: ContextVar[ValueT], value: ValueT) -> Iterator[None]:
-    """Set `variable` for the block and the tasks that it starts."""
-    token = variable.set(value)
-    try:
-        yield
-    finally:
-        variable.reset(token)
+    return store
 
 
 def find_calling_path(key: str) -> StorePath | None:
@@ -104,15 +118,17 @@ def record_read(path: StorePath, write_epoch: int | None) -> None:
 
 
 @contextlib.contextmanager
-def finish_update(key: str) -> Iterator[Condition | None]:
-    """Enclose a write. Yield its condition, if the calling operation has read `key`."""
+def finish_update(key: str, exit_stack: contextlib.ExitStack | None) -> Iterator[Condition | None]:
+    """Enclose a write. Yield its condition, if the calling operation has read `key`.
+
+    The next update of `key` may begin after the block, or, for a buffered write, when `exit_stack` is closed.
+    """
     path = find_calling_path(key)
     attributes = {} if path is None else vars(path)
-    try:
-        yield attributes.pop(_CONDITION_ATTRIBUTE, None)
-    finally:
+    with contextlib.ExitStack() as block_stack:
         if complete_update := attributes.pop(_COMPLETION_ATTRIBUTE, None):
-            complete_update()
+            (exit_stack or block_stack).callback(complete_update)
+        yield attributes.pop(_CONDITION_ATTRIBUTE, None)
 
 
 async def _access_path(original: Method, path: StorePath, *arguments: Any, **options: Any) -> Any:

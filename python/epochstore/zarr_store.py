@@ -12,20 +12,28 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import copy
+import importlib.util
 import sys
+import uuid
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from typing import NamedTuple, Self
+from typing import Self
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import StorePath
 
-from epochstore import _native
+from epochstore import _native, _zarr_version  # noqa: F401
 from epochstore._arguments import check_integer
-from epochstore._zarr_metadata import current_update
+from epochstore._zarr_calls import guard_write, record_version
+from epochstore._zarr_deletion import begin_deletion, finish_deletions
+from epochstore._zarr_metadata import current_assignment
+from epochstore._zarr_transactions import INTERNAL_PREFIX, find_transaction, open_transaction
 from epochstore._zarr_updates import (
+    Blob,
     Condition,
     ConditionalStore,
+    Conditions,
+    Updates,
     find_calling_path,
     finish_update,
     record_read,
@@ -40,12 +48,8 @@ _PAGE_KEY_COUNT = 1024
 # Upper bound of the concurrent reads of one `get_partial_values`, and so of the tasks that it creates.
 _READ_COUNT_MAX = 64
 
-
-class _Blob(NamedTuple):
-    epoch: int
-    byte_count: int
-    data: bytes
-    """The requested range."""
+if importlib.util.find_spec("zarr.experimental") is not None:
+    importlib.import_module("epochstore._zarr_cache")
 
 
 class ZarrStore(ConditionalStore):
@@ -83,6 +87,16 @@ class ZarrStore(ConditionalStore):
     def __repr__(self) -> str:
         return f"ZarrStore({self.container.name!r}, epoch={self.epoch})"
 
+    def __dask_tokenize__(self) -> object:
+        # The latest state changes, so two datasets that are opened from it must not share their tasks.
+        return uuid.uuid4().hex if self.epoch is None else (self.container._handle, self.epoch)
+
+    async def _ensure_open(self) -> None:
+        # xarray opens a group before it writes, and may be imported after this module.
+        if "xarray.backends.zarr" in sys.modules:
+            importlib.import_module("epochstore._zarr_xarray")
+        await super()._ensure_open()
+
     def get_sync(
         self, key: str, *, prototype: BufferPrototype | None = None, byte_range: ByteRequest | None = None
     ) -> Buffer | None:
@@ -91,15 +105,17 @@ class ZarrStore(ConditionalStore):
 
     def set_sync(self, key: str, value: Buffer) -> None:
         """Like `set`, for synchronous callers."""
-        with finish_update(key) as condition:
+        with self._finish_update(key) as condition:
             self._update_blob(key, value, condition)
 
     def delete_sync(self, key: str) -> None:
         """Like `delete`, for synchronous callers."""
-        with finish_update(key) as condition:
+        with self._finish_update(key) as condition:
             self._update_blob(key, None, condition)
 
     async def get(self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None) -> Buffer | None:
+        if (transaction := find_transaction(self)) and key in transaction.updates:
+            await asyncio.to_thread(transaction.prepare_read, key)
         if (path := find_calling_path(key)) is not None:
             await wait_for_earlier_updates(self.container, path)
         return await asyncio.to_thread(self._read_buffer, key, prototype, byte_range, path)
@@ -123,21 +139,30 @@ class ZarrStore(ConditionalStore):
         return blob.byte_count
 
     async def set(self, key: str, value: Buffer) -> None:
-        with finish_update(key) as condition:
+        with self._finish_update(key) as condition:
             await asyncio.to_thread(self._update_blob, key, value, condition)
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
-        with contextlib.suppress(ConditionFailedError):
-            await asyncio.to_thread(self._update_blob, key, value, Condition(expected_epoch=None))
+        if find_transaction(self) is None or not await self.exists(key):
+            with contextlib.suppress(ConditionFailedError):
+                await asyncio.to_thread(self._update_blob, key, value, Condition(expected_epoch=None))
 
     async def delete(self, key: str) -> None:
-        with finish_update(key) as condition:
+        with self._finish_update(key) as condition:
             await asyncio.to_thread(self._update_blob, key, None, condition)
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
-        async for keys in self._iter_pages(_format_directory(prefix)):
-            await asyncio.to_thread(self._delete_blobs, keys)
+        if transaction := find_transaction(self):
+            await begin_deletion(transaction, prefix.strip("/"))
+            return
+        async with open_transaction(self) as transaction:
+            await begin_deletion(transaction, prefix.strip("/"))
+        await finish_deletions(transaction)
+
+    async def getsize_prefix(self, prefix: str) -> int:
+        # Zarr passes an array's path, which is also a prefix of other arrays' names.
+        return await super().getsize_prefix(_format_directory(prefix).decode())
 
     def list(self) -> AsyncIterator[str]:
         return self.list_prefix("")
@@ -169,7 +194,20 @@ class ZarrStore(ConditionalStore):
     def _list_page(self, prefix: bytes, after: bytes | None) -> Sequence[bytes]:
         with self._report_deleted_container():
             stored = self.container.open_object(_OBJECT_ID)
-            return stored.list_keys(prefix=prefix, after=after, limit=_PAGE_KEY_COUNT, epoch=self.epoch).value
+            page = stored.list_keys(prefix=prefix, after=after, limit=_PAGE_KEY_COUNT, epoch=self._get_read_epoch())
+        return [key for key in page.value if not key.startswith(INTERNAL_PREFIX.encode())]
+
+    def _get_read_epoch(self) -> int | None:
+        transaction = find_transaction(self)
+        return self.epoch if transaction is None or transaction.read_epoch is None else transaction.read_epoch
+
+    def _read_latest_epoch(self) -> int:
+        with self._report_deleted_container():
+            return self.container.open_object(_OBJECT_ID).list_keys(limit=1).epoch
+
+    def _read_epochs(self, keys: Sequence[str]) -> Sequence[int | None]:
+        with self._report_deleted_container():
+            return self._open_blobs().get_epochs(keys, self.epoch)
 
     def _read_buffer(
         self, key: str, prototype: BufferPrototype | None, byte_range: ByteRequest | None, path: StorePath | None
@@ -178,38 +216,44 @@ class ZarrStore(ConditionalStore):
         write_epoch = None if blob is None else blob.epoch
         if path is not None:
             record_read(path, write_epoch)
-        if update := current_update.get():
-            update.conditions.setdefault(key, Condition(write_epoch))
+        record_version(write_epoch)
+        if transaction := find_transaction(self):
+            transaction.conditions.setdefault(key, write_epoch)
         return None if blob is None else (prototype or default_buffer_prototype()).buffer.from_bytes(blob.data)
 
-    def _read_blob(self, key: str, start: int, stop: int | None) -> _Blob | None:
+    def _read_blob(self, key: str, start: int, stop: int | None) -> Blob | None:
         with self._report_deleted_container():
-            fields = self._open_blobs().get(key.encode(), start, stop, self.epoch)
-        return None if fields is None else _Blob(*fields)
+            fields = self._open_blobs().get(key.encode(), start, stop, self._get_read_epoch())
+        return None if fields is None else Blob(*fields)
+
+    def _finish_update(self, key: str) -> contextlib.AbstractContextManager[Condition | None]:
+        transaction = find_transaction(self)
+        return finish_update(key, None if transaction is None else transaction.commit_stack)
 
     def _update_blob(self, key: str, value: Buffer | None, condition: Condition | None) -> None:
         """Set `key` to `value`, or delete it for `None`."""
         self._check_writable()
-        if update := current_update.get():
-            if key == update.unchanged_key:
-                return
-            condition = condition or update.conditions.get(key)
+        data = None if value is None else value.as_numpy_array().ravel().data
+        conditions = {} if condition is None else {key: condition.expected_epoch}
+        if transaction := find_transaction(self):
+            if condition is not None:
+                transaction.conditions.setdefault(key, condition.expected_epoch)
+            transaction.add_update(key, data)
+            return
+        if (assignment := current_assignment.get()) and assignment.store == self:
+            conditions |= assignment.conditions
         try:
-            with self._report_deleted_container():
-                if value is None:
-                    self._open_blobs().delete(key.encode(), condition)
-                else:
-                    self._open_blobs().put(key.encode(), value.as_numpy_array().ravel(), condition)
+            self._commit_blobs(conditions, {key: data})
         except ConditionFailedError as error:
             raise ConditionFailedError(
                 f"a concurrent writer changed Zarr key {key!r} after this write had read it, so this write to it was "
                 "not stored; repeat the write, or align the writers' regions to whole chunks or shards"
             ) from error
 
-    def _delete_blobs(self, keys: Sequence[bytes]) -> None:
+    def _commit_blobs(self, conditions: Conditions, updates: Updates) -> int:
         self._check_writable()
-        with self._report_deleted_container():
-            self._open_blobs().delete_many(keys)
+        with guard_write(), self._report_deleted_container():
+            return self._open_blobs().commit_updates([*conditions.items()], [*updates.items()])
 
     def _open_blobs(self) -> _native.BlobStore:
         return self.container._get_native().open_blob_store(_OBJECT_ID)

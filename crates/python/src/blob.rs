@@ -27,8 +27,8 @@ const SPECULATIVE_PART_COUNT_MAX: usize = 64;
 /// Upper bound of the lookups of one read, which repeats when a concurrent writer changes the length.
 const LOOKUP_COUNT_MAX: usize = 64;
 
-/// `None` for an unconditional update. Otherwise the epoch of the blob's last write, or `None` if it must not exist.
-type Condition = Option<(Option<u64>,)>;
+/// A key, and the epoch of its blob's last write, or `None` if the blob must not exist.
+type Condition = (String, Option<u64>);
 
 /// The bounds of a Python slice: a negative `start` counts from the end, and both are clipped to the length.
 #[derive(Clone, Copy)]
@@ -60,14 +60,19 @@ impl NativeBlobStore {
         Self(object.into())
     }
 
-    /// Returns a batch that removes the blob if `condition` holds.
-    fn begin_removal(&self, key: &[u8], condition: Condition) -> Result<Batch<'_>> {
-        let mut batch = self.0.get_container().begin_batch();
-        if let Some((expected_epoch,)) = condition {
-            batch.require_value(&self.0, key, HEADER_AKEY, expected_epoch.map(Epoch))?;
-        }
+    /// Adds the replacement of a blob to `batch`, or its removal for `None`.
+    fn add_update(&self, batch: &mut Batch<'_>, key: &[u8], value: Option<&Bytes>) -> Result<()> {
         batch.punch_dkey(&self.0, key)?;
-        Ok(batch)
+        let Some(bytes) = value else { return Ok(()) };
+        let length = bytes.len();
+        if length > BLOB_BYTES_MAX {
+            return Err(Error::InvalidArgument(format!("a Zarr value of {length} bytes exceeds {BLOB_BYTES_MAX}")));
+        }
+        batch.put_value(&self.0, key, HEADER_AKEY, encode(&(FORMAT_VERSION, length)))?;
+        for (index, part) in bytes.chunks(PART_BYTES).enumerate() {
+            batch.put_value(&self.0, key, &format_part_akey(index), bytes.slice_ref(part))?;
+        }
+        Ok(())
     }
 
     /// Returns the epoch of the blob's write, its length and the slices within `bounds`. Each lookup reads the header
@@ -116,21 +121,34 @@ impl NativeBlobStore {
 
 #[pymethods]
 impl NativeBlobStore {
-    fn put(&self, key: &[u8], value: &Bound<'_, PyAny>, condition: Condition) -> PyResult<()> {
-        let bytes = share_bytes(value)?;
-        block_on(value.py(), async || {
-            if bytes.len() > BLOB_BYTES_MAX {
-                let length = bytes.len();
-                return Err(Error::InvalidArgument(format!("a Zarr value of {length} bytes exceeds {BLOB_BYTES_MAX}")));
+    /// Replaces or removes blobs atomically if all `conditions` hold, and returns the epoch.
+    fn commit_updates(
+        &self,
+        py: Python<'_>,
+        conditions: Vec<Condition>,
+        updates: Vec<(String, Option<Bound<'_, PyAny>>)>,
+    ) -> PyResult<u64> {
+        let updates = updates
+            .into_iter()
+            .map(|(key, value)| Ok((key, value.as_ref().map(share_bytes).transpose()?)))
+            .collect::<PyResult<Vec<_>>>()?;
+        block_on(py, async || {
+            let mut batch = self.0.get_container().begin_batch();
+            for (key, expected_epoch) in &conditions {
+                batch.require_value_of_any_dkey(&self.0, key.as_bytes(), HEADER_AKEY, expected_epoch.map(Epoch))?;
             }
-            let object: &Object = &self.0;
-            let mut batch = self.begin_removal(key, condition)?;
-            batch.put_value(object, key, HEADER_AKEY, encode(&(FORMAT_VERSION, bytes.len())))?;
-            for (index, part) in bytes.chunks(PART_BYTES).enumerate() {
-                batch.put_value(object, key, &format_part_akey(index), bytes.slice_ref(part))?;
+            for (key, value) in &updates {
+                self.add_update(&mut batch, key.as_bytes(), value.as_ref())?;
             }
-            batch.commit().await.map(drop)
+            Ok(batch.commit().await?.0)
         })
+    }
+
+    /// Returns the epoch of each blob's last write.
+    fn get_epochs(&self, py: Python<'_>, keys: Vec<String>, position: Position) -> PyResult<Vec<Option<u64>>> {
+        let keys: Vec<_> = keys.iter().map(|key| (key.as_bytes(), HEADER_AKEY)).collect();
+        let headers = block_on(py, async || self.0.get_many(&keys, &position.into()).await)?.value;
+        Ok(headers.into_iter().map(|header| header.map(|header| header.epoch.0)).collect())
     }
 
     /// Returns the epoch of the blob's write, its length and its bytes `[start:stop]`.
@@ -153,17 +171,5 @@ impl NativeBlobStore {
             Ok(())
         })?;
         Ok(Some((epoch.0, length, bytes.unbind())))
-    }
-
-    fn delete(&self, py: Python<'_>, key: &[u8], condition: Condition) -> PyResult<()> {
-        block_on(py, async || self.begin_removal(key, condition)?.commit().await.map(drop))
-    }
-
-    fn delete_many(&self, py: Python<'_>, keys: Vec<Vec<u8>>) -> PyResult<()> {
-        block_on(py, async || {
-            let mut batch = self.0.get_container().begin_batch();
-            keys.iter().try_for_each(|key| batch.punch_dkey(&self.0, key).map(drop))?;
-            batch.commit().await.map(drop)
-        })
     }
 }

@@ -2,7 +2,9 @@
 
 use std::time::UNIX_EPOCH;
 
-use epochstore_files::{BufferLimits, Creation, File, FileError, FileSystem, Metadata, Node, NodeKind, OpenOptions};
+use epochstore_files::{
+    AttributeChanges, BufferLimits, Creation, File, FileError, FileSystem, Metadata, Node, NodeKind, OpenOptions,
+};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 
@@ -90,6 +92,30 @@ impl NativeFileSystem {
     fn rename_path(&self, py: Python<'_>, source: &[u8], target: &[u8]) -> PyResult<()> {
         run_file_call(py, self.0.rename_path(source, target))
     }
+
+    /// Renames an entry of `directory` atomically. Fails if `target_name` exists.
+    fn rename_exclusively(
+        &self,
+        py: Python<'_>,
+        directory: &[u8],
+        source_name: &[u8],
+        target_name: &[u8],
+    ) -> PyResult<()> {
+        run_file_call(py, async {
+            let directory = self.0.resolve_path(directory).await?;
+            self.0.rename_entry((directory, source_name), (directory, target_name), false, |_| false).await.map(drop)
+        })
+    }
+
+    /// Gives `target` the permission bits, owner and group of the node at `source`.
+    fn copy_permissions(&self, py: Python<'_>, source: &[u8], target: &NativeFile) -> PyResult<()> {
+        run_file_call(py, async {
+            let Metadata { mode, user_id, group_id, .. } = self.0.get_path_metadata(source).await?;
+            let changes =
+                AttributeChanges { mode: Some(mode & 0o777), user_id, group_id, ..AttributeChanges::default() };
+            self.0.set_attributes(target.0.get_node(), changes).await
+        })
+    }
 }
 
 #[pyclass(frozen, name = "File")]
@@ -111,6 +137,10 @@ impl NativeFile {
     fn read_at(&self, py: Python<'_>, offset: u64, buffer: &Bound<'_, PyAny>) -> PyResult<usize> {
         let mut memory = Memory::export_contiguous(buffer)?.require_writable()?;
         run_file_call(py, self.0.read_at(offset, memory.as_mut()))
+    }
+
+    fn get_inode_number(&self) -> u64 {
+        self.0.get_node().get_inode_number()
     }
 
     fn get_size(&self, py: Python<'_>) -> PyResult<u64> {

@@ -1,0 +1,92 @@
+"""Deletes a directory of a Zarr store, whose keys may exceed one commit.
+
+The first commit removes the metadata documents, so that the nodes vanish at once, and stores a marker. The keys that
+are older than the marker are garbage. The deleter removes them, or else the next creation of a node in the directory.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import posixpath
+from collections.abc import Iterator
+
+from epochstore._zarr_transactions import (
+    CommitSize,
+    Transaction,
+    format_deletion_marker_key,
+    format_generation_key,
+    format_shape_marker_key,
+    retry_conflicts,
+)
+from epochstore._zarr_updates import ConditionalStore, Conditions, Updates
+from epochstore.errors import Error, OutcomeUnknownError
+
+_ARRAY_DOCUMENT_NAMES = ("zarr.json", ".zarray")
+_DOCUMENT_NAMES = (*_ARRAY_DOCUMENT_NAMES, ".zgroup", ".zattrs", ".zmetadata")
+
+
+async def begin_deletion(transaction: Transaction, path: str) -> None:
+    """Add the first commit of the deletion of `path` to `transaction`."""
+    if keys := await _list_keys(transaction.store, path):
+        transaction.updates |= _build_removals(next(_split_keys(keys)))
+        transaction.updates[format_deletion_marker_key(path)] = memoryview(b"")
+        transaction.deleted_directories.append(path)
+
+
+async def finish_deletions(transaction: Transaction) -> None:
+    """Remove the remaining keys of the directories that the committed `transaction` has deleted."""
+    for path in transaction.deleted_directories:
+        try:
+            await _remove_garbage(transaction.store, path)
+        except Error as error:
+            raise OutcomeUnknownError(f"Zarr path {path!r} is deleted, but chunks may remain: {error}") from error
+
+
+async def require_finished_deletions(transaction: Transaction, path: str) -> None:
+    """Finish the deletions of `path` and its ancestors, and make `transaction` fail during another one."""
+    names = path.split("/") if path else []
+    paths = ["/".join(names[:count]) for count in range(len(names) + 1)]
+    keys = [*map(format_deletion_marker_key, paths)]
+    for directory, epoch in zip(paths, await asyncio.to_thread(transaction.store._read_epochs, keys), strict=True):
+        if epoch is not None:
+            await _remove_garbage(transaction.store, directory)
+    transaction.conditions.update(dict.fromkeys(keys))
+
+
+async def _remove_garbage(store: ConditionalStore, path: str) -> None:
+    marker_key = format_deletion_marker_key(path)
+
+    def remove_keys(keys: list[str], marker_epoch: int) -> None:
+        for batch in _split_keys(keys):
+            epochs = zip(batch, store._read_epochs(batch), strict=True)
+            garbage: Conditions = {key: epoch for key, epoch in epochs if epoch is not None and epoch <= marker_epoch}
+            if garbage:
+                store._commit_blobs({marker_key: marker_epoch, **garbage}, _build_removals([*garbage]))
+        store._commit_blobs({marker_key: marker_epoch}, {marker_key: None})
+
+    async def run_attempt() -> None:
+        (marker_epoch,) = await asyncio.to_thread(store._read_epochs, [marker_key])
+        if marker_epoch is not None:
+            await asyncio.to_thread(remove_keys, await _list_keys(store, path), marker_epoch)
+
+    await retry_conflicts(run_attempt)
+
+
+async def _list_keys(store: ConditionalStore, path: str) -> list[str]:
+    """Documents come first, so that no array outlives one of its chunks."""
+    keys = [key async for key in store.list_prefix(f"{path}/" if path else "")]
+    return sorted(keys, key=lambda key: (posixpath.basename(key) not in _DOCUMENT_NAMES, key.count("/")))
+
+
+def _split_keys(keys: list[str]) -> Iterator[list[str]]:
+    start, size = 0, CommitSize()
+    for end, key in enumerate(keys, 1):
+        size.add_update(key)
+        if size.is_full() or end == len(keys):
+            yield keys[start:end]
+            start, size = end, CommitSize()
+
+
+def _build_removals(keys: list[str]) -> Updates:
+    paths = [posixpath.dirname(key) for key in keys if posixpath.basename(key) in _ARRAY_DOCUMENT_NAMES]
+    return dict.fromkeys([*keys, *map(format_generation_key, paths), *map(format_shape_marker_key, paths)])

@@ -1,0 +1,98 @@
+"""Keeps the elements outside a Zarr array's shape from appearing when it grows.
+
+An append or a resize takes effect with the commit of the shape. A large append stores elements before that commit, and
+a shrink clears elements after it. Meanwhile a marker records the outer shape that contains them. Whoever changes the
+shape next clears what the marker covers. See journal/bug-zarr-multi-key-updates.md.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import copy
+import itertools
+import json
+import time
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from zarr import AsyncArray
+
+from epochstore._zarr_transactions import Transaction, format_shape_marker_key
+from epochstore._zarr_updates import Updates
+
+# An append that has committed nothing for this long is fenced, and starts again if its process is alive.
+_APPEND_TIMEOUT_SECONDS = 3.0
+_POLL_INTERVAL_SECONDS = 0.02
+
+
+class ShapeMarker(NamedTuple):
+    """The value of the key `format_shape_marker_key`."""
+
+    outer_shape: tuple[int, ...]
+    is_appending: bool
+
+    def build_update(self, path: str) -> Updates:
+        """Return the update that stores this marker for the array at `path`."""
+        return {format_shape_marker_key(path): memoryview(json.dumps(self).encode())}
+
+
+def copy_with_shape(array: AsyncArray[Any], shape: tuple[int, ...]) -> AsyncArray[Any]:
+    """Return another handle of `array`, which has `shape`."""
+    resized = copy.copy(array)
+    object.__setattr__(resized, "metadata", array.metadata.update_shape(shape))
+    return resized
+
+
+async def read_outer_shape(transaction: Transaction, path: str) -> tuple[int, ...] | None:
+    """Wait for an append in progress, or fence it. Return the marker's shape, and require the marker's version."""
+    store, key = transaction.store, format_shape_marker_key(path)
+    epoch, deadline = None, 0.0
+    while blob := await asyncio.to_thread(store._read_blob, key, 0, None):
+        marker = ShapeMarker(*json.loads(blob.data))
+        if blob.epoch != epoch:
+            epoch, deadline = blob.epoch, time.monotonic() + _APPEND_TIMEOUT_SECONDS
+        if not marker.is_appending:
+            transaction.conditions[key] = epoch
+            return tuple(marker.outer_shape)
+        if time.monotonic() < deadline:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        else:
+            update = marker._replace(is_appending=False).build_update(path)
+            await asyncio.to_thread(store._commit_blobs, {key: epoch}, update)
+    transaction.conditions[key] = None
+    return None
+
+
+async def clear_outer_elements(transaction: Transaction, array: AsyncArray[Any], outer_shape: tuple[int, ...]) -> None:
+    """Clear the elements between the shape of `array` and `outer_shape`, remove the marker, and commit."""
+    outer, key = copy_with_shape(array, outer_shape), format_shape_marker_key(array.path)
+    transaction.marker = {}
+    await _clear_truncated_elements(outer, array.shape)
+    for coordinates in _iter_outer_chunks(outer, array.shape):
+        await (array.store_path / array.metadata.encode_chunk_key(coordinates)).delete()
+    transaction.marker = transaction.updates[key] = None
+    await asyncio.to_thread(transaction.commit_updates)
+    transaction.conditions[key] = None
+
+
+def _iter_outer_chunks(array: AsyncArray[Any], shape: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
+    """Yield the coordinates of the chunks or shards of `array` that have no element within `shape`."""
+    chunk_shape = [max(1, length) for length in array.shards or array.chunks]
+    outer = [range(-(-length // chunk)) for length, chunk in zip(array.shape, chunk_shape, strict=True)]
+    inner = [indexes[: -(-length // chunk)] for indexes, length, chunk in zip(outer, shape, chunk_shape, strict=True)]
+    for axis in range(array.ndim):
+        yield from itertools.product(*inner[:axis], outer[axis][len(inner[axis]) :], *outer[axis + 1 :])
+
+
+async def _clear_truncated_elements(array: AsyncArray[Any], shape: tuple[int, ...]) -> None:
+    """Reset the elements beyond `shape` in the chunks that remain, because later writes to those chunks keep them."""
+    if not array.size:
+        return
+    chunk_shape = array.shards or array.chunks
+    ends = [min(old, -(-new // chunk) * chunk) for old, new, chunk in zip(array.shape, shape, chunk_shape, strict=True)]
+    fill_value = np.zeros((), array.dtype) if array.metadata.fill_value is None else array.metadata.fill_value
+    for axis, length in enumerate(shape):
+        if length < ends[axis]:
+            region = tuple(slice(length if index == axis else 0, end) for index, end in enumerate(ends))
+            await array.setitem(region, fill_value)
