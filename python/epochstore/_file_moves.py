@@ -91,7 +91,7 @@ def _check_moves(moves: list[tuple[str, str]]) -> None:
     for source, target in moves:
         unmoved_sources.discard(source)
         is_shared = target_counts[target] > 1 or any(path in target_counts for path in _list_ancestors(target))
-        if is_shared or target in unmoved_sources:
+        if is_shared or not unmoved_sources.isdisjoint([target, *_list_ancestors(target)]):
             raise InvalidArgumentError(f"moving {source!r} to {target!r} conflicts with another move of the same call")
 
 

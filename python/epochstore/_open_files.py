@@ -5,22 +5,26 @@ from __future__ import annotations
 import atexit
 import contextlib
 import errno
+import functools
 import io
+import multiprocessing.util
 import os
 import posixpath
+import re
 import sys
 import threading
 import time
 import uuid
 import weakref
-from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from fsspec.spec import AbstractBufferedFile
 
 from epochstore import _native
 from epochstore._arguments import check_integer
 from epochstore._process import fail_exit
+from epochstore._zarr_calls import guard_write
 from epochstore.errors import Error, InvalidArgumentError, OutcomeUnknownError
 
 if TYPE_CHECKING:
@@ -32,41 +36,68 @@ _LINE_BUFFER_BYTES = 64 << 10
 _LINE_BUFFER_LIFETIME_SECONDS = 0.1
 # A larger read first asks for the size, so that it allocates no more than the file has.
 _UNCHECKED_READ_BYTES_MAX = 64 << 20
+STAGED_NAME_PATTERN = re.compile(rb"\.staged-[0-9a-f]{32}")
+
+MethodT = TypeVar("MethodT", bound=Callable[..., Any])
+
+
+def _serialize_calls(method: MethodT) -> MethodT:
+    """Run a method that uses the position under the file's lock, because native calls release the GIL."""
+
+    @functools.wraps(method)
+    def call_method(file: File, *arguments: Any, **options: Any) -> Any:
+        # A forked child may have inherited the lock in the locked state. It can neither read nor write.
+        if file._process_id != os.getpid():
+            return method(file, *arguments, **options)
+        with file._position_lock:
+            return method(file, *arguments, **options)
+
+    return cast(MethodT, call_method)
 
 
 class File(io.RawIOBase):
     """An open binary file. Writes are queued; `flush` and `close` make them durable, and raise any earlier failure."""
 
     _native_file: _native.File | None = None
+    _process_id: int | None = None
+    _wrapper: weakref.ref[io.IOBase] | None = None
     _write_error: Exception | None = None
     # Whether a write has returned whose result no later call has reported.
     _has_unreported_writes = False
 
-    def __init__(self, file_system: FileSystem, path: str, mode: str, position: int = 0) -> None:
+    def __init__(
+        self, file_system: FileSystem, path: str, mode: str, position: int = 0, inode_number: int | None = None
+    ) -> None:
         access = mode.replace("b", "", 1).replace("+", "", 1)
         if access not in ("r", "w", "x", "a"):
             raise InvalidArgumentError(f"mode={mode!r} is not r, w, x or a, with optional b and +")
         self.fs, self.path, self.mode = file_system, path, mode
+        self._position_lock = threading.RLock()
         self._process_id = os.getpid()
         self._pending_appends = bytearray()
-        self._append_lock = threading.RLock()
         self._line_buffer, self._line_buffer_offset, self._line_buffer_deadline = b"", 0, 0.0
         flags = (self.writable(), access != "r", access == "x", access == "w")
         self._native_file = file_system._get_native().open_file(os.fsencode(path), flags)
+        self._inode_number = self._native_file.get_inode_number()
+        if inode_number not in (None, self._inode_number):
+            raise OSError(errno.ESTALE, f"{path!r} was replaced after the original of this copy had opened it")
         self._position = position
         if access == "a":
             with _ignore_removal():
                 self._position = self.size
-        # Unlike `path`, it follows this process's renames.
-        self._current_path = path
         if self.writable():
             _writable_files[id(self)] = self
+            _exit_handler.register_finalizer()
 
     @property
     def size(self) -> int:
         """The current size in bytes."""
         self._send_appends()
         return self._get_native().get_size()
+
+    def set_wrapper(self, wrapper: io.IOBase) -> None:
+        """Record the outermost object that buffers writes to this file."""
+        self._wrapper = weakref.ref(wrapper)
 
     def readable(self) -> bool:
         return "r" in self.mode or "+" in self.mode
@@ -77,6 +108,7 @@ class File(io.RawIOBase):
     def seekable(self) -> bool:
         return True
 
+    @_serialize_calls
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
             raise InvalidArgumentError(f"whence={whence} is not SEEK_SET, SEEK_CUR or SEEK_END")
@@ -86,6 +118,7 @@ class File(io.RawIOBase):
         self._position = check_integer("position", offset)
         return self._position
 
+    @_serialize_calls
     def readinto(self, buffer: Any) -> int:
         byte_count = self._begin_read().read_at(self._position, buffer)
         self._position += byte_count
@@ -93,11 +126,13 @@ class File(io.RawIOBase):
         self._line_buffer = b""
         return byte_count
 
+    @_serialize_calls
     def read(self, size: int | None = -1, /) -> bytes:
         if size is not None and size > _UNCHECKED_READ_BYTES_MAX:
             size = min(size, max(0, self.size - self._position))
         return super().read(-1 if size is None else size) or b""
 
+    @_serialize_calls
     def readall(self) -> bytes:
         byte_count = max(0, self.size - self._position) + 1
         # One read that reaches the end of the file returns the bytes and the size of one epoch.
@@ -107,6 +142,7 @@ class File(io.RawIOBase):
         self._line_buffer = b""
         return data
 
+    @_serialize_calls
     def readline(self, size: int | None = -1, /) -> bytes:
         self._begin_read()
         remaining_count, parts = sys.maxsize if size is None or size < 0 else size, []
@@ -126,6 +162,7 @@ class File(io.RawIOBase):
         self._position = position
         return b"".join(parts)
 
+    @_serialize_calls
     def write(self, data: Any) -> int:
         try:
             byte_count = self._queue_write(data)
@@ -133,15 +170,25 @@ class File(io.RawIOBase):
             self._has_unreported_writes &= isinstance(error, InvalidArgumentError)
             raise
         self._has_unreported_writes = True
+        if _exit_handler.exiting_process_id == self._process_id:
+            # Other threads and exit handlers can write after the exit has flushed this file.
+            with self._fail_exit_on_lost_write():
+                self.flush()
         return byte_count
 
     def _queue_write(self, data: Any) -> int:
         native, self._line_buffer = self._get_native(), b""
         if "a" not in self.mode:
-            byte_count = native.write_at(self._position, data)
-            self._position += byte_count
-            return byte_count
-        with self._append_lock, memoryview(data) as view:
+            # The position advances first, because a signal handler may write during the native call.
+            offset = self._position
+            self._position = end = offset + (data.nbytes if hasattr(data, "nbytes") else memoryview(data).nbytes)
+            try:
+                return native.write_at(offset, data)
+            except BaseException:
+                if self._position == end:
+                    self._position = offset
+                raise
+        with memoryview(data) as view:
             self._check_write_error()
             if len(self._pending_appends) + view.nbytes > _APPEND_BUFFER_BYTES:
                 self._send_appends()
@@ -151,6 +198,7 @@ class File(io.RawIOBase):
                 self._pending_appends += view
             return view.nbytes
 
+    @_serialize_calls
     def truncate(self, size: int | None = None) -> int:
         self._send_appends()
         size = self._position if size is None else check_integer("size", size)
@@ -165,6 +213,7 @@ class File(io.RawIOBase):
             self._send_appends()
             self._native_file.sync_writes()
 
+    @_serialize_calls
     def close(self) -> None:
         try:
             with self._record_write_error():
@@ -191,7 +240,7 @@ class File(io.RawIOBase):
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
         if self.writable():
             raise InvalidArgumentError(f"{self.path!r} is open for writing, so it cannot be pickled")
-        return File, (self.fs, self.path, self.mode, self._position)
+        return File, (self.fs, self.path, self.mode, self._position, self._inode_number)
 
     def _begin_read(self) -> _native.File:
         if not self.readable():
@@ -208,7 +257,7 @@ class File(io.RawIOBase):
             return
         # This refuses a forked child, which may have inherited the lock in the locked state.
         native = self._get_native()
-        with self._append_lock:
+        with self._position_lock:
             self._check_write_error()
             if self._pending_appends:
                 with self._record_write_error():
@@ -254,52 +303,84 @@ def _ignore_removal() -> Iterator[None]:
             raise
 
 
-@atexit.register
-def _flush_files_at_exit() -> None:
+class _ExitHandler:
     """Python does not finalize every object at exit, such as those that a daemon thread references."""
-    with contextlib.ExitStack() as stack:
-        for file in _list_writable_files():
-            stack.callback(file._fail_exit_on_lost_write()(_ignore_removal()(file.flush)))
+
+    exiting_process_id: int | None = None
+    _finalizer: multiprocessing.util.Finalize[None] | None = None
+
+    def register_finalizer(self) -> None:
+        """A multiprocessing worker runs no `atexit` handler, and clears the finalizers when it starts."""
+        if multiprocessing.util.is_exiting():
+            self.exiting_process_id = os.getpid()
+        elif self._finalizer is None or not self._finalizer.still_active():
+            self._finalizer = multiprocessing.util.Finalize(None, self.flush_files, exitpriority=0)
+
+    def flush_files(self) -> None:
+        """Sync the open files, and make later writes sync themselves."""
+        if self._finalizer is not None:
+            self._finalizer.cancel()
+        self.exiting_process_id = os.getpid()
+        with contextlib.ExitStack() as stack:
+            for file in _list_writable_files():
+                stack.callback(file._fail_exit_on_lost_write()(_ignore_removal()(file.flush)))
+
+
+_exit_handler = _ExitHandler()
+atexit.register(_exit_handler.flush_files)
 
 
 def rename_path(file_system: FileSystem, source: str, target: str) -> None:
-    """Rename after this process's writes at or below `source`. Each `fsspec.open` has its own file system object."""
-    prefix = f"{source}/"
-    files = [
-        file
-        for file in _list_writable_files()
-        if f"{file._current_path}/".startswith(prefix) and file.fs == file_system
-    ]
-    for file in files:
-        with _ignore_removal():
-            file.flush()
+    """Rename after this process's queued writes. Each `fsspec.open` has its own file system object."""
+    for file in _list_writable_files():
+        if file.fs == file_system:
+            try:
+                with _ignore_removal():
+                    file.flush()
+            except BaseException:
+                # The caller may take the exception for a failure of the rename alone.
+                file._has_unreported_writes = True
+                raise
     file_system._get_native().rename_path(os.fsencode(source), os.fsencode(target))
-    for file in files:
-        file._current_path = target + file._current_path.removeprefix(source)
 
 
 class StagedFile(File):
-    """A file of an fsspec transaction, which gets its name at the commit."""
+    """A file that gets its name at the commit. Until then `FileSystem.ls` omits it."""
 
     def __init__(self, file_system: FileSystem, path: str, mode: str) -> None:
         if "w" not in mode and "x" not in mode:
             raise InvalidArgumentError(f"a transaction can only create or replace files, got mode={mode!r}")
-        if "x" in mode and file_system.exists(path):
+        kind = file_system._find_kind(path)
+        if "x" in mode and kind is not None:
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        if kind not in (None, "file"):
+            error_number = errno.EISDIR if kind == "directory" else errno.ELOOP
+            raise OSError(error_number, os.strerror(error_number), path)
         super().__init__(file_system, posixpath.join(posixpath.dirname(path), f".staged-{uuid.uuid4().hex}"), mode)
         self._target_path = path
+        if kind is not None:
+            with contextlib.suppress(FileNotFoundError):
+                file_system._get_native().copy_permissions(os.fsencode(path), self._get_native())
 
     def commit(self) -> None:
-        self.close()
+        # Closing this file would discard the buffer of a wrapper that the program or `fsspec.open` has added.
+        with self._record_write_error():
+            if wrapper := self._wrapper and self._wrapper():
+                wrapper.close()
+            elif not self.closed:
+                self.flush()
         self._check_write_error()
-        if "x" in self.mode:
-            File(self.fs, self._target_path, "xb").close()
-        self.fs.replace(self.path, self._target_path)
+        with guard_write():
+            if "x" in self.mode:
+                names = (*posixpath.split(self.path), posixpath.basename(self._target_path))
+                self.fs._get_native().rename_exclusively(*map(os.fsencode, names))
+            else:
+                self.fs._get_native().rename_path(os.fsencode(self.path), os.fsencode(self._target_path))
 
     def discard(self) -> None:
         with contextlib.suppress(Error, OSError):
             self.close()
-        self.fs.rm_file(self.path)
+        self.fs._get_native().remove_path(os.fsencode(self.path), False)
 
 
 class CachedFile(AbstractBufferedFile):  # type: ignore[misc]
@@ -308,6 +389,12 @@ class CachedFile(AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, file: File, **options: Any) -> None:
         self._file = file
         super().__init__(file.fs, file.path, **(options | {"size": file.size}))
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        # That function of `blockcache::` reads by path, which may name another file by then.
+        if name == "cache" and hasattr(value, "multi_fetcher"):
+            value.multi_fetcher = None
+        super().__setattr__(name, value)
 
     def close(self) -> None:
         super().close()
@@ -326,6 +413,11 @@ class CompressedWriter(io.BufferedIOBase):
 
     def __init__(self, compressor: Any, file: File) -> None:
         self._compressor, self._file = compressor, file
+        file.set_wrapper(self)
+
+    def set_wrapper(self, wrapper: io.IOBase) -> None:
+        """Like `File.set_wrapper`."""
+        self._file.set_wrapper(wrapper)
 
     def writable(self) -> bool:
         return True

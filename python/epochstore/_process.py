@@ -18,6 +18,7 @@ from datetime import timedelta
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from epochstore import _native
+from epochstore.errors import Error, NotFoundError
 
 NativeT = TypeVar("NativeT")
 _exit_process = os._exit
@@ -166,7 +167,11 @@ class Handle(ABC, Generic[NativeT]):
 
     def _get_native(self) -> NativeT:
         while (native := self._find_native()) is None:
-            attached = self._attach_native()
+            try:
+                attached = self._attach_native()
+            except NotFoundError as error:
+                # A mapping would take this `KeyError` for the absence of the item that it looks up.
+                raise Error(f"cannot attach a copied {type(self).__name__} in this process: {error}") from error
             # Threads that race here must end up with the same object, since a writer's object holds its queue.
             with _state.attach_lock:
                 if self._find_native() is None:

@@ -6,12 +6,17 @@ An error about a name is an `OSError`, such as `FileNotFoundError`. A failure of
 from __future__ import annotations
 
 import contextlib
+import errno
 import functools
 import glob
+import importlib
+import io
 import os
 import posixpath
 import re
 import shutil
+import sys
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import Any
 
@@ -20,34 +25,61 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.spec import make_instance
 from fsspec.utils import tokenize
 
 from epochstore import _native
+from epochstore._file_caches import InstanceCache, find_tree
 from epochstore._file_moves import move_paths, pair_paths
-from epochstore._open_files import CachedFile, CompressedWriter, File, StagedFile, rename_path
+from epochstore._open_files import STAGED_NAME_PATTERN, CachedFile, CompressedWriter, File, StagedFile, rename_path
 from epochstore._process import Handle
+from epochstore._zarr_calls import guard_write, record_version
 from epochstore.container import Container
-from epochstore.errors import InvalidArgumentError
+from epochstore.errors import (
+    EpochReclaimedError,
+    Error,
+    InvalidArgumentError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
 from epochstore.pool import connect
 
 _URL_PREFIX = "epochstore://"
 _COPY_BYTES = 4 << 20
+# Upper bound of the reads of one `cat_file`, which repeats when a writer replaces the file.
+_READ_ATTEMPT_COUNT_MAX = 64
 
 
 class _Tree(Handle[_native.FileSystem]):
     def __init__(self, container: Container, snapshot: str | None) -> None:
         self.container = container
         self.snapshot = snapshot
-        self._get_native()
+        self._set_native(native := _native.FileSystem(container._get_native(), snapshot))
+        self._epoch = native.get_snapshot_epoch()
 
     def compute_identity(self) -> tuple[object, ...]:
         """Return what tells this tree from all others, also from one that is later created under its name."""
-        return self.container._handle, self._get_native().get_snapshot_epoch()
+        return self.container._handle, self._epoch
+
+    def is_current(self) -> bool:
+        """Return whether the names of the container and the snapshot still denote this tree."""
+        try:
+            current = _Tree(self.container.pool.container(self.container.name), self.snapshot)
+        except (NotFoundError, FileNotFoundError):
+            return False
+        return current.compute_identity() == self.compute_identity()
 
     def _attach_native(self) -> _native.FileSystem:
-        return _native.FileSystem(self.container._get_native(), self.snapshot)
+        native = _native.FileSystem(self.container._get_native(), self.snapshot)
+        if native.get_snapshot_epoch() != self._epoch:
+            raise EpochReclaimedError(
+                f"this file system was opened at snapshot {self.snapshot!r} with epoch={self._epoch}, but that name "
+                f"now has epoch={native.get_snapshot_epoch()}"
+            )
+        return native
 
 
 class _UrlPath(str):
@@ -90,6 +122,15 @@ def _parse_path(path: Any, container_name: str | None = None) -> Any:
     return url_path
 
 
+def _escape_existing_directory(file_system: AbstractFileSystem, pattern: str) -> str:
+    """Make the longest existing directory of `pattern` literal, so that `a[1]/*` cannot match in `a1`."""
+    directory = pattern
+    while glob.has_magic(directory := posixpath.dirname(directory)):
+        if file_system.isdir(directory):
+            return glob.escape(directory) + pattern.removeprefix(directory)
+    return pattern
+
+
 def _expand_copies(
     source_system: AbstractFileSystem,
     sources: Any,
@@ -103,6 +144,18 @@ def _expand_copies(
     Of two lists, it skips the contents of directories and the longer list's remainder. It also takes an existing name
     such as `a[1]` for a pattern.
     """
+    if isinstance(sources, list) and isinstance(targets, str | os.PathLike):
+        paths = [source_system._strip_protocol(source) for source in sources]
+        if literal_paths := {path for path in paths if glob.has_magic(path) and source_system.exists(path)}:
+            expanded: set[str] = set()
+            for path in paths:
+                if path in literal_paths:
+                    expanded.update(source_system.find(path, maxdepth, withdirs=True) if recursive else [path])
+                else:
+                    expanded.update(source_system.expand_path([path], recursive, maxdepth))
+            # fsspec copies a list into one directory, without the sources' subdirectories.
+            paths, directory = sorted(expanded), target_system._strip_protocol(targets)
+            return paths, [posixpath.join(directory, posixpath.basename(path)) for path in paths]
     if isinstance(sources, str | os.PathLike) and isinstance(targets, str | os.PathLike):
         source, target = os.fspath(sources), os.fspath(targets)
         if not (glob.has_magic(source) and source_system.exists(source)):
@@ -147,17 +200,18 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         elif timeout is not None:
             raise InvalidArgumentError(f"timeout={timeout} cannot apply to the open {container!r}; pass it to connect")
         self._tree = _Tree(container, snapshot)
+        _install_zarr_hooks()
         # fsspec also calls this method on the class, which has no container to compare with.
         self.__dict__["_strip_protocol"] = functools.partial(_parse_path, container_name=container.name)
 
     @property
     def _fs_token(self) -> str:
         """The identity for equality and Dask. The arguments alone do not tell equal names in two pools apart."""
-        return str(tokenize(self._tree.container.pool.path, self._tree.container._handle, self._tree.snapshot))
+        return str(tokenize(self._tree.container.pool.path, self._tree.compute_identity()))
 
     def __reduce__(self) -> tuple[Any, ...]:
         # Another process could resolve a name, a relative path or $EPOCHSTORE_POOL to another container.
-        return make_instance, (type(self), (self._tree.container, self._tree.snapshot), {})
+        return make_instance, (type(self), (self._tree.container, self._tree.snapshot), {}), {"_tree": self._tree}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -186,7 +240,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             entry = self.info(path)
             return [entry if detail else path]
         names = self._get_native().list_names(os.fsencode(path))
-        paths = [posixpath.join(path, os.fsdecode(name)) for name in names]
+        paths = [posixpath.join(path, os.fsdecode(name)) for name in names if not STAGED_NAME_PATTERN.fullmatch(name)]
         if not detail:
             return paths
         entries = []
@@ -220,10 +274,42 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             self.mkdir(path)
 
     def rmdir(self, path: str) -> None:
-        self._get_native().remove_path(self._encode_path(path), True)
+        """Remove a directory that `ls` shows as empty, with the staged files that killed writers have left."""
+        native, directory = self._get_native(), self._encode_path(path)
+        if all(map(STAGED_NAME_PATTERN.fullmatch, names := native.list_names(directory))):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    native.remove_path(posixpath.join(directory, name), False)
+        native.remove_path(directory, True)
 
     def rm_file(self, path: str) -> None:
-        self._get_native().remove_path(self._encode_path(path), False)
+        with guard_write():
+            self._get_native().remove_path(self._encode_path(path), False)
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> Any:
+        """Return the bytes `[start:end]` of one version of a file that writers may be replacing."""
+        # Zarr reads an array's metadata before any chunk, and may be imported after this file system was created.
+        _install_zarr_hooks()
+        if options.get("compression"):
+            return super().cat_file(path, start, end, **options)
+        for attempts_left in reversed(range(_READ_ATTEMPT_COUNT_MAX)):
+            try:
+                return self._read_slice(self._strip_protocol(path), start, end)
+            except OSError as error:
+                if error.errno != errno.ESTALE or not attempts_left:
+                    record_version(None)
+                    raise
+
+    def _read_slice(self, path: str, start: int | None, end: int | None) -> bytes:
+        with File(self, path, "rb") as file:
+            start, end = (max(0, file.size + bound) if bound and bound < 0 else bound for bound in (start, end))
+            position = file.seek(start or 0)
+            data = file.read(None if end is None else max(0, end - position))
+            record_version(file._inode_number)
+            return data
+
+    def glob(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        return super().glob(_escape_existing_directory(self, os.fspath(path)), *arguments, **options)
 
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, *arguments: Any, **options: Any
@@ -253,7 +339,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
         elif self._strip_protocol(path1) != self._strip_protocol(path2):
-            with self.open(path1, "rb") as source, self.open(path2, "wb") as target:
+            with self.open(path1, "rb") as source, self._open_replacement(path2, "overwrite") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)
 
     def replace(self, source: str, target: str) -> None:
@@ -298,14 +384,19 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        paths = _expand_copies(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
+        local = LocalFileSystem()
+
+        def escape_pattern(path: Any) -> Any:
+            return path if local.exists(path) else _escape_existing_directory(local, os.fspath(path))
+
+        lpath = [*map(escape_pattern, lpath)] if isinstance(lpath, list | tuple) else escape_pattern(lpath)
+        paths = _expand_copies(local, lpath, self, rpath, recursive, maxdepth)
         super().put(*paths, recursive, callback, maxdepth, **options)
 
     # fsspec's versions of these three check for a file and then truncate, which would erase one created meanwhile.
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:
-        # A value that is no buffer must fail before the truncation.
         data = value if memoryview(value).c_contiguous else memoryview(value).tobytes()
-        with self.open(path, "xb" if mode == "create" else "wb", **options) as file:
+        with self._open_replacement(path, mode, **options) as file:
             file.write(data)
 
     def put_file(
@@ -314,14 +405,14 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         if os.path.isdir(lpath):
             self.makedirs(rpath, exist_ok=mode != "create")
             return
-        with open(lpath, "rb") as source, self.open(rpath, "xb" if mode == "create" else "wb", **options) as target:
+        with open(lpath, "rb") as source, self._open_replacement(rpath, mode, **options) as target:
             callback.set_size(os.fstat(source.fileno()).st_size)
             while data := source.read(_COPY_BYTES):
                 callback.relative_update(target.write(data))
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         try:
-            self.pipe_file(path, b"", "overwrite" if truncate else "create", **options)
+            self.open(path, "wb" if truncate else "xb", **options).close()
         except FileExistsError:
             raise NotImplementedError(f"{path!r} exists, and touch cannot update its modification time") from None
 
@@ -335,11 +426,37 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> Any:
         if compression is None or "b" not in mode or "r" in mode:
-            return super().open(path, mode, block_size, cache_options, compression, **options)
+            file = super().open(path, mode, block_size, cache_options, compression, **options)
+            if isinstance(file, io.TextIOWrapper) and isinstance(file.buffer, File | CompressedWriter):
+                file.buffer.set_wrapper(file)
+            return file
         compress = compr[get_compression(self._strip_protocol(path), compression)]
         file = super().open(path, mode, block_size, cache_options, **options)
         compressor = compress(file, mode=mode[0])
         return file if compressor is file else CompressedWriter(compressor, file)
+
+    @contextlib.contextmanager
+    def _open_replacement(self, path: str, mode: str, **options: Any) -> Iterator[Any]:
+        """Yield a file that appears at `path` only when it is complete."""
+        path, open_mode = self._strip_protocol(path), "xb" if mode == "create" else "wb"
+        if not options.get("autocommit", not self._intrans):
+            with self.open(path, open_mode, **options) as file:
+                yield file
+            return
+        compress = compr[get_compression(path, options.get("compression"))]
+        self.makedirs(self._parent(path), exist_ok=True)
+        staged = StagedFile(self, path, open_mode)
+        try:
+            compressor = compress(staged, mode="w")
+            with staged if compressor is staged else CompressedWriter(compressor, staged) as file:
+                yield file
+            staged.commit()
+        except BaseException as error:
+            # In an outage the removal would wait for another timeout.
+            if not isinstance(error, UnavailableError | OutcomeUnknownError):
+                with contextlib.suppress(Error, OSError):
+                    staged.discard()
+            raise
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> File | CachedFile:
         if "r" not in mode:
@@ -361,24 +478,32 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         return self._tree._get_native()
 
 
-def _set_cache_attribute(cache: CachingFileSystem, name: str, value: Any) -> None:
+def _install_zarr_hooks() -> None:
+    if "zarr.codecs.sharding" in sys.modules:
+        importlib.import_module("epochstore._zarr_hooks")
+
+
+def _set_cache_attribute(cache: CachingFileSystem | DirFileSystem, name: str, value: Any) -> None:
     """Move a cache of a tree into that tree's own subdirectory, because fsspec names its entries by path alone.
 
     This intercepts the constructor's assignment of `fs`. A wrapper of the constructor would miss the call that imports
     this module.
     """
     _set_original_attribute(cache, name, value)
-    target, prefixes = value if name == "fs" else None, []
-    while isinstance(target, AbstractFileSystem) and not isinstance(target, FileSystem):
-        # `dir::` and further caches wrap a file system.
-        attributes = object.__getattribute__(target, "__dict__")
-        prefixes.append(attributes.get("path"))
-        target = attributes.get("fs")
-    if isinstance(target, FileSystem):
-        directory_name = f"epochstore-{tokenize(target._tree.compute_identity(), prefixes)}"
+    tree, prefixes = find_tree(value if name == "fs" else None)
+    if tree is None:
+        return
+    if not isinstance(type(cache)._cache, InstanceCache):
+        type(cache)._cache = InstanceCache(type(cache)._cache)
+    if type(cache) is CachingFileSystem:
+        # `blockcache::` would complete the blocks of a replaced file with those of its successor.
+        cache.check_files = True
+    if isinstance(cache, CachingFileSystem):
+        directory_name = f"epochstore-{tokenize(tree.compute_identity(), prefixes)}"
         cache.storage = cache._metadata._storage = [os.path.join(path, directory_name) for path in cache.storage]
         cache.load_cache()
 
 
 _set_original_attribute, CachingFileSystem.__setattr__ = CachingFileSystem.__setattr__, _set_cache_attribute
+DirFileSystem.__setattr__ = _set_cache_attribute
 register_implementation(FileSystem.protocol, FileSystem, clobber=True)

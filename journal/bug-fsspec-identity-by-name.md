@@ -1,0 +1,14 @@
+# Copies and caches of fsspec objects followed names
+
+**Found** by a model as a tester. After a snapshot's or a file's name had moved, a copied handle read the new one, a cached URL read
+the old one, and `blockcache::` mixed two files.
+
+**Cause.** Their identity was a name, without a version.
+
+**Fix.** A file system keeps its snapshot's epoch and a file its inode number, and a copy that finds another fails. fsspec's cache of
+wrapper instances drops one whose names have moved. `blockcache::` reads through the open file, and checks a file before it reuses
+its blocks. Making wrappers uncachable was rejected: their temporary directories would not be reused.
+
+**Cost.** Each open of a wrapped URL looks up the container and the snapshot.
+
+**Tests.** The cases `fsspec_copy_reads_other_version`, `fsspec_cache_outlives_snapshot`, `fsspec_block_cache_mixes_files`.

@@ -1,0 +1,232 @@
+"""Zarr operations with a failure, or another writer's operation, between any two of their requests."""
+
+from __future__ import annotations
+
+import asyncio
+import concurrent.futures
+import contextlib
+import itertools
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray
+import zarr
+from zarr.core.buffer import cpu
+
+import epochstore
+from epochstore import _zarr_shapes, _zarr_transactions, _zarr_updates
+from epochstore.files import FileSystem
+from epochstore.zarr_store import ZarrStore
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+LAYOUTS = [{"chunks": (2,)}, {"chunks": (1,), "shards": (2,)}, {"chunks": (2,), "zarr_format": 2}]
+
+
+@pytest.fixture(autouse=True)
+def split_commits(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """Make small operations take several commits in sequence, and make no writer wait for another."""
+    monkeypatch.setattr(_zarr_transactions, "_METADATA_BYTES_MAX", 1000)
+    monkeypatch.setattr(_zarr_shapes, "_APPEND_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(_zarr_updates, "_QUEUE_TIMEOUT_SECONDS", 0)
+    with zarr.config.set({"async.concurrency": 1}):
+        yield
+
+
+@contextlib.contextmanager
+def intercept_call(owner: type, name: str, call_index: int, action: Callable[[], object]) -> Iterator[threading.Event]:
+    """Run `action` in another thread before the call `call_index` of a method. Yield whether it has run."""
+    original, indexes, has_run = getattr(owner, name), itertools.count(), threading.Event()
+
+    def call_method(*arguments: Any) -> Any:
+        if next(indexes) == call_index:
+            has_run.set()
+            with concurrent.futures.ThreadPoolExecutor(1) as threads:
+                threads.submit(action).result()
+        return original(*arguments)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(owner, name, call_method)
+        yield has_run
+
+
+def raise_outage() -> None:
+    raise epochstore.UnavailableError("injected")
+
+
+def create_array(store: ZarrStore, length: int, layout: dict[str, Any]) -> Any:
+    return zarr.create_array(store, name="a", data=np.ones(length, "i4"), fill_value=0, overwrite=True, **layout)
+
+
+def read_after_growth(store: ZarrStore) -> Any:
+    """Return the elements, and check that growth adds only the fill value."""
+    array = zarr.open_array(store, path="a")
+    values = array[:].tolist()
+    array.resize(24)
+    assert array[:].tolist() == values + [0] * (24 - len(values))
+    return values
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("is_append", [True, False])
+def test_failed_shape_change_applies_entirely_or_not_at_all(
+    run: epochstore.Run, layout: dict[str, Any], is_append: bool
+) -> None:
+    store = ZarrStore(run)
+    for commit_index in itertools.count():
+        array, expected = create_array(store, 9, layout), [1] * 9
+        with (
+            intercept_call(ZarrStore, "_commit_blobs", commit_index, raise_outage) as has_run,
+            contextlib.suppress(epochstore.UnavailableError),
+        ):
+            array.append([2] * 8) if is_append else array.resize(1)
+            expected = [1] * 9 + [2] * 8 if is_append else [1]
+        assert (array.shape, read_after_growth(store)) == ((len(expected),), expected)
+        if not has_run.is_set():
+            break
+    assert commit_index >= 3
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_paused_append_follows_a_concurrent_one(run: epochstore.Run, layout: dict[str, Any]) -> None:
+    store = ZarrStore(run)
+    for commit_index in range(3):
+        array = create_array(store, 3, layout)
+        with intercept_call(
+            ZarrStore, "_commit_blobs", commit_index, lambda: zarr.open_array(store, path="a").append([3, 3])
+        ):
+            array.append([2] * 8)
+        assert read_after_growth(store) == [1, 1, 1, 3, 3] + [2] * 8
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_paused_shrink_keeps_a_concurrent_append(run: epochstore.Run, layout: dict[str, Any]) -> None:
+    store = ZarrStore(run)
+    for commit_index in range(4):
+        array = create_array(store, 9, layout)
+        with (
+            intercept_call(
+                ZarrStore, "_commit_blobs", commit_index, lambda: zarr.open_array(store, path="a").append([3] * 5)
+            ),
+            contextlib.nullcontext() if commit_index else pytest.raises(epochstore.ConditionFailedError),
+        ):
+            array.resize(1)
+        assert read_after_growth(store) == [1] * (1 if commit_index else 9) + [3] * 5
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_failed_deletion_leaves_all_elements_or_none(run: epochstore.Run, layout: dict[str, Any]) -> None:
+    store = ZarrStore(run)
+    for commit_index in range(3):
+        create_array(store, 12, layout)
+        group = zarr.consolidate_metadata(store)
+        with intercept_call(ZarrStore, "_commit_blobs", commit_index, raise_outage), pytest.raises(epochstore.Error):
+            del group["a"]
+        assert list(zarr.open_consolidated(store)) == ([] if commit_index else ["a"])
+        store.set_sync("a/later", cpu.Buffer.from_bytes(b"value"))
+        if commit_index:
+            zarr.create_array(store, name="a", shape=12, dtype="i4", fill_value=0, **layout)
+        assert read_after_growth(store) == [0 if commit_index else 1] * 12
+        assert store.get_sync("a/later") is not None
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_paused_assignment_does_not_outlive_its_elements(run: epochstore.Run, is_deleted: bool) -> None:
+    store = ZarrStore(run)
+    array = create_array(store, 8, LAYOUTS[0])
+
+    def remove_elements() -> None:
+        create_array(store, 2, LAYOUTS[0]) if is_deleted else zarr.open_array(store, path="a").resize(2)
+
+    with intercept_call(ZarrStore, "_commit_blobs", 0, remove_elements), pytest.raises(epochstore.ConditionFailedError):
+        array[4:] = 5
+    array[1] = 6
+    array.oindex[[0]] = 7
+    with pytest.raises(epochstore.ConditionFailedError):
+        array.vindex[[0, 2]] = 8
+    assert read_after_growth(store) == [7, 6]
+
+
+def test_failed_assignment_stores_no_further_chunk(run: epochstore.Run) -> None:
+    array = create_array(ZarrStore(run), 200, LAYOUTS[0])
+
+    async def assign_twice() -> None:
+        with pytest.raises(epochstore.UnavailableError):
+            await array._async_array.setitem(slice(None), 2)
+        await array._async_array.setitem(slice(198, None), 3)
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+
+    with intercept_call(ZarrStore, "_commit_blobs", 0, raise_outage):
+        asyncio.run(assign_twice())
+    assert array[198:].tolist() == [3, 3]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_paused_consolidation_keeps_a_later_one(run: epochstore.Run, zarr_format: int) -> None:
+    store = ZarrStore(run)
+    array = create_array(store, 2, {"zarr_format": zarr_format})
+    with contextlib.ExitStack() as stack:
+
+        def consolidate_append() -> None:
+            array.append([2])
+            zarr.consolidate_metadata(store)
+            # The paused commit proceeds, and the repetition after its conflict fails.
+            stack.enter_context(intercept_call(ZarrStore, "_commit_blobs", 0, raise_outage))
+
+        stack.enter_context(intercept_call(ZarrStore, "_commit_blobs", 0, consolidate_append))
+        with pytest.raises(epochstore.UnavailableError):
+            zarr.consolidate_metadata(store)
+    assert zarr.open_consolidated(store)["a"].shape == (3,)
+
+
+def test_concurrent_creation_is_refused_or_opens_the_array(run: epochstore.Run) -> None:
+    store = ZarrStore(run)
+    with (
+        intercept_call(ZarrStore, "_commit_blobs", 0, lambda: create_array(store, 2, {})),
+        pytest.raises(zarr.errors.ContainsArrayError),
+    ):
+        zarr.create_array(store, name="a", data=np.full(2, 5, "i4"))
+    del zarr.open_group(store)["a"]
+    with intercept_call(ZarrStore, "_commit_blobs", 0, lambda: create_array(store, 2, {})):
+        assert zarr.open_array(store, path="a", mode="a", shape=2, dtype="i4")[:].tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("is_url", [False, True])
+def test_shard_read_sees_one_version(run: epochstore.Run, is_url: bool) -> None:
+    store = f"epochstore://{run.name}/a" if is_url else ZarrStore(run)
+    options = {"storage_options": {"pool": run.pool.path}} if is_url else {}
+    array = zarr.create_array(store, shape=4, chunks=(1,), shards=(4,), dtype="i4", compressors=None, **options)
+    array[3] = 3
+    owner, name = (FileSystem, "_read_slice") if is_url else (ZarrStore, "_read_blob")
+    with intercept_call(owner, name, 1, lambda: array.__setitem__(0, 9)) as has_run:
+        assert array[3] == 3
+    assert has_run.is_set()
+
+
+def test_failed_dataset_append_keeps_variables_aligned(run: epochstore.Run) -> None:
+    def build_record(value: int) -> xarray.Dataset:
+        return xarray.Dataset({name: ("time", [value]) for name in "ab"})
+
+    store = ZarrStore(run)
+    build_record(0).to_zarr(store)
+    for commit_index in itertools.count():
+        with (
+            intercept_call(ZarrStore, "_commit_blobs", commit_index, raise_outage) as has_run,
+            contextlib.suppress(epochstore.UnavailableError),
+        ):
+            build_record(commit_index).to_zarr(store, append_dim="time", consolidated=False)
+        assert zarr.open_array(store, path="a").shape == zarr.open_array(store, path="b").shape
+        if not has_run.is_set():
+            break
+    assert xarray.open_zarr(store).isel(time=[-1]).equals(build_record(commit_index))
+
+
+@pytest.mark.parametrize("version", ["3.1.2", "3.2.0"])
+def test_unsupported_zarr_version_is_refused(version: str) -> None:
+    source = f"import zarr; zarr.__version__ = {version!r}; import epochstore.zarr_store"
+    result = subprocess.run([sys.executable, "-c", source], capture_output=True, text=True, check=False)
+    assert f"ImportError: ZarrStore does not support zarr {version}" in result.stderr
