@@ -51,7 +51,9 @@ class _Converter:
         self._load_fill_value = load_fill_value
 
     def convert_input(self, values: Any) -> NDArray[Any]:
-        values = _unwrap_container(values)
+        is_nan_masked, values = _is_nan_masked(values), _unwrap_container(values)
+        if is_nan_masked and np.isnan(values).any() and self._load_fill_value and self._load_fill_value() is not None:
+            values = np.ma.masked_where(np.isnan(values), values)
         if isinstance(values, Sequence) and not isinstance(values, _OPAQUE_SEQUENCE_TYPES):
             return self._convert_sequence(values)
         if isinstance(values, str):
@@ -103,6 +105,14 @@ class _Converter:
             _reject_elements(source, np.char.str_len(source) > length_max, f"is longer than {length_max}")
             return source.astype(dtype)
         raise TypeError(f"values of dtype={source.dtype} need an explicit conversion, such as astype")
+
+
+def _is_nan_masked(values: Any) -> bool:
+    """Return whether `values` is an xarray object whose decoding has replaced missing elements by NaN."""
+    xarray = sys.modules.get("xarray")
+    if not xarray or not isinstance(values, xarray.DataArray | xarray.Variable) or values.dtype.kind not in "fc":
+        return False
+    return any(values.encoding.get(name) is not None for name in ("_FillValue", "missing_value"))
 
 
 def _unwrap_container(values: Any) -> Any:

@@ -11,6 +11,7 @@ import contextlib
 import ctypes
 import functools
 import itertools
+import os
 from typing import Any
 
 import h5py
@@ -35,6 +36,7 @@ from epochstore._netcdf_tree import (
     list_ancestors,
     list_members,
     map_elements,
+    read_descriptor_version,
     serialize_type,
 )
 from epochstore._netcdf_worker import translate_errors
@@ -85,6 +87,7 @@ class _TreeBuilder:
                 if isinstance(name, bytes):
                     raise InvalidArgumentError("its name is not UTF-8")
                 children[name] = source[name]
+                self._record_linked_file(source.file, children[name].file)
         datasets = {name: child for name, child in children.items() if isinstance(child, h5py.Dataset)}
         self._add_dimensions(path, {name: dataset for name, dataset in datasets.items() if _is_scale(dataset)})
         for name, child in children.items():
@@ -103,6 +106,11 @@ class _TreeBuilder:
             if isinstance(child, h5py.Datatype):
                 with translate_errors(f"type {join_path(path, name)!r}"):
                     group.types[name] = _convert_type(child.dtype)
+
+    def _record_linked_file(self, parent_file: Any, file: Any) -> None:
+        path = os.path.abspath(file.filename)
+        if file.filename != parent_file.filename and path not in self.tree.file_versions:
+            self.tree.file_versions[path] = read_descriptor_version(file.id.get_vfd_handle())
 
     def _add_dimensions(self, group_path: str, scales: dict[str, Any]) -> None:
         dimension_ids = {

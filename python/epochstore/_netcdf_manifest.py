@@ -210,6 +210,10 @@ def _restore_tree(manifest: _Manifest, variables: Mapping[str, Variable]) -> Tre
                 part = remaining.pop(member.format_name(path), None)
                 if part is None or (part.dtype, part.shape) != (member.dtype, shape + member.shape):
                     return None
+                # A variable without names takes the manifest's.
+                names = [dimension_path.rpartition("/")[2] for dimension_path in entry["dimension_paths"]]
+                if any(actual and actual != expected for actual, expected in zip(part.dims or (), names, strict=False)):
+                    return None
                 parts.append(part)
             array = _build_array(parts, dtype, entry["dimension_paths"], entry["text_forms"])
             array.storage = entry["storage"]

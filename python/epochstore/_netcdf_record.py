@@ -1,7 +1,8 @@
 """The export record, with which an import restores the names, types and attributes that an export had to convert.
 
 An export plans the import of its own file, and records where that plan differs from the checkpoint. The record holds a
-digest of the plan, so it does not apply to a file whose header another tool has changed since.
+digest of the definitions, so it does not apply after another tool has changed them. It also holds digests of the
+converted attributes, so that it overrides no edit of an attribute.
 """
 
 from __future__ import annotations
@@ -44,8 +45,37 @@ def _serialize_variable(name: str, variable: Variable | VariablePlan) -> dict[st
 
 def _compute_digest(plan: CheckpointPlan) -> str:
     variables = {name: _serialize_variable(name, variable) for name, variable in plan.variables.items()}
-    text = json.dumps([_serialize_attributes(plan.attrs), variables], sort_keys=True)
-    return hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
+    return _hash_value([_serialize_attributes(plan.attrs), variables])
+
+
+def _hash_value(value: object) -> str:
+    return hashlib.blake2b(json.dumps(value, sort_keys=True).encode(), digest_size=8).hexdigest()
+
+
+def _hash_definitions(plan: CheckpointPlan) -> str:
+    return _hash_value({name: (entry.dtype.str, entry.shape, entry.dims) for name, entry in plan.variables.items()})
+
+
+def _hash_converted(original: Mapping[str, Any], planned: Mapping[str, Any]) -> dict[str, str]:
+    return {name: _hash_value(value) for name, value in planned.items() if original.get(name) != value}
+
+
+def _apply_edits(entries: Mapping[str, Any], digests: Mapping[str, str], planned: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `entries` for the attributes `planned` of an edited file. `digests` are those of the converted ones."""
+    current = _serialize_attributes(planned)
+    intact_names = {name for name, digest in digests.items() if _hash_value(current.get(name)) == digest}
+    # The record does not pair the old and new names of renamed attributes, so they are restored together.
+    new_names = digests.keys() - entries.keys()
+    are_names_restored = new_names <= intact_names
+    edited = {}
+    for name, entry in entries.items():
+        if name in current:
+            edited[name] = entry if name in intact_names else None
+        elif entry is not None and name not in digests and are_names_restored:
+            edited[name] = entry
+    return edited | {
+        name: None for name in current if name not in edited and not (are_names_restored and name in new_names)
+    }
 
 
 def _omit_unchanged(original: Mapping[str, Any], planned: Mapping[str, Any]) -> dict[str, Any]:
@@ -66,18 +96,21 @@ def build_record(
 
     `file_names` maps the names of `variables` to their names in `plan`.
     """
-    changes = {}
+    changes, converted = {}, {}
     for name, variable in variables.items():
         original = _serialize_variable(name, variable)
         planned = _serialize_variable(file_names[name], plan.variables[file_names[name]])
         changes[file_names[name]] = change = {key: value for key, value in original.items() if value != planned[key]}
         if "attrs" in change:
             change["attrs"] = _omit_unchanged(original["attrs"], planned["attrs"])
+            converted[file_names[name]] = _hash_converted(original["attrs"], planned["attrs"])
     original, planned = _serialize_attributes(attributes), _serialize_attributes(plan.attrs)
     if MANIFEST_ATTRIBUTE in attributes and original == planned and not any(changes.values()):
         return None
     record = {
         "digest": _compute_digest(plan),
+        "definitions": _hash_definitions(plan),
+        "converted": converted | {"": _hash_converted(original, planned)},
         "manifest": attributes.get(MANIFEST_ATTRIBUTE),
         "attrs": _omit_unchanged(original, planned),
         "variables": changes,
@@ -89,7 +122,14 @@ def apply_record(text: bytes, plan: CheckpointPlan, readers: BlockReaders) -> tu
     """Return the plan and the readers of the checkpoint that the file was exported from."""
     record = json.loads(text)
     if record["digest"] != _compute_digest(plan):
-        return plan, readers
+        if record.get("definitions") != _hash_definitions(plan):
+            return plan, readers
+        record["attrs"] = _apply_edits(record["attrs"], record["converted"][""], plan.attrs)
+        for file_name, change in record["variables"].items():
+            attributes, digests = plan.variables[file_name].attrs, record["converted"].get(file_name, {})
+            change["attrs"] = _apply_edits(change.get("attrs", {}), digests, attributes)
+            if FILL_VALUE_ATTRIBUTE in change["attrs"] or FILL_VALUE_ATTRIBUTE in digests.keys() - attributes.keys():
+                change["fill_value"] = None
     restored = CheckpointPlan(plan.step, _restore_attributes(record["attrs"], plan.attrs), {})
     restored_readers: BlockReaders = {}
     if record["manifest"] is not None:

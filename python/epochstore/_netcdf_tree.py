@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import itertools
 import math
+import os
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias, TypedDict
@@ -16,6 +18,11 @@ RawAttribute: TypeAlias = bytes | list[str | None] | NDArray[Any]
 
 Block: TypeAlias = tuple[Any, ...]
 """One slice per dimension, with its start and stop."""
+
+FileVersion: TypeAlias = tuple[int, int, int, int]
+"""A file's inode number, size, modification time and checksum."""
+
+_CHECKSUM_BLOCK_BYTES = 4 << 20
 
 NETCDF_TYPE_CODES = ["", "i1", "S1", "i2", "i4", "f4", "f8", "u1", "u2", "u4", "i8", "u8", "O"]
 """NetCDF's atomic types. The index is the `nc_type`."""
@@ -76,6 +83,8 @@ class Tree:
     """As `netCDF4.Dataset.data_model`, or `None` for a checkpoint that was not imported."""
     groups: dict[str, Group]
     """By path, parents first. The root's path is empty."""
+    file_versions: dict[str, FileVersion] = field(default_factory=dict)
+    """By path, the targets of HDF5's external links."""
 
     def is_classic(self) -> bool:
         """Return whether the file format is CDF-1, CDF-2 or CDF-5, as opposed to HDF5."""
@@ -109,6 +118,14 @@ class Member(NamedTuple):
         for name in self.field_names:
             values = values[name]
         return values
+
+
+def read_descriptor_version(descriptor: int) -> FileVersion:
+    """Read the whole file, because a write through a mapping or on another host may not have changed its time yet."""
+    status, checksum = os.fstat(descriptor), 0
+    for offset in range(0, status.st_size, _CHECKSUM_BLOCK_BYTES):
+        checksum = zlib.crc32(os.pread(descriptor, _CHECKSUM_BLOCK_BYTES, offset), checksum)
+    return status.st_ino, status.st_size, status.st_mtime_ns, checksum
 
 
 def list_members(dtype: np.dtype[Any]) -> list[Member]:

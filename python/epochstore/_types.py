@@ -88,7 +88,7 @@ def _check_items_are_equal(subject: str, value: Any, array: NDArray[Any]) -> Non
 def decode_attribute(value: EncodedValue) -> Any:
     """Return text, a list of texts, a NumPy scalar or a NumPy array."""
     if not isinstance(value, tuple):
-        return value
+        return value.copy() if isinstance(value, list) else value
     type_name, shape, data = value
     return np.frombuffer(data, type_name).reshape(shape).copy()[()]
 

@@ -7,14 +7,15 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import ctypes
 import errno
 import functools
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import h5py
 
@@ -26,10 +27,22 @@ from epochstore._netcdf_library import append_attribute
 from epochstore._netcdf_manifest import BlockReaders, CheckpointPlan, build_tree, plan_checkpoint
 from epochstore._netcdf_output import write_file
 from epochstore._netcdf_record import RECORD_ATTRIBUTE, STEP_ATTRIBUTE, apply_record, build_record
-from epochstore._netcdf_tree import Block, Tree, estimate_bytes, get_block_shape, iter_blocks, list_members
+from epochstore._netcdf_tree import (
+    NETCDF_TYPE_CODES,
+    Array,
+    Block,
+    FileVersion,
+    Tree,
+    estimate_bytes,
+    get_block_shape,
+    get_type_code,
+    iter_blocks,
+    list_members,
+    read_descriptor_version,
+)
 from epochstore._netcdf_worker import Worker, translate_errors
 from epochstore.errors import InvalidArgumentError
-from epochstore.reader import Checkpoint
+from epochstore.reader import Checkpoint, Variable
 from epochstore.run import Run
 from epochstore.writer import CheckpointInfo, CheckpointWriter
 
@@ -37,6 +50,8 @@ __all__ = ["export_netcdf", "import_netcdf"]
 
 BLOCK_BYTES_MAX = 32 << 20
 _DEFAULT_WORKER_COUNT_MAX = 8
+_AT_FDCWD = -100
+_RENAME_NOREPLACE = 1
 
 _Batch: TypeAlias = list[tuple[str, Block]]
 """Blocks, each with the name of its variable."""
@@ -59,7 +74,7 @@ def import_netcdf(
     path, worker_count = os.path.realpath(path), _resolve_worker_count(worker_count)
     file_version = _read_file_version(path)
     with translate_errors(f"cannot import {path}"), Worker() as first_worker:
-        plan = first_worker.call_function(_plan_import, path)
+        plan, linked_versions = first_worker.call_function(_plan_import, path)
         step = check_step(plan.step if step is None else step)
         with CheckpointWriter(run.pool, step, run._get_native().begin_import(step, take_over)) as checkpoint:
             checkpoint.attrs.update(plan.attrs)
@@ -78,6 +93,9 @@ def import_netcdf(
             _import_batches(path, checkpoint, collections.deque(_iter_batches(plan)), first_worker, worker_count)
             if _read_file_version(path) != file_version:
                 raise InvalidArgumentError("the file changed during the import")
+            for linked_path, version in linked_versions.items():
+                if _read_file_version(linked_path) != version:
+                    raise InvalidArgumentError(f"the linked file {linked_path} changed during the import")
             return checkpoint.commit()
 
 
@@ -99,9 +117,24 @@ def export_netcdf(
         with translate_errors(f"cannot export to {output_path}"):
             worker.call_function(_export_checkpoint, protected, partial_path, worker_count, BLOCK_BYTES_MAX)
         _sync_path(partial_path)
-        _check_output_path(output_path, overwrite)
-        os.replace(partial_path, output_path)
+        if overwrite:
+            os.replace(partial_path, output_path)
+        else:
+            _rename_exclusively(partial_path, output_path)
     _sync_path(output_path.parent)
+
+
+def _rename_exclusively(source: str, target: Path) -> None:
+    """Give `source` the name `target` atomically, unless that exists. NFS lacks the flag, and a mount lacks links."""
+    rename = getattr(ctypes.CDLL(None), "renameat2", None)
+    if rename and rename(_AT_FDCWD, os.fsencode(source), _AT_FDCWD, os.fsencode(target), _RENAME_NOREPLACE) == 0:
+        return
+    _check_output_path(target, overwrite=False)
+    try:
+        os.link(source, target)
+    except OSError as error:
+        error.add_note("without overwrite, the output's file system must support RENAME_NOREPLACE or hard links")
+        raise
 
 
 def _resolve_worker_count(worker_count: int | None) -> int:
@@ -110,10 +143,9 @@ def _resolve_worker_count(worker_count: int | None) -> int:
     return check_integer("worker_count", worker_count, 1)
 
 
-def _read_file_version(path: str) -> tuple[int, int, int]:
+def _read_file_version(path: str) -> FileVersion:
     with open(path, "rb") as file:
-        status = os.fstat(file.fileno())
-    return status.st_ino, status.st_size, status.st_mtime_ns
+        return read_descriptor_version(file.fileno())
 
 
 def _check_output_path(path: Path, overwrite: bool) -> None:
@@ -180,22 +212,22 @@ def _plan_tree(tree: Tree) -> tuple[CheckpointPlan, BlockReaders]:
 
 
 @functools.cache
-def _open_source(path: str) -> tuple[CheckpointPlan, BlockReaders]:
+def _open_source(path: str) -> tuple[CheckpointPlan, BlockReaders, dict[str, FileVersion]]:
     with open(path, "rb") as file:
         signature = file.read(4)
-    if signature in DATA_MODELS:
-        return _plan_tree(open_classic_file(path))
-    if not h5py.is_hdf5(path):
+    if signature not in DATA_MODELS and not h5py.is_hdf5(path):
         raise InvalidArgumentError(f"the file is neither NetCDF nor HDF5: it starts with {signature!r}")
-    return _plan_tree(open_hdf5_file(h5py.File(path, "r")))
+    tree = open_classic_file(path) if signature in DATA_MODELS else open_hdf5_file(h5py.File(path, "r"))
+    return *_plan_tree(tree), tree.file_versions
 
 
-def _plan_import(path: str) -> CheckpointPlan:
-    return _open_source(path)[0]
+def _plan_import(path: str) -> tuple[CheckpointPlan, dict[str, FileVersion]]:
+    plan, _, file_versions = _open_source(path)
+    return plan, file_versions
 
 
 def _import_batch(path: str, checkpoint: CheckpointWriter, batch: _Batch) -> None:
-    _, readers = _open_source(path)
+    _, readers, _ = _open_source(path)
     with checkpoint:
         for name, block in batch:
             with translate_errors(f"variable {name!r}"):
@@ -207,6 +239,9 @@ def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, blo
     tree = build_tree(variables, checkpoint.attrs)
     encode_arrays(tree, "bfcSU")
     legalize_names(tree)
+    if tree.data_model not in (None, "NETCDF4") and not _fits_data_model(tree, variables, checkpoint.attrs):
+        tree.data_model = "NETCDF4"
+        legalize_names(tree)
     if checkpoint.step != 0:
         # It is text, because the classic data model has no 64-bit integers.
         tree.groups[""].attributes[STEP_ATTRIBUTE] = str(checkpoint.step).encode()
@@ -216,10 +251,31 @@ def _export_checkpoint(checkpoint: Checkpoint, path: str, thread_count: int, blo
     with h5py.File(path, "r") as file:
         file_tree = open_hdf5_file(file)
     file_arrays, (plan, _) = dict(file_tree.iter_arrays()), _plan_tree(file_tree)
-    file_names = {
+    if record := build_record(plan, variables, _map_file_names(tree, file_arrays), checkpoint.attrs):
+        append_attribute(path, RECORD_ATTRIBUTE, record.encode())
+
+
+def _map_file_names(tree: Tree, file_arrays: Mapping[str, Array]) -> dict[str, str]:
+    return {
         name: member.format_name(array_path)
         for array_path, array in tree.iter_arrays()
         for name, member in zip(array.variable_names, list_members(file_arrays[array_path].dtype), strict=True)
     }
-    if record := build_record(plan, variables, file_names, checkpoint.attrs):
-        append_attribute(path, RECORD_ATTRIBUTE, record.encode())
+
+
+def _fits_data_model(tree: Tree, variables: Mapping[str, Variable], attributes: Mapping[str, Any]) -> bool:
+    """Return whether a classic data model holds a checkpoint, which may have copied its manifest from an import."""
+    type_codes = NETCDF_TYPE_CODES[: NETCDF_TYPE_CODES.index("O" if tree.data_model == "NETCDF3_64BIT_DATA" else "u1")]
+    values = [value for group in tree.groups.values() for value in group.attributes.values()]
+    values += [value for _, array in tree.iter_arrays() for value in array.attributes.values()]
+    if len(tree.groups) > 1 or not all(
+        isinstance(value, bytes)
+        or (not isinstance(value, list) and value.ndim == 1 and get_type_code(value.dtype) in type_codes)
+        for value in values
+    ):
+        return False
+    if not tree.is_classic():
+        return True
+    # A classic file gets no record.
+    file_names = _map_file_names(tree, dict(tree.iter_arrays()))
+    return build_record(plan_checkpoint(tree)[0], variables, file_names, attributes) is None

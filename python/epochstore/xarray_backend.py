@@ -6,7 +6,7 @@ import contextlib
 import functools
 import os
 import urllib.parse
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any, TypeAlias
 
 import xarray
@@ -147,7 +147,7 @@ def _open_groups(
         else:
             parts = decoded[0][path]
             parts.encoding.update(step=checkpoints[0].step, id=checkpoints[0].id, epoch=checkpoints[0].epoch)
-        dataset = _build_dataset(parts, RunVariable if isinstance(source, Run) else xarray.Variable)
+        dataset = _build_dataset(parts)
         dataset.set_close(functools.partial(_release_group, checkpoints, open_paths, path))
         datasets[(path.removeprefix(root_path).lstrip("/") or ".") if group else f"/{path}"] = dataset
     return datasets
@@ -159,12 +159,16 @@ def _release_group(checkpoints: list[Checkpoint], open_paths: set[str], path: st
         map_concurrently(Checkpoint.close, checkpoints)
 
 
-def _build_dataset(group: DecodedGroup, variable_type: Callable[..., xarray.Variable]) -> xarray.Dataset:
+def _build_dataset(group: DecodedGroup) -> xarray.Dataset:
     variables = {
-        name: variable_type(variable.dims, variable._data, variable.attrs, variable.encoding)
+        name: RunVariable(variable.dims, variable._data, variable.attrs, variable.encoding)
         for name, variable in group.variables.items()
     }
     coordinates = {name: variables.pop(name) for name in group.variables if name in group.coordinate_names}
     dataset = xarray.Dataset(variables, coordinates, group.attributes)
+    # The constructor converts coordinates to plain variables, whose Dask tasks would not have unique names.
+    dataset._variables.update(
+        {name: variable for name, variable in coordinates.items() if name not in dataset.xindexes}
+    )
     dataset.encoding = group.encoding
     return dataset

@@ -1,0 +1,12 @@
+# A NetCDF manifest was trusted too much, and an export record too little
+
+**Found** by a model as a tester; the record's limit was known.
+
+| symptom | cause | fix | case |
+|---|---|---|---|
+| A field was shown transposed after `attrs.update(imported.attrs)`. | The copied manifest was checked against types and shapes only. | Dimension names must match too. | `copied_attributes_relabel_dimensions` |
+| Such a checkpoint's export failed, or changed attribute types. | The manifest selected a classic format, which has no record. | The export uses NetCDF-4 unless the classic format restores everything. | `copied_attributes_break_export` |
+| A `history` attribute made an import lose names and types. | One digest covered the whole header. | One digest covers the definitions, and one each converted attribute. | `k21_edited_export_loses_definitions` |
+
+Hiding the manifest from `attrs` was rejected, because stored checkpoints already have copies. Records grow by a digest per converted
+attribute, and older records keep the former rule. `test_netcdf_edits.py` checks added, changed and removed attributes.
