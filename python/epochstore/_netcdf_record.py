@@ -1,8 +1,8 @@
 """The export record, with which an import restores the names, types and attributes that an export had to convert.
 
 An export plans the import of its own file, and records where that plan differs from the checkpoint. The record holds a
-digest of the definitions, so it does not apply after another tool has changed them. It also holds digests of the
-converted attributes, so that it overrides no edit of an attribute.
+digest of the definitions, so it does not apply after another tool has changed them. It also holds digests of each
+variable and each converted global attribute, so that it overrides no edit of an attribute.
 """
 
 from __future__ import annotations
@@ -96,21 +96,22 @@ def build_record(
 
     `file_names` maps the names of `variables` to their names in `plan`.
     """
-    changes, converted = {}, {}
+    changes, variable_digests = {}, {}
     for name, variable in variables.items():
         original = _serialize_variable(name, variable)
         planned = _serialize_variable(file_names[name], plan.variables[file_names[name]])
         changes[file_names[name]] = change = {key: value for key, value in original.items() if value != planned[key]}
         if "attrs" in change:
             change["attrs"] = _omit_unchanged(original["attrs"], planned["attrs"])
-            converted[file_names[name]] = _hash_converted(original["attrs"], planned["attrs"])
+        variable_digests[file_names[name]] = _hash_value(planned)
     original, planned = _serialize_attributes(attributes), _serialize_attributes(plan.attrs)
     if MANIFEST_ATTRIBUTE in attributes and original == planned and not any(changes.values()):
         return None
     record = {
         "digest": _compute_digest(plan),
         "definitions": _hash_definitions(plan),
-        "converted": converted | {"": _hash_converted(original, planned)},
+        "converted": _hash_converted(original, planned),
+        "variable_digests": variable_digests,
         "manifest": attributes.get(MANIFEST_ATTRIBUTE),
         "attrs": _omit_unchanged(original, planned),
         "variables": changes,
@@ -120,22 +121,22 @@ def build_record(
 
 def apply_record(text: bytes, plan: CheckpointPlan, readers: BlockReaders) -> tuple[CheckpointPlan, BlockReaders]:
     """Return the plan and the readers of the checkpoint that the file was exported from."""
-    record = json.loads(text)
+    record, edited_names = json.loads(text), set()
     if record["digest"] != _compute_digest(plan):
         if record.get("definitions") != _hash_definitions(plan):
             return plan, readers
-        record["attrs"] = _apply_edits(record["attrs"], record["converted"][""], plan.attrs)
-        for file_name, change in record["variables"].items():
-            attributes, digests = plan.variables[file_name].attrs, record["converted"].get(file_name, {})
-            change["attrs"] = _apply_edits(change.get("attrs", {}), digests, attributes)
-            if FILL_VALUE_ATTRIBUTE in change["attrs"] or FILL_VALUE_ATTRIBUTE in digests.keys() - attributes.keys():
-                change["fill_value"] = None
+        record["attrs"] = _apply_edits(record["attrs"], record["converted"], plan.attrs)
+        digests = {name: _hash_value(_serialize_variable(name, entry)) for name, entry in plan.variables.items()}
+        edited_names = {name for name, _ in digests.items() - record["variable_digests"].items()}
     restored = CheckpointPlan(plan.step, _restore_attributes(record["attrs"], plan.attrs), {})
     restored_readers: BlockReaders = {}
     if record["manifest"] is not None:
         restored.attrs[MANIFEST_ATTRIBUTE] = record["manifest"]
     for file_name, change in record["variables"].items():
         planned, read_block = plan.variables[file_name], readers[file_name]
+        if file_name in edited_names:
+            restored.variables[file_name], restored_readers[file_name] = planned, read_block
+            continue
         entry = _serialize_variable(file_name, planned) | change
         variable = restored.variables[entry["name"]] = VariablePlan(
             np.dtype(entry["dtype"]),
