@@ -118,13 +118,14 @@ impl Planner {
         // A piece that has the whole target hides all earlier ones.
         let mut step_indexes = 0..;
         steps.retain(|step| step_indexes.next() >= first_visible.get(&step.target).copied());
-        let (is_tiled, is_last) = (self.index.get_tiling(cursor.variable).is_exact(), cursor.pieces.len() == 0);
-        if is_tiled && is_last && cursor.delivered_count < self.decomposition.get_element_count() {
+        let (tiling, selected_count) = (self.index.get_tiling(cursor.variable), self.decomposition.get_element_count());
+        let (is_tiled, is_last) = (tiling.is_exact(), cursor.pieces.len() == 0);
+        // The search for the sources of disjoint pieces ends by their count, so an excess could hide missing elements.
+        let has_excess = tiling == Tiling::Disjoint && cursor.delivered_count > selected_count;
+        if has_excess || (is_tiled && is_last && cursor.delivered_count < selected_count) {
             return Err(Error::Corrupt(format!(
-                "variable {:?} is recorded as complete, but its streams have {} of {} selected elements",
-                stored.name,
-                cursor.delivered_count,
-                self.decomposition.get_element_count()
+                "variable {:?} is recorded as complete, but its streams have {} of {selected_count} selected elements",
+                stored.name, cursor.delivered_count,
             )));
         }
         let needs_fill = !is_tiled && first_visible.len() < self.decomposition.get_targets().len();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochstore_client::{Coordinates, Error, Object, ReadPosition, Result, Selection, StreamId, StreamReader};
 use epochstore_protocol::{Threshold, Ticket, define_threshold};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::de::DeserializeOwned;
 
 use super::cache::{CacheScope, LoadCache};
@@ -63,6 +63,8 @@ struct Sequence {
     tree: BoxTree,
     bounds: Selection,
     has_lists: bool,
+    /// Whether two pieces have the same pattern.
+    has_repetitions: bool,
 }
 
 /// What lies between the start of a sequence and a piece.
@@ -324,8 +326,10 @@ impl SharedLayout {
             };
             slab.start.iter_mut().enumerate().for_each(|(dimension, start)| *start = translate(dimension, *start));
             let address = self.0.compute_address(offset);
-            // Joining the slabs of a field divides the steps of a plan by their count.
-            if let Some(last) = output.last_mut().filter(|last| last.table.id == table.id)
+            // Joining the slabs of a field divides the steps of a plan by their count. The planner recognizes a repeated
+            // piece only by its unchanged pattern.
+            if !sequence.has_repetitions
+                && let Some(last) = output.last_mut().filter(|last| last.table.id == table.id)
                 && let PieceElements::Slab(last_slab) = &mut last.elements
                 && last.address + last_slab.get_element_count() * self.0.element_bytes == address
                 && let Some(dimension) = find_concatenated_dimension(last_slab, &slab)
@@ -371,7 +375,8 @@ impl Sequence {
             end.element_count = end.element_count.checked_add(element_count)?;
         }
         let (start, count) = bounds.into_iter().map(|(start, end)| (start, end - start)).unzip();
-        Some(Self { pieces, end, tree, bounds: Selection { start, count }, has_lists })
+        let has_repetitions = HashSet::from_iter(pieces.iter().map(|(elements, _)| elements)).len() < pieces.len();
+        Some(Self { pieces, end, tree, bounds: Selection { start, count }, has_lists, has_repetitions })
     }
 
     fn get_memory_bytes(&self) -> usize {
