@@ -3,7 +3,9 @@
 use epochstore_client::{Array, Error, ReadPosition, Result, Selection};
 use epochstore_protocol::{Threshold, define_threshold};
 
-use crate::geometry::{ByteCursor, PIECE_COUNT_MAX, Pattern, SLAB_BYTES_MAX, Slab, Strides, Union, measure_union};
+use crate::geometry::{
+    ByteCursor, PIECE_COUNT_MAX, Pattern, SLAB_BYTES_MAX, Slab, Strides, Union, count_chunks, measure_union,
+};
 use crate::{Hyperslab, VariableDefinition};
 
 /// Upper bound of the chunks that a count looks up. With default chunks, that is 2 PiB or more.
@@ -13,8 +15,6 @@ const EXCESS_BYTES_MAX: Threshold<u64> = define_threshold!(16 << 10, 0..=16);
 const EXCESS_RATIO_MAX: u64 = 4;
 /// Upper bound of the slabs in one read.
 const SLAB_COUNT_MAX: Threshold<usize> = define_threshold!(16_384, 2..=8);
-/// Upper bound of the boxes in one read, which keeps it below the client's limit of chunk accesses.
-const BOX_COUNT_MAX: Threshold<usize> = define_threshold!(65_536, 2..=8);
 
 pub(crate) struct ArrayReader<'a> {
     pub(crate) array: &'a Array,
@@ -136,7 +136,22 @@ impl ArrayReader<'_> {
     }
 
     pub(crate) async fn read_boxes(&self, boxes: &[Selection], mut buffer: &mut [u8]) -> Result<()> {
-        for boxes in boxes.chunks(BOX_COUNT_MAX.get_value_for(boxes.len())) {
+        let chunk_shape = self.array.get_definition().get_chunk_shape();
+        let is_bounded =
+            |part: &Hyperslab| !PIECE_COUNT_MAX.is_exceeded_by(count_chunks(&part.get_bounds(), chunk_shape));
+        let mut parts = Vec::with_capacity(boxes.len());
+        for selection in boxes.iter().filter(|selection| selection.get_element_count() > 0) {
+            parts.extend(Hyperslab::from(selection.clone()).iter_slabs(is_bounded).map(|slab| slab.part.get_bounds()));
+        }
+        let mut remaining = &parts[..];
+        while !remaining.is_empty() {
+            let mut chunk_count = 0;
+            let is_in_batch = |part: &&Selection| {
+                chunk_count += count_chunks(part, chunk_shape);
+                !PIECE_COUNT_MAX.is_exceeded_by(chunk_count)
+            };
+            let boxes;
+            (boxes, remaining) = remaining.split_at(remaining.iter().take_while(is_in_batch).count().max(1));
             let element_count: u64 = boxes.iter().map(Selection::get_element_count).sum();
             let byte_count = element_count as usize * self.definition.get_element_bytes();
             let output = buffer.split_off_mut(..byte_count).expect("the buffer has the size of the boxes");
