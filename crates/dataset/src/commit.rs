@@ -123,6 +123,7 @@ impl Ownership {
         let candidate = container.create_candidate(self.attempt.into()).await?;
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
+        let _promotion_guard = self.run.shared.promotion_lock.lock().await;
         self.verify_candidate(&candidate, stored).await?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
         self.run.shared.job.lock().record_commit(self, &manifest);
