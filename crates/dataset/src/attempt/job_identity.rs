@@ -43,10 +43,7 @@ impl Run {
     /// higher number, and both would write to the incremental arrays.
     pub(super) async fn draw_serial(&self, kind: JobKind) -> Result<u64> {
         let (object, dkey) = (open_run_object(self.get_container()), SETTINGS_DKEY);
-        let (fence, last_begin) = {
-            let job = self.shared.job.lock();
-            (job.fence, job.last_begin)
-        };
+        let last_begin = self.shared.job.lock().last_begin;
         let mut identity = match last_begin {
             Some((identity, _)) => identity,
             None => JobIdentity { random_id: draw_random_id()?.to_le_bytes(), is_import: true },
@@ -54,7 +51,7 @@ impl Run {
         identity.is_import &= kind != JobKind::Application;
         // A condition fails only after another job's draw or a rollback, which the next read sees.
         let epoch = loop {
-            let value = identity.encode_value();
+            let (value, fence) = (identity.encode_value(), self.shared.job.lock().fence);
             let result = match (fence.zip(last_begin), kind) {
                 (Some((token, (_, own_epoch))), _) => {
                     let stored_epoch = self.verify_no_takeover(token).await?;
@@ -71,8 +68,11 @@ impl Run {
                 }
                 (None, _) => object.put(dkey, LAST_BEGIN_AKEY, value).await,
             };
-            if !matches!(result, Err(Error::ConditionFailed(_))) {
-                break result?;
+            match result {
+                Err(Error::ConditionFailed(_)) => {}
+                // A commit or an abort of this job has raised the fence past the token.
+                Err(Error::Fenced { .. }) if self.shared.job.lock().fence != fence => {}
+                result => break result?,
             }
         };
         self.shared.job.lock().last_begin = Some((identity, epoch));
