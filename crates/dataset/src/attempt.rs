@@ -113,6 +113,8 @@ impl Run {
         // If this attempt fails, its repetition needs the same checkpoints.
         let mut required_checkpoints = Vec::new();
         if base != CheckpointSelector::Latest {
+            // The base may be a checkpoint whose commit is running.
+            self.wait_for_commits().await?;
             // A mistyped base must not fence the job that is running.
             required_checkpoints.push(self.find_checkpoint(base).await?.0);
         }
@@ -191,10 +193,11 @@ impl Run {
             .map_err(Error::mark_possibly_applied)?;
         match predecessor.filter(|_| !is_exclusive) {
             Some(last) => (ownership.history, ownership.lacks_predecessor) = (last.history, last.lacks_predecessor),
-            None => self
-                .inherit_variables(&object, &mut ownership, base, is_exclusive)
-                .await
-                .map_err(Error::mark_possibly_applied)?,
+            None => required_checkpoints.extend(
+                self.inherit_variables(&object, &mut ownership, base, is_exclusive)
+                    .await
+                    .map_err(Error::mark_possibly_applied)?,
+            ),
         }
         // A reader or a kill may have kept the last commit from deleting a checkpoint whose space this attempt needs.
         if keep_count.is_some_and(|keep_count| !list_superseded(&snapshots, keep_count).is_empty()) {
@@ -227,14 +230,14 @@ impl Run {
     }
 
     /// Chooses the base of an attempt and loads its history. If no other attempt is open, which `is_exclusive` says, it also
-    /// restores the incremental arrays.
+    /// restores the incremental arrays. Returns the checkpoints that a repetition of the attempt may have as its base.
     async fn inherit_variables(
         &self,
         object: &Object,
         ownership: &mut Ownership,
         base: CheckpointSelector,
         is_exclusive: bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<AttemptId>> {
         let mut retry_count = 0;
         loop {
             match self.try_inherit_variables(object, ownership, base, is_exclusive).await {
@@ -252,7 +255,7 @@ impl Run {
         ownership: &mut Ownership,
         base: CheckpointSelector,
         is_exclusive: bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<AttemptId>> {
         let (container, attempt) = (object.get_container(), ownership.attempt);
         let (checkpoints, last_begin) = tokio::try_join!(
             self.load_checkpoints(),
@@ -266,18 +269,20 @@ impl Run {
                 (Some(base), lineage.load_history(container, &checkpoints, base).await?, IncrementalAccess::Allowed)
             }
         };
+        let possible_bases =
+            base.map_or_else(|| lineage.list_possible_bases(attempt.step, &checkpoints, access), |base| vec![base]);
         history.mark_deleted_arrays(&checkpoints);
         let sources = history.list_arrays();
         *ownership.history.lock() = history;
         if !is_exclusive {
-            return Ok(());
+            return Ok(possible_bases);
         }
         let is_rolled_back = last_begin.value.is_none_or(|stored| stored.epoch.0 != attempt.serial);
         let is_base_current = self.shared.job.lock().incremental_base.take() == base && !is_rolled_back;
         restore_arrays(container, &checkpoints, &sources, is_base_current).await?;
         self.shared.job.lock().has_inherited_arrays = !sources.is_empty();
         (ownership.inherited_arrays, ownership.access) = (sources, access);
-        Ok(())
+        Ok(possible_bases)
     }
 
     /// Returns the attempts from before `serial` that have a candidate in `snapshots`, and are not open in this job.

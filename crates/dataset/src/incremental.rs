@@ -6,7 +6,6 @@
 pub(crate) mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_client::{Container, Error, ReadPosition, Result, Snapshot};
@@ -22,6 +21,10 @@ use crate::record::{list_array_names, open_run_object};
 /// The delay between two checks for the end of earlier commits doubles from the minimum to the maximum.
 const POLL_DELAY_MIN: Duration = Duration::from_millis(5);
 const POLL_DELAY_MAX: Duration = Duration::from_secs(1);
+
+/// Upper bounds of the arrays in one restoring commit, and of their pairs of an array and a group.
+const RESTORED_ARRAY_COUNT_MAX: usize = 256;
+const RESTORED_PAIR_COUNT_MAX: usize = 1 << 16;
 
 /// For each incremental array's name, the checkpoint that has its contents.
 pub(crate) type ArraySources = BTreeMap<String, AttemptId>;
@@ -41,7 +44,7 @@ pub(crate) enum IncrementalAccess {
 /// What shows which checkpoint a job continues from.
 #[derive(Clone, Default)]
 pub(crate) struct Lineage {
-    /// The job's last checkpoint.
+    /// Of the job's checkpoints, the one that began last.
     committed: Option<AttemptId>,
     /// Whether the base of that checkpoint was ambiguous, so that it passes on no arrays.
     is_ambiguous: bool,
@@ -94,14 +97,25 @@ impl Lineage {
         access: IncrementalAccess,
         history: Option<&SharedHistory>,
     ) {
+        self.opened = self.opened_during_commit.clone();
+        // Overlapping attempts commit in any order.
+        if self.committed > Some(checkpoint) {
+            return;
+        }
         self.committed = Some(checkpoint);
         self.is_ambiguous = access == IncrementalAccess::AmbiguousBase;
-        self.opened = self.opened_during_commit.clone();
-        self.cached_history = history.map(|history| match &self.cached_history {
-            // A shared history is that of the latest attempt that has committed with it.
-            Some((other, cached)) if Arc::ptr_eq(cached, history) => (checkpoint.max(*other), history.clone()),
-            _ => (checkpoint, history.clone()),
-        });
+        self.cached_history = history.map(|history| (checkpoint, history.clone()));
+    }
+
+    /// Returns the default base of `step`. If `access` asks for a named base, it adds those that the job has opened.
+    pub(crate) fn list_possible_bases(
+        &self,
+        step: i64,
+        checkpoints: &BTreeMap<AttemptId, Snapshot>,
+        access: IncrementalAccess,
+    ) -> Vec<AttemptId> {
+        let (base, _) = self.choose_base(step, &Vec::from_iter(checkpoints.keys().copied()));
+        self.opened.iter().copied().filter(|_| access == IncrementalAccess::AmbiguousBase).chain(base).collect()
     }
 
     /// Returns the history of `base`, which is empty if that is neither among `checkpoints` nor cached.
@@ -129,7 +143,7 @@ impl Lineage {
         let ids = Vec::from_iter(checkpoints.keys().copied());
         let (base, access) = self.choose_base(step, &ids);
         let current = if self.opened.is_empty() { BTreeSet::from_iter(self.committed) } else { self.opened.clone() };
-        let is_current_deleted = current.iter().any(|checkpoint| checkpoint.step < step)
+        let is_current_deleted = current.iter().any(|checkpoint| checkpoint.step <= step)
             && !current.iter().any(|checkpoint| checkpoints.contains_key(checkpoint));
         let is_refused = is_current_deleted || (self.is_ambiguous && base == self.committed);
         let mut history = VariableHistory::default();
@@ -156,7 +170,7 @@ impl Lineage {
         };
         let base = checkpoints.iter().copied().rfind(|&old| old.step < step || (old.step == step && is_current(old)));
         let is_certain = match (base, checkpoints.last()) {
-            (Some(base), _) if is_current(base) => true,
+            (Some(base), _) if is_current(base) && self.opened.len() <= 1 => true,
             // The job may have restarted from one of the other checkpoints that it has opened.
             _ if has_opened => false,
             // The run advances.
@@ -183,8 +197,12 @@ pub(crate) async fn restore_arrays(
     for (name, source) in sources.iter().filter(|(name, _)| !(is_base_current && existing_names.contains(*name))) {
         names_by_source.entry(source).or_default().push(name.clone());
     }
+    let group_count = container.get_pool().get_session().get_placement().get_map().parameters.group_count;
+    let batch_length = (RESTORED_PAIR_COUNT_MAX / usize::from(group_count)).min(RESTORED_ARRAY_COUNT_MAX);
     for (source, names) in names_by_source {
-        container.roll_back_arrays(&checkpoints[source].name, &names).await?;
+        for names in names.chunks(batch_length) {
+            container.roll_back_arrays(&checkpoints[source].name, names).await?;
+        }
     }
     let other_names: Vec<_> = existing_names.into_iter().filter(|name| !sources.contains_key(name)).collect();
     container.delete_arrays(&other_names).await.map(drop)
