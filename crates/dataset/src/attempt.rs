@@ -83,6 +83,11 @@ impl JobState {
         self.committing_serials.remove(&attempt.serial);
     }
 
+    /// Returns the serial numbers of the open attempts that began before `attempt`.
+    pub(crate) fn list_open_predecessors(&self, attempt: AttemptId) -> Vec<u64> {
+        self.open_serials.range(..attempt.serial).copied().collect()
+    }
+
     /// Returns the last attempt, if one with `step` and `base` is certain to continue from it.
     fn find_predecessor(&self, step: i64, base: CheckpointSelector) -> Option<&LastAttempt> {
         self.last_attempt.as_ref().filter(|last| base == CheckpointSelector::Latest && last.attempt.step <= step)
@@ -136,10 +141,11 @@ impl Run {
             drop(self.shared.commit_lock.write().await);
         }
         self.check_background_commits()?;
-        let (fence, is_exclusive, follows_commit) = {
+        let (fence, open_serials, follows_commit) = {
             let job = self.shared.job.lock();
-            (job.fence, job.open_serials.is_empty(), job.incremental_base.is_some())
+            (job.fence, Vec::from_iter(job.open_serials.iter().copied()), job.incremental_base.is_some())
         };
+        let is_exclusive = open_serials.is_empty();
         if has_incremental && !is_exclusive {
             return Err(Error::InvalidArgument(format!(
                 "step {step} cannot begin: the run has incremental variables, so commit or abort the open checkpoint"
@@ -193,11 +199,11 @@ impl Run {
             .map_err(Error::mark_possibly_applied)?;
         match predecessor.filter(|_| !is_exclusive) {
             Some(last) => (ownership.history, ownership.lacks_predecessor) = (last.history, last.lacks_predecessor),
-            None => required_checkpoints.extend(
-                self.inherit_variables(&object, &mut ownership, base, is_exclusive)
-                    .await
-                    .map_err(Error::mark_possibly_applied)?,
-            ),
+            None => {
+                let possible_bases = self.inherit_variables(&object, &mut ownership, base, is_exclusive).await;
+                required_checkpoints.extend(possible_bases.map_err(Error::mark_possibly_applied)?);
+                ownership.history.lock().add_predecessors(&open_serials);
+            }
         }
         // A reader or a kill may have kept the last commit from deleting a checkpoint whose space this attempt needs.
         if keep_count.is_some_and(|keep_count| !list_superseded(&snapshots, keep_count).is_empty()) {

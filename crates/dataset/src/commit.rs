@@ -146,9 +146,8 @@ impl Ownership {
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
         let merged = merge_records(&object, &records, self.load_latest_manifest().boxed().shared()).await?;
-        let has_open_predecessor = self.run.shared.job.lock().open_serials.first() != Some(&self.attempt.serial);
-        let omitted =
-            self.history.lock().build_record(&merged.manifest, self.lacks_predecessor || has_open_predecessor);
+        let open_serials = self.run.shared.job.lock().list_open_predecessors(self.attempt);
+        let omitted = self.history.lock().build_record(&merged.manifest, &open_serials);
         let (stored, ()) =
             tokio::try_join!(merged.store(&object, self.attempt), omitted.store(&container, self.attempt))?;
         remove_omitted_arrays(&container, &stored.1, &self.inherited_arrays).await?;

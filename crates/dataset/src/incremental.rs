@@ -4,6 +4,7 @@
 //! a variable frees it. The attempt's [`VariableHistory`] names the ancestor from which each array is restored.
 
 pub(crate) mod history;
+mod name_filter;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

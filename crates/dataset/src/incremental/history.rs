@@ -2,20 +2,23 @@
 //!
 //! A checkpoint's history is its own variables, plus a stored record of those that it omits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochstore_client::{Container, Error, Result, Snapshot};
 use serde::{Deserialize, Serialize};
 
+use super::name_filter::NameFilter;
 use crate::CheckpointReader;
-use crate::attempt_record::{AttemptStatus, load_status};
+use crate::attempt_record::{AttemptStatus, load_attempt_records, load_status};
 use crate::format::{Manifest, compress_record, decompress_record};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{decode_record, list_array_names, open_run_object};
 
 /// Holds the [`OmittedRecord`], among the attempt's values in the run's object.
 const OMITTED_AKEY: &[u8] = b"omitted";
+/// Holds the [`UnknownSources`], since disk format 5.
+const UNKNOWN_SOURCES_AKEY: &[u8] = b"unknown_sources";
 /// Up to disk format 3, this holds the source of each omitted incremental array, with serial number 0 if it is deleted.
 const LEGACY_OMITTED_AKEY: &[u8] = b"omitted_incremental";
 /// Of the omitted variables that were not incremental, this many of the latest stay in the history. It bounds the work of
@@ -28,8 +31,19 @@ pub(crate) type SharedHistory = Arc<parking_lot::Mutex<VariableHistory>>;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VariableHistory {
     sources: BTreeMap<Arc<str>, Source>,
-    /// The step of an ancestor whose variables are unknown, because it had lost its manifest.
+    /// The step of an ancestor whose variables are unknown, because it had lost its manifest or its predecessor.
     unreadable_step: Option<i64>,
+    #[serde(skip)]
+    unknown_sources: UnknownSources,
+}
+
+/// What may have a variable that [`VariableHistory::sources`] lacks.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct UnknownSources {
+    /// The names that exceeded [`OMITTED_COUNT_MAX`].
+    removed_names: NameFilter,
+    /// The serial numbers of older attempts that could commit without adding their variables to the history.
+    predecessor_serials: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -64,7 +78,11 @@ impl VariableHistory {
     ) -> Result<Self> {
         let mut history = Self::default();
         for (&attempt, snapshot) in checkpoints.range(..=base).rev() {
-            let record = load_checkpoint(&CheckpointReader::new(container, attempt, snapshot.clone())).await?;
+            let mut record = load_checkpoint(&CheckpointReader::new(container, attempt, snapshot.clone())).await?;
+            let serials = std::mem::take(&mut record.history.unknown_sources.predecessor_serials);
+            if record.lacks_predecessor && has_deleted_predecessor(container, checkpoints, attempt, serials).await? {
+                record.history.unreadable_step = Some(attempt.step);
+            }
             if attempt == base {
                 history = record.history;
             } else {
@@ -75,6 +93,11 @@ impl VariableHistory {
             }
         }
         Ok(history)
+    }
+
+    /// Records that the attempts with `serials` may commit without adding their variables.
+    pub(crate) fn add_predecessors(&mut self, serials: &[u64]) {
+        self.unknown_sources.predecessor_serials.extend(serials);
     }
 
     /// Returns whether any variable was incremental when it was last stored.
@@ -92,7 +115,12 @@ impl VariableHistory {
     /// no ancestor had any.
     pub(crate) fn describe_loss(&self, name: &str) -> Option<String> {
         let Some(Source { attempt, kind }) = self.sources.get(name) else {
-            return self.unreadable_step.map(|step| format!("step {step}, from which it may continue, was unreadable"));
+            if self.unknown_sources.removed_names.may_contain_name(name) {
+                return Some("an earlier step, from which it may continue, did not store it as incremental".into());
+            }
+            return self.unreadable_step.map(|step| {
+                format!("step {step}, from which it may continue, was unreadable or overlapped a deleted checkpoint")
+            });
         };
         let cause = match kind {
             SourceKind::Array => "was still being committed",
@@ -106,6 +134,7 @@ impl VariableHistory {
     /// Adds the variables of a checkpoint that the job may have continued from. None of them can be continued.
     pub(crate) fn add_possible_ancestor(&mut self, other: Self) {
         self.unreadable_step = self.unreadable_step.or(other.unreadable_step);
+        self.unknown_sources.removed_names.merge_filter(&other.unknown_sources.removed_names);
         for (name, mut source) in other.sources {
             if source.kind == SourceKind::Array {
                 source.kind = SourceKind::Ambiguous;
@@ -133,13 +162,15 @@ impl VariableHistory {
         self.remove_oldest(manifest.variables.len() + OMITTED_COUNT_MAX);
     }
 
-    /// Returns what a checkpoint with `manifest` must store of this history.
-    pub(crate) fn build_record(&self, manifest: &Manifest, lacks_predecessor: bool) -> OmittedRecord {
+    /// Returns what a checkpoint with `manifest` must store of this history, while the older attempts with
+    /// `open_serials` can still commit.
+    pub(crate) fn build_record(&self, manifest: &Manifest, open_serials: &[u64]) -> OmittedRecord {
         let mut history = self.clone();
         for variable in &manifest.variables {
             history.sources.remove(&variable.name);
         }
-        OmittedRecord { history, lacks_predecessor }
+        history.add_predecessors(open_serials);
+        OmittedRecord { lacks_predecessor: !history.unknown_sources.predecessor_serials.is_empty(), history }
     }
 
     fn add_variable(&mut self, name: Arc<str>, attempt: AttemptId, is_incremental: bool) {
@@ -159,6 +190,7 @@ impl VariableHistory {
             removable.sort_unstable();
             for (_, name) in removable.iter().rev().skip(count_max) {
                 self.sources.remove(name);
+                self.unknown_sources.removed_names.insert_name(name);
             }
         }
     }
@@ -170,9 +202,36 @@ impl OmittedRecord {
         if *self == Self::default() {
             return Ok(());
         }
-        let dkey = attempt.format_values_dkey();
-        open_run_object(container).put(dkey.as_bytes(), OMITTED_AKEY, compress_record(self)).await.map(drop)
+        let (object, dkey, mut batch) =
+            (open_run_object(container), attempt.format_values_dkey(), container.begin_batch());
+        batch.put_value(&object, dkey.as_bytes(), OMITTED_AKEY, compress_record(self))?;
+        batch.put_value(
+            &object,
+            dkey.as_bytes(),
+            UNKNOWN_SOURCES_AKEY,
+            compress_record(&self.history.unknown_sources),
+        )?;
+        batch.commit().await.map(drop)
     }
+}
+
+/// Returns whether one of the predecessors of `attempt`, which have `serials`, may have committed and been deleted.
+async fn has_deleted_predecessor(
+    container: &Container,
+    checkpoints: &BTreeMap<AttemptId, Snapshot>,
+    attempt: AttemptId,
+    mut serials: BTreeSet<u64>,
+) -> Result<bool> {
+    // Disk format 4 does not store them.
+    if serials.is_empty() {
+        return Ok(checkpoints.range(..attempt).next().is_none());
+    }
+    let records = load_attempt_records(&open_run_object(container)).await?;
+    let incomplete = records.iter().filter(|record| record.status != AttemptStatus::Unlisted);
+    for listed in incomplete.map(|record| &record.attempt).chain(checkpoints.keys()) {
+        serials.remove(&listed.serial);
+    }
+    Ok(!serials.is_empty())
 }
 
 /// Lists the incremental arrays in the snapshot of `checkpoint`, unless they belong to an older attempt.
@@ -210,10 +269,16 @@ async fn load_checkpoint(checkpoint: &CheckpointReader) -> Result<OmittedRecord>
 
 async fn load_record(checkpoint: &CheckpointReader) -> Result<OmittedRecord> {
     let (object, dkey) = (open_run_object(&checkpoint.container), checkpoint.attempt.format_values_dkey());
-    let keys = [OMITTED_AKEY, LEGACY_OMITTED_AKEY].map(|akey| (dkey.as_bytes(), akey));
+    let keys = [OMITTED_AKEY, LEGACY_OMITTED_AKEY, UNKNOWN_SOURCES_AKEY].map(|akey| (dkey.as_bytes(), akey));
     match &object.get_many(&keys, &checkpoint.get_position()).await?.value[..] {
-        [Some(stored), _] => decompress_record(&stored.value),
-        [_, Some(legacy)] => decode_legacy_record(&legacy.value),
+        [Some(stored), _, unknown_sources] => {
+            let mut record: OmittedRecord = decompress_record(&stored.value)?;
+            if let Some(stored) = unknown_sources {
+                record.history.unknown_sources = decompress_record(&stored.value)?;
+            }
+            Ok(record)
+        }
+        [_, Some(legacy), _] => decode_legacy_record(&legacy.value),
         _ => Ok(OmittedRecord::default()),
     }
 }
@@ -249,5 +314,9 @@ mod tests {
         }
         history.remove_oldest(2);
         assert!(history.sources.keys().map(|name| &**name).eq(["a", "b", "total"]));
+        let mut descendant = VariableHistory::default();
+        descendant.add_possible_ancestor(history);
+        assert!(descendant.describe_loss("c").is_some());
+        assert_eq!(descendant.describe_loss("new"), None);
     }
 }
