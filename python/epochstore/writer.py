@@ -126,6 +126,10 @@ class _LocalWriter:
         self.has_ended = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
+        token = object()
+        first_token = _first_writer_tokens.setdefault((self.process_id, native.export_handle()), token)
+        if not is_owner:
+            native.configure_copy(is_process_shared=first_token is not token)
 
     @property
     def is_synchronous(self) -> bool:
@@ -176,6 +180,8 @@ class _LocalWriter:
 
 # A WeakSet cannot be iterated while another thread adds to it.
 _local_writers: set[weakref.ref[_LocalWriter]] = set()
+# Identifies a process's first writer of an attempt, by process id and exported handle.
+_first_writer_tokens: dict[tuple[int, bytes], object] = {}
 
 
 def _flush_before_fork() -> None:

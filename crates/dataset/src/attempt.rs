@@ -115,6 +115,8 @@ impl Run {
 
     async fn begin_attempt(&self, step: i64, base: CheckpointSelector, kind: JobKind) -> Result<CheckpointWriter> {
         let _begin_guard = self.shared.begin_lock.lock().await;
+        // A checkpoint's snapshot would keep what this attempt writes before it, even if this attempt never commits.
+        drop(self.shared.candidate_lock.write().await);
         // If this attempt fails, its repetition needs the same checkpoints.
         let mut required_checkpoints = Vec::new();
         if base != CheckpointSelector::Latest {
@@ -232,6 +234,8 @@ impl Run {
         // deletion would not find an unlisted attempt.
         self.remove_marker(RunMarker::Candidate, attempt).await?;
         remove_attempt(&object, attempt, status == AttemptStatus::Open, final_status).await?;
+        // A running commit may have created it since, and found the attempt intact.
+        self.remove_marker(RunMarker::Candidate, attempt).await.map_err(Error::mark_possibly_applied)?;
         Ok(true)
     }
 

@@ -15,7 +15,7 @@ use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::attempt_record::{AttemptStatus, finish_record, is_attempt_intact, load_status, remove_attempt};
 use crate::background::RunningCommit;
-use crate::coverage::{verify_coverage, verify_rewrite};
+use crate::coverage::{CoverageRule, verify_coverage, verify_rewrite};
 use crate::format::{Manifest, ManifestHead, WriterState, open_attempt_object};
 use crate::incremental::history::SharedHistory;
 use crate::incremental::{ArraySources, IncrementalAccess, remove_omitted_arrays};
@@ -47,17 +47,23 @@ pub(crate) struct Ownership {
 pub(crate) struct CommitGuard {
     running: RunningCommit,
     _lock: OwnedRwLockReadGuard<()>,
+    candidate_lock: Option<OwnedRwLockReadGuard<()>>,
 }
 
 impl Ownership {
     /// Announces a commit, unless `close_queue` fails.
     pub(crate) async fn announce_commit(&self, close_queue: impl FnOnce() -> Result<()>) -> Result<CommitGuard> {
         let lock = self.run.shared.commit_lock.clone().read_owned().await;
+        let candidate_lock = Some(self.run.shared.candidate_lock.clone().read_owned().await);
         close_queue()?;
         self.run.shared.job.lock().record_commit_start(self.attempt);
         let (name, AttemptId { serial, step }) = (self.run.get_container().get_name(), self.attempt);
         let description = format!("the background commit of step {step} of run {name:?}");
-        Ok(CommitGuard { running: RunningCommit::register(self.run.shared.job_id, serial, description), _lock: lock })
+        Ok(CommitGuard {
+            running: RunningCommit::register(self.run.shared.job_id, serial, description),
+            _lock: lock,
+            candidate_lock,
+        })
     }
 
     /// Commits after `flush`. A failure aborts the attempt.
@@ -67,7 +73,7 @@ impl Ownership {
         flush: impl Future<Output = Result<()>>,
     ) -> Result<CheckpointInfo> {
         let result = match flush.await {
-            Ok(()) => self.record_checkpoint().or_else(|error| Box::pin(self.explain_failure(error))).await,
+            Ok(()) => self.record_checkpoint(&mut guard).or_else(|error| Box::pin(self.explain_failure(error))).await,
             Err(error) => Err(error),
         };
         guard.running.record_result(result.as_ref().err().cloned());
@@ -113,18 +119,23 @@ impl Ownership {
     }
 
     /// Takes two rounds of one log entry in every group. Neither needs to be atomic across groups.
-    async fn record_checkpoint(&self) -> Result<CheckpointInfo> {
+    async fn record_checkpoint(&self, guard: &mut CommitGuard) -> Result<CheckpointInfo> {
         let (container, serial) = (self.run.get_container(), self.attempt.serial);
         let writers = WriterTable::new(open_attempt_object(&self.open_commit_container(), self.attempt));
         // A later attempt of this job may have raised the fence, but never past an open attempt.
-        let states = self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
+        let (states, block_dkeys) =
+            self.run.raise_fence(serial, serial + 1, |fence| writers.close(fence, fence > serial)).await?;
+        let rule = verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let stored = Box::pin(self.store_manifest(states)).await?;
         let (size_bytes, manifest) = (Some(stored.0.size_bytes), stored.1.clone());
         let candidate = container.create_candidate(self.attempt.into()).await?;
+        // A rank may leave its block only after the next attempt has begun.
+        guard.candidate_lock = None;
+        writers.wait_for_blocks(&block_dkeys, self.attempt.step).await?;
         // A takeover raises the fence before it lists candidates, so it either refuses this step or sees the candidate.
         writers.remove_object().await?;
         let _promotion_guard = self.run.shared.promotion_lock.lock().await;
-        self.verify_candidate(&candidate, stored).await?;
+        self.verify_candidate(&candidate, stored, rule).await?;
         let snapshot = container.promote_candidate(&candidate, self.attempt.into()).await?;
         self.run.shared.job.lock().record_commit(self, &manifest);
         Ok(CheckpointInfo { size_bytes, ..CheckpointInfo::new(self.attempt, Some(snapshot)) })
@@ -135,14 +146,13 @@ impl Ownership {
         if let Error::ConditionFailed(_) | Error::Corrupt(_) | Error::NotFound(_) | Error::EpochReclaimed { .. } = error
         {
             self.run.verify_no_takeover(self.attempt.serial).await?;
-            self.verify_intact(&ReadPosition::Latest).await?;
+            self.verify_intact().await?;
         }
         Err(error)
     }
 
     async fn store_manifest(&self, states: Vec<WriterState>) -> Result<(ManifestHead, Arc<Manifest>)> {
         let container = self.open_commit_container();
-        verify_writers(&states, self.writer_count.load(Ordering::SeqCst), self.attempt.step)?;
         let (object, records) =
             (open_attempt_object(&container, self.attempt), sort_flush_records(states, self.attempt.step)?);
         let merged = merge_records(&object, &records, self.load_latest_manifest().boxed().shared()).await?;
@@ -161,9 +171,9 @@ impl Ownership {
         Some(checkpoint.load_manifest().await.ok()??.index.manifest.clone())
     }
 
-    async fn verify_intact(&self, position: &ReadPosition) -> Result<()> {
+    async fn verify_intact(&self) -> Result<()> {
         let object = open_run_object(self.run.get_container());
-        if is_attempt_intact(&object, self.attempt, self.creation_epoch, position).await? {
+        if is_attempt_intact(&object, self.attempt, self.creation_epoch, &ReadPosition::Latest).await? {
             return Ok(());
         }
         Err(Error::ConditionFailed(format!(
@@ -176,9 +186,11 @@ impl Ownership {
         &self,
         candidate: &Snapshot,
         (head, manifest): (ManifestHead, Arc<Manifest>),
+        rule: CoverageRule,
     ) -> Result<()> {
-        let (container, position) = (self.run.get_container(), ReadPosition::Epoch(candidate.epoch));
-        let ((), checkpoints) = tokio::try_join!(self.verify_intact(&position), self.run.load_checkpoints())?;
+        let container = self.run.get_container();
+        // A deletion either precedes this check, or removes the candidate afterwards.
+        let ((), checkpoints) = tokio::try_join!(self.verify_intact(), self.run.load_checkpoints())?;
         let candidate =
             CheckpointReader::new(container, self.attempt, candidate.clone()).with_manifest(head, manifest)?;
         let mut variables = Vec::new();
@@ -194,7 +206,7 @@ impl Ownership {
                 None => variables.push(variable),
             }
         }
-        verify_coverage(&self.run, variables, checkpoints).await
+        verify_coverage(&self.run, variables, checkpoints, rule).await
     }
 
     async fn finish_commit(&self) -> Result<()> {

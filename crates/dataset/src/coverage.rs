@@ -24,6 +24,31 @@ pub struct Coverage {
     pub unwritten_count: u64,
 }
 
+/// The reasons to suspect that a rank is missing although all known writers have flushed. Each makes a commit stricter.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CoverageRule {
+    /// The count of the writers that may have died after a flush. With any, no variable may have fewer elements than before.
+    pub(crate) unclosed_count: usize,
+    /// Whether fewer processes than the writer count have flushed. A fill value then exempts no variable that was complete,
+    /// and a new variable needs one if it is incomplete.
+    pub(crate) lacks_processes: bool,
+}
+
+impl CoverageRule {
+    fn describe_remedy(self) -> String {
+        if self.unclosed_count > 0 {
+            format!(
+                "{} ranks have died after a flush, or must close their handles before the commit",
+                self.unclosed_count
+            )
+        } else if self.lacks_processes {
+            "fewer processes than writer_count have flushed, so a worker may not have started".into()
+        } else {
+            "write every element, or declare a fill value".into()
+        }
+    }
+}
+
 impl VariableReader {
     /// Counts the unwritten elements, from metadata alone.
     pub async fn check_coverage(&self) -> Result<Coverage> {
@@ -51,18 +76,16 @@ impl VariableReader {
 }
 
 /// Fails if one of `variables` has unwritten elements and no fill value, although the latest of the run's `checkpoints`
-/// that has it wrote it completely.
+/// that has it wrote it completely, or if it violates `rule`.
 pub(crate) async fn verify_coverage(
     run: &Run,
     variables: Vec<VariableReader>,
     checkpoints: BTreeMap<AttemptId, Snapshot>,
+    rule: CoverageRule,
 ) -> Result<()> {
-    if checkpoints.is_empty() {
-        return Ok(());
-    }
     let mut remaining = variables;
     remaining.retain(|variable| {
-        variable.definition.fill_value.is_none()
+        (variable.definition.fill_value.is_none() || rule.unclosed_count > 0 || rule.lacks_processes)
             && variable.find_directory().is_none_or(|directory| !directory.tiling.is_exact())
     });
     let loads = checkpoints.into_iter().rev().map(|(attempt, snapshot)| async move {
@@ -78,9 +101,15 @@ pub(crate) async fn verify_coverage(
     while !remaining.is_empty()
         && let Some(checkpoint) = readers.next().await
     {
-        match run_checks(remaining.iter().map(|variable| compare_variable(variable, &checkpoint)).collect()).await {
+        match run_checks(remaining.iter().map(|variable| compare_variable(variable, &checkpoint, rule)).collect()).await
+        {
             Err(Error::EpochReclaimed { .. }) if !run.load_checkpoints().await?.contains_key(&checkpoint.attempt) => {}
             result => remaining = result?,
+        }
+    }
+    for variable in remaining.iter().filter(|_| rule.lacks_processes) {
+        if variable.definition.fill_value.is_none() && !variable.definition.is_incremental {
+            reject_gap(variable, format!("and no fill value; {}", rule.describe_remedy())).await?;
         }
     }
     Ok(())
@@ -92,8 +121,12 @@ async fn run_checks(checks: Vec<impl Future<Output = Result<Option<VariableReade
     Ok(results.into_iter().flatten().collect())
 }
 
-/// Fails if `checkpoint` wrote `variable` completely, and it is now incomplete. Returns the variable if `checkpoint` lacks it.
-async fn compare_variable(variable: &VariableReader, checkpoint: &CheckpointReader) -> Result<Option<VariableReader>> {
+/// Fails if `variable` lacks elements that `checkpoint` and `rule` require. Returns the variable if `checkpoint` lacks it.
+async fn compare_variable(
+    variable: &VariableReader,
+    checkpoint: &CheckpointReader,
+    rule: CoverageRule,
+) -> Result<Option<VariableReader>> {
     let earlier = match checkpoint.open_variable(&variable.name).await {
         Err(Error::NotFound(_)) => return Ok(Some(variable.clone())),
         result => result?,
@@ -105,13 +138,17 @@ async fn compare_variable(variable: &VariableReader, checkpoint: &CheckpointRead
     let [fingerprint, earlier_fingerprint] = [variable, &earlier].map(|reader| reader.find_directory()?.fingerprint);
     let is_unchanged = fingerprint.is_some()
         && (fingerprint, &variable.definition.shape) == (earlier_fingerprint, &earlier.definition.shape);
-    if !is_unchanged && !variable.is_complete().await? && earlier.is_complete().await? {
-        let step = checkpoint.get_step();
-        reject_gap(
-            variable,
-            format!("although step {step} wrote it completely; write every element, or declare a fill value"),
-        )
-        .await?;
+    if is_unchanged || variable.is_complete().await? {
+        return Ok(None);
+    }
+    let (step, remedy) = (checkpoint.get_step(), rule.describe_remedy());
+    if earlier.is_complete().await? {
+        reject_gap(variable, format!("although step {step} wrote it completely; {remedy}")).await?;
+    } else if rule.unclosed_count > 0
+        && variable.definition.shape == earlier.definition.shape
+        && variable.measure_coverage(false).await?.element_count < earlier.measure_coverage(false).await?.element_count
+    {
+        reject_gap(variable, format!("and step {step} wrote more elements; {remedy}")).await?;
     }
     Ok(None)
 }

@@ -83,6 +83,10 @@ pub(crate) enum WriterState {
     Idle,
     /// Units that a handle has overwritten and removed.
     Freed(Vec<FreedUnits>),
+    /// Beside the first record of an attached handle, until it is closed. Its process may have died before further puts.
+    Unclosed,
+    /// Beside the record that counts a writer whose process has another one.
+    SharedProcess,
 }
 
 /// Consecutive units that were removed, because later pieces have all their elements.

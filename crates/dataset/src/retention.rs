@@ -53,7 +53,14 @@ impl Run {
     pub async fn delete_checkpoint(&self, selector: CheckpointSelector) -> Result<()> {
         self.check_background_commits()?;
         let (attempt, snapshot) = match (self.find_checkpoint(selector).await, selector) {
-            (Err(Error::NotFound(_)), CheckpointSelector::Id(id)) if self.delete_attempt(id).await? => return Ok(()),
+            (Err(Error::NotFound(_)), CheckpointSelector::Id(id)) => {
+                let is_deleted = self.delete_attempt(id).await?;
+                // The attempt may have committed meanwhile.
+                match self.find_checkpoint(selector).await {
+                    Err(Error::NotFound(_)) if is_deleted => return Ok(()),
+                    result => result.map_err(Error::mark_possibly_applied)?,
+                }
+            }
             (result, _) => result?,
         };
         if is_pin(&snapshot) {

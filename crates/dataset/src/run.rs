@@ -38,6 +38,8 @@ pub(crate) struct SharedRun {
     pub(crate) begin_lock: Mutex<()>,
     /// Each commit in progress holds this for reading.
     pub(crate) commit_lock: Arc<RwLock<()>>,
+    /// Each commit holds this for reading until it has its candidate, which keeps all that has been written until then.
+    pub(crate) candidate_lock: Arc<RwLock<()>>,
     /// Held from the verification of a candidate until its promotion, so that it is compared with every earlier commit.
     pub(crate) promotion_lock: Mutex<()>,
 }
@@ -111,8 +113,16 @@ impl Run {
 
     /// Like [`Self::new`], for a runtime that lives until the process exits. Dropping the run never blocks.
     pub fn new_on_static_runtime(container: Container) -> Self {
-        let (job, begin_lock, commit_lock, promotion_lock) = Default::default();
-        let shared = SharedRun { container, job_id: JobId::allocate(), job, begin_lock, commit_lock, promotion_lock };
+        let (job, begin_lock, commit_lock, candidate_lock, promotion_lock) = Default::default();
+        let shared = SharedRun {
+            container,
+            job_id: JobId::allocate(),
+            job,
+            begin_lock,
+            commit_lock,
+            candidate_lock,
+            promotion_lock,
+        };
         Self { shared: Arc::new(shared), commit_waiter: None }
     }
 

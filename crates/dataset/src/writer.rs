@@ -136,6 +136,17 @@ impl CheckpointWriter {
         Ok(())
     }
 
+    /// Makes every flush outside a block count as [`Self::close`], for an attached handle that is never closed.
+    pub fn mark_flushes_final(&self) {
+        self.shared.output.is_flush_final.store(true, Ordering::SeqCst);
+    }
+
+    /// Tells the commit that this process has an earlier handle of the attempt, so that this one may hide a missing process
+    /// in the writer count. Call it before the first flush.
+    pub fn mark_process_shared(&self) {
+        self.shared.output.is_process_shared.store(true, Ordering::SeqCst);
+    }
+
     /// Returns whether this handle joined an attempt that another one began.
     pub fn is_attached(&self) -> bool {
         self.shared.ownership.is_none()
@@ -235,7 +246,8 @@ impl CheckpointWriter {
     ///
     /// It fails with [`Error::ConditionFailed`] if a writer is missing, has unflushed puts or has reported a failure, after
     /// a rollback, and if a variable without a fill value has unwritten elements although the latest checkpoint that has it
-    /// wrote it completely. Any failure aborts the attempt.
+    /// wrote it completely. If a writer has not called [`Self::close`], no variable may have fewer elements than there.
+    /// Any failure aborts the attempt.
     pub async fn commit(&self) -> Result<CheckpointInfo> {
         let result = self.spawn_commit().await?.await;
         self.get_ownership("commit")?.run.shared.job_id.mark_reported(self.shared.attempt.serial);
@@ -296,10 +308,11 @@ impl CheckpointWriter {
         tokio::join!(self.shared.output.discard(), ownership.abort_attempt()).1
     }
 
-    /// Ends this process's part. An attached handle flushes. The process that began the attempt waits for the commit
-    /// if it has started, and aborts the attempt unless that succeeded.
+    /// Ends this process's part. An attached handle flushes, and records that it has finished. The process that began the
+    /// attempt waits for the commit if it has started, and aborts the attempt unless that succeeded.
     pub async fn close(&self) -> Result<()> {
         if self.shared.ownership.is_none() {
+            self.mark_flushes_final();
             return self.flush().await;
         }
         let has_commit = self.shared.commit.lock().await.is_some();

@@ -87,8 +87,15 @@ int epochstore_mpi_open_checkpoint(MPI_Comm comm, epochstore_handle run, const e
 }
 
 int epochstore_mpi_commit(MPI_Comm comm, epochstore_handle checkpoint, int status) {
+    if (status == EPOCHSTORE_OK && get_rank(comm) == ROOT_RANK) {
+        status = epochstore_flush(checkpoint);
+    } else if (status == EPOCHSTORE_OK) {
+        // Unlike a flush, a close tells the commit that this rank has finished its puts.
+        status = epochstore_close(checkpoint);
+        checkpoint = 0;
+    }
     // The reduction is also the barrier that keeps the commit after every rank's flush.
-    status = epochstore_mpi_share_status(comm, status == EPOCHSTORE_OK ? epochstore_flush(checkpoint) : status);
+    status = epochstore_mpi_share_status(comm, status);
     if (status == EPOCHSTORE_OK) {
         if (get_rank(comm) == ROOT_RANK) status = epochstore_commit(checkpoint);
         status = epochstore_mpi_share_status(comm, status);

@@ -29,6 +29,13 @@ impl NativeWriter {
         self.0.export_handle().encode()
     }
 
+    fn configure_copy(&self, is_process_shared: bool) {
+        self.0.mark_flushes_final();
+        if is_process_shared {
+            self.0.mark_process_shared();
+        }
+    }
+
     fn set_writer_count(&self, py: Python<'_>, writer_count: NonZeroU32) -> PyResult<()> {
         block_on(py, async || self.0.set_writer_count(writer_count))
     }

@@ -50,7 +50,11 @@ pub(crate) fn sort_flush_records(states: Vec<WriterState>, step: i64) -> Result<
     let (mut flushed, mut open_count) = (FlushedStreams::default(), 0);
     for state in states {
         match state {
-            WriterState::Accepting | WriterState::InBlock | WriterState::Idle => {}
+            WriterState::Accepting
+            | WriterState::InBlock
+            | WriterState::Idle
+            | WriterState::Unclosed
+            | WriterState::SharedProcess => {}
             WriterState::Open => open_count += 1,
             WriterState::Failed(reason) => return Err(build_failure_error(step, &reason)),
             WriterState::Flushed(record) => flushed.records.push(record),

@@ -49,6 +49,12 @@ pub(crate) struct Output {
     pub(crate) block_count: AtomicUsize,
     /// The stream beside whose record [`WriterState::InBlock`] is stored. It changes only under the lock of `stream`.
     block_stream: parking_lot::Mutex<Option<Stream>>,
+    /// Likewise for [`WriterState::Unclosed`].
+    unclosed_stream: parking_lot::Mutex<Option<Stream>>,
+    /// Whether a flush outside a block means that the handle has finished its puts.
+    pub(crate) is_flush_final: AtomicBool,
+    /// Whether the process has an earlier handle of the attempt.
+    pub(crate) is_process_shared: AtomicBool,
     /// The pieces of all streams so far. It changes only under the lock of `stream`.
     pieces: Arc<parking_lot::Mutex<PieceLog>>,
     /// A call holds the lock until all its parts are queued, so that a flush sees all of them or none.
@@ -94,6 +100,9 @@ impl Output {
             is_counted: is_owner.into(),
             block_count,
             block_stream,
+            unclosed_stream: Default::default(),
+            is_flush_final: is_owner.into(),
+            is_process_shared: false.into(),
             pieces: Arc::default(),
             stream,
         })
@@ -135,7 +144,8 @@ impl Output {
     pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
         let mut slot = self.stream.clone().lock_owned().await;
         let is_uncounted = self.has_writer_count && !self.is_counted.load(Ordering::SeqCst);
-        if slot.is_some() || is_uncounted || self.block_stream.lock().is_some() {
+        let is_closing = self.is_flush_final.load(Ordering::SeqCst) && self.unclosed_stream.lock().is_some();
+        if slot.is_some() || is_uncounted || is_closing || self.block_stream.lock().is_some() {
             let (output, guard, stream) = (self.clone(), self.queue.create_guard(), slot.take());
             // The lock is held until the last ticket is drawn, so that the next stream's tickets are higher.
             let call = OutputCall { guard, stream: slot };
@@ -192,7 +202,18 @@ impl Output {
             self.finish_stream(stream).await?;
         } else if self.has_writer_count && !self.is_counted.swap(true, Ordering::SeqCst) {
             let (states, stream) = (self.states.clone(), self.allocate_stream()?);
-            self.queue.start_write(None, async move |_| states.store_state(&stream, &WriterState::Idle).await)?;
+            let handle_states = self.add_handle_states(&stream, true);
+            self.queue.start_write(None, async move |_| {
+                states.store_record(&stream, &WriterState::Idle, &[], &handle_states).await
+            })?;
+        }
+        if let Some(stream) = self.unclosed_stream.lock().take_if(|_| self.is_flush_final.load(Ordering::SeqCst)) {
+            let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
+            self.queue.start_write(None, async move |_| {
+                earlier_writes.await?;
+                states.remove_unclosed_state(&stream).await;
+                Ok(())
+            })?;
         }
         let Some(stream) = self.block_stream.lock().take_if(|_| !self.is_in_block()) else { return Ok(()) };
         let (states, earlier_writes) = (self.states.clone(), self.queue.wait_for_writes());
@@ -200,6 +221,23 @@ impl Output {
             earlier_writes.await?;
             states.remove_block_state(&stream).await
         })
+    }
+
+    /// Returns the states of this handle to store beside the record of `stream`, and remembers where they are.
+    fn add_handle_states(&self, stream: &Stream, counts_writer: bool) -> Vec<WriterState> {
+        let is_shared = counts_writer && self.has_writer_count && self.is_process_shared.load(Ordering::SeqCst);
+        let mut states = Vec::from_iter(is_shared.then_some(WriterState::SharedProcess));
+        for (state, is_needed, location) in [
+            (WriterState::InBlock, self.is_in_block(), &self.block_stream),
+            (WriterState::Unclosed, !self.is_flush_final.load(Ordering::SeqCst), &self.unclosed_stream),
+        ] {
+            let mut location = location.lock();
+            if is_needed && location.is_none() {
+                *location = Some(stream.clone());
+                states.push(state);
+            }
+        }
+        states
     }
 
     fn is_in_block(&self) -> bool {
@@ -264,15 +302,11 @@ impl Output {
             footprints,
             spill,
         };
-        let mut block_stream = self.block_stream.lock();
-        let adds_block_state = block_stream.is_none() && self.is_in_block();
-        if adds_block_state {
-            *block_stream = Some(units.stream.clone());
-        }
+        let handle_states = self.add_handle_states(&units.stream, record.counts_writer);
         let (states, stream, earlier_writes) = (self.states.clone(), units.stream, self.queue.wait_for_writes());
         self.queue.start_write(None, async move |_| {
             earlier_writes.await?;
-            states.store_record(&stream, record, &schema, adds_block_state).await
+            states.store_record(&stream, &WriterState::Flushed(record.into()), &schema, &handle_states).await
         })
     }
 }

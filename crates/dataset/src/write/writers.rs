@@ -1,6 +1,5 @@
 //! The states of an attempt's streams. Each is in the group of its stream's first unit, so no group hears from all ranks.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,9 +7,8 @@ use epochstore_client::{Batch, Epoch, Error, Object, ReadPosition, Result, Strea
 use epochstore_protocol::Backoff;
 use futures::future::try_join_all;
 
-use crate::format::{
-    FlushRecord, INDEX_DKEY_PREFIX, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object,
-};
+use crate::coverage::CoverageRule;
+use crate::format::{INDEX_DKEY_PREFIX, SCHEMA_DKEY_PREFIX, WRITER_DKEY_PREFIX, WriterState, open_index_object};
 use crate::record::{encode_record, put_parts, read_records};
 
 /// The akey of [`WriterState::Accepting`].
@@ -41,32 +39,46 @@ impl StateWriter {
         self.commit_state(self.object.get_container().begin_batch(), stream, state).await
     }
 
-    /// Like [`Self::store_state`], for a flushed stream. `adds_block_state` adds [`WriterState::InBlock`] atomically.
+    /// Like [`Self::store_state`], for the `state` that ends a flush. It adds `schema` and `handle_states` atomically.
     pub(super) async fn store_record(
         &self,
         stream: &Stream,
-        record: FlushRecord,
+        state: &WriterState,
         schema: &[u8],
-        adds_block_state: bool,
+        handle_states: &[WriterState],
     ) -> Result<()> {
         let (object, mut batch) = (&self.object, self.object.get_container().begin_batch());
-        put_parts(&mut batch, object, &stream.find_colocated_dkey(SCHEMA_DKEY_PREFIX), &record.schema_digest, schema)?;
-        if adds_block_state {
-            let (dkey, akey) = build_block_key(stream);
-            batch.put_value(object, &dkey, &akey, encode_record(&WriterState::InBlock))?;
+        if let WriterState::Flushed(record) = state {
+            put_parts(
+                &mut batch,
+                object,
+                &stream.find_colocated_dkey(SCHEMA_DKEY_PREFIX),
+                &record.schema_digest,
+                schema,
+            )?;
         }
-        self.commit_state(batch, stream, &WriterState::Flushed(record.into())).await
+        for handle_state in handle_states {
+            let (dkey, akey) = build_state_key(stream, handle_state);
+            batch.put_value(object, &dkey, &akey, encode_record(handle_state))?;
+        }
+        self.commit_state(batch, stream, state).await
+    }
+
+    /// Removes the [`WriterState::Unclosed`] of `stream`. A failure is ignored: the commit has started, or checks more.
+    pub(super) async fn remove_unclosed_state(&self, stream: &Stream) {
+        let (dkey, akey) = build_state_key(stream, &WriterState::Unclosed);
+        let _ = self.object.punch_akey(&dkey, &akey).await;
     }
 
     /// Removes the [`WriterState::InBlock`] of `stream`. It passes every fence, since the commit may be waiting for it.
     pub(super) async fn remove_block_state(&self, stream: &Stream) -> Result<()> {
         let object = self.object.get_container().with_fence_token(u64::MAX).open_object(self.object.get_id())?;
-        let (dkey, akey) = build_block_key(stream);
+        let (dkey, akey) = build_state_key(stream, &WriterState::InBlock);
         object.punch_akey(&dkey, &akey).await.map(drop)
     }
 
     async fn commit_state(&self, mut batch: Batch<'_>, stream: &Stream, state: &WriterState) -> Result<()> {
-        let (dkey, akey) = (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), stream.get_id().name.to_be_bytes());
+        let (dkey, akey) = build_state_key(stream, state);
         if self.marker_epoch.is_some() {
             batch.require_value(&self.object, &dkey, ACCEPTING_AKEY, self.marker_epoch)?;
         }
@@ -78,31 +90,37 @@ impl StateWriter {
     }
 }
 
-fn build_block_key(stream: &Stream) -> (Bytes, Vec<u8>) {
-    (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), [&stream.get_id().name.to_be_bytes()[..], b"/block"].concat())
+fn build_state_key(stream: &Stream, state: &WriterState) -> (Bytes, Vec<u8>) {
+    let suffix: &[u8] = match state {
+        WriterState::InBlock => b"/block",
+        WriterState::Unclosed => b"/unclosed",
+        WriterState::SharedProcess => b"/shared",
+        _ => b"",
+    };
+    (stream.find_colocated_dkey(WRITER_DKEY_PREFIX), [&stream.get_id().name.to_be_bytes()[..], suffix].concat())
 }
 
-/// Fails if a writer is still inside its block, or if fewer than `writer_count`, the owner included, have flushed.
-pub(crate) fn verify_writers(states: &[WriterState], writer_count: u32, step: i64) -> Result<()> {
-    let (mut flushed_count, mut in_block_count) = (1, 0);
+/// Fails if fewer than `writer_count` writers, the owner included, have flushed. Returns the rule that detects what
+/// `states` do not prove.
+pub(crate) fn verify_writers(states: &[WriterState], writer_count: u32, step: i64) -> Result<CoverageRule> {
+    let (mut flushed_count, mut shared_count, mut rule) = (1, 0, CoverageRule::default());
     for state in states {
         match state {
             // `sort_flush_records` reports these, which are the more specific cause.
-            WriterState::Open | WriterState::Failed(_) => return Ok(()),
+            WriterState::Open | WriterState::Failed(_) => return Ok(rule),
             WriterState::Flushed(record) => flushed_count += u32::from(record.counts_writer),
             WriterState::Idle => flushed_count += 1,
-            WriterState::InBlock => in_block_count += 1,
-            WriterState::Accepting | WriterState::Freed(_) => {}
+            WriterState::Unclosed => rule.unclosed_count += 1,
+            WriterState::SharedProcess => shared_count += 1,
+            WriterState::InBlock | WriterState::Accepting | WriterState::Freed(_) => {}
         }
     }
-    let reason = if in_block_count > 0 {
-        format!("{in_block_count} ranks have died inside their `with` block after a flush, or have not left it")
-    } else if flushed_count < writer_count {
-        format!("writer_count={writer_count}, but only {flushed_count} writers have flushed")
-    } else {
-        return Ok(());
-    };
-    Err(Error::ConditionFailed(format!("step {step} cannot commit: {reason}")))
+    if flushed_count < writer_count {
+        return Err(Error::ConditionFailed(format!(
+            "step {step} cannot commit: writer_count={writer_count}, but only {flushed_count} writers have flushed"
+        )));
+    }
+    Ok(CoverageRule { lacks_processes: flushed_count.saturating_sub(shared_count) < writer_count, ..rule })
 }
 
 impl WriterTable {
@@ -126,15 +144,27 @@ impl WriterTable {
 
     /// Raises each group's write fence to `fence`, and reads its states, which are then final. Unless the attempt
     /// `is_fenced` by that, because an older one is still open, the removal of its markers refuses further states.
-    pub(crate) async fn close(&self, fence: u64, is_fenced: bool) -> Result<Vec<WriterState>> {
+    ///
+    /// Also returns the dkeys that have a [`WriterState::InBlock`], the only state that the commit waits to be removed.
+    pub(crate) async fn close(&self, fence: u64, is_fenced: bool) -> Result<(Vec<WriterState>, Vec<Bytes>)> {
         let index_dkeys = open_index_object(self.object.get_container()).list_group_dkeys(INDEX_DKEY_PREFIX);
-        let has_failed_writer = AtomicBool::new(false);
-        let closes = self
-            .dkeys
-            .iter()
-            .zip(&index_dkeys)
-            .map(|dkeys| self.close_group(dkeys, fence, is_fenced, &has_failed_writer));
-        Ok(try_join_all(Vec::from_iter(closes)).await?.into_iter().flatten().collect())
+        let closes = self.dkeys.iter().zip(&index_dkeys).map(|dkeys| self.close_group(dkeys, fence, is_fenced));
+        let groups = try_join_all(Vec::from_iter(closes)).await?;
+        let in_block = self.dkeys.iter().zip(&groups).filter(|(_, states)| states.contains(&WriterState::InBlock));
+        let block_dkeys = in_block.map(|(dkey, _)| dkey.clone()).collect();
+        Ok((groups.into_iter().flatten().collect(), block_dkeys))
+    }
+
+    /// Fails unless the writers under `block_dkeys` leave their blocks within [`BLOCK_EXIT_TIMEOUT`].
+    pub(crate) async fn wait_for_blocks(&self, block_dkeys: &[Bytes], step: i64) -> Result<()> {
+        let waits = Vec::from_iter(block_dkeys.iter().map(|dkey| self.count_remaining_blocks(dkey)));
+        match try_join_all(waits).await?.into_iter().sum() {
+            0usize => Ok(()),
+            rank_count => Err(Error::ConditionFailed(format!(
+                "step {step} cannot commit: {rank_count} ranks have died inside their `with` block after a flush, or \
+                 have not left it"
+            ))),
+        }
     }
 
     /// Removes the attempt's object from the latest state, with one commit in each group.
@@ -153,7 +183,6 @@ impl WriterTable {
         (dkey, index_dkey): (&Bytes, &Bytes),
         fence: u64,
         is_fenced: bool,
-        has_failed_writer: &AtomicBool,
     ) -> Result<Vec<WriterState>> {
         let mut batch = self.object.get_container().begin_batch();
         batch.raise_dkey_fence(&self.object, dkey, fence);
@@ -164,27 +193,25 @@ impl WriterTable {
             batch.punch_akey(&self.object, dkey, ACCEPTING_AKEY)?;
         }
         // A leader answers a read at its own last commit without asking its backups.
-        let mut states = match self.load_group(dkey, ReadPosition::Epoch(batch.commit().await?)).await {
-            Err(Error::EpochReclaimed { .. }) => self.load_group(dkey, ReadPosition::Latest).await?,
-            result => result?,
-        };
-        // These states are final and fail the commit, so no group needs to wait. A failed rank never removes its
-        // `InBlock`, which is usually in another group.
-        if states.iter().any(|state| matches!(state, WriterState::Open | WriterState::Failed(_))) {
-            has_failed_writer.store(true, Ordering::Relaxed);
+        match self.load_group(dkey, ReadPosition::Epoch(batch.commit().await?)).await {
+            Err(Error::EpochReclaimed { .. }) => self.load_group(dkey, ReadPosition::Latest).await,
+            result => result,
         }
+    }
+
+    async fn count_remaining_blocks(&self, dkey: &[u8]) -> Result<usize> {
         // The sum of the delays excludes failovers, and any time for which the job is suspended.
         let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
-        while states.contains(&WriterState::InBlock)
-            && wait_duration < BLOCK_EXIT_TIMEOUT
-            && !has_failed_writer.load(Ordering::Relaxed)
-        {
+        loop {
+            let states = self.load_group(dkey, ReadPosition::Latest).await?;
+            let block_count = states.iter().filter(|state| **state == WriterState::InBlock).count();
+            if block_count == 0 || wait_duration >= BLOCK_EXIT_TIMEOUT {
+                return Ok(block_count);
+            }
             let delay = backoff.take_mean_delay();
             tokio::time::sleep(delay).await;
             wait_duration += delay;
-            states = self.load_group(dkey, ReadPosition::Latest).await?;
         }
-        Ok(states)
     }
 
     async fn load_group(&self, dkey: &[u8], position: ReadPosition) -> Result<Vec<WriterState>> {
