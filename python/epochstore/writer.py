@@ -109,7 +109,7 @@ class AttributeWriter:
 
     def update(self, attributes: Mapping[str, Any]) -> None:
         """Set several attributes, or none if one is refused."""
-        self._checkpoint._get_native().set_attributes([self._variable_name], attributes)
+        self._checkpoint._get_native().set_attributes(self._variable_name, attributes)
 
     def __setitem__(self, name: str, value: Any) -> None:
         self.update({name: value})
@@ -140,9 +140,9 @@ class _LocalWriter:
         if self.is_synchronous:
             self.native.flush()
 
-    def set_attributes(self, variable_names: Sequence[str | None], attributes: Mapping[str, Any]) -> None:
-        if encoded := [(name, encode_attribute(name, value)) for name, value in attributes.items()]:
-            self.native.set_attributes([(owner, name, value) for owner in variable_names for name, value in encoded])
+    def set_attributes(self, variable_name: str | None, attributes: Mapping[str, Any]) -> None:
+        if encoded := _encode_attributes([variable_name], attributes):
+            self.native.set_attributes(encoded)
             self.flush_if_synchronous()
 
     def enter_block(self) -> None:
@@ -261,9 +261,9 @@ class CheckpointWriter(Handle[_LocalWriter]):
         )
         local = self._get_native()
         names = list(names)
-        natives = local.native.define_variables([(name, definition) for name in names])
+        attributes = _encode_attributes(names, attrs or {})
+        natives = local.native.define_variables([(name, definition) for name in names], attributes)
         local.flush_if_synchronous()
-        local.set_attributes(names, attrs or {})
         return [VariableWriter(self, name, native) for name, native in zip(names, natives, strict=True)]
 
     def __getitem__(self, name: str) -> VariableWriter:
@@ -455,6 +455,13 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         texts = iter(elements)
         for hyperslab in iter_hyperslabs(boxes):
             target.put_strings(hyperslab, list(itertools.islice(texts, math.prod(hyperslab[1]))))
+
+
+def _encode_attributes(
+    variable_names: Sequence[str | None], attributes: Mapping[str, Any]
+) -> list[tuple[str | None, str, Any]]:
+    encoded = [(name, encode_attribute(name, value)) for name, value in attributes.items()]
+    return [(owner, name, value) for owner in variable_names for name, value in encoded]
 
 
 def _is_shared(converted: NDArray[Any], values: ArrayLike) -> bool:

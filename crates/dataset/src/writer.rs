@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochstore_client::{Array, Container, ContainerHandle, Error, Pool, Result};
+use epochstore_client::{Array, Container, ContainerHandle, Error, Pool, ReadPosition, Result};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -165,19 +165,40 @@ impl CheckpointWriter {
 
     /// Defines several variables, or none if one of them is refused.
     pub async fn define_variables(&self, definitions: Vec<(&str, VariableDefinition)>) -> Result<Vec<VariableWriter>> {
+        self.define_with_attributes(definitions, Vec::new()).await
+    }
+
+    /// Combines [`Self::define_variables`] and [`Self::set_attributes`]. It changes nothing if any item is refused.
+    pub async fn define_with_attributes(
+        &self,
+        definitions: Vec<(&str, VariableDefinition)>,
+        mut attributes: Vec<Attribute>,
+    ) -> Result<Vec<VariableWriter>> {
         self.shared.output.check_open()?;
-        let mut writers = Vec::new();
-        for (name, definition) in definitions {
-            writers.push(self.prepare_variable(name.into(), Arc::new(definition)).await?);
+        let variables = definitions
+            .into_iter()
+            .map(|(name, definition)| validate_variable(name, definition))
+            .collect::<Result<Vec<_>>>()?;
+        for attribute in &mut attributes {
+            attribute.validate()?;
+            if let Some(name) = attribute.variable.as_ref().filter(|_| attribute.name == FILL_VALUE_ATTRIBUTE) {
+                let definition = match variables.iter().find(|(defined, _)| **defined == **name) {
+                    Some((_, definition)) => definition.clone(),
+                    None => self.open_variable(name).await?.definition,
+                };
+                attribute.value = normalize_fill_attribute(name, &definition, &attribute.value)?;
+            }
         }
-        let variables = writers.iter().map(|writer| (writer.name.clone(), writer.definition.clone())).collect();
-        self.shared.declarations.declare(Schema { variables, attributes: Vec::new() }).await?;
+        let schema = Schema { variables, attributes };
+        let writers = self.prepare_variables(&schema).await?;
+        self.shared.declarations.declare(schema).await?;
         Ok(writers)
     }
 
     /// Opens a variable that another rank has defined as `definition`. Unless it is incremental, this needs no request.
     pub async fn attach_variable(&self, name: &str, definition: VariableDefinition) -> Result<VariableWriter> {
-        let variable = self.prepare_variable(name.into(), Arc::new(definition)).await?;
+        let schema = Schema { variables: vec![validate_variable(name, definition)?], attributes: Vec::new() };
+        let variable = self.prepare_variables(&schema).await?.remove(0);
         self.shared.declarations.assume_variable(variable.name.clone(), variable.definition.clone()).map(|()| variable)
     }
 
@@ -200,16 +221,7 @@ impl CheckpointWriter {
     /// The attribute `_FillValue` of a defined variable declares its fill value. It is converted to the variable's type,
     /// and must equal [`VariableDefinition::fill_value`] if that is given.
     pub async fn set_attributes(&self, attributes: &[Attribute]) -> Result<()> {
-        self.shared.output.check_open()?;
-        let mut attributes = attributes.to_vec();
-        for attribute in &mut attributes {
-            attribute.validate()?;
-            if let Some(name) = attribute.variable.as_ref().filter(|_| attribute.name == FILL_VALUE_ATTRIBUTE) {
-                let definition = self.open_variable(name).await?.definition;
-                attribute.value = normalize_fill_attribute(name, &definition, &attribute.value)?;
-            }
-        }
-        self.shared.declarations.declare(Schema { variables: Vec::new(), attributes }).await
+        self.define_with_attributes(Vec::new(), attributes.to_vec()).await.map(drop)
     }
 
     /// Makes the commit fail until this handle's next flush, as a put does. Call it before a long preparation of puts,
@@ -368,22 +380,39 @@ impl CheckpointWriter {
         })
     }
 
-    async fn prepare_variable(&self, name: Arc<str>, definition: Arc<VariableDefinition>) -> Result<VariableWriter> {
-        validate_name("variable", &name)?;
-        definition.build_array_definition(&name, 1)?;
-        self.shared.declarations.check_variable(&name, &definition)?;
-        self.build_variable(name, definition).await
+    /// Returns the writers of the variables of `schema`. It creates no incremental array before all are accepted.
+    async fn prepare_variables(&self, schema: &Schema) -> Result<Vec<VariableWriter>> {
+        self.shared.declarations.check_schema(schema)?;
+        // The creation of the first array is its own check.
+        let incremental =
+            Vec::from_iter(schema.variables.iter().filter(|(_, definition)| definition.is_incremental).skip(1));
+        for (name, definition) in incremental {
+            match Box::pin(self.open_incremental_array(name, definition, false)).await {
+                Err(Error::NotFound(_)) => {}
+                result => drop(result?),
+            }
+        }
+        let mut writers = Vec::new();
+        for (name, definition) in &schema.variables {
+            writers.push(self.build_variable(name.clone(), definition.clone()).await?);
+        }
+        Ok(writers)
     }
 
     async fn build_variable(&self, name: Arc<str>, definition: Arc<VariableDefinition>) -> Result<VariableWriter> {
         let array = match definition.is_incremental {
-            true => Some(Box::pin(self.open_incremental_array(&name, &definition)).await?),
+            true => Some(Box::pin(self.open_incremental_array(&name, &definition, true)).await?),
             false => None,
         };
         Ok(VariableWriter { checkpoint: self.clone(), name, definition, array, is_synchronous: false })
     }
 
-    async fn open_incremental_array(&self, name: &Arc<str>, definition: &Arc<VariableDefinition>) -> Result<Array> {
+    async fn open_incremental_array(
+        &self,
+        name: &Arc<str>,
+        definition: &Arc<VariableDefinition>,
+        may_create: bool,
+    ) -> Result<Array> {
         if let Some((_, array)) =
             self.shared.incremental_arrays.lock().get(name).filter(|cached| cached.0 == *definition)
         {
@@ -403,10 +432,20 @@ impl CheckpointWriter {
         }
         let server_count = container.get_pool().get_session().get_placement().get_map().servers.len();
         let array_definition = definition.build_array_definition(name, server_count)?;
-        let array = container.open_or_create_array(&format!("{INCREMENTAL_PREFIX}{name}"), array_definition).await?;
+        let array_name = format!("{INCREMENTAL_PREFIX}{name}");
+        let array = match may_create {
+            true => container.open_or_create_array(&array_name, array_definition).await?,
+            false => container.open_array(&array_name, &ReadPosition::Latest).await?,
+        };
         let existing = VariableDefinition::from_array_definition(name, array.get_definition())?;
         existing.check_repetition(name, definition, "the checkpoint that this one continues")?;
         self.shared.incremental_arrays.lock().insert(name.clone(), (definition.clone(), array.clone()));
         Ok(array)
     }
+}
+
+fn validate_variable(name: &str, definition: VariableDefinition) -> Result<(Arc<str>, Arc<VariableDefinition>)> {
+    validate_name("variable", name)?;
+    definition.build_array_definition(name, 1)?;
+    Ok((name.into(), Arc::new(definition)))
 }

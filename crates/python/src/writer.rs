@@ -44,11 +44,13 @@ impl NativeWriter {
         &self,
         py: Python<'_>,
         definitions: Vec<(String, DefinitionTuple)>,
+        attributes: Vec<AttributeTuple>,
     ) -> PyResult<Vec<NativeVariableWriter>> {
         let (names, definitions): (Vec<_>, Vec<_>) = definitions.into_iter().unzip();
         let variables = block_on(py, async || {
             let definitions = definitions.into_iter().map(import_definition).collect::<Result<Vec<_>>>()?;
-            self.0.define_variables(names.iter().map(String::as_str).zip(definitions).collect()).await
+            let attributes = attributes.into_iter().map(import_attribute).collect::<Result<Vec<_>>>()?;
+            self.0.define_with_attributes(names.iter().map(String::as_str).zip(definitions).collect(), attributes).await
         })?;
         Ok(variables.into_iter().map(|variable| NativeVariableWriter(variable.into())).collect())
     }

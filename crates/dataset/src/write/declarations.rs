@@ -51,13 +51,9 @@ impl Declarations {
         call.finish(if must_publish { Box::pin(self.publisher.publish_schema(added)).await } else { Ok(()) })
     }
 
-    /// Fails if this handle knows another definition of `name`.
-    pub(crate) fn check_variable(&self, name: &str, definition: &VariableDefinition) -> Result<()> {
-        let known = self.known.lock();
-        known
-            .variables
-            .get(name)
-            .map_or(Ok(()), |existing| existing.check_repetition(name, definition, "this checkpoint"))
+    /// Fails if [`Self::declare`] would refuse `schema`.
+    pub(crate) fn check_schema(&self, schema: &Schema) -> Result<()> {
+        self.known.lock().select_new(schema).map(drop)
     }
 
     /// Records a definition that another rank has declared.
