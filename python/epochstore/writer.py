@@ -1,8 +1,8 @@
 """Checkpoints that are being written, and NumPy assignment to their variables.
 
 The handle that began an attempt queues its puts. A copy of it, from `pickle` or `fork`, may end without a flush, so its
-puts return only when they are durable, except inside a `with` block. Queued puts are flushed before a copy is made, so
-that none of them can land on top of a later put through the copy.
+puts return only when they are durable, except inside their thread's `with` block. Queued puts are flushed before a copy
+is made, so that none of them can land on top of a later put through the copy.
 """
 
 from __future__ import annotations
@@ -12,8 +12,10 @@ import itertools
 import math
 import multiprocessing.util
 import os
+import threading
+import time
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import numpy as np
@@ -44,6 +46,10 @@ from epochstore.errors import Error, InvalidArgumentError
 
 if TYPE_CHECKING:
     from epochstore.pool import Pool
+
+# A commit waits this long for other threads to leave their `with` blocks, as it does for other processes.
+_BLOCK_EXIT_TIMEOUT_SECONDS = 5.0
+_BLOCK_POLL_INTERVAL_SECONDS = 0.005
 
 
 class CheckpointInfo(NamedTuple):
@@ -90,7 +96,8 @@ class PendingCommit:
         """Return the complete checkpoint, or raise the commit's error."""
         self._check_process()
         try:
-            return CheckpointInfo(*self._writer.commit())
+            with _guard_zero_copy_buffers(self._writer):
+                return CheckpointInfo(*self._writer.commit())
         except KeyboardInterrupt:
             get_process_state().has_interrupted_commit = True
             raise
@@ -121,8 +128,9 @@ class _LocalWriter:
     def __init__(self, native: _native.Writer, is_owner: bool) -> None:
         self.native = native
         self.is_owner = is_owner
-        self.block_depth = 0
-        self.commits_after_last_block = False
+        # The thread of each open `with` block, and the one whose outermost block commits.
+        self.block_threads: list[int] = []
+        self.committing_thread: int | None = None
         self.has_ended = False
         self.process_id = os.getpid()
         _local_writers.add(weakref.ref(self, _local_writers.discard))
@@ -134,7 +142,18 @@ class _LocalWriter:
     @property
     def is_synchronous(self) -> bool:
         """Whether each call must be durable when it returns, because no flush or commit is certain to follow."""
-        return not (self.is_owner or self.block_depth)
+        return not (self.is_owner or threading.get_ident() in self.block_threads)
+
+    def wait_for_blocks(self) -> None:
+        """Make the commit fail unless the worker threads leave their `with` blocks in time."""
+        # Counting the delays excludes any time for which the process is suspended.
+        for _ in range(round(_BLOCK_EXIT_TIMEOUT_SECONDS / _BLOCK_POLL_INTERVAL_SECONDS)):
+            if self.has_ended or set(self.block_threads) <= {threading.get_ident(), self.committing_thread}:
+                return
+            time.sleep(_BLOCK_POLL_INTERVAL_SECONDS)
+        # The failure is recorded in this handle even if the pool does not store it.
+        with contextlib.suppress(Error):
+            self.native.start_failure_report("a thread has not left its `with` block").get_result()
 
     def flush_if_synchronous(self) -> None:
         if self.is_synchronous:
@@ -156,9 +175,17 @@ class _LocalWriter:
 
     def run_put(self, queue_values: Callable[[], None]) -> None:
         """Call `queue_values`. A copy outside a `with` block then flushes, and fails the commit if it dies first."""
-        if not self.is_synchronous:
-            queue_values()
-            return
+        try:
+            if self.is_synchronous:
+                self._run_synchronous_put(queue_values)
+            else:
+                queue_values()
+        except BaseException as error:
+            if not isinstance(error, Exception) and not self.has_ended:
+                self.native.record_interruption()
+            raise
+
+    def _run_synchronous_put(self, queue_values: Callable[[], None]) -> None:
         self.enter_block()
         try:
             try:
@@ -169,7 +196,8 @@ class _LocalWriter:
             # A refused put has changed nothing, so the attempt can still commit.
             self.native.flush()
             raise
-        self.native.flush()
+        with _guard_zero_copy_buffers(self.native):
+            self.native.flush()
 
     def flush_before_copy(self) -> None:
         if self.process_id == os.getpid() and not self.has_ended and not self.is_synchronous:
@@ -272,15 +300,20 @@ class CheckpointWriter(Handle[_LocalWriter]):
 
     def flush(self) -> None:
         """Return when every earlier put through this handle is durable, or raise the first failure."""
-        self._get_native().native.flush()
+        native = self._get_native().native
+        with _guard_zero_copy_buffers(native):
+            native.flush()
 
     def commit(self) -> CheckpointInfo:
         """Flush, then complete the checkpoint atomically. Call it once all other ranks have finished their puts."""
-        return self.start_commit().wait()
+        with _guard_zero_copy_buffers(self._get_native().native):
+            return self.start_commit().wait()
 
     def start_commit(self) -> PendingCommit:
         """Commit in the background. The next checkpoint can begin meanwhile."""
         local = self._get_native()
+        if local.is_owner:
+            local.wait_for_blocks()
         commit = PendingCommit(local.native)
         local.has_ended = True
         return commit
@@ -295,25 +328,30 @@ class CheckpointWriter(Handle[_LocalWriter]):
         local = self._get_native()
         if not local.is_owner:
             local.enter_block()
-        local.block_depth += 1
-        if local.is_owner and not isinstance(self, _WorkerView):
-            local.commits_after_last_block = True
+        local.block_threads.append(threading.get_ident())
+        if local.is_owner and local.committing_thread is None and not isinstance(self, _WorkerView):
+            local.committing_thread = threading.get_ident()
         return self
 
     def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
         local = self._find_native()
-        if local is None or local.block_depth == 0:
+        if local is None or not local.block_threads:
             # A forked child is leaving a block that its parent entered.
             if exception is not None and not (isinstance(exception, SystemExit) and not exception.code):
                 self._fail_attempt(exception, should_abort=False)
             return
-        local.block_depth -= 1
-        if local.has_ended:
+        # A generator may leave a block in another thread than the one that entered it.
+        thread = threading.get_ident() if threading.get_ident() in local.block_threads else local.block_threads[-1]
+        is_last_block = thread == local.committing_thread and local.block_threads.count(thread) == 1
+        try:
+            if exception is not None and not local.has_ended:
+                self._fail_attempt(exception, should_abort=is_last_block)
+        finally:
+            # A commit that waits for this block must see its failure.
+            local.block_threads.remove(thread)
+        if exception is not None or local.has_ended:
             return
-        is_last_block = local.commits_after_last_block and local.block_depth == 0
-        if exception is not None:
-            self._fail_attempt(exception, should_abort=is_last_block)
-        elif is_last_block:
+        if is_last_block:
             try:
                 self.commit()
             except BaseException as error:
@@ -453,8 +491,26 @@ class VariableWriter(VariableProperties, Handle[_native.VariableWriter]):
         if (selected_count := count_box_elements(boxes)) != len(elements):
             raise InvalidArgumentError(f"{selected_count} elements are selected, but values has {len(elements)}")
         texts = iter(elements)
-        for hyperslab in iter_hyperslabs(boxes):
-            target.put_strings(hyperslab, list(itertools.islice(texts, math.prod(hyperslab[1]))))
+        has_written = False
+        try:
+            for hyperslab in iter_hyperslabs(boxes):
+                target.put_strings(hyperslab, list(itertools.islice(texts, math.prod(hyperslab[1]))))
+                has_written = True
+        except Exception:
+            if has_written:
+                self.checkpoint._get_native().native.record_interruption()
+            raise
+
+
+@contextlib.contextmanager
+def _guard_zero_copy_buffers(writer: _native.Writer) -> Iterator[None]:
+    """Fail the attempt if a flush or commit is interrupted while it reads buffers that the caller may now reuse."""
+    try:
+        yield
+    except BaseException as error:
+        if not isinstance(error, Error) and writer.has_zero_copy_buffers():
+            writer.record_interruption()
+        raise
 
 
 def _encode_attributes(

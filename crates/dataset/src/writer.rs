@@ -288,6 +288,12 @@ impl CheckpointWriter {
         self.shared.output.report_failure(reason).await
     }
 
+    /// Makes every later put, flush and commit of this handle fail, as a cancelled put does. It needs no request. Call it
+    /// before changing the buffer of a zero-copy put whose flush or commit was cancelled.
+    pub fn record_interruption(&self) {
+        self.shared.output.record_interruption();
+    }
+
     /// Starts [`Self::abort`], or [`Self::report_failure`] on an attached handle, and waits at most a second for it. Use it
     /// after an interrupt. The buffers of zero-copy puts may still be referenced when it returns.
     pub async fn abandon(&self, reason: &str) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Checkpoints that are being written, and their variables.
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use epochstore_client::{Bytes, Result};
 use epochstore_dataset::{CheckpointWriter, VariableWriter};
@@ -12,14 +13,47 @@ use crate::convert::{
     import_definition, import_hyperslab,
 };
 use crate::decomposition::Boxes;
+use crate::fork::exclude_fork;
 use crate::runtime::{NativeTask, ProcessLocal, block_on};
 
+/// Counts the zero-copy buffers that a writer's puts still refer to, as the references to the inner `Arc`.
+#[derive(Clone, Default)]
+struct BufferCounter(Arc<BufferToken>);
+
+#[derive(Clone, Default)]
+struct BufferToken(Arc<()>);
+
+struct CountedBuffer {
+    data: Bytes,
+    _token: BufferToken,
+}
+
+impl BufferCounter {
+    fn track_buffer(&self, data: Bytes) -> Bytes {
+        Bytes::from_owner(CountedBuffer { data, _token: BufferToken::clone(&self.0) })
+    }
+
+    fn has_buffers(&self) -> bool {
+        Arc::strong_count(&self.0.0) > 1
+    }
+}
+
+impl AsRef<[u8]> for CountedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
 #[pyclass(frozen, name = "Writer")]
-pub(crate) struct NativeWriter(ProcessLocal<CheckpointWriter>);
+pub(crate) struct NativeWriter(ProcessLocal<CheckpointWriter>, BufferCounter);
 
 impl NativeWriter {
     pub(crate) fn new(writer: CheckpointWriter) -> Self {
-        Self(writer.into())
+        Self(writer.into(), BufferCounter::default())
+    }
+
+    fn wrap_variable(&self, variable: VariableWriter) -> NativeVariableWriter {
+        NativeVariableWriter(variable.into(), self.1.clone())
     }
 }
 
@@ -52,7 +86,7 @@ impl NativeWriter {
             let attributes = attributes.into_iter().map(import_attribute).collect::<Result<Vec<_>>>()?;
             self.0.define_with_attributes(names.iter().map(String::as_str).zip(definitions).collect(), attributes).await
         })?;
-        Ok(variables.into_iter().map(|variable| NativeVariableWriter(variable.into())).collect())
+        Ok(variables.into_iter().map(|variable| self.wrap_variable(variable)).collect())
     }
 
     fn attach_variable(
@@ -62,11 +96,11 @@ impl NativeWriter {
         definition: DefinitionTuple,
     ) -> PyResult<NativeVariableWriter> {
         let variable = block_on(py, async || self.0.attach_variable(name, import_definition(definition)?).await)?;
-        Ok(NativeVariableWriter(variable.into()))
+        Ok(self.wrap_variable(variable))
     }
 
     fn open_variable(&self, py: Python<'_>, name: &str) -> PyResult<NativeVariableWriter> {
-        Ok(NativeVariableWriter(block_on(py, async || self.0.open_variable(name).await)?.into()))
+        Ok(self.wrap_variable(block_on(py, async || self.0.open_variable(name).await)?))
     }
 
     fn set_attributes(&self, py: Python<'_>, attributes: Vec<AttributeTuple>) -> PyResult<()> {
@@ -77,6 +111,14 @@ impl NativeWriter {
 
     fn announce_puts(&self, py: Python<'_>) -> PyResult<()> {
         block_on(py, async || self.0.announce_puts().await)
+    }
+
+    fn has_zero_copy_buffers(&self) -> bool {
+        self.1.has_buffers()
+    }
+
+    fn record_interruption(&self, py: Python<'_>) {
+        py.detach(|| exclude_fork(|| self.0.record_interruption()));
     }
 
     fn enter_block(&self) {
@@ -116,7 +158,7 @@ impl NativeWriter {
 }
 
 #[pyclass(frozen, name = "VariableWriter")]
-pub(crate) struct NativeVariableWriter(ProcessLocal<VariableWriter>);
+pub(crate) struct NativeVariableWriter(ProcessLocal<VariableWriter>, BufferCounter);
 
 #[pymethods]
 impl NativeVariableWriter {
@@ -137,7 +179,8 @@ impl NativeVariableWriter {
     fn put_zero_copy(&self, hyperslab: HyperslabTuple, values: &Bound<'_, PyAny>) -> PyResult<()> {
         let (hyperslab, memory) = (import_hyperslab(hyperslab), Memory::export_strided(values)?);
         let layout = memory.get_layout(hyperslab.count.len());
-        block_on(values.py(), async || self.0.put_zero_copy(&hyperslab, Bytes::from_owner(memory), &layout).await)
+        let data = self.1.track_buffer(Bytes::from_owner(memory));
+        block_on(values.py(), async || self.0.put_zero_copy(&hyperslab, data, &layout).await)
     }
 
     fn put_many(&self, boxes: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -148,7 +191,7 @@ impl NativeVariableWriter {
     }
 
     fn put_shared(&self, boxes: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<()> {
-        let (boxes, data) = (Boxes::import(boxes)?, share_bytes(values)?);
+        let (boxes, data) = (Boxes::import(boxes)?, self.1.track_buffer(share_bytes(values)?));
         block_on(values.py(), async || {
             self.0.put_decomposed_shared(&boxes.prepare_with(|list| self.0.prepare_boxes(list))?, data).await
         })

@@ -165,6 +165,11 @@ impl Output {
         result
     }
 
+    /// Fails every later call and the writes in flight, as a cancelled put does.
+    pub(crate) fn record_interruption(&self) {
+        drop(self.queue.create_guard());
+    }
+
     /// Drops the unwritten data of a closed output, and waits until no buffer is referenced.
     pub(crate) async fn discard(&self) {
         self.stream.lock().await.take();
