@@ -104,6 +104,15 @@ pub(crate) async fn verify_coverage(
         match run_checks(remaining.iter().map(|variable| compare_variable(variable, &checkpoint, rule)).collect()).await
         {
             Err(Error::EpochReclaimed { .. }) if !run.load_checkpoints().await?.contains_key(&checkpoint.attempt) => {}
+            // A complete variable needs no comparison with a damaged checkpoint.
+            Err(error @ (Error::DataUnreadable(_) | Error::Corrupt(_))) => {
+                for variable in &remaining {
+                    if !variable.is_complete().await? {
+                        return Err(error);
+                    }
+                }
+                return Ok(());
+            }
             result => remaining = result?,
         }
     }

@@ -18,6 +18,7 @@ use crate::format::Manifest;
 use crate::incremental::history::{SharedHistory, VariableHistory};
 use crate::names::{AttemptId, INCREMENTAL_PREFIX};
 use crate::record::{list_array_names, open_run_object};
+use crate::run::index_checkpoints;
 
 /// The delay between two checks for the end of earlier commits doubles from the minimum to the maximum.
 const POLL_DELAY_MIN: Duration = Duration::from_millis(5);
@@ -236,13 +237,11 @@ pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) ->
     let timeout = container.get_pool().get_session().get_options().timeout;
     // The sum of the delays excludes any time for which the job is suspended.
     let (mut wait_duration, mut backoff) = (Duration::ZERO, Backoff::new(POLL_DELAY_MIN, POLL_DELAY_MAX));
-    while let Some(older) = load_attempt_records(&open_run_object(container)).await?.into_iter().find(|record| {
-        record.attempt < attempt && matches!(record.status, AttemptStatus::Open | AttemptStatus::OpenOverlapping)
-    }) {
+    while let Some(older) = find_open_predecessor(container, attempt).await? {
         if wait_duration >= timeout {
             return Err(Error::Unavailable(format!(
                 "an incremental variable of step {} waited for the commit of step {} for timeout={timeout:?}",
-                attempt.step, older.attempt.step
+                attempt.step, older.step
             )));
         }
         let delay = backoff.take_mean_delay();
@@ -253,6 +252,19 @@ pub(crate) async fn acquire_arrays(container: &Container, attempt: AttemptId) ->
     let mut batch = container.begin_batch();
     batch.raise_directory_fence(attempt.serial);
     batch.commit().await.map(drop)
+}
+
+async fn find_open_predecessor(container: &Container, attempt: AttemptId) -> Result<Option<AttemptId>> {
+    let mut records = load_attempt_records(&open_run_object(container)).await?;
+    records.retain(|record| {
+        record.attempt < attempt && matches!(record.status, AttemptStatus::Open | AttemptStatus::OpenOverlapping)
+    });
+    if records.is_empty() {
+        return Ok(None);
+    }
+    // The record of a complete checkpoint stays open if the cleanup after its commit has failed.
+    let checkpoints = index_checkpoints(&container.list_snapshots().await?);
+    Ok(records.into_iter().map(|record| record.attempt).find(|older| !checkpoints.contains_key(older)))
 }
 
 #[cfg(test)]
