@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import concurrent.futures
+import contextlib
 import multiprocessing
 import os
 import pickle
+import threading
+import types
 
 import pytest
 
@@ -73,3 +76,44 @@ def test_commit_requires_the_writer_count(run: epochstore.Run) -> None:
     run_workers(checkpoint, ["thread"], should_die=False)
     with pytest.raises(epochstore.ConditionFailedError, match="writer_count=3, but only 2 writers"):
         checkpoint.commit()
+
+
+@pytest.mark.parametrize("fill_value", [None, -1])
+def test_copies_in_one_process_do_not_hide_a_missing_worker(run: epochstore.Run, fill_value: int | None) -> None:
+    def write_elements(step: int, indexes: list[int]) -> None:
+        with run.begin_checkpoint(step, writer_count=3) as checkpoint:
+            message = pickle.dumps(checkpoint.define("v", 2, "i8", fill_value=fill_value))
+            for index in indexes:
+                pickle.loads(message)[index] = step
+
+    write_elements(1, [0, 1])
+    with pytest.raises(epochstore.ConditionFailedError, match="fewer processes than writer_count"):
+        write_elements(2, [0, 0])
+
+
+@pytest.mark.parametrize("should_fail", [False, True])
+def test_commit_waits_for_the_block_of_a_thread(
+    run: epochstore.Run, monkeypatch: pytest.MonkeyPatch, should_fail: bool
+) -> None:
+    has_entered, is_commit_waiting = threading.Event(), threading.Event()
+
+    def write_part(variable: epochstore.VariableWriter) -> None:
+        with contextlib.suppress(RuntimeError), variable.checkpoint:
+            has_entered.set()
+            is_commit_waiting.wait(30)
+            variable[0] = 1
+            if should_fail:
+                raise RuntimeError("the solver diverged")
+
+    def finish_worker(_seconds: float) -> None:
+        is_commit_waiting.set()
+        worker.join()
+
+    monkeypatch.setattr("epochstore.writer.time", types.SimpleNamespace(sleep=finish_worker))
+    refusal = pytest.raises(epochstore.ConditionFailedError, match="the solver diverged")
+    with refusal if should_fail else contextlib.nullcontext(), run.begin_checkpoint(1) as checkpoint:
+        worker = threading.Thread(target=write_part, args=[checkpoint.define("v", 1, "i8")])
+        worker.start()
+        has_entered.wait()
+    if not should_fail:
+        assert run.open_checkpoint()["v"][0] == 1

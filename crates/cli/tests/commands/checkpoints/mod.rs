@@ -19,6 +19,7 @@ use crate::support::{Shell, start_cluster};
 
 mod commit;
 mod incremental;
+mod races;
 mod retention;
 mod variables;
 mod writers;

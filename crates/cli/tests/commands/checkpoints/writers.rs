@@ -89,3 +89,49 @@ async fn rollback_does_not_reopen_a_committed_overlapping_attempt() {
         assert!(matches!(result, Err(Error::Fenced { .. })), "snapshot={snapshot}: {result:?}");
     }
 }
+
+#[tokio::test]
+async fn variable_may_lose_elements_only_if_all_ranks_have_closed() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    for (length, is_closed, is_accepted) in
+        [(3, false, true), (3, false, true), (2, false, false), (0, false, false), (2, true, true), (0, true, true)]
+    {
+        let checkpoint = run.begin_checkpoint(1, Latest).await.unwrap();
+        checkpoint.set_writer_count(NonZeroU32::new(2).unwrap()).unwrap();
+        define_row(&checkpoint, "row", false).await;
+        let rank = attach_rank(&cluster, &checkpoint).await;
+        rank.flush().await.unwrap();
+        for index in 0..length {
+            put_element(&define_row(&rank, "row", false).await, index, 1).await.unwrap();
+            rank.flush().await.unwrap();
+        }
+        if is_closed {
+            rank.close().await.unwrap();
+        }
+        match is_accepted {
+            true => drop(checkpoint.commit().await.unwrap()),
+            false => assert_error(checkpoint.commit().await, "1 ranks have died after a flush"),
+        }
+        rank.close().await.unwrap();
+    }
+    assert_eq!(count_latest_data(&run).await, 0);
+}
+
+#[tokio::test]
+async fn checkpoint_lacks_the_attempt_that_begins_during_its_commit() {
+    let cluster = start_cluster(5);
+    let run = start_job(&cluster).await;
+    let first = run.begin_checkpoint(1, Latest).await.unwrap();
+    let rank = attach_rank(&cluster, &first).await;
+    rank.enter_block();
+    put_element(&define_row(&rank, "row", false).await.make_synchronous(), 0, 1).await.unwrap();
+    first.start_commit().await.unwrap();
+    let second = run.begin_checkpoint(2, Latest).await.unwrap();
+    put_element(&define_row(&second, "row", false).await.make_synchronous(), 0, 2).await.unwrap();
+    rank.exit_block();
+    rank.flush().await.unwrap();
+    let position = ReadPosition::Epoch(first.commit().await.unwrap().snapshot.unwrap().epoch);
+    let object = open_attempt_object(&run, run.list_checkpoints().await.unwrap()[1].id);
+    assert!(object.list_dkeys(&Default::default(), &position).await.unwrap().keys.is_empty());
+}
