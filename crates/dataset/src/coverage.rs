@@ -104,10 +104,10 @@ pub(crate) async fn verify_coverage(
         match run_checks(remaining.iter().map(|variable| compare_variable(variable, &checkpoint, rule)).collect()).await
         {
             Err(Error::EpochReclaimed { .. }) if !run.load_checkpoints().await?.contains_key(&checkpoint.attempt) => {}
-            // A complete variable needs no comparison with a damaged checkpoint.
+            // A damaged checkpoint must not keep the job from writing a complete one.
             Err(error @ (Error::DataUnreadable(_) | Error::Corrupt(_))) => {
                 for variable in &remaining {
-                    if !variable.is_complete().await? {
+                    if variable.definition.fill_value.is_none() && !variable.is_complete().await? {
                         return Err(error);
                     }
                 }

@@ -100,6 +100,9 @@ async fn overlapping_puts_of_any_form_apply_in_the_order_of_their_flushes() {
             }
             rank.flush().await.unwrap();
         }
+        for rank in &ranks {
+            rank.close().await.unwrap();
+        }
         owner.commit().await.unwrap();
 
         let variables = run.open_checkpoint(LATEST).await.unwrap().list_variables().await.unwrap();
