@@ -432,6 +432,10 @@ impl ConnectionTask {
                 *self.dialer.write_backlog_time.lock() = Some(Instant::now());
                 return Ok(());
             }
+            FrameKind::Probe => {
+                self.connection.outbox.push_frame(EncodedFrame::new(FrameKind::Probe, 0, &(), Payload::new())?, ());
+                return Ok(());
+            }
             FrameKind::Grant => return self.connection.handle_grant(frame.request_id, decode(frame.message)?, stream),
             FrameKind::Refusal => return Err(decode(frame.message)?),
             kind => return Err(Error::Malformed(format!("expected a reply, but received a {kind:?} frame"))),

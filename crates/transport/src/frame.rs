@@ -71,6 +71,8 @@ pub(crate) enum FrameKind {
     WriteBacklog = 11,
     /// No message. The client has read a `Grant` too late, and asks for another.
     Renewal = 12,
+    /// No message. The server asks whether the client's process runs, and the client answers with the same frame.
+    Probe = 13,
 }
 
 /// A verified header.
@@ -111,6 +113,7 @@ impl Header {
             FrameKind::Cancellation,
             FrameKind::WriteBacklog,
             FrameKind::Renewal,
+            FrameKind::Probe,
         ];
         let kind = kinds.into_iter().find(|&kind| wire.kind == kind as u16);
         let kind = kind.ok_or_else(|| Error::Malformed(format!("unknown frame kind {}", wire.kind)))?;

@@ -6,14 +6,15 @@
 
 mod destinations;
 mod headroom;
+mod probes;
 mod schedule;
 #[cfg(test)]
 mod simulation;
 mod window;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochstore_protocol::timeouts::{PROGRESS_INTERVAL, PROGRESS_INTERVAL_MAX};
@@ -23,6 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub use self::destinations::TransferId;
+use self::probes::{ProbePolicy, SAMPLE_INTERVAL};
 pub use self::schedule::{LinkCounters, LinkSchedule, STANDING_WINDOW_LIFETIME};
 use crate::frame::{EncodedFrame, FrameKind};
 use crate::responder::{Charge, ReplyChannel};
@@ -41,6 +43,9 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Link {
     pub(crate) ingress: Direction,
     pub(crate) egress: Direction,
+    /// Makes every connection probe its peer.
+    pub(crate) probe_requested: Notify,
+    probe_policy: Mutex<ProbePolicy>,
     next_flow_id: AtomicU64,
 }
 
@@ -55,6 +60,8 @@ pub(crate) struct Direction {
     schedule: Mutex<LinkSchedule<Waiter>>,
     start_time: Instant,
     backlog_started: Notify,
+    /// The holder of the latest grant, unless it has been sampled.
+    latest_grantee: Mutex<Weak<ReplyChannel>>,
 }
 
 /// An announced payload, or a `reply` to send.
@@ -75,6 +82,23 @@ impl Link {
         for direction in [&self.ingress, &self.egress] {
             direction.update_schedule(|schedule, _| schedule.remove_flow(flow_id));
         }
+    }
+
+    pub(crate) fn set_suspended(&self, flow_id: u64, is_suspended: bool) {
+        for direction in [&self.ingress, &self.egress] {
+            direction.update_schedule(|schedule, _| schedule.set_suspended(flow_id, is_suspended));
+        }
+    }
+
+    pub(crate) fn record_sample(&self, is_answered: bool) {
+        let is_due = self.probe_policy.lock().record_sample(Instant::now(), is_answered);
+        if is_due {
+            self.probe_requested.notify_waiters();
+        }
+    }
+
+    pub(crate) fn has_announcements(&self, flow_id: u64) -> bool {
+        self.ingress.schedule.lock().has_transfers(flow_id)
     }
 
     pub(crate) fn has_write_backlog(&self) -> bool {
@@ -98,8 +122,15 @@ impl Default for Link {
             schedule: Mutex::new(schedule),
             start_time: Instant::now(),
             backlog_started: Notify::new(),
+            latest_grantee: Mutex::default(),
         });
-        Self { ingress, egress, next_flow_id: AtomicU64::new(0) }
+        Self {
+            ingress,
+            egress,
+            probe_requested: Notify::new(),
+            probe_policy: Mutex::default(),
+            next_flow_id: AtomicU64::new(0),
+        }
     }
 }
 
@@ -115,6 +146,9 @@ impl Direction {
         if has_backlog && !had_backlog {
             self.backlog_started.notify_one();
         }
+        if let Some((_, waiter)) = grants.last().filter(|_| has_backlog) {
+            *self.latest_grantee.lock() = Arc::downgrade(&waiter.channel);
+        }
         for (id, Waiter { channel, reply }) in grants {
             match reply.map(|reply| *reply) {
                 Some((frame, charge)) => channel.outbox.push_frame(frame, Some(charge)),
@@ -124,16 +158,22 @@ impl Direction {
         output
     }
 
-    /// Expires grants and reports progress for as long as it is polled. It runs no timer while no transfer waits.
+    /// Expires grants, samples peers and reports progress for as long as it is polled. It runs no timer while no transfer waits.
     pub(crate) async fn run_timers(&self) -> Infallible {
         loop {
             self.backlog_started.notified().await;
             let mut report_time = Instant::now() + PROGRESS_INTERVAL;
+            let mut sample_time = Instant::now() + SAMPLE_INTERVAL;
             loop {
                 sleep(EXPIRY_INTERVAL).await;
                 self.update_schedule(|schedule, now| schedule.expire_grants(now));
                 if !self.schedule.lock().has_waiting_transfers() {
                     break;
+                }
+                if Instant::now() >= sample_time {
+                    sample_time = Instant::now() + SAMPLE_INTERVAL;
+                    let grantee = std::mem::take(&mut *self.latest_grantee.lock());
+                    grantee.upgrade().inspect(|channel| channel.sample_requested.notify_waiters());
                 }
                 if Instant::now() >= report_time {
                     let interval = PROGRESS_INTERVAL_PER_CONNECTION * self.report_progress();

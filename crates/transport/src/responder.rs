@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -51,6 +51,12 @@ pub(crate) struct ReplyChannel {
     /// Its holder is the only waiter of `reservation_released`.
     reservation_queue: Mutex<()>,
     reservation_released: Notify,
+    /// Makes the connection probe its peer, as a sample for the link.
+    pub(crate) sample_requested: Notify,
+    /// Whether the peer has left a probe unanswered.
+    is_suspended: AtomicBool,
+    /// Only the holder of `reservation_queue` waits for it.
+    suspension_changed: Notify,
 }
 
 /// One request's share of its connection's window, held until the reply is sent.
@@ -84,6 +90,9 @@ impl ReplyChannel {
             reserved_bytes: AtomicUsize::new(0),
             reservation_queue: Mutex::new(()),
             reservation_released: Notify::new(),
+            sample_requested: Notify::new(),
+            is_suspended: AtomicBool::new(false),
+            suspension_changed: Notify::new(),
         })
     }
 
@@ -145,6 +154,23 @@ impl ReplyChannel {
         self.charged_bytes.load(Ordering::Acquire)
     }
 
+    pub(crate) fn has_outstanding_requests(&self) -> bool {
+        self.get_charged_bytes() > 0 || self.link.has_announcements(self.flow_id)
+    }
+
+    /// A suspended connection leaves the queues for the link and for the reply budget.
+    pub(crate) fn set_suspended(&self, is_suspended: bool) {
+        self.is_suspended.store(is_suspended, Ordering::Release);
+        self.suspension_changed.notify_one();
+        self.link.set_suspended(self.flow_id, is_suspended);
+    }
+
+    async fn wait_for_suspension_state(&self, expected: bool) {
+        while self.is_suspended.load(Ordering::Acquire) != expected {
+            self.suspension_changed.notified().await;
+        }
+    }
+
     pub(crate) async fn wait_for_window(&self) {
         while self.get_charged_bytes() >= WINDOW_BYTES {
             self.window_opened.notified().await;
@@ -154,6 +180,18 @@ impl ReplyChannel {
     fn try_acquire_permit(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
         let is_window_open = self.reserved_bytes.load(Ordering::Acquire) < WINDOW_BYTES;
         is_window_open.then(|| self.reply_budget.try_acquire_spare_permit(byte_count))?
+    }
+
+    /// Like [`Self::acquire_permit`], but does not queue while the connection is suspended.
+    async fn acquire_permit_unless_suspended(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        loop {
+            self.wait_for_suspension_state(false).await;
+            tokio::select! {
+                biased;
+                permit = self.acquire_permit(byte_count) => return permit,
+                () = self.wait_for_suspension_state(true) => {}
+            }
+        }
     }
 
     /// The caller holds `reservation_queue`.
@@ -274,7 +312,7 @@ impl Responder {
         let _queue_head = channel.reservation_queue.lock().await;
         tokio::select! {
             biased;
-            permit = channel.acquire_permit(byte_count.min(PAYLOAD_BYTES_MAX)) => charge.attach_permit(permit),
+            permit = channel.acquire_permit_unless_suspended(byte_count.min(PAYLOAD_BYTES_MAX)) => charge.attach_permit(permit),
             // Boxed, so that an idle connection does not keep its state.
             never = async { Box::pin(channel.report_deliveries()).await } => match never {},
         }

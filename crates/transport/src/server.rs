@@ -5,6 +5,7 @@
 
 mod connection;
 mod deliveries;
+mod liveness;
 mod peer_class;
 mod service;
 
@@ -24,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use self::connection::Connection;
 use self::deliveries::Deliveries;
+use self::liveness::watch_liveness;
 use self::peer_class::PeerClass;
 pub use self::service::Service;
 use crate::budget::Budget;
@@ -180,6 +182,7 @@ impl<S: Service> Server<S> {
             biased;
             result = connection.receive_requests(reader) => result,
             result = &mut writer => return result,
+            result = watch_liveness(channel, stream, &class.reply_budget, get_stalled_bytes) => result,
             result = deliveries.watch_socket(&class.reply_budget) => result,
         };
         if !matches!(error, Error::Io(_)) {

@@ -32,9 +32,10 @@ const HANDSHAKE_ROUND_TRIP_COUNT_MAX: u32 = 4;
 /// Options of Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
-/// Offsets in `struct tcp_info`. The `libc` crate's definition lacks the last two.
+/// Offsets in `struct tcp_info`. The `libc` crate's definition lacks the last three.
 const UNACKED_OFFSET: usize = 24;
 const LAST_DATA_RECV_OFFSET: usize = 52;
+const DATA_SEGS_IN_OFFSET: usize = 152;
 const TOTAL_RETRANS_OFFSET: usize = 100;
 const MIN_RTT_OFFSET: usize = 148;
 const RCV_OOOPACK_OFFSET: usize = 224;
@@ -147,6 +148,11 @@ pub(crate) fn count_unacknowledged_bytes(stream: &TcpStream) -> u64 {
     // SAFETY: the descriptor is open while `stream` is borrowed, and this request writes one `c_int`.
     unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
     byte_count.max(0) as u64
+}
+
+/// Returns how many packets with data the kernel has received, or zero if it does not tell.
+pub(crate) fn count_received_packets(stream: &TcpStream) -> u32 {
+    read_tcp_counter(stream, DATA_SEGS_IN_OFFSET)
 }
 
 /// Returns how long ago the kernel received the latest bytes.

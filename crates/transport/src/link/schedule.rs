@@ -3,7 +3,7 @@
 //! A *flow* is a connection, and a *transfer* is one of its payloads. Flows share the link by fair queueing,
 //! so a small transfer overtakes large ones. A grant reserves nothing: without progress it becomes *late* and stops
 //! counting against the window, and its flow gets no further grant until it ends. A paused peer so delays nobody for
-//! longer than one timeout (I1).
+//! longer than one timeout (I1). Many paused peers are found together by a probe, and their flows are *suspended*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::destinations::{DestinationKind, Destinations, TransferId};
 use super::headroom::Headroom;
-use super::window::CongestionWindow;
+use super::window::{CongestionWindow, GRANT_TIMEOUT_MAX};
 
 /// For how long a sender may use the standing window in a grant, and so the period over which senders are counted.
 pub const STANDING_WINDOW_LIFETIME: Duration = Duration::from_secs(2);
@@ -54,7 +54,7 @@ pub struct LinkSchedule<T> {
     headroom: Headroom,
     flows: BTreeMap<u64, Flow>,
     transfers: BTreeMap<TransferId, Transfer<T>>,
-    /// Queues the waiting transfers of the flows without a late one.
+    /// Queues the waiting transfers of the flows that are not blocked.
     destinations: Destinations,
     /// The granted transfers that are not late.
     in_flight: BTreeSet<TransferId>,
@@ -80,8 +80,15 @@ struct Flow {
     is_waiting_for_network: bool,
     last_tag: u64,
     late_count: usize,
+    is_suspended: bool,
     /// The last period in which the flow was counted as a sender.
     counted_period: Option<u64>,
+}
+
+impl Flow {
+    fn is_blocked(&self) -> bool {
+        self.late_count > 0 || self.is_suspended
+    }
 }
 
 struct Transfer<T> {
@@ -160,7 +167,7 @@ impl<T> LinkSchedule<T> {
     ) -> Result<(), T> {
         let flow = self.flows.get_mut(&id.flow_id).filter(|_| !self.transfers.contains_key(&id));
         let Some(flow) = flow else { return Err(item) };
-        if self.counters.waiting_bytes == 0 && now > self.last_grant_time + self.window.get_grant_timeout() {
+        if !self.destinations.has_queued_transfers() && now > self.last_grant_time + self.window.get_grant_timeout() {
             // A link without work was idle, and not stalled.
             self.last_progress_time = now;
             if now > self.last_grant_time + WINDOW_LIFETIME {
@@ -170,7 +177,7 @@ impl<T> LinkSchedule<T> {
         self.senders.record_sender(now, flow);
         let tag = flow.last_tag.max(self.virtual_time) + (byte_count as u64).div_ceil(flow.weight);
         flow.last_tag = tag;
-        self.destinations.set_queued(destination_id, (tag, id), flow.late_count == 0);
+        self.destinations.set_queued(destination_id, (tag, id), !flow.is_blocked());
         self.transfers.insert(id, Transfer { byte_count, destination_id, state: State::Waiting { tag, item } });
         self.counters.waiting_bytes += byte_count as u64;
         Ok(())
@@ -311,7 +318,8 @@ impl<T> LinkSchedule<T> {
     /// Makes the grants late that have had no progress for their timeout. Call it every few milliseconds while
     /// [`Self::has_waiting_transfers`].
     pub fn expire_grants(&mut self, now: Duration) {
-        let timeout = self.window.get_grant_timeout().max(now.saturating_sub(self.last_progress_time) / STALL_DIVISOR);
+        let stall_duration = now.saturating_sub(self.last_progress_time);
+        let timeout = (stall_duration / STALL_DIVISOR).clamp(self.window.get_grant_timeout(), GRANT_TIMEOUT_MAX);
         for id in Vec::from_iter(self.charged_late.iter().chain(&self.in_flight).copied()) {
             let Transfer { byte_count, destination_id, state: State::Granted { grant_time, progress_time, .. } } =
                 self.transfers[&id]
@@ -345,6 +353,25 @@ impl<T> LinkSchedule<T> {
                 self.destinations.enlarge_window(destination_id, byte_count);
             }
         }
+    }
+
+    /// A suspended flow gets no grant. It resumes at the current virtual time, so that it overtakes no other flow.
+    pub(crate) fn set_suspended(&mut self, flow_id: u64, is_suspended: bool) {
+        let Some(flow) = self.flows.get_mut(&flow_id) else { return };
+        if flow.is_suspended {
+            flow.last_tag = self.virtual_time;
+            for (_, transfer) in self.transfers.range_mut(get_id_range(flow_id)) {
+                if let State::Waiting { tag, .. } = &mut transfer.state {
+                    flow.last_tag += (transfer.byte_count as u64).div_ceil(flow.weight);
+                    *tag = flow.last_tag;
+                }
+            }
+        }
+        self.update_flow(flow_id, |flow| flow.is_suspended = is_suspended);
+    }
+
+    pub(crate) fn has_transfers(&self, flow_id: u64) -> bool {
+        self.transfers.range(get_id_range(flow_id)).next().is_some()
     }
 
     /// Records whether a flow's granted transfers wait for the network. Otherwise they wait for the peer's process, and
@@ -417,18 +444,24 @@ impl<T> LinkSchedule<T> {
         }
     }
 
-    /// A flow's waiting transfers leave their queues with its first late grant, and return after its last.
     fn change_late_count(&mut self, flow_id: u64, change: isize) {
+        self.update_flow(flow_id, |flow| {
+            flow.late_count = flow.late_count.checked_add_signed(change).expect("only a late grant lowers the count");
+        });
+    }
+
+    /// A flow's waiting transfers leave their queues when `update` blocks it, and return when it unblocks it.
+    fn update_flow(&mut self, flow_id: u64, update: impl FnOnce(&mut Flow)) {
         let flow = self.flows.get_mut(&flow_id).expect("a flow outlives its transfers");
-        let was_late = flow.late_count > 0;
-        flow.late_count = flow.late_count.checked_add_signed(change).expect("only a late grant lowers the count");
-        if was_late == (flow.late_count > 0) {
+        let was_blocked = flow.is_blocked();
+        update(flow);
+        if was_blocked == flow.is_blocked() {
             return;
         }
         for (&id, transfer) in self.transfers.range(get_id_range(flow_id)) {
             let State::Waiting { tag, .. } = transfer.state else { continue };
-            let has_changed = self.destinations.set_queued(transfer.destination_id, (tag, id), was_late);
-            assert!(has_changed, "{id:?} must be queued exactly while its flow has no late grant");
+            let has_changed = self.destinations.set_queued(transfer.destination_id, (tag, id), was_blocked);
+            assert!(has_changed, "{id:?} must be queued exactly while its flow is not blocked");
         }
     }
 }

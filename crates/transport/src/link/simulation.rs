@@ -300,3 +300,26 @@ fn prompt_senders_do_not_grow_the_window_while_many_grants_expire() {
         assert!(schedule.get_counters().window_bytes < 2 << 20, "{:?}", schedule.get_counters());
     }
 }
+
+#[test]
+fn suspended_flows_delay_nobody_and_gain_no_priority() {
+    let mut schedule = create_backlog();
+    for flow_id in 0..5000 {
+        schedule.add_transfer(Duration::ZERO, TransferId { flow_id, request_id: 1 }, FRAGMENT_BYTES, 0, ()).unwrap();
+        schedule.set_suspended(flow_id, true);
+    }
+    schedule.add_flow(5000, 1);
+    for request_id in 0..10 {
+        if request_id == 9 {
+            (0..5000).for_each(|flow_id| schedule.set_suspended(flow_id, false));
+        }
+        let id = TransferId { flow_id: 5000, request_id };
+        schedule.add_transfer(Duration::ZERO, id, FRAGMENT_BYTES / 4, 0, ()).unwrap();
+        assert_eq!(schedule.poll_grant(Duration::ZERO), Some((id, ())));
+        deliver_transfers(&mut schedule, Duration::ZERO, [id]);
+    }
+    while let Some((id, ())) = schedule.poll_grant(Duration::ZERO) {
+        deliver_transfers(&mut schedule, Duration::ZERO, [id]);
+    }
+    assert_eq!(schedule.get_counters().delivered_count, 10_010);
+}

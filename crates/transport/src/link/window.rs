@@ -31,7 +31,7 @@ const LATE_DIVISOR: u32 = 4;
 /// The mean delay is taken over about this many transfers.
 const DELAY_SAMPLE_COUNT: u32 = 8;
 const GRANT_TIMEOUT_MIN: Duration = Duration::from_millis(25);
-const GRANT_TIMEOUT_MAX: Duration = Duration::from_secs(1);
+pub(super) const GRANT_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct CongestionWindow {
     window_bytes: usize,

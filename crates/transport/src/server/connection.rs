@@ -98,6 +98,7 @@ impl<'a, S: Service> Connection<'a, S> {
                 self.channel.link.ingress.update_schedule(|schedule, now| schedule.renew_grant(now, id, waiter));
             }
             FrameKind::Cancellation => self.cancel_request(frame.request_id),
+            FrameKind::Probe => {}
             _ => {
                 let (transfer, accepted) = (self.find_transfer(&frame), self.accept_request(&frame).await?);
                 self.record_delivery(

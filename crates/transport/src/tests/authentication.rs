@@ -2,8 +2,6 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use tokio::io::AsyncWriteExt;
-
 use super::*;
 use crate::PoolFile;
 

@@ -1,7 +1,6 @@
 //! Announced payloads and paced replies.
 
 use futures::future::try_join_all;
-use tokio::io::AsyncWriteExt;
 
 use super::*;
 use crate::link::UNSCHEDULED_BYTES_MAX;
@@ -148,4 +147,26 @@ async fn a_sender_that_reads_its_grants_late_renews_each_once() {
     let reply = limit_time(tokio::task::spawn_blocking(move || runtime.block_on(store))).await.unwrap();
     assert!(reply.unwrap().payload == PAYLOAD[..]);
     assert_eq!(server.service.link.get().unwrap().get_ingress_counters().renewal_count, 1);
+}
+
+#[tokio::test]
+async fn a_sender_does_not_wait_until_each_paused_one_has_had_a_grant() {
+    const PAUSED_COUNT: u64 = 400;
+    let server = TestServer::start_new_pool();
+    let mut streams = Vec::new();
+    for _ in 0..PAUSED_COUNT {
+        streams.push(server.open_authenticated_stream().await);
+    }
+    for stream in &mut streams {
+        stream.write_all(&encode_announcement(PAYLOAD.len())).await.unwrap();
+    }
+    server.assert_serving().await;
+    let counters = server.service.link.get().unwrap().get_ingress_counters();
+    assert!(counters.late_count < PAUSED_COUNT / 2, "{counters:?}");
+
+    let stream = streams.last_mut().unwrap();
+    read_message::<()>(stream, FrameKind::Probe).await;
+    stream.write_all(&encode_frame(FrameKind::Probe, &(), &[])).await.unwrap();
+    wait_until(|| server.service.link.get().unwrap().get_ingress_counters().waiting_bytes < counters.waiting_bytes)
+        .await;
 }

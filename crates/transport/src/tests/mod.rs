@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochstore_protocol::*;
 use parking_lot::Mutex;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 
@@ -143,9 +143,15 @@ fn encode_frame(kind: FrameKind, message: &impl serde::Serialize, payload: &[u8]
 }
 
 async fn read_message<T: serde::de::DeserializeOwned>(stream: &mut TcpStream, expected_kind: FrameKind) -> T {
-    let mut header = [0; HEADER_BYTES];
-    limit_time(stream.read_exact(&mut header)).await.unwrap();
-    let header = Header::parse_bytes(&header).unwrap();
+    let header = loop {
+        let mut header = [0; HEADER_BYTES];
+        limit_time(stream.read_exact(&mut header)).await.unwrap();
+        let header = Header::parse_bytes(&header).unwrap();
+        if header.kind != FrameKind::Probe || expected_kind == FrameKind::Probe {
+            break header;
+        }
+        stream.write_all(&encode_frame(FrameKind::Probe, &(), &[])).await.unwrap();
+    };
     assert_eq!(header.kind, expected_kind);
     let mut body = vec![0; header.get_frame_bytes() - HEADER_BYTES];
     stream.read_exact(&mut body).await.unwrap();

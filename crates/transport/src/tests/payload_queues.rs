@@ -1,6 +1,5 @@
 //! Connections that wait for the destination of their payloads.
 
-use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
 use super::*;

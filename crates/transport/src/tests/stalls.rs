@@ -2,8 +2,6 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tokio::io::AsyncWriteExt;
-
 use super::*;
 
 async fn open_partial_frame(server: &TestServer, prefix: &[u8]) -> TcpStream {
