@@ -153,6 +153,10 @@ impl Session {
                 }
             };
             may_be_applied |= contact.is_some() && is_ambiguous(&error);
+            if matches!(error, Error::Disconnected { .. }) && !self.shared.maps.is_following_server() {
+                // All servers of the cached map may have been removed, and only a fetch tries the seeds.
+                self.request_map(MapVersion(0));
+            }
             // A contact that is cut off from the pool service takes seconds to fail, so it gets no second attempt.
             failed_contact = contact;
             if let Err(error) = retrier.back_off(map_version, error).await {

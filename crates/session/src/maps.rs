@@ -17,6 +17,9 @@ use epochstore_protocol::{
 use epochstore_transport::{Payload, Reply};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -41,7 +44,11 @@ const STAGGER_FACTOR: u32 = 3;
 const LATENCY_LIFETIME: Duration = Duration::from_secs(2);
 /// A fetch fails if no server answers for this long, or for the session's timeout if that is shorter.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
-/// A fetch fails once this many servers have answered with an error.
+/// Once no server has answered for half of that time, the first fetch of a session multiplies the count of asked seeds by this
+/// in each interval, and asks all in the last. An old pool file may list only one server that still exists.
+const SEED_GROWTH_FACTOR: usize = 3;
+/// A fetch fails once this many servers have answered with an error. A seed that rejects the handshake does not count,
+/// because its address may belong to another pool by now.
 const REFUSAL_COUNT_MAX: usize = 3;
 /// A fetch tries at most this many servers of the cached map before it tries the seeds.
 const MAPPED_CANDIDATE_COUNT_MAX: usize = 64;
@@ -148,11 +155,11 @@ fn compute_poll_delay(latency: Duration) -> Duration {
     CONGESTED_POLL_INTERVAL_MAX.min(latency.saturating_mul(POLL_LATENCY_FACTOR))
 }
 
-/// Visits each item once, from a random start. The stride separates neighbours, which often share a fault domain.
+/// Visits each item once. The order must be uniformly random, because neighbours often share a fault domain.
 fn iter_shuffled<T>(items: &[T]) -> impl Iterator<Item = &T> {
-    const PRIME_STRIDE: u64 = 1_000_003;
-    let (start, item_count) = (draw_random_number() >> 1, items.len() as u64);
-    (0..item_count).map(move |step| &items[((start + step * PRIME_STRIDE) % item_count) as usize])
+    let mut items = Vec::from_iter(items);
+    items.shuffle(&mut SmallRng::seed_from_u64(draw_random_number()));
+    items.into_iter()
 }
 
 impl Session {
@@ -302,7 +309,7 @@ impl Session {
         let mut replies = FuturesUnordered::new();
         let mut asked_addresses = Vec::new();
         let mut silent_addresses = Vec::new();
-        let mut refusals = Vec::new();
+        let (mut refusals, mut rejection) = (Vec::new(), None);
         let mut last_error = Error::Unavailable("this server has no pool map yet".into());
         // A sum of intervals rather than a deadline, so that suspending the process does not expire it.
         let mut unresponsive_time = Duration::ZERO;
@@ -312,33 +319,42 @@ impl Session {
             // Every session of a busy pool waits like this, so a small delay must not make all of them dial.
             interval = interval.max(STAGGER_INTERVAL_MIN);
         }
+        let (timeout, is_first_fetch) = (FETCH_TIMEOUT.min(options.timeout), known_version == MapVersion(0));
+        let mut request_count = 1;
         let result = loop {
             let (request, hold_duration) = match std::mem::replace(&mut mode, FetchMode::Immediate) {
                 FetchMode::Held => (Request::WaitForMap { known_version }, MAP_WAIT_TIMEOUT),
                 FetchMode::Immediate => (Request::GetMap { known_version, minimum_version }, Duration::ZERO),
             };
-            if let Some(address) = find_new_address(&mut candidates, &asked_addresses) {
+            let next_interval = (interval * STAGGER_FACTOR).clamp(STAGGER_INTERVAL_MIN, interval_max);
+            if is_first_fetch && unresponsive_time + next_interval >= timeout {
+                request_count = maps.seeds.len();
+            }
+            for _ in 0..std::mem::replace(&mut request_count, 1) {
+                let Some(address) = find_new_address(&mut candidates, &asked_addresses) else { break };
                 asked_addresses.push(address);
                 silent_addresses.push(address);
                 let reply = control_connector.send_request(address, &request, Payload::new());
                 let due_time = Instant::now() + hold_duration;
                 replies.push(async move { (address, reply.await, due_time.elapsed()) });
             }
-            let next_interval = (interval * STAGGER_FACTOR).clamp(STAGGER_INTERVAL_MIN, interval_max);
             let (address, reply, latency) = tokio::select! {
                 biased;
                 next = replies.next() => match next {
                     Some(next) => next,
-                    None => break Err(refusals.pop().unwrap_or(last_error)),
+                    None => break Err(refusals.pop().or(rejection).unwrap_or(last_error)),
                 },
                 () = sleep(hold_duration + next_interval) => {
                     interval = next_interval;
                     unresponsive_time += interval;
-                    if unresponsive_time < FETCH_TIMEOUT.min(options.timeout) {
+                    if is_first_fetch && unresponsive_time >= timeout / 2 {
+                        request_count = silent_addresses.len() * (SEED_GROWTH_FACTOR - 1);
+                    }
+                    if unresponsive_time < timeout {
                         continue;
                     }
                     let (address, reason) = (silent_addresses[0].to_owned(), format!("no answer within {unresponsive_time:?}"));
-                    break Err(refusals.pop().unwrap_or(Error::Disconnected { address, reason, was_sent: true }));
+                    break Err(refusals.pop().or(rejection).unwrap_or(Error::Disconnected { address, reason, was_sent: true }));
                 }
             };
             silent_addresses.retain(|silent_address| *silent_address != address);
@@ -348,6 +364,9 @@ impl Session {
                     break Ok(());
                 }
                 Err(error @ Error::Disconnected { .. }) => last_error = error,
+                Err(error @ (Error::PermissionDenied(_) | Error::VersionMismatch(_))) if is_first_fetch => {
+                    rejection = Some(error);
+                }
                 Err(error) if refusals.len() + 1 == REFUSAL_COUNT_MAX => break Err(error),
                 Err(error) => refusals.push(error),
             }
@@ -397,6 +416,17 @@ mod tests {
             let mut visited: Vec<u32> = iter_shuffled(&items).copied().collect();
             visited.sort_unstable();
             assert_eq!(visited, items);
+        }
+    }
+
+    #[test]
+    fn shuffled_iteration_does_not_stay_among_neighbours() {
+        // A uniform order fails this with a probability below 2^-70.
+        for item_count in [178, 500, 999, 1000] {
+            let items: Vec<u32> = (0..item_count).collect();
+            let visited = Vec::from_iter(iter_shuffled(&items).copied().take(50));
+            let neighbour_count = visited.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) <= 4).count();
+            assert!(neighbour_count < 40, "{visited:?}");
         }
     }
 }

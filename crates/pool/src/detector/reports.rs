@@ -27,6 +27,10 @@ const EXTENSION_MAX: Duration = Duration::from_secs(6);
 /// The witnesses are the servers within this distance of the suspect's id, which often share its link, and random ones.
 const NEIGHBOUR_DISTANCE_MAX: u32 = 3;
 const RANDOM_WITNESS_COUNT: usize = 8;
+/// More concurrent confirmations share the ping rate of this many. They are all extended, so each suspect still gets as many
+/// pings as in one response timeout.
+const FULL_RATE_CONFIRMATION_COUNT: u32 = 16;
+const PING_STRIDE_MAX: u32 = MASS_FAILURE_TIMEOUT_COUNT;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -135,9 +139,13 @@ pub(crate) async fn confirm_failure(
     let server = suspect.server;
     let (probe, witnesses) = (Probe::new(node), choose_witnesses(node, server, address));
     let mut relays = witnesses.iter().cycle();
-    let answer = ping_until_answered(node, Some(server), &probe, |_| {
-        probe.send_ping(address);
-        relays.next().inspect(|relay| probe.send_indirect_ping(relay, address));
+    let answer = ping_until_answered(node, Some(server), &probe, |interval_index| {
+        let confirmation_count = Arc::strong_count(&node.detector.confirmation_token) as u32;
+        let stride = confirmation_count.div_ceil(FULL_RATE_CONFIRMATION_COUNT).min(PING_STRIDE_MAX);
+        if interval_index.is_multiple_of(stride) {
+            probe.send_ping(address);
+            relays.next().inspect(|relay| probe.send_indirect_ping(relay, address));
+        }
     });
     tokio::select! {
         biased;

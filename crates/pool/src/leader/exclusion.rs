@@ -17,7 +17,8 @@ use crate::{MembershipChange, PoolState};
 
 /// A report that has waited for longer is no evidence, and for this long after a refutation its repetitions are ignored.
 const REPORT_LIFETIME: Duration = Duration::from_millis(700);
-/// Upper bound of the concurrent confirmations of each failure kind. Further reports are dropped, and come again.
+/// Upper bound of the concurrent confirmations of each failure kind. Further reports are dropped, and come again. `Silent` has
+/// no bound, because a whole fault domain can be silent, and each of its confirmations takes seconds.
 const CONFIRMATION_COUNT_MAX: usize = 16;
 /// How long a report of a broken link is remembered.
 const LINK_LIFETIME: Duration = Duration::from_secs(15);
@@ -56,8 +57,8 @@ impl SuspectTable {
     fn begin_confirmation(&mut self, suspect: ServerInstance, failure_kind: FailureKind) -> Option<Arc<()>> {
         self.confirmations.retain(|_, task| task.strong_count() > 0);
         let running_count = self.confirmations.keys().filter(|(_, kind)| *kind == failure_kind).count();
-        let is_admitted =
-            running_count < CONFIRMATION_COUNT_MAX && !self.confirmations.contains_key(&(suspect, failure_kind));
+        let is_admitted = (failure_kind == FailureKind::Silent || running_count < CONFIRMATION_COUNT_MAX)
+            && !self.confirmations.contains_key(&(suspect, failure_kind));
         let guard = is_admitted.then(Arc::<()>::default)?;
         self.confirmations.insert((suspect, failure_kind), Arc::downgrade(&guard));
         Some(guard)
@@ -245,11 +246,20 @@ mod tests {
         let mut table = SuspectTable::default();
         let suspects = (0..100).map(|index| make_instance(index / 2));
         let guards =
-            Vec::from_iter(suspects.filter_map(|suspect| table.begin_confirmation(suspect, FailureKind::Silent)));
+            Vec::from_iter(suspects.filter_map(|suspect| table.begin_confirmation(suspect, FailureKind::Unreachable)));
         assert_eq!(guards.len(), CONFIRMATION_COUNT_MAX);
         assert!(table.begin_confirmation(make_instance(0), FailureKind::Crashed).is_some());
         drop(guards);
-        assert!(table.begin_confirmation(make_instance(0), FailureKind::Silent).is_some());
+        assert!(table.begin_confirmation(make_instance(0), FailureKind::Unreachable).is_some());
+    }
+
+    #[test]
+    fn all_servers_of_a_silent_rack_are_confirmed_at_once() {
+        let mut table = SuspectTable::default();
+        let suspects = (0..400).map(|index| make_instance(index / 2));
+        let guards =
+            Vec::from_iter(suspects.filter_map(|suspect| table.begin_confirmation(suspect, FailureKind::Silent)));
+        assert_eq!(guards.len(), 200);
     }
 
     #[test]

@@ -25,6 +25,18 @@ async fn dead_and_paused_seeds_are_skipped() {
 }
 
 #[tokio::test]
+async fn one_live_seed_is_found_among_many_silent_or_foreign_ones() {
+    let (pool, foreign_pool) = (MockPool::start(40), MockPool::start(20));
+    (1..40).for_each(|server| pool.pause_server(ServerId(server)));
+    let foreign_seeds = [&foreign_pool.pool_file.servers[..], &pool.pool_file.servers[..1]].concat();
+    for servers in [pool.pool_file.servers.clone(), foreign_seeds] {
+        let pool_file = PoolFile { servers, ..pool.pool_file.clone() };
+        let connections = (0..8).map(|_| Session::connect(pool_file.clone(), SessionOptions::default()));
+        futures::future::try_join_all(connections).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_pool_without_a_live_seed_is_unavailable() {
     let mut pool = MockPool::start(5);
     for server in 0..4 {

@@ -1,0 +1,25 @@
+# A silent rack failed checkpoints and new clients
+
+**Found** by a model, as a tester, on pools of 178 to 999 servers.
+
+## Failure detection
+
+With 111 of 999 servers silent, puts timed out. The pool service's leader ran at most 16 confirmations at a time, and each lasts about 3 s
+in a mass failure, so the last server was marked down after 20 to 47 s.
+
+Confirmations of silent servers now have no bound but one per server. Beyond 16 they ping less often, down to a fifth of the rate,
+which still gives each suspect 20 direct and 20 indirect pings. The cost: congestion that silences many servers for the whole
+extended timeout marks them all down together, up to the quarter of the pool at which exclusion pauses.
+
+Tests: `silent_rack_fails_checkpoint`, and `all_servers_of_a_silent_rack_are_confirmed_at_once`.
+
+## Finding the pool
+
+| cause | fix | case |
+|---|---|---|
+| The "shuffled" order of seeds had a fixed stride, which is 1 to 4 modulo many pool sizes. 0.5% of the clients asked only servers of the silent rack. | a uniform shuffle | `connect_fails_after_rack_loss` |
+| A client gave up after nine silent seeds. | After half of its 10 s it triples the asked seeds per interval, and finally asks all. Earlier growth would add connections under congestion. | `old_pool_file_with_silent_hosts` |
+| Three seeds that now belong to another pool ended the search. | A rejected handshake is reported only if no seed answers. A wrong credential therefore takes 10 s to report while a seed is silent. | `old_pool_file_with_reused_hosts` |
+| A pool service request only tried the servers of the cached map. | A failed connection requests a map, which also tries the seeds. | `idle_client_ignores_pool_file` |
+
+`one_live_seed_is_found_among_many_silent_or_foreign_ones` and `shuffled_iteration_does_not_stay_among_neighbours` test the first three without a race.
