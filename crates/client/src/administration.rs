@@ -52,8 +52,18 @@ impl Pool {
     /// Restarts a pool service that has lost a majority of its voters, from the longest surviving log. `pool_file` needs
     /// the server key, and every server that `lost_servers` does not name must answer. `docs/operations.md` has the risks.
     pub async fn recover_service(pool_file: &PoolFile, lost_servers: Vec<String>) -> Result<()> {
+        Self::request_recovery(pool_file, lost_servers, false).await
+    }
+
+    /// Like [`Self::recover_service`], but the pool service and the groups continue with the state that the running servers
+    /// have, even if that lacks acknowledged changes.
+    pub async fn recover_with_loss(pool_file: &PoolFile, lost_servers: Vec<String>) -> Result<()> {
+        Self::request_recovery(pool_file, lost_servers, true).await
+    }
+
+    async fn request_recovery(pool_file: &PoolFile, lost_servers: Vec<String>, is_loss_accepted: bool) -> Result<()> {
         let contacts = Vec::from_iter(pool_file.servers.iter().filter(|address| !lost_servers.contains(address)));
-        let request = Request::Pool(PoolRequest::Recover { lost_servers });
+        let request = Request::Pool(PoolRequest::Recover { lost_servers, is_loss_accepted });
         let connector = Connector::new(pool_file.credential.clone());
         let mut cause = "all are declared lost".to_owned();
         for address in contacts {
@@ -89,8 +99,7 @@ impl Pool {
     pub async fn set_quota(&self, container_name: &str, limit_bytes: Option<u64>) -> Result<()> {
         let container = self.open_container(container_name).await?.get_id();
         self.update_service(PoolRequest::SetQuota { container, limit_bytes }).await?;
-        self.distribute_catalog().await;
-        Ok(())
+        self.distribute_catalog().await
     }
 
     /// Returns the limit in bytes of each container that has a quota.
@@ -122,21 +131,32 @@ impl Pool {
     /// Makes every server refuse a credential, and returns when all that are reachable do.
     pub async fn revoke_credential(&self, credential: CredentialId) -> Result<()> {
         self.update_service(PoolRequest::RevokeCredential(credential)).await?;
-        self.distribute_catalog().await;
-        Ok(())
+        self.distribute_catalog().await
     }
 
-    /// Returns when every reachable server has the current catalog.
-    async fn distribute_catalog(&self) {
-        // Any lookup first brings the server's catalog up to date. A server that cannot answer it is failing, and gets
-        // the catalog before it rejoins.
-        let lookup = Request::Pool(PoolRequest::GetContainer(ContainerId::default()));
-        let (placement, connector) =
-            (self.get_session().get_placement(), Connector::new(self.get_session().get_credential().clone()));
+    /// Returns when every reachable server has stored the current catalog.
+    async fn distribute_catalog(&self) -> Result<()> {
+        // The map of an idle connection lacks the servers that have joined since.
+        let fetch_placement = async {
+            let map_version = self.fetch_service_status().await?.map_version;
+            Ok(self.get_session().wait_for_map(map_version).await?)
+        };
+        let placement = match fetch_placement.await {
+            Ok(placement) => placement,
+            // The caller has revoked its own credential.
+            Err(Error::PermissionDenied(_)) => self.get_session().get_placement(),
+            Err(error) => {
+                return Err(Error::OutcomeUnknown(format!("the change is recorded, but servers may lack it: {error}")));
+            }
+        };
+        // A server that cannot answer is failing, and gets the catalog before it rejoins.
+        let request = Request::Pool(PoolRequest::StoreCatalog);
+        let connector = Connector::new(self.get_session().get_credential().clone());
         let reachable = placement.get_map().servers.iter().filter(|entry| entry.is_reachable());
-        let lookups =
-            Vec::from_iter(reachable.map(|entry| connector.send_request(&entry.address, &lookup, Payload::new())));
-        let _ = tokio::time::timeout(DISTRIBUTION_TIMEOUT, futures::future::join_all(lookups)).await;
+        let replies =
+            Vec::from_iter(reachable.map(|entry| connector.send_request(&entry.address, &request, Payload::new())));
+        let _ = tokio::time::timeout(DISTRIBUTION_TIMEOUT, futures::future::join_all(replies)).await;
+        Ok(())
     }
 
     /// Makes every reachable server verify all that it stores, and returns when all have finished. There is no

@@ -195,7 +195,7 @@ impl Activation {
         let predecessor = self.get_predecessor_id();
         match &self.step {
             Step::Seal(adoption) => {
-                adoption.repeat_snapshot_request(context);
+                adoption.repeat_pool_requests(context);
                 // The known predecessor may have been replaced, and its replicas removed.
                 context.pool.request_lookup(self.group);
                 let message = PeerMessage::Seal { configuration: predecessor, map_version: context.get_map_version() };
@@ -242,7 +242,7 @@ impl Activation {
         if let Some(comparison) = self.plan_comparison(replicas, context) {
             return self.enter_step(Step::Compare(comparison), context);
         }
-        let mut adoption = Adoption::new(self.refused_end);
+        let mut adoption = Adoption::new(self.group, self.refused_end);
         let own_end = find_log(replicas, self.get_predecessor_id()).map(|replica| replica.get_log_end());
         adoption.add_answer(context.options.instance, own_end);
         self.step = Step::Seal(adoption);
@@ -285,6 +285,18 @@ impl Activation {
     ) {
         if let Step::Seal(adoption) = &mut self.step {
             adoption.newest_snapshot = Some(snapshot.clone());
+            self.try_adoption(replicas, context);
+        }
+    }
+
+    pub fn handle_reported_position(
+        &mut self,
+        position: LogPosition,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) {
+        if let Step::Seal(adoption) = &mut self.step {
+            adoption.reported_position = Some(position);
             self.try_adoption(replicas, context);
         }
     }

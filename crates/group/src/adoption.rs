@@ -2,8 +2,8 @@
 //!
 //! A committed record is on every replica, so any replica that has not restarted will do. A restarted one may have an
 //! old disk, so it takes the longest log of at least two, and of all that the map expects to answer. Those can all be
-//! old, which is beyond the failure model. But a snapshot is recorded only after every group has logged its epoch, so a
-//! log that ends below the newest snapshot is provably old, and is refused rather than served.
+//! old, which is beyond the failure model. But leaders report their position to the pool service, and a snapshot is
+//! recorded only after every group has logged its epoch. A log that ends below either is provably old, and is refused.
 //!
 //! A witness counts as a log, but has no state to adopt. If it is the longest, it continues the longest of the others.
 //! Its last epoch is known only after that, so the snapshot is then compared with the result.
@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochstore_protocol::{ContainerRecord, Epoch, GroupConfiguration, ServerId, ServerInstance};
+use epochstore_protocol::{ContainerRecord, Epoch, GroupConfiguration, GroupId, ServerId, ServerInstance};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -55,8 +55,13 @@ pub(crate) struct Sources {
 /// What a new leader has learned about the replicas of the predecessor.
 #[derive(Default)]
 pub(crate) struct Adoption {
+    group: GroupId,
     /// The answering instance, and its log unless that is missing or corrupt.
     answers: BTreeMap<ServerId, (ServerInstance, Option<LogEnd>)>,
+    /// The last position that a leader has reported. `None` until the pool service has answered.
+    pub reported_position: Option<LogPosition>,
+    /// The position of the longest log, while that is not known to reach `reported_position`.
+    candidate_position: Option<LogPosition>,
     /// `None` until the pool service has answered.
     pub newest_snapshot: Option<NewestSnapshot>,
     /// The last epoch of the log that is adopted if it reaches the newest snapshot.
@@ -66,8 +71,8 @@ pub(crate) struct Adoption {
 }
 
 impl Adoption {
-    pub fn new(refused_end: Option<(LogPosition, Epoch)>) -> Self {
-        Self { refused_end, ..Self::default() }
+    pub fn new(group: GroupId, refused_end: Option<(LogPosition, Epoch)>) -> Self {
+        Self { group, refused_end, ..Self::default() }
     }
 
     pub fn add_answer(&mut self, sender: ServerInstance, end: Option<LogEnd>) {
@@ -86,7 +91,7 @@ impl Adoption {
         self.answers.retain(|server, (instance, _)| {
             context.get_reachable_instance(*server).is_none_or(|current| current <= *instance)
         });
-        self.candidate_epoch = None;
+        (self.candidate_position, self.candidate_epoch) = (None, None);
         let answers = predecessor.replicas.iter().filter_map(|replica| self.answers.get(&replica.server));
         let logs: Vec<_> = answers.filter_map(|&(instance, end)| Some((instance, end?))).collect();
         let iter_states = || logs.iter().filter(|(_, end)| !end.is_witness);
@@ -103,7 +108,15 @@ impl Adoption {
         let &(longest, end) = iter_states().max_by_key(|(instance, end)| (end.position, *instance == own_instance))?;
         let longer_witness = logs.iter().find(|(_, other)| other.position > end.position);
         let replicas = [longest].into_iter().chain(longer_witness.map(|(witness, _)| *witness)).collect();
-        // With every log present there is nothing to wait for, so an ordinary restart does not ask the pool service.
+        let position = longer_witness.map_or(end.position, |(_, witness_end)| witness_end.position);
+        if self.reported_position.is_none() {
+            context.pool.request_log_position(self.group);
+        }
+        if self.reported_position.is_none_or(|reported_position| position < reported_position) {
+            self.candidate_position = Some(position);
+            return None;
+        }
+        // With every log present there is nothing to wait for, so an ordinary restart does not fetch the snapshots.
         if logs.len() == predecessor.replicas.len() {
             return Some(Sources { replicas, required_epoch: Epoch::ZERO });
         }
@@ -118,8 +131,11 @@ impl Adoption {
         last_epoch.is_none_or(|epoch| required_epoch <= epoch).then_some(Sources { replicas, required_epoch })
     }
 
-    /// Asks again while adoption depends on the answer, because deleting the snapshot accepts the loss.
-    pub fn repeat_snapshot_request(&self, context: &mut Context) {
+    /// Asks again while adoption depends on the answer, because the operator can accept the loss.
+    pub fn repeat_pool_requests(&self, context: &mut Context) {
+        if self.candidate_position.is_some() {
+            context.pool.request_log_position(self.group);
+        }
         if self.candidate_epoch.is_some() {
             context.pool.request_newest_snapshot();
         }
@@ -127,6 +143,15 @@ impl Adoption {
 
     /// Returns what adoption still needs, to tell a client.
     pub fn describe_requirement(&self) -> String {
+        if let Some(LogPosition(position)) = self.candidate_position {
+            return match self.reported_position {
+                None => "adoption needs the group's log position from the pool service".to_owned(),
+                Some(LogPosition(reported_position)) => format!(
+                    "those that answered have old disks: their logs have {position} of {reported_position} committed \
+                     records; start or restore another of them, or run `epochstore pool recover --accept-loss`"
+                ),
+            };
+        }
         match (self.candidate_epoch, &self.newest_snapshot) {
             (Some(last_epoch), Some(NewestSnapshot { epoch, description })) => format!(
                 "those that answered have old disks: their logs end at epoch {last_epoch}, below {description} at epoch \

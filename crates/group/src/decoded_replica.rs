@@ -3,7 +3,7 @@
 //! Groups wait for a server from the moment that it registers, so it replays its logs first.
 
 use epochstore_index::GroupIndex;
-use epochstore_protocol::{RecoveredReplica, ReplicaKey, Result, Rope, ServerInstance};
+use epochstore_protocol::{RecoveredReplica, ReplicaKey, ReplicaSummary, Result, Rope, ServerInstance};
 
 use crate::api::HostOptions;
 use crate::replica::Replica;
@@ -33,6 +33,17 @@ impl DecodedReplica {
         let mut replica = self.result?;
         replica.state.index = index;
         Ok(replica.encode_image(&[]))
+    }
+
+    /// Returns `None` if the replica is invalid.
+    pub fn summarize_log(&self) -> Option<ReplicaSummary> {
+        let Replica { configuration, state, .. } = self.result.as_ref().ok()?;
+        Some(ReplicaSummary {
+            group: self.key.group,
+            configuration: configuration.clone(),
+            log_position: state.position.0,
+            last_container: state.index.list_containers().into_iter().max().unwrap_or_default(),
+        })
     }
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_placement::Placement;
-use epochstore_protocol::{Catalog, ContainerId, Error, GroupId, Resource, Result, ServerInstance, UsageLevel};
+use epochstore_protocol::{
+    Catalog, ContainerId, Error, GroupId, LogPositionReport, Resource, Result, ServerInstance, UsageLevel,
+};
 
 use crate::context::Context;
 use crate::fault::InjectedFault;
@@ -14,6 +16,7 @@ use crate::group::Group;
 use crate::memory::MemoryCharge;
 use crate::message::PeerMessage;
 use crate::pool_client::PoolUpdate;
+use crate::timer::find_earliest;
 use crate::{Action, DecodedReplica, Event, HostOptions, LeaderView, MemoryBudget, Now};
 
 /// The state machine of all groups on one target.
@@ -104,6 +107,11 @@ impl GroupHost {
                         self.update_group(group, |group, context| group.handle_newest_snapshot(&snapshot, context));
                     }
                 }
+                PoolUpdate::LogPositions(positions) => {
+                    for (group, position) in positions {
+                        self.update_group(group, |group, context| group.handle_reported_position(position, context));
+                    }
+                }
                 PoolUpdate::Retention(container) => self.schedule_retention_checks(&[container]),
                 PoolUpdate::UsageRecorded(reports) => {
                     for report in reports {
@@ -148,6 +156,7 @@ impl GroupHost {
             self.handle_persisted(u64::MAX);
             self.flush_groups();
         }
+        self.context.pool.report_due_positions(now.monotonic);
         self.context.flush_outputs();
     }
 
@@ -158,7 +167,8 @@ impl GroupHost {
 
     /// Returns the monotonic time of the next [`flush`](Self::flush), as of the last one. `None` means idle.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        let group_deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
+        find_earliest([group_deadline, self.context.pool.position_reports.get_deadline()])
     }
 
     /// Returns the applied state of `group`, if this host serves it.
@@ -212,6 +222,14 @@ impl GroupHost {
             hosted.is_dirty = false;
             hosted.group.flush(&mut self.context);
             hosted.update_charge(id, &mut self.context);
+            // A report would turn the loss that this fault must cause into a refusal.
+            let is_reporting = !self.context.options.has_fault(InjectedFault::AcknowledgeBeforePersistence);
+            if let Some(leader) = hosted.group.get_leader().filter(|_| is_reporting) {
+                let (configuration, log_position) = (leader.get_configuration().id, leader.get_committed_position().0);
+                let (now, server_count) = (self.context.now.monotonic, self.context.get_server_count());
+                let report = LogPositionReport { group: id, configuration, log_position };
+                self.context.pool.position_reports.update_position(report, now, server_count);
+            }
             let deadline = hosted.group.get_deadline();
             if let Some(previous) = hosted.deadline.filter(|previous| Some(*previous) != deadline) {
                 self.deadlines.remove(&(previous, id));

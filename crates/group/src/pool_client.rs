@@ -3,6 +3,8 @@
 //! At most one lookup and one swap request are in flight; what the groups queue meanwhile forms the next batch. A
 //! failed request is dropped, and the groups repeat it on their own timers.
 
+mod position_reports;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use epochstore_protocol::{
     PoolRequest, Result, ServerInstance, UsageReport,
 };
 
+use self::position_reports::PositionReports;
 use crate::Action;
 use crate::adoption::NewestSnapshot;
 
@@ -22,6 +25,8 @@ enum RequestKind {
     Swap,
     Snapshots,
     Usage,
+    PositionLookup,
+    PositionReport,
     Horizon(ContainerId),
     Report(ServerInstance),
 }
@@ -38,6 +43,8 @@ struct HorizonState {
 #[derive(Default)]
 pub(crate) struct PoolClient {
     lookups: BTreeSet<GroupId>,
+    position_lookups: BTreeSet<GroupId>,
+    pub position_reports: PositionReports,
     swaps: BTreeMap<GroupId, ConfigurationSwap>,
     horizons: BTreeMap<ContainerId, HorizonState>,
     usage_reports: BTreeMap<(ContainerId, GroupId), UsageReport>,
@@ -49,6 +56,16 @@ pub(crate) struct PoolClient {
 impl PoolClient {
     pub fn request_lookup(&mut self, group: GroupId) {
         self.lookups.insert(group);
+    }
+
+    pub fn request_log_position(&mut self, group: GroupId) {
+        self.position_lookups.insert(group);
+    }
+
+    pub fn report_due_positions(&mut self, now: Duration) {
+        if let Some(reports) = self.position_reports.take_due_reports(now) {
+            self.submit_request(RequestKind::PositionReport, |_| PoolRequest::ReportLogPositions(reports));
+        }
     }
 
     pub fn request_swap(&mut self, swap: ConfigurationSwap) {
@@ -124,6 +141,11 @@ impl PoolClient {
                 PoolRequest::GetConfigurations(std::mem::take(&mut client.lookups).into_iter().collect())
             });
         }
+        if !self.position_lookups.is_empty() {
+            self.submit_request(RequestKind::PositionLookup, |client| {
+                PoolRequest::GetLogPositions(std::mem::take(&mut client.position_lookups).into_iter().collect())
+            });
+        }
         if !self.swaps.is_empty() {
             self.submit_request(RequestKind::Swap, |client| {
                 PoolRequest::SwapConfigurations(std::mem::take(&mut client.swaps).into_values().collect())
@@ -159,6 +181,11 @@ impl PoolClient {
             }
             Ok(PoolReply::Containers(records)) => PoolUpdate::NewestSnapshot(NewestSnapshot::find_in(&records)),
             Ok(PoolReply::UsageRecorded(reports)) => PoolUpdate::UsageRecorded(reports),
+            Ok(PoolReply::LogPositions(positions)) => PoolUpdate::LogPositions(positions),
+            Ok(PoolReply::LogPositionsRecorded(reports)) => {
+                self.position_reports.confirm_reports(&reports);
+                PoolUpdate::Nothing
+            }
             Ok(_) => PoolUpdate::Nothing,
             Err(error) => {
                 tracing::debug!(%error, "a pool service request failed");
@@ -172,6 +199,7 @@ impl PoolClient {
 pub(crate) enum PoolUpdate {
     Configurations(Vec<(GroupId, GroupConfiguration)>),
     NewestSnapshot(NewestSnapshot),
+    LogPositions(Vec<(GroupId, u64)>),
     Retention(ContainerId),
     UsageRecorded(Vec<UsageReport>),
     Nothing,

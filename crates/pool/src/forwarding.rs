@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::timeouts::POOL_REQUEST_TIMEOUT;
+use epochstore_protocol::timeouts::{DISK_STALL_TIMEOUT, POOL_REQUEST_TIMEOUT};
 use epochstore_protocol::{
     ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, Result,
 };
@@ -15,6 +15,7 @@ use crate::leader_call::{RETRY_DELAY_MAX, call_leader};
 use crate::message::LeaderRequest;
 use crate::node::{Node, run_with_timeout};
 use crate::raft::recover_service;
+use crate::registration::store_changes;
 use crate::relay::{MergeableRequest, PARENT_TIMEOUT, merge_request};
 use crate::state::{VersionedCatalog, validate_label, validate_name};
 use crate::{Caller, detector, format};
@@ -39,7 +40,9 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
     }
     match request {
         PoolRequest::Format { servers, group_count } => format::format_pool(node, servers, group_count).await,
-        PoolRequest::Recover { lost_servers } => recover_service(node, &lost_servers).await.map(|()| PoolReply::Done),
+        PoolRequest::Recover { lost_servers, is_loss_accepted } => {
+            recover_service(node, &lost_servers, is_loss_accepted).await.map(|()| PoolReply::Done)
+        }
         PoolRequest::ReportUnreachable { instance, is_refused } => {
             detector::handle_report(node, instance, is_refused);
             Ok(PoolReply::Done)
@@ -47,6 +50,10 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
         PoolRequest::OpenContainer(name) => read_catalog(node, caller, |catalog| catalog.open_container(&name)).await,
         PoolRequest::GetContainer(container) => {
             read_catalog(node, caller, |catalog| catalog.get_container(container)).await
+        }
+        PoolRequest::StoreCatalog => {
+            run_merged(node, MergeableRequest::Synchronize).await?;
+            run_with_timeout(DISK_STALL_TIMEOUT, store_changes(node)).await.map(|()| PoolReply::Done)
         }
         PoolRequest::ListContainers => read_catalog(node, caller, |catalog| Ok(catalog.list_containers())).await,
         PoolRequest::AdvanceHorizon { container, limit, is_urgent } => {

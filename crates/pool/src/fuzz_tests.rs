@@ -87,7 +87,12 @@ fn a_damaged_update_never_changes_the_map() {
     let (state, mut rng) = (create_state(), StdRng::seed_from_u64(1));
     let map = state.get_map().map(Arc::clone).unwrap();
     let stamp = MapStamp { lineage: 1, log_index: 1, digest: compute_map_digest(&map) };
-    let publication = Publication { map: Some(map.clone()), stamp, catalog: state.get_versioned_catalog().clone() };
+    let publication = Publication {
+        map: Some(map.clone()),
+        stamp,
+        catalog: state.get_versioned_catalog().clone(),
+        origin: Default::default(),
+    };
     let bytes = encode(&publication.compute_update(Versions::default()));
     for _ in 0..get_iteration_count(5000) {
         let view = View::new(Publication::default());

@@ -158,6 +158,11 @@ impl PoolNode {
         self.node.get_index_bytes.get_or_init(|| Box::new(get_bytes));
     }
 
+    /// Supplies the index replicas that this process has recovered, for `pool recover`. Call it before `handle_peer`.
+    pub fn report_stored_replicas(&self, replicas: Vec<epochstore_protocol::ReplicaSummary>) {
+        self.node.stored_replicas.get_or_init(|| replicas);
+    }
+
     /// Returns why the device of `device_index`, or with `None` this whole server, is slow.
     pub fn get_slow_evidence(&self, device_index: Option<usize>) -> Option<SlowEvidence> {
         self.node.speed.get_evidence(device_index)
@@ -212,10 +217,10 @@ impl PoolNode {
 
     /// Writes the identity and any Raft state again from memory, which repairs damage to their files.
     pub async fn rewrite_files(&self) -> Result<()> {
-        let instance = self.wait_for_registration().await?;
+        self.wait_for_registration().await?;
         self.run_task(move |node| async move {
             // It goes first because its failure, on a full disk for example, does not stop the server.
-            registration::store_identity(&node, instance.server).await?;
+            registration::store_identity(&node).await?;
             node.voter.rewrite_file().await
         })
         .await

@@ -48,6 +48,7 @@ pub(crate) async fn call_leader<T: DeserializeOwned>(node: &Arc<Node>, request: 
     };
     let result = tokio::time::timeout_at(deadline, retry_request).await;
     result.map_err(|_| {
+        let cause = node.voter.get_voter().and_then(|voter| voter.wait_cause.lock().clone()).unwrap_or(cause);
         Error::Unavailable(format!("no answer from the pool service within {POOL_REQUEST_TIMEOUT:?}: {cause}"))
     })?
 }
@@ -57,6 +58,11 @@ async fn call_once<T: DeserializeOwned>(node: &Arc<Node>, leader: &LeaderHint, r
     // The margin lets the leader's own timeout expire first.
     let timeout = LEADER_TIMEOUT + Duration::from_secs(1);
     let response: LeaderResponse = node.call_server(&leader.address, request, timeout).await?;
-    node.view.apply_update(response.update)?;
+    node.view.apply_update(response.update).inspect_err(|error| {
+        // This server would otherwise keep serving groups under a map of another history.
+        if response.result.is_ok() && matches!(error, Error::Corrupt(_)) {
+            node.spawn_critical_task(std::future::ready(Err(error.clone())));
+        }
+    })?;
     decode(&response.result?)
 }

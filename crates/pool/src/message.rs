@@ -15,7 +15,7 @@ use crate::leader::HorizonLimits;
 use crate::raft::{LogId, RecoveryPlan, VoterId, VoterRequest};
 use crate::relay::MergeableRequest;
 use crate::speed::LoadRequest;
-use crate::view::{MapStamp, Update, Versions};
+use crate::view::{BranchedVersions, MapStamp, Update, Versions};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
@@ -43,6 +43,12 @@ pub(crate) enum PeerRequest {
     Recover(Box<RecoveryPlan>),
     /// A step of a probing load.
     Load(LoadRequest),
+    /// Answered by `StoredState`.
+    DescribeStoredState,
+    /// Lets the server's voter start with any majority of the voters. Answered by `()`.
+    ForceStart,
+    /// Refused unless the server waits for an upgrade. Answered by `StoredMembers`, without a map of up to this version.
+    GetStoredMembers(MapVersion),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +65,8 @@ pub(crate) enum LeaderRequest {
     Readmit(ServerInstance),
     /// Answered by whether the id is in the Raft membership.
     IsMember(VoterId),
+    /// Lets each group adopt a log that is shorter than it has reported. Answered by `()`.
+    ForgetLogPositions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +76,7 @@ pub(crate) struct Registration {
     pub process_token: u64,
     /// The latest map that the server has.
     pub known_map: Option<(MapVersion, MapStamp)>,
+    pub known_versions: BranchedVersions,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::timeouts::LEADER_TIMEOUT;
-use epochstore_protocol::{Error, Result, decode};
+use epochstore_protocol::{Error, ReplicaSummary, Result, decode};
 use epochstore_transport::Connector;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -18,11 +18,11 @@ use crate::datagram::{self, DatagramSocket};
 use crate::detector::{self, Detector};
 use crate::directory::NodeDirectory;
 use crate::message::{LeaderResponse, PeerRequest, call_peer, encode_reply};
-use crate::raft::{Voter, VoterSlot, describe_server};
+use crate::raft::{Voter, VoterSlot, describe_server, describe_stored_state};
 use crate::relay::{self, Relay};
 use crate::speed::{self, SpeedMonitor};
 use crate::timekeeping::{self, Timekeeper};
-use crate::view::{Publication, Versions, View};
+use crate::view::{Origin, Publication, Versions, View};
 use crate::{PoolNodeOptions, dissemination, format, registration};
 
 /// Lower bound of the lifetime of the connections of `call_server`.
@@ -41,10 +41,12 @@ pub(crate) struct Node {
     pub speed: SpeedMonitor,
     /// Returns the memory of this server's indexes, once it has a data plane.
     pub get_index_bytes: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
+    /// The index replicas that this process has recovered.
+    pub stored_replicas: OnceLock<Vec<ReplicaSummary>>,
     pub timekeeper: Timekeeper,
     pub voter: VoterSlot,
-    /// Held while the identity file is replaced.
-    pub identity_file: tokio::sync::Mutex<()>,
+    /// That of the identity file, once this process has written it. Locked while the file is replaced.
+    pub stored_origin: tokio::sync::Mutex<Option<Origin>>,
     /// The last peer that announced a newer map or catalog.
     pub newer_peer: watch::Sender<(String, Versions)>,
     pub relay: Relay,
@@ -67,9 +69,10 @@ impl Node {
             detector: Detector::default(),
             speed: SpeedMonitor::default(),
             get_index_bytes: OnceLock::new(),
+            stored_replicas: OnceLock::new(),
             timekeeper: Timekeeper::default(),
             voter: VoterSlot::default(),
-            identity_file: tokio::sync::Mutex::default(),
+            stored_origin: tokio::sync::Mutex::default(),
             newer_peer: watch::Sender::default(),
             relay: Relay::default(),
             map_fetches: Coalescer::default(),
@@ -154,6 +157,13 @@ impl Node {
                 PeerRequest::Bootstrap(server) => encode_reply(&Voter::bootstrap_service(self, server).await?),
                 PeerRequest::Load(request) => speed::handle_load_request(self, request).await?,
                 PeerRequest::Survey => encode_reply(&describe_server(self)),
+                PeerRequest::DescribeStoredState => encode_reply(&describe_stored_state(self)?),
+                PeerRequest::ForceStart => {
+                    encode_reply(&self.voter.get_voter().map_or((), |voter| voter.force_start()))
+                }
+                PeerRequest::GetStoredMembers(_) => {
+                    return Err(Error::ConditionFailed(format!("server {} is converted", self.get_address())));
+                }
                 PeerRequest::Recover(plan) => encode_reply(&Voter::recover_service(self, *plan).await?),
                 PeerRequest::Join { leader_log } => encode_reply(&Voter::join_service(self, leader_log).await?),
                 PeerRequest::Voter(id, request) => {

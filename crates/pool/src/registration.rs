@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_protocol::timeouts::HEALTHY_DISK_STALL_MAX;
 use epochstore_protocol::{Error, PoolMap, Result, ServerId, ServerInstance, ServerState};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::sleep;
 
 use crate::PoolNodeOptions;
@@ -14,13 +14,14 @@ use crate::files::{encode_file, read_records};
 use crate::leader_call::call_leader;
 use crate::message::{LeaderRequest, Registration};
 use crate::node::Node;
+use crate::state::StoredCatalog;
 use crate::timekeeping::start_clock;
-use crate::view::{MapStamp, Publication};
+use crate::view::{MapStamp, Origin, Publication};
 
 const IDENTITY_FILE_NAME: &str = "identity";
 /// The delay between attempts to register at a pool that does not list this server, or to be readmitted.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A new map is stored after a random delay in this range, so that the writes do not compete with a failover.
+/// A new map or catalog is stored after a random delay in this range, so that the writes do not compete with a failover.
 const STORE_DELAY: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 
 /// The contents of the identity file.
@@ -30,12 +31,31 @@ struct Identity {
     map: Arc<PoolMap>,
     stamp: MapStamp,
     directory_id: u64,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    catalog: (StoredCatalog, Origin),
 }
 
-/// Returns the stored map, after checking that the directory belongs to this server. A file that is damaged, or
+/// A file of disk format 4 ends before the field.
+fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
+/// Returns the identity file for any directory id, or `None` if the map does not list `address`.
+fn prepare_identity(publication: Publication, address: &str) -> Option<impl Fn(u64) -> Vec<u8> + use<>> {
+    let Publication { map, stamp, catalog, origin } = publication;
+    let (map, catalog) = (map?, (StoredCatalog::from(catalog), origin));
+    let server = map.find_server(address)?.0;
+    Some(move |directory_id| {
+        encode_file(&Identity { server, map: map.clone(), stamp, directory_id, catalog: catalog.clone() })
+    })
+}
+
+/// Returns the stored map and catalog, after checking that the directory belongs to this server. A file that is damaged, or
 /// that was misplaced from another server of the pool, counts as absent.
 pub(crate) fn load_publication(options: &PoolNodeOptions) -> Result<Publication> {
-    let Some(Identity { server, map, stamp, directory_id }) =
+    let Some(Identity { server, map, stamp, directory_id, catalog: (catalog, origin) }) =
         read_records(&options.directory.join(IDENTITY_FILE_NAME))?.pop()
     else {
         return Ok(Publication::default());
@@ -56,7 +76,7 @@ pub(crate) fn load_publication(options: &PoolNodeOptions) -> Result<Publication>
             expected.0
         )));
     }
-    Ok(Publication { map: Some(map), stamp, ..Publication::default() })
+    Ok(Publication { map: Some(map), stamp, catalog: catalog.into(), origin })
 }
 
 pub(crate) async fn maintain_registration(node: Arc<Node>) -> Result<()> {
@@ -65,18 +85,19 @@ pub(crate) async fn maintain_registration(node: Arc<Node>) -> Result<()> {
     start_clock(&node).await;
     // A directory has its identity before it has data.
     if is_first_start {
-        store_identity(&node, instance.server).await?;
+        store_identity(&node).await?;
     }
     node.view.set_instance(instance);
     tracing::info!(server = %instance.server, incarnation = %instance.incarnation, "registered");
-    tokio::try_join!(store_maps(&node, instance.server, is_first_start), follow_own_entry(&node, instance)).map(drop)
+    tokio::try_join!(store_publications(&node), follow_own_entry(&node, instance)).map(drop)
 }
 
 async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
     let process_token = rand::random();
     let mut last_error = None;
     loop {
-        let Publication { map, stamp, .. } = node.view.get_state().publication.clone();
+        let publication = node.view.get_state().publication.clone();
+        let (known_versions, Publication { map, stamp, .. }) = (publication.get_branched_versions(), publication);
         let entry = map.as_ref().and_then(|map| map.find_server(node.get_address()));
         let version = map.as_ref().map(|map| map.version);
         // The data directories tie the server to their pool even if it has no stored map.
@@ -86,6 +107,7 @@ async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
         };
         let registration = Registration {
             address: node.get_address().into(),
+            known_versions,
             previous: entry.map(|(_, entry)| entry.incarnation).unwrap_or_default(),
             process_token,
             known_map,
@@ -105,37 +127,57 @@ async fn register_process(node: &Arc<Node>) -> Result<ServerInstance> {
     }
 }
 
-pub(crate) async fn store_identity(node: &Node, server: ServerId) -> Result<()> {
-    let _exclusive = node.identity_file.lock().await;
-    let Publication { map: Some(map), stamp, .. } = node.view.get_state().publication.clone() else { return Ok(()) };
-    let encode_identity = |directory_id| encode_file(&Identity { server, map: map.clone(), stamp, directory_id });
-    node.directory.replace_file(IDENTITY_FILE_NAME, encode_identity).await
+pub(crate) async fn store_identity(node: &Node) -> Result<()> {
+    node.stored_origin.lock().await.take();
+    store_changes(node).await
+}
+
+/// Returns once the identity file has the view's map and the lasting changes of its catalog.
+pub(crate) async fn store_changes(node: &Node) -> Result<()> {
+    let mut stored_origin = node.stored_origin.lock().await;
+    let publication = node.view.get_state().publication.clone();
+    let origin = Some(publication.origin);
+    if origin != *stored_origin
+        && let Some(encode_identity) = prepare_identity(publication, node.get_address())
+    {
+        node.directory.replace_file(IDENTITY_FILE_NAME, encode_identity).await?;
+        *stored_origin = origin;
+    }
+    Ok(())
 }
 
 /// The identity precedes the voter's log in `path`, so a start never prefers the old directory to a newer log.
 pub(crate) async fn move_files(node: &Node, path: &Path, directory_id: u64) -> Result<()> {
-    let Publication { map, stamp, .. } = node.view.get_state().publication.clone();
-    let identity = map.and_then(|map| {
-        let server = map.find_server(node.get_address())?.0;
-        Some((IDENTITY_FILE_NAME, encode_file(&Identity { server, map, stamp, directory_id })))
-    });
-    node.directory.move_files(path, directory_id, identity.into_iter().collect()).await
-}
-
-async fn store_maps(node: &Node, server: ServerId, is_current_map_stored: bool) -> Result<()> {
-    let mut maps = node.view.watch_map();
-    if !is_current_map_stored {
-        maps.mark_changed();
-    }
-    while maps.changed().await.is_ok() {
-        sleep(rand::random_range(STORE_DELAY)).await;
-        maps.mark_unchanged();
-        // The previous file stays valid, and a full disk must not stop a server from serving reads.
-        if let Err(error) = store_identity(node, server).await {
-            tracing::warn!(%error, "cannot store the pool map");
-        }
+    let publication = node.view.get_state().publication.clone();
+    let origin = publication.origin;
+    let identity = prepare_identity(publication, node.get_address());
+    let files = Vec::from_iter(identity.map(|encode_identity| (IDENTITY_FILE_NAME, encode_identity(directory_id))));
+    node.directory.move_files(path, directory_id, files).await?;
+    // The old directory may have received a newer map meanwhile. The files have moved even if this store fails.
+    let is_outdated = node.view.get_state().publication.origin != origin;
+    if is_outdated && let Err(error) = store_identity(node).await {
+        tracing::warn!(%error, "cannot store the pool map");
     }
     Ok(())
+}
+
+async fn store_publications(node: &Node) -> Result<()> {
+    let mut has_failed = false;
+    loop {
+        sleep(rand::random_range(STORE_DELAY)).await;
+        let origin = node.view.get_state().publication.origin;
+        match store_changes(node).await {
+            Ok(()) => {
+                has_failed = false;
+                node.view.wait_for_state(|state| (state.publication.origin != origin).then_some(())).await;
+            }
+            // The previous file stays valid, and a full disk must not stop a server from serving reads.
+            Err(error) if !std::mem::replace(&mut has_failed, true) => {
+                tracing::warn!(%error, "cannot store the pool map");
+            }
+            Err(_) => {}
+        }
+    }
 }
 
 /// Asks for readmission while this server is `Down`, and fails once another process has registered in its place.

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Claims, CredentialId, Error, PARITY_FRAGMENT_COUNT, Request, Response, Result, ServerState, decode,
-    get_version_text,
+    Claims, CredentialId, Error, MapVersion, PARITY_FRAGMENT_COUNT, PoolMap, Request, Response, Result, ServerState,
+    decode, get_version_text,
 };
 use epochstore_transport::{Connector, Credential, Responder, Service, bind_listener, serve};
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
 
 use crate::PoolNodeOptions;
 use crate::message::{PeerRequest, call_peer, encode_reply};
@@ -41,38 +42,70 @@ pub async fn wait_for_pool_upgrade(directories: &[PoolNodeOptions], has_data: bo
         }
     }
     let newest = stored_maps.into_iter().max_by_key(|(_, map)| map.as_ref().map(|map| map.version));
-    let (options, addresses, membership) = match newest {
+    let (options, members) = match newest {
         Some((options, Some(map))) => {
-            let entries =
-                map.servers.iter().filter(|entry| entry.has_started() && entry.state != ServerState::Excluded);
-            let membership = read_membership(&options.directory).ok().flatten();
-            (options, entries.map(|entry| entry.address.clone()).collect(), membership)
+            (options, StoredMembers { map: Some(map), membership: read_membership(&options.directory).ok().flatten() })
         }
-        Some((options, None)) if has_data => (options, options.seeds.clone(), None),
+        Some((options, None)) if has_data => (options, StoredMembers::default()),
         // The server has never joined a pool, and `Format` may be waiting for it.
         _ => return Ok(()),
     };
-    let service = Arc::new(WaitingService { address: options.advertised_address.clone() });
+    let service = Arc::new(WaitingService { address: options.advertised_address.clone(), members: members.clone() });
     let listener = bind_listener(options.bind_address)?;
     tracing::warn!("{}", service.describe_state());
     tokio::select! {
         () = serve(listener, options.credential.clone(), service) => unreachable!("a listener serves until it is dropped"),
-        () = poll_servers(&options.credential, &addresses, membership.as_ref()) => Ok(()),
+        () = poll_servers(options, members) => Ok(()),
     }
 }
 
-async fn poll_servers(credential: &Credential, addresses: &[String], membership: Option<&Membership>) {
-    let probe_count = if membership.is_some() { addresses.len() } else { SAMPLE_SERVER_COUNT };
+/// The servers and the voters of the pool. A server that was down has stored old ones.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct StoredMembers {
+    map: Option<Arc<PoolMap>>,
+    membership: Option<Membership>,
+}
+
+impl StoredMembers {
+    fn get_map_version(&self) -> MapVersion {
+        self.map.as_ref().map(|map| map.version).unwrap_or_default()
+    }
+
+    fn list_addresses(&self) -> Option<Vec<String>> {
+        let entries = self.map.as_ref()?.servers.iter();
+        let entries = entries.filter(|entry| entry.has_started() && entry.state != ServerState::Excluded);
+        Some(entries.map(|entry| entry.address.clone()).collect())
+    }
+
+    fn adopt_newer_parts(&mut self, other: Self) {
+        if other.get_map_version() > self.get_map_version() {
+            self.map = other.map;
+        }
+        if other.membership.as_ref().map(Membership::log_id) > self.membership.as_ref().map(Membership::log_id) {
+            self.membership = other.membership;
+        }
+    }
+}
+
+async fn poll_servers(options: &PoolNodeOptions, mut members: StoredMembers) {
+    let (credential, is_voter) = (&options.credential, members.membership.is_some());
     let mut is_mismatch_logged = false;
     loop {
+        let addresses = members.list_addresses().unwrap_or_else(|| options.seeds.clone());
+        let probe_count = if is_voter { addresses.len() } else { SAMPLE_SERVER_COUNT };
+        let version = members.get_map_version();
         let sample = Vec::from_iter(addresses.choose_multiple(&mut rand::rng(), probe_count));
-        let probes = stream::iter(sample).map(async |address| (address, probe_server(credential, address).await));
+        let probes =
+            stream::iter(sample).map(async |address| (address, probe_server(credential, address, version).await));
         let mut probes = probes.buffer_unordered(CONCURRENT_PROBE_COUNT_MAX);
         let mut counts = ReleaseCounts::default();
         while let Some((address, result)) = probes.next().await {
             match result {
                 Ok(UpgradeState::Converted) => return,
-                Ok(UpgradeState::Waiting) => drop(counts.waiting_addresses.insert(address)),
+                Ok(UpgradeState::Waiting(other)) => {
+                    counts.waiting_addresses.insert(address);
+                    members.adopt_newer_parts(other);
+                }
                 Ok(UpgradeState::Empty) => counts.empty_count += 1,
                 Err(error @ Error::VersionMismatch(_)) => {
                     counts.mismatch_count += 1;
@@ -83,7 +116,11 @@ async fn poll_servers(credential: &Credential, addresses: &[String], membership:
                 Err(_) => {}
             }
         }
-        if membership.is_some_and(|membership| counts.permits_conversion(addresses.len(), membership)) {
+        let permits_conversion = |membership| counts.permits_conversion(addresses.len(), membership);
+        if is_voter
+            && members.get_map_version() == version
+            && members.membership.as_ref().is_some_and(permits_conversion)
+        {
             return;
         }
         tokio::time::sleep(if counts.mismatch_count == 0 { ROUND_INTERVAL } else { MISMATCH_ROUND_INTERVAL }).await;
@@ -92,21 +129,24 @@ async fn poll_servers(credential: &Credential, addresses: &[String], membership:
 
 /// The state of a server that runs this release.
 enum UpgradeState {
-    Waiting,
+    Waiting(StoredMembers),
     Converted,
     /// Its disk has no pool, and so no vote.
     Empty,
 }
 
 /// Fails unless the server at `address` runs this release.
-async fn probe_server(credential: &Credential, address: &str) -> Result<UpgradeState> {
+async fn probe_server(credential: &Credential, address: &str, known_version: MapVersion) -> Result<UpgradeState> {
     let connector = Connector::new(credential.clone());
     call_peer::<()>(&connector, address, &PeerRequest::Ping, PROBE_TIMEOUT).await?;
     let request = PeerRequest::Inspect { address: address.to_owned() };
     match call_peer(&connector, address, &request, PROBE_TIMEOUT).await {
         Ok(true) => Ok(UpgradeState::Converted),
         Ok(false) => Ok(UpgradeState::Empty),
-        Err(Error::Unavailable(_)) => Ok(UpgradeState::Waiting),
+        Err(Error::Unavailable(_)) => {
+            let request = PeerRequest::GetStoredMembers(known_version);
+            call_peer(&connector, address, &request, PROBE_TIMEOUT).await.map(UpgradeState::Waiting)
+        }
         Err(error) => Err(error),
     }
 }
@@ -132,6 +172,7 @@ impl ReleaseCounts<'_> {
 
 struct WaitingService {
     address: String,
+    members: StoredMembers,
 }
 
 impl WaitingService {
@@ -148,9 +189,16 @@ impl WaitingService {
 impl Service for WaitingService {
     /// `Inspect` must be refused: the answer false would let `Format` create a second pool.
     async fn handle_request(&self, _: &Claims, request: Request, _: &[u8], responder: Responder) {
-        responder.send(match request {
-            Request::PoolPeer(message) if matches!(decode(&message), Ok(PeerRequest::Ping)) => {
-                Ok(Response::PoolPeer(encode_reply(&())))
+        let message = match request {
+            Request::PoolPeer(message) => decode(&message).ok(),
+            _ => None,
+        };
+        responder.send(match message {
+            Some(PeerRequest::Ping) => Ok(Response::PoolPeer(encode_reply(&()))),
+            Some(PeerRequest::GetStoredMembers(known_version)) => {
+                let mut members = self.members.clone();
+                members.map.take_if(|map| map.version <= known_version);
+                Ok(Response::PoolPeer(encode_reply(&members)))
             }
             _ => Err(Error::Unavailable(self.describe_state())),
         });

@@ -12,8 +12,8 @@ use epochstore_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::raft::VoterId;
-use crate::state::{CatalogDelta, RecordEdit, VersionedCatalog};
+use crate::raft::{LogId, VoterId};
+use crate::state::{BranchId, CatalogDelta, History, RecordEdit, VersionedCatalog};
 
 /// The versions that a server has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,11 +62,28 @@ impl LeaderHint {
     }
 }
 
+/// The committed log entries that a map and a catalog prove. A log that ends below one of them has lost it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub map_branch: BranchId,
+    pub map_entry: Option<LogId>,
+    /// The last entry that has changed more of the catalog than leases, horizons and usages.
+    pub catalog_entry: Option<LogId>,
+}
+
+impl Origin {
+    pub fn get_last_entry(&self) -> Option<LogId> {
+        self.map_entry.max(self.catalog_entry)
+    }
+}
+
 /// What the receiver lacks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Update {
     map: Option<(MapDelta, MapStamp)>,
     catalog: Option<CatalogUpdate>,
+    /// Present unless the update is empty. The history begins at the branches of the receiver's versions.
+    source: Option<Box<(Origin, History)>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,14 +93,12 @@ enum CatalogUpdate {
     Edits(Vec<Arc<RecordEdit>>),
 }
 
-impl Update {
-    /// Returns the catalog of an update from version 0. That has no edits, since version 1 has no record to edit.
-    pub fn into_whole_catalog(self) -> Option<CatalogDelta> {
-        match self.catalog? {
-            CatalogUpdate::Delta(delta, _) => Some(*delta),
-            CatalogUpdate::Edits(_) => None,
-        }
-    }
+/// A server's versions, with the branches that issued them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct BranchedVersions {
+    pub versions: Versions,
+    pub map_branch: BranchId,
+    pub catalog_branch: BranchId,
 }
 
 /// A map and a catalog, from which updates are computed.
@@ -92,56 +107,103 @@ pub(crate) struct Publication {
     pub map: Option<Arc<PoolMap>>,
     pub stamp: MapStamp,
     pub catalog: VersionedCatalog,
+    pub origin: Origin,
 }
 
 impl Publication {
+    /// Returns the contents of an update from version 0.
+    pub fn from_update(update: Update) -> Result<Self> {
+        let mut publication = Self::default();
+        publication.apply_update(update).map(|_| publication)
+    }
+
     pub fn get_versions(&self) -> Versions {
         let map = self.map.as_ref().map_or(MapVersion::default(), |map| map.version);
         Versions { map, catalog: self.catalog.get_catalog().version }
     }
 
+    pub fn get_branched_versions(&self) -> BranchedVersions {
+        let catalog_branch = self.get_history().get_last_branch().id;
+        BranchedVersions { versions: self.get_versions(), map_branch: self.origin.map_branch, catalog_branch }
+    }
+
+    pub fn get_history(&self) -> &History {
+        self.catalog.get_history()
+    }
+
+    /// Returns whether this publication equals or continues one with the versions `known`.
+    pub fn descends_from(&self, known: BranchedVersions) -> bool {
+        !known.versions.has_newer_part(self.get_versions())
+            && self.get_history().contains_map(known.versions.map, known.map_branch)
+            && self.get_history().contains_catalog(known.versions.catalog, known.catalog_branch)
+    }
+
     pub fn compute_update(&self, known: Versions) -> Update {
+        if !self.get_versions().has_newer_part(known) {
+            return Update::default();
+        }
         let map = self.map.as_ref().filter(|map| map.version > known.map);
         let catalog = match self.catalog.list_edits(known.catalog) {
             Some(edits) => Some(CatalogUpdate::Edits(edits)),
             None => (self.catalog.compute_delta(known.catalog))
                 .map(|delta| CatalogUpdate::Delta(delta.into(), self.catalog.get_catalog().quotas.clone())),
         };
-        Update { map: map.map(|map| (map.compute_delta(known.map), self.stamp)), catalog }
+        let history = self.get_history().copy_suffix(map.map_or(MapVersion(u64::MAX), |_| known.map), known.catalog);
+        let source = Some(Box::new((self.origin, history)));
+        Update { map: map.map(|map| (map.compute_delta(known.map), self.stamp)), catalog, source }
     }
 
     /// Returns whether anything changed. Skips the parts that are older or that start after this version.
     fn apply_update(&mut self, update: Update) -> Result<bool> {
-        let version = self.get_versions().map;
-        let mut is_changed = false;
-        if let Some((delta, stamp)) = update.map.filter(|(delta, _)| delta.base_version <= version) {
+        let Some((origin, history)) = update.source.map(|source| *source) else { return Ok(false) };
+        let BranchedVersions { versions, map_branch, catalog_branch } = self.get_branched_versions();
+        let mut new_map = None;
+        if let Some((delta, stamp)) = update.map.filter(|(delta, _)| delta.base_version <= versions.map) {
             let current = self.map.clone().unwrap_or_else(|| Arc::new(PoolMap::new(delta.parameters)));
             let is_same_lineage = self.map.is_none() || stamp.lineage == self.stamp.lineage;
             let map = current.apply_delta(&delta)?;
-            if !is_same_lineage || map.as_ref().is_some_and(|map| compute_map_digest(map) != stamp.digest) {
+            let is_diverged =
+                |map| compute_map_digest(map) != stamp.digest || !history.contains_map(versions.map, map_branch);
+            if !is_same_lineage || map.as_ref().is_some_and(is_diverged) {
                 return Err(Error::Corrupt(format!(
-                    "map_version={} does not descend from this server's map_version={version}",
-                    delta.version
+                    "map_version={} does not descend from this server's map_version={}",
+                    delta.version, versions.map
                 )));
             }
-            if let Some(map) = map {
-                (self.map, self.stamp, is_changed) = (Some(Arc::new(map)), stamp, true);
-            }
+            new_map = map.map(|map| (map, stamp));
+        }
+        let new_version = match &update.catalog {
+            Some(CatalogUpdate::Delta(delta, _)) => Some(delta.version),
+            Some(CatalogUpdate::Edits(edits)) => edits.last().map(|edit| edit.version),
+            None => None,
+        };
+        if let Some(version) = new_version.filter(|&version| version > versions.catalog)
+            && !history.contains_catalog(versions.catalog, catalog_branch)
+        {
+            return Err(Error::Corrupt(format!(
+                "catalog_version={version} does not descend from this server's catalog_version={}",
+                versions.catalog
+            )));
+        }
+        if let Some((map, stamp)) = new_map {
+            (self.map, self.stamp) = (Some(Arc::new(map)), stamp);
+            self.origin = Origin { catalog_entry: self.origin.catalog_entry, ..origin };
         }
         match update.catalog {
             Some(CatalogUpdate::Delta(delta, quotas)) => {
                 let is_applied = self.catalog.apply_delta(*delta);
-                is_changed |= is_applied;
                 if is_applied {
                     self.catalog.replace_quotas(quotas);
+                    self.catalog.extend_history(history);
                 }
             }
-            Some(CatalogUpdate::Edits(edits)) => {
-                edits.iter().for_each(|edit| is_changed |= self.catalog.apply_edit(edit))
-            }
+            Some(CatalogUpdate::Edits(edits)) => edits.iter().for_each(|edit| _ = self.catalog.apply_edit(edit)),
             None => {}
         }
-        Ok(is_changed)
+        if self.get_versions().catalog != versions.catalog {
+            self.origin.catalog_entry = origin.catalog_entry;
+        }
+        Ok(self.get_versions() != versions)
     }
 }
 
@@ -300,7 +362,7 @@ mod tests {
             servers: changed_versions.map(make_entry).to_vec(),
         };
         let stamp = MapStamp { lineage, log_index: 0, digest: compute_map_digest(&map) };
-        Publication { map: Some(Arc::new(map)), stamp, catalog: VersionedCatalog::default() }
+        Publication { map: Some(Arc::new(map)), stamp, ..Publication::default() }
     }
 
     #[test]

@@ -43,7 +43,7 @@ define_id!(
     GroupId(u16), "{}"
 );
 define_id!(
-    /// Assigned by the pool service in ascending order from 1. Never reused.
+    /// Assigned by the pool service in ascending order, with gaps of random length. Never reused.
     ContainerId(u32), "{}"
 );
 define_id!(

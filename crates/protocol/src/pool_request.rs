@@ -38,6 +38,30 @@ pub struct ConfigurationSwap {
     pub configuration: GroupConfiguration,
 }
 
+/// How many records a group has committed. A failover refuses a shorter log, which can only come from an old disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPositionReport {
+    /// The group.
+    pub group: GroupId,
+    /// The configuration of the leader that reports.
+    pub configuration: ConfigurationId,
+    /// The count of committed records.
+    pub log_position: u64,
+}
+
+/// What a stored index replica proves about the pool service's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    /// The group.
+    pub group: GroupId,
+    /// The replica's newest configuration.
+    pub configuration: GroupConfiguration,
+    /// The count of its records.
+    pub log_position: u64,
+    /// The highest container id in its index.
+    pub last_container: ContainerId,
+}
+
 /// A linearizable operation of the pool service. Each can be retried: a repeated `token` returns the first result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PoolRequest {
@@ -177,6 +201,8 @@ pub enum PoolRequest {
     Recover {
         /// The addresses of servers that will never return with their state. All others must answer.
         lost_servers: Vec<String>,
+        /// Makes the pool service and the groups continue although they may lack acknowledged changes.
+        is_loss_accepted: bool,
     },
     /// Answered by `Ticket`. Servers merge concurrent requests along a tree, so those may get the same one.
     DrawTicket,
@@ -223,6 +249,12 @@ pub enum PoolRequest {
     },
     /// Answered by `UsageRecorded`. Reports that are out of date are ignored.
     ReportUsage(Vec<UsageReport>),
+    /// Answered by `LogPositionsRecorded`. Reports of a configuration that is not the recorded one are ignored.
+    ReportLogPositions(Vec<LogPositionReport>),
+    /// Answered by `LogPositions`.
+    GetLogPositions(Vec<GroupId>),
+    /// Makes the receiving server fetch the current catalog, and store it durably. Answered by `Done`.
+    StoreCatalog,
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.
@@ -283,4 +315,8 @@ pub enum PoolReply {
     ClientIndex(u32),
     /// The reports of the request.
     UsageRecorded(Vec<UsageReport>),
+    /// The reports of the request.
+    LogPositionsRecorded(Vec<LogPositionReport>),
+    /// The highest reported log position of each group, or 0, in request order.
+    LogPositions(Vec<(GroupId, u64)>),
 }

@@ -109,7 +109,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
     // The node registers as soon as it starts, and groups then wait for this server.
     let decode_replicas =
         |replicas: Vec<_>| replicas.into_iter().map(|replica| DecodedReplica::new(&replica)).collect();
-    let replicas = replicas.into_iter().map(decode_replicas).collect();
+    let replicas: Vec<Vec<_>> = replicas.into_iter().map(decode_replicas).collect();
     let describe_error = |error| Error::Io(format!("cannot set up signals or sockets: {error}"));
     let mut terminate = signal(SignalKind::terminate()).map_err(describe_error)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(describe_error)?;
@@ -127,6 +127,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         .map_err(attribute_error)?;
     // Closing a target would wait for its device, so from here on they stay open until the process exits.
     std::mem::forget(devices.clone());
+    node.report_stored_replicas(replicas.iter().flatten().filter_map(DecodedReplica::summarize_log).collect());
     let service = Arc::new(ServerService::new(node.clone(), key.credential.clone(), config.get_advertised_address()));
     tokio::spawn(serve(listener, key.credential.clone(), service.clone()));
     tokio::spawn(serve_metrics(metrics_listener, service.clone()));

@@ -62,13 +62,16 @@ pub enum Command {
     Reintegrate(ServerSelection),
     /// Verify everything that the servers store, and repair what is corrupt
     Scrub,
-    /// Restart the pool service from a surviving voter, after three or four voters have lost their state for good
+    /// Restart a pool after most voters, or most index replicas of a group, have lost state for good
     ///
-    /// It needs --pool server-key.toml. Changes that only the lost voters recorded are undone; see docs/operations.md.
+    /// It needs --pool server-key.toml. It is refused if a server shows that changes would be lost; see docs/operations.md.
     Recover {
         /// Servers that will never return with their data. All others must be running
         #[arg(long = "lost", value_name = "HOST[:PORT]", value_delimiter = ',')]
         lost_servers: Vec<ServerSpecification>,
+        /// Continue with the state that the running servers have, and give up the acknowledged changes that it lacks
+        #[arg(long = "accept-loss")]
+        is_loss_accepted: bool,
     },
 }
 
@@ -111,7 +114,9 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
             let (pool, servers) = resolve_servers(context, selection).await?;
             Ok(pool.reintegrate_servers(servers).await?)
         }
-        Command::Recover { lost_servers } => recover_service(context, &lost_servers).await,
+        Command::Recover { lost_servers, is_loss_accepted } => {
+            recover_service(context, &lost_servers, is_loss_accepted).await
+        }
         Command::Scrub => scrub_pool(&context.connect_pool().await?).await,
     }
 }
@@ -174,10 +179,22 @@ async fn format_pool(context: &Context, list_path: &Path, group_count: Option<u1
     print_line(format!("pool {} serves with {server_count} servers and {} groups", status.pool_id, status.group_count))
 }
 
-async fn recover_service(context: &Context, lost_servers: &[ServerSpecification]) -> Result<()> {
+async fn recover_service(
+    context: &Context,
+    lost_servers: &[ServerSpecification],
+    is_loss_accepted: bool,
+) -> Result<()> {
     let pool_file = context.load_pool_file()?;
-    context.confirm_action("Replace the pool service, and undo any change that only its lost voters recorded")?;
-    Pool::recover_service(&pool_file, lost_servers.iter().map(ServerSpecification::get_address).collect()).await?;
+    let lost_addresses = lost_servers.iter().map(ServerSpecification::get_address).collect();
+    if is_loss_accepted {
+        context.confirm_action(
+            "Give up the writes, checkpoints, containers and revocations that the running servers lack",
+        )?;
+        Pool::recover_with_loss(&pool_file, lost_addresses).await?;
+    } else {
+        context.confirm_action("Replace the pool service, and undo any change that only its lost voters recorded")?;
+        Pool::recover_service(&pool_file, lost_addresses).await?;
+    }
     print_line(
         "the pool service continues from the longest surviving log; `epochstore wait` returns once the pool serves",
     )

@@ -37,9 +37,15 @@ fn start_servers(cluster: &TemporaryCluster) {
 /// Repeats `pool recover` while servers start, until its output contains `expected`.
 #[track_caller]
 fn run_recovery(cluster: &TemporaryCluster, lost_servers: &[usize], expected: &str) {
+    let options = lost_servers.iter().map(|&index| format!("--lost={}", cluster.get_address(index).unwrap()));
+    run_recovery_with_options(cluster, options, expected);
+}
+
+#[track_caller]
+fn run_recovery_with_options(cluster: &TemporaryCluster, options: impl IntoIterator<Item = String>, expected: &str) {
     let mut command = Command::new(BINARY);
     command.args(["pool", "recover", "--pool"]).arg(cluster.get_directory().join(SERVER_KEY_FILE_NAME));
-    command.args(lost_servers.iter().map(|&index| format!("--lost={}", cluster.get_address(index).unwrap())));
+    command.args(options);
     let deadline = Instant::now() + TIMEOUT;
     loop {
         let output = command.output().unwrap();
@@ -110,4 +116,34 @@ async fn voters_that_were_declared_lost_return_as_ordinary_servers() {
     let has_log = |index: &usize| get_pool_directory(&cluster, *index).join("raft-log").exists();
     let is_settled = |_: &_| (0..SERVER_COUNT).filter(has_log).count() == voters.len();
     crate::common::poll_status(&pool, Duration::from_millis(100), TIMEOUT, is_settled).await;
+}
+
+async fn write_array(cluster: &TemporaryCluster, seed: u64) {
+    let pool = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    let container = pool.open_or_create_container("storm", Default::default()).await.unwrap();
+    let array = container.open_or_create_byte_array("data").await.unwrap();
+    array.write_bytes(0, generate_bytes(seed, DATA_BYTES)).await.unwrap();
+}
+
+async fn verify_array(cluster: &TemporaryCluster, seed: u64) {
+    let pool = Pool::connect(&cluster.get_pool_path()).await.unwrap();
+    pool.wait_until_all_up(TIMEOUT).await.unwrap();
+    let array = pool.open_container("storm").await.unwrap().open_or_create_byte_array("data").await.unwrap();
+    let mut actual = vec![0; DATA_BYTES];
+    array.read_into(&[(0..DATA_BYTES as u64).into()], &ReadPosition::Latest, &mut actual, &[0]).await.unwrap();
+    assert!(actual == generate_bytes(seed, DATA_BYTES), "the array lacks the bytes of seed={seed}");
+}
+
+#[tokio::test]
+async fn lost_failover_needs_consent_and_is_then_taken_from_the_index_replicas() {
+    let cluster = start_cluster(5);
+    write_array(&cluster, 1).await;
+    cluster.kill_servers([3, 4]).unwrap();
+    write_array(&cluster, 2).await;
+    cluster.stop().unwrap();
+    (0..3).for_each(|index| std::fs::remove_dir_all(get_pool_directory(&cluster, index)).unwrap());
+    (0..5).for_each(|index| cluster.start_server(index).unwrap());
+    run_recovery(&cluster, &[], "failover of group");
+    run_recovery_with_options(&cluster, ["--accept-loss".to_owned()], "continues from");
+    verify_array(&cluster, 2).await;
 }

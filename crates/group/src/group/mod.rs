@@ -147,6 +147,12 @@ impl Group {
         }
     }
 
+    pub fn handle_reported_position(&mut self, position: u64, context: &mut Context) {
+        if let Role::Activating(activation) = &mut self.role {
+            activation.handle_reported_position(LogPosition(position), &mut self.replicas, context);
+        }
+    }
+
     pub fn handle_recorded_usage(&mut self, report: UsageReport) {
         if let Role::Serving(leader) = &mut self.role {
             leader.handle_recorded_usage(report);

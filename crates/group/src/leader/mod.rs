@@ -155,6 +155,10 @@ impl Leader {
         &self.replica.configuration
     }
 
+    pub fn get_committed_position(&self) -> LogPosition {
+        self.replica.state.position
+    }
+
     pub fn get_view(&self) -> LeaderView<'_> {
         let state = &self.replica.state;
         LeaderView {

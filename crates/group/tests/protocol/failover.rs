@@ -304,6 +304,31 @@ fn two_old_disks_do_not_replace_a_recorded_snapshot_until_it_is_deleted() {
 }
 
 #[test]
+fn old_disks_do_not_replace_a_reported_log() {
+    for old_count in [2, 4] {
+        let mut cluster = Cluster::start(1);
+        let replicas = cluster.get_replicas(FIRST);
+        cluster.write(&[FIRST], 1);
+        let old_disks = Vec::from_iter(replicas.iter().map(|server| cluster.get_server(*server).disk.clone()));
+        let version = cluster.write(&[FIRST], 2);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
+        let current_disk = cluster.get_server(replicas[3]).disk.clone();
+        for (server, disk) in replicas[..old_count].iter().zip(old_disks) {
+            cluster.get_server(*server).disk = disk;
+        }
+        cluster.start_servers(&list_servers_except(&cluster, &replicas[old_count..]));
+        cluster.mark_down(&replicas[old_count..]);
+        let error = cluster.read(FIRST, LATEST).unwrap_err().to_string();
+        assert!(error.contains("have old disks") && error.contains("--accept-loss"), "{error}");
+        cluster.crash_server(replicas[3]);
+        cluster.get_server(replicas[3]).disk = current_disk;
+        cluster.start_servers(&replicas[3..]);
+        assert_eq!(cluster.read(FIRST, LATEST), Ok(Some(version)));
+    }
+}
+
+#[test]
 fn a_backup_that_applied_part_of_a_malformed_record_is_installed_again() {
     let mut cluster = Cluster::start(1);
     let version = cluster.write(&[FIRST], 1);

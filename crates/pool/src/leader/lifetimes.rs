@@ -10,14 +10,14 @@ use tokio::time::{sleep, timeout};
 
 use super::Leader;
 use crate::PoolState;
-use crate::raft::{Command, Operation, convert_raft_error};
+use crate::raft::{Command, LogId, Operation, convert_raft_error};
 
 /// The minimum time between two entries that expire pins.
 pub(super) const EXPIRY_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// Expiry times are moved once the pool time and the monotonic clock have diverged by this much.
 const CLOCK_DIVERGENCE_MAX: Duration = Duration::from_millis(250);
 
-/// The clocks at the last `RebaseClock` of this term.
+/// The clocks at the last `BeginBranch` of this term.
 #[derive(Clone, Copy)]
 pub(super) struct ClockBase {
     pool_time: Duration,
@@ -32,11 +32,21 @@ impl ClockBase {
 
 impl Leader {
     pub(super) async fn commit_operation(&self, operation: Operation) -> Result<PoolReply> {
+        let has_lasting_effect = operation.has_lasting_effect();
+        let (log_id, reply) = self.commit_on_quorum(operation).await?;
+        if has_lasting_effect {
+            self.wait_for_replication(log_id).await?;
+        }
+        Ok(reply)
+    }
+
+    pub(super) async fn commit_on_quorum(&self, operation: Operation) -> Result<(LogId, PoolReply)> {
         self.commit_command(Command { time: self.get_rebased_time().await?, operation }).await
     }
 
-    async fn commit_command(&self, command: Command) -> Result<PoolReply> {
-        self.raft.client_write(command).await.map_err(convert_raft_error)?.data
+    async fn commit_command(&self, command: Command) -> Result<(LogId, PoolReply)> {
+        let response = self.raft.client_write(command).await.map_err(convert_raft_error)?;
+        Ok((response.log_id, response.data?))
     }
 
     /// Returns the pool time, once the stored expiry times refer to it.
@@ -51,7 +61,8 @@ impl Leader {
                 let time = time.min(now.pool_time.max(old.pool_time));
                 self.commit_command(Command { time, operation: Operation::ExpirePins }).await?;
             }
-            self.commit_command(Command { time: now.pool_time, operation: Operation::RebaseClock }).await?;
+            self.commit_command(Command { time: now.pool_time, operation: Operation::BeginBranch(self.branch) })
+                .await?;
             *base = Some(now);
         }
         Ok(now.pool_time)

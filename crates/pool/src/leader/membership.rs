@@ -37,16 +37,19 @@ pub(crate) type QueuedChange = (MembershipChange, oneshot::Sender<Result<()>>);
 
 impl Leader {
     pub(super) async fn register_server(&self, registration: Registration) -> Result<Option<ServerInstance>> {
-        let Registration { address, previous, process_token, known_map } = registration;
+        let Registration { address, previous, process_token, known_map, known_versions } = registration;
         self.wait_for_all_voters().await?;
         let map = self.read_latest_map().await?;
-        if let Some((version, stamp)) = known_map
-            && (version > map.version || stamp.lineage != self.machine.get_stamp().lineage)
+        let issued = self.machine.get_publication();
+        if known_map
+            .is_some_and(|(_, stamp)| stamp.lineage != issued.stamp.lineage || !issued.descends_from(known_versions))
         {
+            let (known, current) = (known_versions.versions, issued.get_versions());
             return Err(Error::Corrupt(format!(
-                "server {address} has map_version={version}, which the pool service at map_version={} has not issued; \
-                 either the pool was formatted again, or most voters have lost state",
-                map.version
+                "server {address} has map_version={} and catalog_version={}, which the pool service at map_version={} \
+                 and catalog_version={} has not issued; either the pool was formatted again, or most voters have lost \
+                 state: restore their disks, or delete this server's pool/ directory to accept the loss",
+                known.map, known.catalog, current.map, current.catalog
             )));
         }
         let (server, entry) = map.find_server(&address).ok_or_else(|| {

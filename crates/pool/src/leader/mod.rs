@@ -5,6 +5,7 @@ mod horizons;
 mod lifetimes;
 mod membership;
 mod redundancy;
+mod replication;
 mod speed;
 mod voters;
 
@@ -29,7 +30,7 @@ use crate::coalescer::Coalescer;
 use crate::message::{LeaderRequest, encode_reply};
 use crate::node::Node;
 use crate::raft::{Membership, Operation, PeerHealth, Raft, StateMachine, VoterId, convert_raft_error};
-use crate::state::make_unformatted_error;
+use crate::state::{BranchId, UNKNOWN_BRANCH, make_unformatted_error};
 use crate::timekeeping::start_clock;
 use crate::view::LeaderHint;
 use crate::{Caller, PoolState};
@@ -40,6 +41,7 @@ const QUEUED_CHANGE_COUNT_MAX: usize = 4096;
 pub(crate) struct Leader {
     /// The term and this voter.
     leadership: (u64, VoterId),
+    branch: BranchId,
     raft: Raft,
     machine: StateMachine,
     health: Arc<PeerHealth>,
@@ -71,6 +73,7 @@ impl Leader {
         let (changes, receiver) = mpsc::channel(QUEUED_CHANGE_COUNT_MAX);
         let leader = Self {
             leadership,
+            branch: rand::random_range(UNKNOWN_BRANCH + 1..=BranchId::MAX),
             raft,
             machine,
             health,
@@ -106,6 +109,7 @@ impl Leader {
             self.commit_changes(node, changes),
             self.announce_to_absent_servers(node),
             self.maintain_voters(node),
+            self.unmark_voters(node),
             expire_pins
         );
     }
@@ -120,6 +124,9 @@ impl Leader {
             LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
             LeaderRequest::Register(registration) => encode_reply(&self.register_server(registration).await?),
             LeaderRequest::Readmit(instance) => encode_reply(&self.readmit_server(node, instance).await?),
+            LeaderRequest::ForgetLogPositions => {
+                encode_reply(&self.commit_operation(Operation::ForgetLogPositions).await.map(drop)?)
+            }
             LeaderRequest::IsMember(id) => {
                 self.confirm_leadership().await?;
                 let metrics = self.raft.server_metrics().borrow_watched().clone();
@@ -153,6 +160,10 @@ impl Leader {
             PoolRequest::GetConfigurations(groups) => {
                 self.read_latest_map().await?;
                 self.machine.read_state(|state| state.get_configurations(groups))
+            }
+            PoolRequest::GetLogPositions(groups) => {
+                self.read_latest_map().await?;
+                Ok(self.machine.read_state(|state| state.get_log_positions(&groups)))
             }
             PoolRequest::ListCredentials => {
                 self.read_latest_map().await?;

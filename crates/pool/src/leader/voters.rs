@@ -88,7 +88,7 @@ impl Leader {
             is_usable && !self.health.is_lost(**id)
         };
         let (mut healthy, mut unhealthy): (Vec<_>, Vec<_>) = membership.nodes().partition(is_healthy);
-        // A slow server stays a voter, because no quorum waits for it, but it passes the leadership on.
+        // A slow server passes the leadership on. It stays a voter only until it has a replacement.
         let fast: Vec<_> = healthy.iter().copied().filter(|(_, host)| !map.is_slow(host.server)).collect();
         let successors = if fast.is_empty() { &healthy } else { &fast };
         if successors.iter().all(|(id, _)| **id != self.leadership.1) && !successors.is_empty() {
@@ -100,7 +100,11 @@ impl Leader {
         let has_failed = |server| attempt_times.contains_key(&server) || map.is_slow(server);
         if healthy.len() >= VOTER_COUNT {
             let is_available = |server| is_eligible(server) && !has_failed(server);
-            let Some(index) = find_surplus_voter(&map, &servers, is_available) else { return Ok(true) };
+            let slow_voter = servers.iter().position(|&server| map.is_slow(server));
+            let slow_voter =
+                slow_voter.filter(|_| choose_voter_host(&map, &servers, is_available, |_| false).is_some());
+            let index = slow_voter.or_else(|| find_surplus_voter(&map, &servers, is_available));
+            let Some(index) = index else { return Ok(true) };
             servers.remove(index);
             unhealthy.push(healthy.remove(index));
             if unhealthy.iter().any(|(id, _)| **id == self.leadership.1) {

@@ -138,6 +138,14 @@ impl LogStore {
         self.image.lock().snapshot.clone()
     }
 
+    /// Returns the snapshot and the entries after it.
+    pub fn copy_contents(&self) -> (Option<Bytes>, Vec<Entry>) {
+        let image = self.image.lock();
+        let (meta, state) = image.snapshot.clone().unzip();
+        let snapshot_end = meta.and_then(|meta| meta.last_log_id);
+        (state, image.entries.values().filter(|entry| Some(entry.log_id) > snapshot_end).cloned().collect())
+    }
+
     pub fn get_last_log_id(&self) -> Option<LogId> {
         let image = self.image.lock();
         image.get_last_entry_id().max(image.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))

@@ -5,14 +5,17 @@
 mod election;
 mod log_file;
 mod log_store;
+mod loss_evidence;
 mod network;
 mod quorum_loss;
 mod recovery;
 mod state_machine;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod voter;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -22,12 +25,14 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use log_file::LOG_FILE_NAME;
 pub(crate) use log_store::read_membership;
+pub(crate) use loss_evidence::describe_stored_state;
 pub(crate) use network::{PeerHealth, VoterRequest};
-pub(crate) use quorum_loss::{RecoveryPlan, describe_server, recover_service};
+pub(crate) use quorum_loss::{RecoveryPlan, recover_service};
 pub(crate) use state_machine::StateMachine;
+pub(crate) use survey::describe_server;
 pub(crate) use voter::{Voter, VoterSlot};
 
-use crate::state::CatalogDelta;
+use crate::state::{BranchId, CatalogDelta, Reconstruction, StoredCatalog};
 use crate::{Caller, MembershipChange};
 
 pub(crate) type VoterId = u64;
@@ -56,10 +61,39 @@ pub(crate) enum Operation {
     ExecuteAs(Caller, PoolRequest),
     /// Each pin keeps at this command's time the lifetime that it had at the previous command's.
     RebaseClock,
-    /// The first entry after a loss of the quorum, with the newest catalog that a server had cached.
+    /// Before disk format 5, the first entry after a loss of the quorum, with the newest catalog that a server had cached.
     Recover(Option<CatalogDelta>),
     /// Excludes any number of servers, on which no group has reported a fragment or a replica.
     ExcludeUnused(Vec<epochstore_protocol::ServerId>),
+    /// Like `RebaseClock`. The first one of a leader begins its branch of the history.
+    BeginBranch(BranchId),
+    /// Records whether the voters on `servers` may lack acknowledged changes.
+    MarkVoters {
+        servers: BTreeSet<ServerId>,
+        is_lagging: bool,
+    },
+    /// The first entry after a loss of the quorum, with a server's catalog if that is newer than the log's.
+    RecoverState(Option<StoredCatalog>, Option<Reconstruction>),
+    /// The operator accepts that groups lose the records that their remaining index replicas lack.
+    ForgetLogPositions,
+}
+
+impl Operation {
+    /// Returns whether its loss would undo an acknowledged change. Other operations are repeated, or their effects expire.
+    pub fn has_lasting_effect(&self) -> bool {
+        match self {
+            Self::ExecuteAs(_, request) => !matches!(
+                request,
+                PoolRequest::BeginSnapshot { .. }
+                    | PoolRequest::HoldLease { .. }
+                    | PoolRequest::ReleaseLease { .. }
+                    | PoolRequest::AdvanceHorizon { .. }
+                    | PoolRequest::ReportUsage(_)
+                    | PoolRequest::ReportLogPositions(_)
+            ),
+            operation => matches!(operation, Self::ExcludeUnused(_)),
+        }
+    }
 }
 
 impl fmt::Display for Command {

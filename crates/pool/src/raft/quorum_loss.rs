@@ -8,31 +8,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PoolMap, Result, ServerEntry, ServerState, VOTER_COUNT};
+use epochstore_protocol::{Error, PoolMap, ReplicaSummary, Result, ServerEntry, ServerState, VOTER_COUNT};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::loss_evidence::{LogSummary, StoredState, find_longest_logs};
 use super::recovery::VoterStatus;
-use super::{Voter, VoterHost, VoterId, is_quorum};
-use crate::message::{PeerRequest, call_peer};
+use super::survey::{SURVEY_COUNT_MAX, Survey};
+use super::{LogId, Voter, VoterHost, VoterId, is_quorum};
+use crate::leader_call::call_leader;
+use crate::message::{LeaderRequest, PeerRequest, call_peer};
 use crate::node::Node;
-use crate::state::CatalogDelta;
-use crate::view::{Update, Versions};
+use crate::state::{Reconstruction, StoredCatalog};
+use crate::view::{Publication, Versions};
 
-/// Upper bound of the connections that are open at once.
-const SURVEY_COUNT_MAX: usize = 128;
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Exceeds the count of elections that the lost voters can have held without the survivors.
 const TERM_STEP: u64 = 1 << 20;
-
-/// What one server knows of the pool service.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Survey {
-    voter: Option<(VoterId, VoterStatus)>,
-    versions: Versions,
-    /// The index of the entry that created the server's map.
-    committed_index: u64,
-}
 
 /// Tells a survivor to become the only voter.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,9 +32,12 @@ pub(crate) struct RecoveryPlan {
     pub(super) survivor: VoterId,
     pub(super) host: VoterHost,
     pub(super) term: u64,
-    /// The newest catalog that any server has cached.
-    pub(super) catalog: Option<CatalogDelta>,
+    /// The newest catalog of any server, unless the survivor's log has it.
+    pub(super) catalog: Option<StoredCatalog>,
+    pub(super) reconstruction: Option<Reconstruction>,
 }
+
+type Surveys = [(VoterHost, Survey)];
 
 /// Returns whether a recovery has replaced the group of `voter`. Voters that were declared lost and return must not
 /// form a quorum of their own.
@@ -51,25 +46,69 @@ pub(super) fn is_superseded(node: &Node, voter: &Voter) -> bool {
     terms.is_some_and(|(leader, vote)| leader.leadership.0.saturating_sub(vote.leader_id.term) > TERM_STEP / 2)
 }
 
-/// Answers `Survey`.
-pub(crate) fn describe_server(node: &Node) -> Survey {
-    let voter = node.voter.get_voter().map(|voter| (voter.id, voter.get_status()));
-    let publication = &node.view.get_state().publication;
-    Survey { voter, versions: publication.get_versions(), committed_index: publication.stamp.log_index }
-}
-
 /// Answers `PoolRequest::Recover`.
-pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String]) -> Result<()> {
+pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], is_loss_accepted: bool) -> Result<()> {
     let map = node.view.get_map();
     let map = map.ok_or_else(|| Error::Unavailable(format!("server {} has no pool map", node.get_address())))?;
-    let surveys = survey_servers(node, &map, lost_servers).await?;
-    let mut plan = plan_recovery(&surveys)?;
-    let newest = surveys.iter().max_by_key(|(_, survey)| survey.versions.catalog);
-    let (source, _) = newest.expect("the plan has a survivor");
-    let request = PeerRequest::GetUpdate(Versions::default());
-    plan.catalog = node.call_server::<Update>(&source.address, request, STEP_TIMEOUT).await?.into_whole_catalog();
-    let address = plan.host.address.clone();
-    node.call_server(&address, PeerRequest::Recover(Box::new(plan)), STEP_TIMEOUT).await
+    let mut surveys = survey_servers(node, &map, lost_servers).await?;
+    let newest_map = fetch_newest(node, &surveys, |survey| (survey.origin.map_entry, survey.versions.map)).await?.map;
+    let newest_map = newest_map.unwrap_or(map.clone());
+    if newest_map.servers.len() > map.servers.len() {
+        surveys = survey_servers(node, &newest_map, lost_servers).await?;
+    }
+    let logs = iter_voters(&surveys).filter_map(|(host, id, status)| Some((status.last_log_id?, id, host, status)));
+    let Some((last_log_id, survivor, host, status)) = logs.max_by_key(|(log_id, id, ..)| (*log_id, *id)) else {
+        return Err(refuse_recovery("no server that answers has a voter's state".into()));
+    };
+    let find_status = |id| iter_voters(&surveys).find(|voter| voter.1 == id).map(|voter| voter.2);
+    let is_log_complete = surveys
+        .iter()
+        .all(|(_, survey)| !has_newer_map(survey, last_log_id) && survey.origin.catalog_entry <= Some(last_log_id));
+    // The log of a running service grows during the survey.
+    if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| is_log_complete || status.is_running)) {
+        return resume_service(node, &surveys, is_loss_accepted).await;
+    }
+    if surveys.len() < VOTER_COUNT {
+        return Err(refuse_recovery(format!("{} servers answer, and it needs {VOTER_COUNT}", surveys.len())));
+    }
+
+    let (mut log, replicas) = fetch_stored_states(node, &surveys, host).await?;
+    let newest = fetch_newest(node, &surveys, |survey| (survey.origin.catalog_entry, survey.versions.catalog)).await?;
+    let is_newer =
+        newest.origin.catalog_entry > Some(last_log_id) || newest.get_versions().catalog > log.catalog_version;
+    log.last_container = log.last_container.max(newest.catalog.get_catalog().last_container);
+    let reconstruction = match describe_loss(&surveys, last_log_id, &log, &replicas) {
+        None => None,
+        Some(_) if is_loss_accepted => Some(plan_reconstruction(&surveys, newest_map, &replicas)?),
+        Some(change) => {
+            return Err(refuse_recovery(format!(
+                "the longest surviving log, on {}, is older than {change}; restore a newer voter, or give up the \
+                 changes that only the lost voters recorded with --accept-loss",
+                host.address
+            )));
+        }
+    };
+    let votes = iter_voters(&surveys).filter_map(|(.., status)| Some(status.vote?.leader_id.term));
+    let entries = surveys.iter().filter_map(|(_, survey)| Some(survey.origin.get_last_entry()?.leader_id.term));
+    let term = votes.chain(entries).fold(last_log_id.leader_id.term, u64::max).saturating_add(TERM_STEP);
+    let catalog = is_newer.then(|| newest.catalog.into());
+    let plan = RecoveryPlan { survivor, host: host.clone(), term, catalog, reconstruction };
+    node.call_server(&host.address, PeerRequest::Recover(Box::new(plan)), STEP_TIMEOUT).await
+}
+
+/// Ends the waits of a service whose quorum has its state: for servers that may know later entries, and for longer index logs.
+async fn resume_service(node: &Arc<Node>, surveys: &Surveys, is_loss_accepted: bool) -> Result<()> {
+    if !is_loss_accepted {
+        return Err(refuse_recovery(
+            "a majority of its voters have their state, so it needs no recovery; if it or a group waits for servers \
+             that will never return, give up their changes with --accept-loss"
+                .into(),
+        ));
+    }
+    for (host, ..) in Vec::from_iter(iter_voters(surveys)) {
+        node.call_server::<()>(&host.address, PeerRequest::ForceStart, STEP_TIMEOUT).await?;
+    }
+    call_leader(node, LeaderRequest::ForgetLogPositions).await
 }
 
 /// A silent server may be a voter of a working service that the others have not heard of, so it must be declared lost.
@@ -102,32 +141,81 @@ async fn survey_servers(node: &Node, map: &PoolMap, lost_servers: &[String]) -> 
             "servers {silent} do not answer; start them, or declare them with --lost"
         )));
     }
-    if surveys.len() < VOTER_COUNT {
-        return Err(refuse_recovery(format!("{} servers answer, and it needs {VOTER_COUNT}", surveys.len())));
-    }
     Ok(surveys)
 }
 
-fn plan_recovery(surveys: &[(VoterHost, Survey)]) -> Result<RecoveryPlan> {
-    let iter_voters = || surveys.iter().filter_map(|(host, survey)| Some((host, survey.voter.as_ref()?)));
-    let logs = iter_voters().filter_map(|(host, (id, status))| Some((status.last_log_id?, *id, host, status)));
-    let Some((last_log_id, survivor, host, status)) = logs.max_by_key(|(log_id, id, ..)| (*log_id, *id)) else {
-        return Err(refuse_recovery("no server that answers has a voter's state".into()));
-    };
-    // Incarnations and group configurations that follow from a newer map cannot be reconstructed, and reusing them
-    // could lose acknowledged writes without an error.
-    if let Some((witness, survey)) = surveys.iter().find(|(_, survey)| survey.committed_index > last_log_id.index) {
-        return Err(refuse_recovery(format!(
-            "the longest surviving log, on {}, is older than map_version={} of server {}; restore a newer voter",
-            host.address, survey.versions.map, witness.address
-        )));
+fn iter_voters(surveys: &Surveys) -> impl Iterator<Item = (&VoterHost, VoterId, &VoterStatus)> {
+    surveys.iter().filter_map(|(host, survey)| survey.voter.as_ref().map(|(id, status)| (host, *id, status)))
+}
+
+/// Returns the map and the catalog of the server with the highest rank.
+async fn fetch_newest<Rank: Ord>(
+    node: &Arc<Node>,
+    surveys: &Surveys,
+    get_rank: fn(&Survey) -> Rank,
+) -> Result<Publication> {
+    let newest = surveys.iter().max_by_key(|(_, survey)| get_rank(survey));
+    let (host, _) = newest.ok_or_else(|| refuse_recovery("no server answers".into()))?;
+    let request = PeerRequest::GetUpdate(Versions::default());
+    Publication::from_update(node.call_server(&host.address, request, STEP_TIMEOUT).await?)
+}
+
+/// Returns the end of the log on `survivor`, and the index replicas of all servers.
+async fn fetch_stored_states(
+    node: &Node,
+    surveys: &Surveys,
+    survivor: &VoterHost,
+) -> Result<(LogSummary, Vec<ReplicaSummary>)> {
+    let (mut log, mut replicas) = (None, Vec::new());
+    for (host, _) in surveys {
+        let request = PeerRequest::DescribeStoredState;
+        let state: StoredState = call_peer(&node.create_connector(), &host.address, &request, STEP_TIMEOUT).await?;
+        replicas.extend(state.replicas);
+        log = log.or(state.log.filter(|_| host == survivor));
     }
-    if is_quorum(&status.membership, |id| iter_voters().any(|(_, voter)| voter.0 == id)) {
-        return Err(refuse_recovery("a majority of its voters have their state, so it needs no recovery".into()));
+    let log =
+        log.ok_or_else(|| refuse_recovery(format!("the voter on {} was replaced meanwhile", survivor.address)))?;
+    Ok((log, replicas))
+}
+
+fn has_newer_map(survey: &Survey, last_log_id: LogId) -> bool {
+    survey.origin.map_entry.map_or(survey.committed_index > last_log_id.index, |entry| entry > last_log_id)
+}
+
+/// Describes a change that the surviving log lacks, if the other servers cannot supply all such changes.
+fn describe_loss(
+    surveys: &Surveys,
+    last_log_id: LogId,
+    log: &LogSummary,
+    replicas: &[ReplicaSummary],
+) -> Option<String> {
+    // The group configurations that follow from a newer map are unknown, so a group could adopt a superseded log.
+    if let Some((host, survey)) = surveys.iter().find(|(_, survey)| has_newer_map(survey, last_log_id)) {
+        return Some(format!("map_version={} of server {}", survey.versions.map, host.address));
     }
-    let terms = iter_voters().filter_map(|(_, (_, status))| Some(status.vote?.leader_id.term));
-    let term = terms.fold(last_log_id.leader_id.term, u64::max).saturating_add(TERM_STEP);
-    Ok(RecoveryPlan { survivor, host: host.clone(), term, catalog: None })
+    let change = replicas.iter().find_map(|replica| log.find_missing_change(replica));
+    if change.is_some() || surveys.iter().any(|(_, survey)| survey.is_registered) {
+        return change;
+    }
+    // A stored catalog can lack the last seconds.
+    if let Some((host, survey)) = surveys.iter().find(|(_, survey)| survey.origin.catalog_entry > Some(last_log_id)) {
+        return Some(format!("the stored catalog_version={} of server {}", survey.versions.catalog, host.address));
+    }
+    log.find_unrecorded_failover(replicas).map(|group| format!("the last failover of group {group}"))
+}
+
+fn plan_reconstruction(surveys: &Surveys, map: Arc<PoolMap>, replicas: &[ReplicaSummary]) -> Result<Reconstruction> {
+    let running = surveys.iter().filter(|(_, survey)| survey.is_registered).map(|(host, _)| host.address.as_str());
+    let running = Vec::from_iter(running).join(",");
+    if !running.is_empty() {
+        return Err(refuse_recovery(format!("servers {running} still use the lost state; restart them first")));
+    }
+    let longest_logs = find_longest_logs(replicas).into_iter();
+    Ok(Reconstruction {
+        map,
+        configurations: longest_logs.map(|(group, replica)| (group, replica.configuration.clone())).collect(),
+        last_container: replicas.iter().map(|replica| replica.last_container).max().unwrap_or_default(),
+    })
 }
 
 fn refuse_recovery(reason: String) -> Error {

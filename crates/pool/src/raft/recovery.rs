@@ -4,9 +4,14 @@
 //! compared its state with enough other voters to learn everything that it can have promised. It adopts the highest
 //! vote among them, so it follows no deposed leader, and it refuses to elect a log shorter than the longest among
 //! them, so no committed entry is lost. See `journal/pool-service.md`.
+//!
+//! Unless a quorum is running, all that answer may be old or replaced. The voter then also needs the answers of most
+//! servers, none of which may know a later entry, and three voters that had every acknowledged change.
 
+use std::cmp;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use epochstore_protocol::Error;
@@ -16,13 +21,18 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::quorum_loss::is_superseded;
+use super::state_machine::replay_log;
+use super::survey::SurveyResults;
 use super::{LogId, Membership, Vote, Voter, VoterId, VoterRequest, is_quorum};
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
+use crate::view::Publication;
 
 /// How long a majority waits for the remaining voters before it takes them for dead.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+const LOSS_ADVICE: &str = "start the other servers, or run `epochstore pool recover --accept-loss`";
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a poll waits for the remaining answers once it has those of a majority.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
@@ -49,6 +59,8 @@ pub(super) struct Comparison {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Coverage {
+    /// A majority without the restarted voter is current. It intersects every quorum that this voter was part of.
+    RunningQuorum,
     /// The answers include every promise of the restarted voter.
     Complete,
     /// They do, unless voters that have not answered hold the only copies.
@@ -82,18 +94,35 @@ pub(super) async fn poll_voters(
     }
 }
 
+fn is_current(answers: &Answers, id: VoterId) -> bool {
+    answers.get(&id).and_then(Option::as_ref).is_some_and(|status| status.is_running && status.has_required_log)
+}
+
 pub(super) fn assess_coverage(own_id: VoterId, membership: &Membership, answers: &Answers) -> Coverage {
-    let get_status = |id| answers.get(&id).and_then(Option::as_ref);
-    let is_current =
-        |id| id != own_id && get_status(id).is_some_and(|status| status.is_running && status.has_required_log);
-    if !is_quorum(membership, |id| get_status(id).is_some()) {
+    if !is_quorum(membership, |id| answers.get(&id).is_some_and(Option::is_some)) {
         Coverage::Insufficient
-    } else if membership.voter_ids().all(|id| answers.contains_key(&id)) || is_quorum(membership, is_current) {
-        // A majority of current voters without this one intersects every quorum that this one was part of.
+    } else if is_quorum(membership, |id| id != own_id && is_current(answers, id)) {
+        Coverage::RunningQuorum
+    } else if membership.voter_ids().all(|id| answers.contains_key(&id)) {
         Coverage::Complete
     } else {
         Coverage::Majority
     }
+}
+
+/// Returns whether the voter `id` had every acknowledged change, as of `newest`. See `leader::replication`.
+fn is_unmarked(id: VoterId, membership: &Membership, newest: &Publication) -> bool {
+    membership.get_node(&id).is_some_and(|host| {
+        let entry = newest.map.as_ref().and_then(|map| map.get_server(host.server));
+        entry.is_none_or(|entry| entry.is_reachable() || !entry.has_started())
+            && !newest.get_history().lagging_voters.contains(&host.server)
+    })
+}
+
+/// Returns whether one of the answers has every acknowledged change, even if two disks are old.
+fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publication) -> bool {
+    let is_counted = |id| answers.contains_key(&id) && is_unmarked(id, membership, newest);
+    is_quorum(membership, is_counted) || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
 }
 
 pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Comparison {
@@ -102,31 +131,72 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
     let failed_leader = voter.store.get_vote().filter(|vote| vote.leader_id.node_id == voter.id);
     let mut majority_time = None;
     let mut warning_time = Instant::now() + GRACE_PERIOD;
+    let (mut surveys, mut survey_time) = (SurveyResults::default(), Instant::now());
+    // The stored map lags the log by seconds. The start of Raft reports a log that cannot be replayed.
+    let logged = LazyLock::new(|| replay_log(node, &voter.store).map(|(_, logged)| logged).unwrap_or_default());
+    let find_newest_publication = || {
+        let known = node.view.get_state().publication.clone();
+        if logged.origin.get_last_entry() > known.origin.get_last_entry() { logged.clone() } else { known }
+    };
     loop {
         let answers = poll_voters(node, voter, &membership, failed_leader).await;
         let statuses = || answers.values().flatten();
         let longest = statuses().max_by_key(|status| status.last_log_id).expect("the answers include this voter");
-        if longest.membership.log_id() > membership.log_id() {
-            membership = longest.membership.clone();
+        let coverage = assess_coverage(voter.id, &membership, &answers);
+        let is_verified = coverage == Coverage::RunningQuorum || voter.is_start_forced.load(Ordering::Relaxed);
+        if !is_verified
+            && coverage != Coverage::Insufficient
+            && Instant::now() >= survey_time
+            && let Some(map) = find_newest_publication().map
+        {
+            surveys.collect_answers(node, &map).await;
+            survey_time = Instant::now() + SURVEY_INTERVAL;
+        }
+        let newest_membership = cmp::max_by_key(&longest.membership, &surveys.membership, |entry| *entry.log_id());
+        if newest_membership.log_id() > membership.log_id() {
+            membership = newest_membership.clone();
             continue;
         }
-        // Any server's map proves that the entry which created it was committed.
-        let committed_index = node.view.get_state().publication.stamp.log_index;
-        let has_committed_entry = longest.last_log_id.is_some_and(|log_id| log_id.index >= committed_index);
-        let coverage = assess_coverage(voter.id, &membership, &answers);
+        // Any server's map and catalog prove that the entries which created them were committed.
+        let Publication { stamp, origin, .. } = node.view.get_state().publication.clone();
+        let has_committed_entry = longest.last_log_id >= origin.get_last_entry()
+            && longest
+                .last_log_id
+                .is_some_and(|log_id| origin.map_entry.is_some() || is_verified || log_id.index >= stamp.log_index);
         let now = Instant::now();
         majority_time = (coverage != Coverage::Insufficient).then(|| majority_time.unwrap_or(now));
         let is_grace_over = majority_time.is_some_and(|time| now >= time + GRACE_PERIOD);
-        if has_committed_entry && !is_superseded(node, voter) && (coverage == Coverage::Complete || is_grace_over) {
-            let vote =
-                statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });
-            return Comparison { vote, last_log_id: longest.last_log_id };
-        }
+        let newest = (!is_verified).then(find_newest_publication);
+        let newest_map = newest.as_ref().and_then(|newest| newest.map.as_ref());
+        let missing_count = newest_map.map_or(0, |map| surveys.count_missing_answers(map));
+        let cause = match coverage {
+            Coverage::Insufficient => "most voters do not answer or have no state".to_owned(),
+            _ if is_superseded(node, voter) => "`pool recover` has replaced this voter".to_owned(),
+            _ if !has_committed_entry => {
+                format!("the logs of the voters that answer are older than a server's map or catalog; {LOSS_ADVICE}")
+            }
+            _ if missing_count > 0 => {
+                format!("{missing_count} more servers must confirm that the voters were not replaced; {LOSS_ADVICE}")
+            }
+            Coverage::Majority if !is_grace_over => "some voters do not answer".to_owned(),
+            Coverage::Majority if newest.is_some_and(|newest| !has_unmarked_log(&membership, &answers, &newest)) => {
+                format!(
+                    "some voters that answer were down or lagging, and the others may have old disks; {LOSS_ADVICE}"
+                )
+            }
+            _ => {
+                *voter.wait_cause.lock() = None;
+                let vote =
+                    statuses().map(|status| status.vote).fold(None, |high, vote| if vote > high { vote } else { high });
+                return Comparison { vote, last_log_id: longest.last_log_id };
+            }
+        };
+        let missing = membership.voter_ids().filter(|id| !answers.contains_key(id));
+        let missing: Vec<_> = missing.filter_map(|id| Some(&membership.get_node(&id)?.address)).collect();
+        *voter.wait_cause.lock() = Some(format!("it is waiting, with silent_voters={missing:?}: {cause}"));
         if now >= warning_time {
             warning_time = now + GRACE_PERIOD;
-            let missing = membership.voter_ids().filter(|id| !answers.contains_key(id));
-            let missing: Vec<_> = missing.filter_map(|id| Some(&membership.get_node(&id)?.address)).collect();
-            tracing::warn!(?missing, has_committed_entry, "the pool service is waiting for more of its voters");
+            tracing::warn!(?missing, cause, "the pool service is waiting for more of its voters");
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -16,13 +16,16 @@ use serde::{Deserialize, Serialize};
 use super::log_store::LogStore;
 use super::{Command, LogId, Membership, Operation, SnapshotMeta, Types, VoterId};
 use crate::PoolState;
+use crate::node::Node;
 use crate::state::{AuditRecord, PoolStateV1, StoredQuotas};
-use crate::view::{MapStamp, Publication, View, compute_map_digest};
+use crate::view::{MapStamp, Origin, Publication, View, compute_map_digest};
 
 /// Begins a snapshot of disk format 3. In an earlier one, the second byte would be the tag of an `Option`.
 const FORMAT_3_HEADER: &[u8] = b"state3";
 /// Begins a snapshot in which the quotas follow the state.
-const SNAPSHOT_HEADER: &[u8] = b"state4";
+const FORMAT_4_HEADER: &[u8] = b"state4";
+/// Begins a snapshot in which the history and the origin follow the quotas.
+const SNAPSHOT_HEADER: &[u8] = b"state5";
 
 /// The content of a snapshot.
 #[derive(Serialize, Deserialize)]
@@ -31,50 +34,84 @@ struct ServiceState<Pool = PoolState> {
     stamp: MapStamp,
     /// The leader that issued the last command, and its time then.
     clock: Option<(VoterId, Duration)>,
+    #[serde(skip)]
+    origin: Origin,
 }
 
 impl ServiceState {
+    fn new(pool: PoolId) -> Self {
+        Self { pool: PoolState::new(pool), stamp: MapStamp::default(), clock: None, origin: Origin::default() }
+    }
+
+    fn to_publication(&self) -> Publication {
+        let (map, catalog) = (self.pool.get_map().cloned(), self.pool.get_versioned_catalog().clone());
+        Publication { map, stamp: self.stamp, catalog, origin: self.origin }
+    }
+
     fn encode_snapshot(&self) -> Bytes {
-        encode_into(&(self, self.pool.export_quotas()), SNAPSHOT_HEADER.to_vec()).into()
+        let parts = (self, self.pool.export_quotas(), self.pool.export_history(), self.origin);
+        encode_into(&parts, SNAPSHOT_HEADER.to_vec()).into()
     }
 
     fn decode_snapshot(bytes: &[u8]) -> Result<Self> {
         if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
+            let (mut state, quotas, history, origin): (Self, _, _, _) = decode(bytes)?;
+            state.pool.import_quotas(quotas);
+            state.pool.import_history(history);
+            return Ok(Self { origin, ..state });
+        } else if let Some(bytes) = bytes.strip_prefix(FORMAT_4_HEADER) {
             let (mut state, quotas): (Self, StoredQuotas) = decode(bytes)?;
             state.pool.import_quotas(quotas);
             return Ok(state);
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_3_HEADER) {
             return decode(bytes);
         }
-        let ServiceState::<PoolStateV1> { pool, stamp, clock } = decode(bytes)?;
-        Ok(Self { pool: pool.into(), stamp, clock })
+        let ServiceState::<PoolStateV1> { pool, stamp, clock, origin } = decode(bytes)?;
+        Ok(Self { pool: pool.into(), stamp, clock, origin })
+    }
+
+    /// Like `apply_command`, and writes the audit record.
+    fn apply_committed_command(&mut self, log_id: LogId, command: Command) -> Result<PoolReply> {
+        let record = match &command.operation {
+            Operation::ExecuteAs(caller, request) => self.pool.prepare_audit_record(*caller, request),
+            _ => None,
+        };
+        let time = command.time;
+        let reply = self.apply_command(log_id, command)?;
+        record.into_iter().for_each(|record| log_audit_record(record, log_id.index, time));
+        Ok(reply)
     }
 
     fn apply_command(&mut self, log_id: LogId, Command { time, operation }: Command) -> Result<PoolReply> {
         let leader = log_id.leader_id.node_id;
-        // No leader issued a `Recover` entry, so it has no time.
-        if !matches!(operation, Operation::Recover(_))
+        let previous_catalog_version = self.pool.get_catalog().version;
+        if let Operation::BeginBranch(id) = operation {
+            self.pool.begin_branch(id);
+        }
+        let changes_history =
+            matches!(operation, Operation::BeginBranch(_) | Operation::MarkVoters { .. } | Operation::RecoverState(..));
+        let has_lasting_effect = changes_history || operation.has_lasting_effect();
+        // No leader issued the entry of a recovery, so it has no time.
+        if !matches!(operation, Operation::Recover(_) | Operation::RecoverState(..))
             && let Some((previous_leader, previous_time)) = self.clock.replace((leader, time))
-            && (previous_leader != leader || matches!(operation, Operation::RebaseClock))
+            && (previous_leader != leader || matches!(operation, Operation::RebaseClock | Operation::BeginBranch(_)))
         {
             self.pool.rebase_clock(previous_time, time);
         }
         let previous_version = self.pool.get_map().map(|map| map.version);
-        let previous_catalog_version = self.pool.get_catalog().version;
         let mut result = Ok(PoolReply::Done);
         match operation {
             Operation::Execute(request) => result = self.pool.execute_request_as(time, None, &request),
             Operation::ExecuteAs(caller, request) => {
-                let record = self.pool.prepare_audit_record(caller, &request);
-                result = self.pool.execute_request_as(time, Some(caller), &request);
-                if let Some(record) = record.filter(|_| result.is_ok()) {
-                    log_audit_record(record, log_id.index, time);
-                }
+                result = self.pool.execute_request_as(time, Some(caller), &request)
             }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
             Operation::ExcludeUnused(servers) => result = self.pool.exclude_unused_servers(&servers).and(result),
             Operation::ExpirePins => self.pool.expire_pins(time),
-            Operation::RebaseClock => {}
+            Operation::RebaseClock | Operation::BeginBranch(_) => {}
+            Operation::MarkVoters { servers, is_lagging } => self.pool.mark_voters(&servers, is_lagging),
+            Operation::RecoverState(catalog, reconstruction) => self.pool.recover_state(catalog, reconstruction),
+            Operation::ForgetLogPositions => self.pool.forget_log_positions(),
             Operation::Recover(catalog) => self.pool.recover_catalog(catalog),
         }
         // Servers ignore a lower version, so they would never receive such a change.
@@ -84,9 +121,33 @@ impl ServiceState {
             // The first voter's random id identifies this history.
             let lineage = previous_version.map_or(leader, |_| self.stamp.lineage);
             self.stamp = MapStamp { lineage, log_index: log_id.index, digest: compute_map_digest(map) };
+            self.origin.map_entry = Some(log_id);
+        }
+        if let Some(map) = self.pool.get_map() {
+            self.origin.map_branch = self.pool.get_versioned_catalog().get_history().find_map_branch(map.version);
+        }
+        if has_lasting_effect && self.pool.get_catalog().version != previous_catalog_version {
+            self.origin.catalog_entry = Some(log_id);
         }
         result
     }
+}
+
+/// Returns the state after all entries in `store`, committed or not. It changes nothing.
+pub(super) fn replay_log(node: &Node, store: &LogStore) -> Result<(PoolState, Publication)> {
+    let (snapshot, entries) = store.copy_contents();
+    let mut service = match snapshot {
+        Some(bytes) => ServiceState::decode_snapshot(&bytes)?,
+        None => ServiceState::new(node.options.credential.claims.pool),
+    };
+    for entry in entries {
+        if let EntryPayload::Normal(command) = entry.payload {
+            // A refusal is a result like any other.
+            let _ = service.apply_command(entry.log_id, command);
+        }
+    }
+    let publication = service.to_publication();
+    Ok((service.pool, publication))
 }
 
 /// Every voter logs the record, so it survives the same failures as the change.
@@ -112,7 +173,7 @@ pub(crate) struct StateMachine {
 
 impl StateMachine {
     pub(super) fn new(pool: PoolId, store: LogStore, view: Arc<View>) -> Result<Self> {
-        let service = ServiceState { pool: PoolState::new(pool), stamp: MapStamp::default(), clock: None };
+        let service = ServiceState::new(pool);
         let applied = AppliedState { last_log_id: None, membership: Membership::default(), service };
         let machine = Self { applied: Arc::new(Mutex::new(applied)), store, view };
         if let Some((meta, state)) = machine.store.get_snapshot() {
@@ -125,8 +186,8 @@ impl StateMachine {
         read(&self.applied.lock().service.pool)
     }
 
-    pub fn get_stamp(&self) -> MapStamp {
-        self.applied.lock().service.stamp
+    pub fn get_publication(&self) -> Publication {
+        self.applied.lock().service.to_publication()
     }
 
     fn restore_snapshot(&self, meta: &SnapshotMeta, state: &[u8]) -> Result<()> {
@@ -141,8 +202,7 @@ impl StateMachine {
         let service = &self.applied.lock().service;
         let (map, catalog) = (service.pool.get_map(), service.pool.get_versioned_catalog());
         if map.is_some_and(|map| map.version > known.map) || catalog.get_catalog().version > known.catalog {
-            let publication = Publication { map: map.cloned(), stamp: service.stamp, catalog: catalog.clone() };
-            self.view.offer_update(publication.compute_update(known), "the Raft log");
+            self.view.offer_update(service.to_publication().compute_update(known), "the Raft log");
         }
     }
 }
@@ -168,7 +228,9 @@ impl RaftStateMachine<Types> for StateMachine {
             let mut result = Ok(PoolReply::Done);
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(command) => result = applied.service.apply_command(entry.log_id, command),
+                EntryPayload::Normal(command) => {
+                    result = applied.service.apply_committed_command(entry.log_id, command)
+                }
                 EntryPayload::Membership(membership) => {
                     applied.membership = Membership::new(Some(entry.log_id), membership);
                 }

@@ -62,7 +62,7 @@ fn restarted_voter_needs_all_voters_or_a_current_majority() {
     let cases = [
         ("rrrrr", Coverage::Complete),
         ("rrree", Coverage::Complete),
-        ("rccc-", Coverage::Complete),
+        ("rccc-", Coverage::RunningQuorum),
         ("rccb-", Coverage::Majority),
         ("rcc--", Coverage::Majority),
         ("rrrr-", Coverage::Majority),

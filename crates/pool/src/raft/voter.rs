@@ -62,6 +62,10 @@ pub(crate) struct Voter {
     pub(super) failed_leader: watch::Sender<Option<Vote>>,
     /// Whether this process has led or has heard from a leader.
     pub(super) has_seen_leader: AtomicBool,
+    /// Whether `pool recover` lets this process start without the servers that do not answer.
+    pub(super) is_start_forced: AtomicBool,
+    /// Why the comparison with the other voters has not ended.
+    pub wait_cause: Mutex<Option<String>>,
     has_recent_append: AtomicBool,
     leader: Mutex<Option<Arc<Leader>>>,
     is_discarded: watch::Sender<bool>,
@@ -108,20 +112,20 @@ impl Voter {
 
     /// Answers `Recover`. The id changes, so that voters of the old group cannot address this one.
     pub async fn recover_service(node: &Arc<Node>, plan: RecoveryPlan) -> Result<()> {
-        let RecoveryPlan { survivor, host, term, catalog } = plan;
+        let RecoveryPlan { survivor, host, term, catalog, reconstruction } = plan;
         let _transition = node.voter.transition.lock().await;
         let voter = node.voter.get_voter().filter(|voter| voter.id == survivor);
         let voter = voter.ok_or_else(|| Error::ConditionFailed(format!("voter {survivor} was replaced meanwhile")))?;
         let id: VoterId = rand::random();
         let membership = openraft::Membership::new(vec![[id].into()], BTreeMap::from([(id, host)]));
-        let command = Command { time: Duration::ZERO, operation: Operation::Recover(catalog) };
+        let command = Command { time: Duration::ZERO, operation: Operation::RecoverState(catalog, reconstruction) };
         let payloads =
             [EntryPayload::Normal(command), EntryPayload::Membership(membership.map_err(convert_store_error)?)];
         tracing::warn!(term, last_log_id = ?voter.store.get_last_log_id(), "recovering the pool service from this voter");
         voter.is_discarded.send_replace(true);
         voter.stop_raft().await;
         voter.store.reassign_log(Vote::new(term, id), payloads).await.map_err(convert_store_error)?;
-        Self::start(node, voter.store.clone(), StartKind::Restart);
+        Self::start(node, voter.store.clone(), StartKind::Survivor);
         Ok(())
     }
 
@@ -141,6 +145,8 @@ impl Voter {
             required_log: Mutex::default(),
             failed_leader: watch::Sender::default(),
             has_seen_leader: AtomicBool::new(matches!(kind, StartKind::Learner)),
+            is_start_forced: AtomicBool::new(matches!(kind, StartKind::Survivor)),
+            wait_cause: Mutex::default(),
             has_recent_append: AtomicBool::new(false),
             leader: Mutex::default(),
             is_discarded: watch::Sender::default(),
@@ -193,7 +199,7 @@ impl Voter {
     }
 
     async fn run_raft(&self, node: &Arc<Node>, kind: StartKind) -> Result<()> {
-        if let StartKind::Restart = kind {
+        if let StartKind::Restart | StartKind::Survivor = kind {
             let comparison = recovery::compare_voters(node, self).await;
             *self.required_log.lock() = comparison.last_log_id;
             self.store.rewrite_file(comparison.vote).await.map_err(convert_store_error)?;
@@ -262,6 +268,11 @@ impl Voter {
         }
         let state = raft.metrics().borrow_watched().running_state.clone();
         Err(convert_store_error(state.err().map_or("Raft has stopped".to_owned(), |error| error.to_string())))
+    }
+
+    /// Answers `ForceStart`.
+    pub fn force_start(&self) {
+        self.is_start_forced.store(true, Ordering::Relaxed);
     }
 
     pub fn get_leader(&self) -> Option<Arc<Leader>> {
@@ -333,6 +344,8 @@ enum StartKind {
     FirstVoter(ServerId),
     Learner,
     Restart,
+    /// The only voter after `pool recover`.
+    Survivor,
 }
 
 fn convert_store_error(error: impl std::fmt::Display) -> Error {

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochstore_protocol::{
-    Catalog, CatalogVersion, ContainerId, ContainerMap, ContainerRecord, CredentialId, Error, PoolReply, Quota, Result,
-    Threshold, define_threshold,
+    Catalog, CatalogVersion, ContainerId, ContainerMap, ContainerRecord, CredentialId, Error, MapVersion, PoolReply,
+    Quota, Result, ServerId, Threshold, define_threshold,
 };
 use serde::{Deserialize, Serialize};
 
+use super::history::{Branch, BranchId, History};
 use super::{Cache, RecordEdit};
 
 /// A holder that lacks more versions receives whole records.
@@ -18,6 +19,7 @@ const LOST_VERSION_COUNT: u64 = 1 << 32;
 const LOST_CONTAINER_COUNT: u32 = 1 << 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedCatalog")]
 pub(crate) struct VersionedCatalog {
     catalog: Arc<Catalog>,
     changed_versions: ContainerMap<CatalogVersion>,
@@ -26,13 +28,48 @@ pub(crate) struct VersionedCatalog {
     /// Ascending. A version that changed anything else has none.
     #[serde(skip)]
     recent_edits: Cache<VecDeque<Arc<RecordEdit>>>,
+    /// See [`StoredCatalog`].
+    #[serde(skip)]
+    history: Arc<History>,
+}
+
+type EncodedCatalog = (Arc<Catalog>, ContainerMap<CatalogVersion>, CatalogVersion, CatalogVersion);
+
+impl TryFrom<EncodedCatalog> for VersionedCatalog {
+    type Error = Error;
+
+    fn try_from((catalog, changed_versions, deletion_version, revocation_version): EncodedCatalog) -> Result<Self> {
+        let containers = &catalog.containers;
+        if !containers.keys().eq(changed_versions.keys()) || containers.iter().any(|(id, record)| record.id != *id) {
+            return Err(Error::Malformed("the catalog's tables have different container ids".into()));
+        }
+        Ok(Self { catalog, changed_versions, deletion_version, revocation_version, ..Self::default() })
+    }
+}
+
+/// A catalog with the parts that its own encoding omits, because disk format 3 has none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StoredCatalog(VersionedCatalog, Arc<BTreeMap<ContainerId, Quota>>, Arc<History>);
+
+impl From<VersionedCatalog> for StoredCatalog {
+    fn from(catalog: VersionedCatalog) -> Self {
+        let (quotas, history) = (catalog.catalog.quotas.clone(), catalog.history.clone());
+        Self(catalog, quotas, history)
+    }
+}
+
+impl From<StoredCatalog> for VersionedCatalog {
+    fn from(StoredCatalog(mut catalog, quotas, history): StoredCatalog) -> Self {
+        catalog.replace_quotas(quotas);
+        Self { history, recent_edits: Cache::default(), ..catalog }
+    }
 }
 
 /// The parts of a catalog that changed after `base_version`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CatalogDelta {
     base_version: CatalogVersion,
-    version: CatalogVersion,
+    pub version: CatalogVersion,
     last_container: ContainerId,
     containers: Vec<(CatalogVersion, Arc<ContainerRecord>)>,
     /// After a deletion, the containers that remain. Tombstones would need a table without a bound.
@@ -43,6 +80,10 @@ pub(crate) struct CatalogDelta {
 impl VersionedCatalog {
     pub fn get_catalog(&self) -> &Arc<Catalog> {
         &self.catalog
+    }
+
+    pub fn get_history(&self) -> &History {
+        &self.history
     }
 
     pub fn get_record(&self, container: ContainerId) -> Result<&Arc<ContainerRecord>> {
@@ -126,6 +167,41 @@ impl VersionedCatalog {
     pub(super) fn add_revocation(&mut self, credential: CredentialId) {
         self.begin_version().revoked_credentials.insert(credential);
         self.revocation_version = self.catalog.version;
+    }
+
+    /// Does nothing if `id` is the last branch already.
+    pub(super) fn begin_branch(&mut self, id: BranchId, base_map_version: MapVersion) {
+        if self.history.get_last_branch().id != id {
+            let (base_catalog_version, base_container) = (self.catalog.version, self.catalog.last_container);
+            self.change_history().add_branch(Branch { id, base_map_version, base_catalog_version, base_container });
+        }
+    }
+
+    pub(super) fn mark_voters(&mut self, servers: &BTreeSet<ServerId>, is_lagging: bool) {
+        let marked = &mut self.change_history().lagging_voters;
+        *marked = if is_lagging { &*marked | servers } else { &*marked - servers };
+    }
+
+    /// Accepts the versions of all branches, and deletes the containers up to `last_container` that have no record.
+    pub(super) fn forget_history(&mut self, last_container: ContainerId) {
+        self.change_history().forget_branches();
+        self.begin_version().last_container = last_container.max(self.catalog.last_container);
+    }
+
+    fn change_history(&mut self) -> &mut History {
+        self.begin_version();
+        Arc::make_mut(&mut self.history)
+    }
+
+    /// Completes a catalog that was decoded or has applied a delta, neither of which has the history.
+    pub fn extend_history(&mut self, suffix: History) {
+        Arc::make_mut(&mut self.history).apply_suffix(suffix);
+    }
+
+    /// Takes the contents of `other`. The version does not descend, although uncommitted entries may have raised it.
+    pub(super) fn replace_contents(&mut self, other: Self) {
+        let version = std::mem::replace(self, other).catalog.version.max(self.catalog.version);
+        Arc::make_mut(&mut self.catalog).version = version;
     }
 
     /// Moves past every version and container id that lost entries can have assigned, because groups and credentials

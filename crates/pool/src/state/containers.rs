@@ -50,6 +50,15 @@ impl ContainerTable {
         &self.catalog
     }
 
+    pub fn get_catalog_mut(&mut self) -> &mut VersionedCatalog {
+        &mut self.catalog
+    }
+
+    pub fn replace_catalog(&mut self, catalog: VersionedCatalog) {
+        self.catalog.replace_contents(catalog);
+        self.freezes.clear();
+    }
+
     pub fn recover_catalog(&mut self, cached: Option<CatalogDelta>) {
         if cached.is_some_and(|delta| self.catalog.apply_delta(delta)) {
             // Their containers may be deleted. A snapshot without its pin is refused if the horizon passes it.
@@ -75,7 +84,7 @@ impl ContainerTable {
             return Err(Error::AlreadyExists(format!("container {name:?}")));
         }
         admission?;
-        let id = self.catalog.get_catalog().last_container.0.checked_add(1).map(ContainerId);
+        let id = self.catalog.get_history().choose_container_id(self.catalog.get_catalog().last_container);
         let id = id.ok_or_else(|| Error::NoSpace("all container ids are used".into()))?;
         let retention = Retention::default();
         Ok(self.catalog.put_record(ContainerRecord { id, name: name.into(), options, snapshots: vec![], retention }))

@@ -14,7 +14,7 @@ const INSERTED_COUNT_MAX: Threshold<usize> = define_threshold!(4, 0..=0);
 /// Turns the catalog of the version before `version` into that of `version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecordEdit {
-    pub(super) version: CatalogVersion,
+    pub version: CatalogVersion,
     pub(super) container: ContainerId,
     horizon: Epoch,
     pub(super) quota: Option<Quota>,

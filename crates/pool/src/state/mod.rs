@@ -10,19 +10,22 @@ mod catalog;
 mod containers;
 mod credentials;
 mod edit;
+mod history;
 mod quota;
+mod recovery;
 mod servers;
 mod snapshots;
 #[cfg(test)]
 mod tests;
 mod tokens;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId, INDEX_REPLICA_COUNT, PoolId,
-    PoolMap, PoolReply, PoolRequest, Result, ServerInstance, Snapshot,
+    Catalog, ConfigurationSwap, ContainerId, Epoch, Error, GroupConfiguration, GroupId, INDEX_REPLICA_COUNT,
+    LogPositionReport, PoolId, PoolMap, PoolReply, PoolRequest, Result, ServerInstance, Snapshot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,14 +33,16 @@ pub(crate) use audit::AuditRecord;
 pub use caller::Caller;
 use caller::OwnerTable;
 use capacity::UsageBounds;
-pub(crate) use catalog::{CatalogDelta, VersionedCatalog};
+pub(crate) use catalog::{CatalogDelta, StoredCatalog, VersionedCatalog};
 use containers::ContainerTable;
 pub(crate) use containers::validate_name;
 use credentials::CredentialTable;
 pub(crate) use credentials::validate_label;
 pub(crate) use edit::RecordEdit;
+pub(crate) use history::{BranchId, History, UNKNOWN_BRANCH};
 pub(crate) use quota::StoredQuotas;
 use quota::UsageTable;
+pub(crate) use recovery::Reconstruction;
 pub use servers::MembershipChange;
 use servers::ServerTable;
 pub(crate) use servers::is_another_slow_server_allowed;
@@ -60,7 +65,13 @@ pub struct PoolState {
     usages: UsageTable,
     #[serde(skip)]
     usage_bounds: Cache<UsageBounds>,
+    /// The highest committed log position that each group has reported. See [`StoredHistory`].
+    #[serde(skip)]
+    log_positions: BTreeMap<GroupId, u64>,
 }
+
+/// The parts of a [`PoolState`] that disk format 4 lacks, and that its own encoding therefore omits.
+pub(crate) type StoredHistory = (History, BTreeMap<GroupId, u64>);
 
 /// Data that saves work and changes no result. It is not stored, and all values compare as equal.
 #[derive(Clone, Debug, Default)]
@@ -95,6 +106,7 @@ impl PoolState {
             credentials: CredentialTable::new(),
             usages: UsageTable::new(),
             usage_bounds: Cache::default(),
+            log_positions: BTreeMap::new(),
         }
     }
 
@@ -141,12 +153,32 @@ impl PoolState {
         result
     }
 
-    /// Continues after a loss of log entries, from the catalog that a server has `cached` if that is newer.
-    pub(crate) fn recover_catalog(&mut self, cached: Option<CatalogDelta>) {
-        self.containers.recover_catalog(cached);
-        self.usage_bounds.0.clear();
-        self.usages.clear();
-        self.prune_owners();
+    pub(crate) fn begin_branch(&mut self, id: BranchId) {
+        let map_version = self.get_map().map(|map| map.version).unwrap_or_default();
+        self.containers.get_catalog_mut().begin_branch(id, map_version);
+    }
+
+    pub(crate) fn mark_voters(&mut self, servers: &BTreeSet<epochstore_protocol::ServerId>, is_lagging: bool) {
+        self.containers.get_catalog_mut().mark_voters(servers, is_lagging);
+    }
+
+    /// Lets each group adopt a log that is shorter than it has reported.
+    pub(crate) fn forget_log_positions(&mut self) {
+        self.log_positions.clear();
+    }
+
+    pub(crate) fn export_history(&self) -> StoredHistory {
+        (self.get_versioned_catalog().get_history().clone(), self.log_positions.clone())
+    }
+
+    pub(crate) fn import_history(&mut self, (history, log_positions): StoredHistory) {
+        self.containers.get_catalog_mut().extend_history(history);
+        self.log_positions = log_positions;
+    }
+
+    /// Returns the recorded configurations, indexed by group id.
+    pub(crate) fn list_configurations(&self) -> &[GroupConfiguration] {
+        &self.configurations
     }
 
     pub(crate) fn exclude_unused_servers(&mut self, servers: &[epochstore_protocol::ServerId]) -> Result<()> {
@@ -197,6 +229,20 @@ impl PoolState {
         Ok(PoolReply::Configurations(configurations.collect::<Result<_>>()?))
     }
 
+    /// Answers `GetLogPositions`.
+    pub(crate) fn get_log_positions(&self, groups: &[GroupId]) -> PoolReply {
+        let get_position = |group: &GroupId| (*group, self.log_positions.get(group).copied().unwrap_or(0));
+        PoolReply::LogPositions(groups.iter().map(get_position).collect())
+    }
+
+    /// A successor of the report's configuration may have adopted a shorter log, with the operator's consent.
+    fn record_log_position(&mut self, report: &LogPositionReport) {
+        if self.get_configuration(report.group).is_ok_and(|recorded| recorded.id == report.configuration) {
+            let position = self.log_positions.entry(report.group).or_default();
+            *position = report.log_position.max(*position);
+        }
+    }
+
     fn execute_once(&mut self, now: Duration, caller: Option<Caller>, request: &PoolRequest) -> Result<PoolReply> {
         let compute_expiry = |lifetime: Duration| now.saturating_add(lifetime);
         let sender = caller.unwrap_or(Caller::SERVER);
@@ -213,6 +259,7 @@ impl PoolState {
             PoolRequest::Exclude(servers) => self.get_servers_mut()?.exclude_servers(servers)?,
             PoolRequest::Reintegrate(servers) => self.get_servers_mut()?.reintegrate_servers(servers)?,
             PoolRequest::GetServiceStatus
+            | PoolRequest::StoreCatalog
             | PoolRequest::DrawTicket
             | PoolRequest::DrawClientIndexes(_)
             | PoolRequest::Recover { .. } => {
@@ -286,6 +333,11 @@ impl PoolState {
                 reports.iter().try_for_each(|&report| self.record_usage(report))?;
                 return Ok(PoolReply::UsageRecorded(reports.clone()));
             }
+            PoolRequest::ReportLogPositions(reports) => {
+                reports.iter().for_each(|report| self.record_log_position(report));
+                return Ok(PoolReply::LogPositionsRecorded(reports.clone()));
+            }
+            PoolRequest::GetLogPositions(groups) => return Ok(self.get_log_positions(groups)),
             PoolRequest::ListCredentials => return Ok(self.list_credentials()),
             PoolRequest::RevokeCredential(credential) => self.containers.revoke_credential(*credential)?,
         }
@@ -318,6 +370,7 @@ impl PoolState {
             // Ascending ids keep a delayed duplicate from matching a second time.
             if recorded.id == swap.expected && swap.configuration.id > recorded.id {
                 *recorded = swap.configuration.clone();
+                self.reset_usage_positions(swap.group);
             }
         }
         self.get_configurations(swaps.iter().map(|swap| swap.group))

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use epochstore_protocol::{ContainerId, Error, GroupId, Quota, Result, UsageReport};
 
-use super::PoolState;
+use super::{PoolState, UNKNOWN_BRANCH};
 
 /// Upper bound of the count of quotas times the count of groups, because the state must fit into one message.
 const REPORT_COUNT_MAX: usize = 1 << 19;
@@ -52,6 +52,14 @@ impl PoolState {
             self.containers.put_quota(container, Some(Quota { used_bytes, ..quota }))?;
         }
         Ok(())
+    }
+
+    /// Lets the next report of `group` count even if its new leader has adopted a shorter log.
+    pub(super) fn reset_usage_positions(&mut self, group: GroupId) {
+        // Log entries of disk format 4 precede the first branch, and must give their original results.
+        if self.get_versioned_catalog().get_history().get_last_branch().id != UNKNOWN_BRANCH {
+            self.usages.values_mut().filter_map(|reports| reports.get_mut(&group)).for_each(|report| report.0 = 0);
+        }
     }
 
     fn sum_reported_bytes(&self, container: ContainerId) -> u64 {

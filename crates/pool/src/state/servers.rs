@@ -21,6 +21,8 @@ const UP_COUNT_MIN: usize = 1 + PARITY_FRAGMENT_COUNT;
 const SLOW_FRACTION_DIVISOR: usize = 16;
 /// In a small pool, up to this many can be slow although they exceed the fraction: one per `SERVER_COUNT_MIN` servers.
 const SLOW_COUNT_ALLOWANCE: usize = 2;
+/// How many map versions and incarnations a recovery takes for used by the log entries that were lost.
+const LOST_VERSION_COUNT: u32 = 100_000;
 
 /// A change of a server's liveness or speed, decided by the pool service's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,26 @@ impl ServerTable {
 
     pub fn get_map(&self) -> &Arc<PoolMap> {
         &self.map
+    }
+
+    /// Continues from the entries of `newest`, above every map version and incarnation that lost log entries can have issued.
+    pub fn replace_map(&mut self, newest: &PoolMap) {
+        let version = MapVersion(self.map.version.max(newest.version).0.saturating_add(LOST_VERSION_COUNT.into()));
+        let map = Arc::make_mut(&mut self.map);
+        map.version = version;
+        map.servers.splice(..newest.servers.len().min(map.servers.len()), newest.servers.iter().cloned());
+        self.records.resize(map.servers.len(), ServerRecord { assigned_state: ServerState::Up, process_token: None });
+        for (entry, record) in map.servers.iter_mut().zip(&mut self.records) {
+            entry.changed_version = version;
+            if entry.has_started() {
+                entry.incarnation.0 = entry.incarnation.0.saturating_add(LOST_VERSION_COUNT);
+            }
+            record.assigned_state = match entry.state {
+                ServerState::Down if record.assigned_state == ServerState::Draining => ServerState::Draining,
+                state @ (ServerState::Draining | ServerState::Excluded) => state,
+                _ => ServerState::Up,
+            };
+        }
     }
 
     /// Accepts only a repetition of the `Format` that created the pool.

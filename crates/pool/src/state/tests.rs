@@ -326,3 +326,42 @@ fn a_lowered_quota_has_the_usage_that_was_too_small_to_publish() {
     state.execute_request(NOW, &make_request(500)).unwrap();
     assert_eq!(state.get_catalog().quotas[&CONTAINER].used_bytes, 800);
 }
+
+#[test]
+fn branches_of_one_state_share_no_container_id_and_verify_only_their_own_versions() {
+    let mut backup = create_pool(5);
+    backup.begin_branch(7);
+    let common_version = backup.get_catalog().version;
+    let [lost, restored] = [1000, 2000].map(|branch| {
+        let mut state = backup.clone();
+        state.begin_branch(branch);
+        for (token, name) in [(1, "first"), (2, "second")] {
+            state.execute_request(NOW, &make_creation(token, name)).unwrap();
+        }
+        state
+    });
+    let list_ids = |state: &PoolState| Vec::from_iter(state.get_catalog().containers.keys().map(|id| id.0));
+    assert_eq!([list_ids(&lost), list_ids(&restored)], [[1, 1002, 1003], [1, 2002, 2003]]);
+    let (history, version) = (restored.get_versioned_catalog().get_history(), lost.get_catalog().version);
+    assert!(history.contains_catalog(common_version, 7) && history.contains_catalog(version, 2000));
+    assert!(!history.contains_catalog(version, 1000));
+}
+
+#[test]
+fn usage_follows_a_group_whose_new_leader_has_a_shorter_log() {
+    let mut state = create_pool(5);
+    state.begin_branch(7);
+    state.execute_request(NOW, &PoolRequest::SetQuota { container: CONTAINER, limit_bytes: Some(100) }).unwrap();
+    let (accounting_version, group) = (state.get_catalog().quotas[&CONTAINER].accounting_version, GroupId(0));
+    let make_report = |log_position, stored_bytes| {
+        let report = UsageReport { container: CONTAINER, accounting_version, group, log_position, stored_bytes };
+        PoolRequest::ReportUsage(vec![report])
+    };
+    let id = ConfigurationId { map_version: MapVersion(2), attempt: 0 };
+    let configuration = GroupConfiguration { id, replicas: vec![make_instance(0, 1)] };
+    let swap = ConfigurationSwap { group, expected: ConfigurationId::default(), configuration };
+    for request in [make_report(50, 90), PoolRequest::SwapConfigurations(vec![swap]), make_report(10, 20)] {
+        state.execute_request(NOW, &request).unwrap();
+    }
+    assert_eq!(state.get_catalog().quotas[&CONTAINER].used_bytes, 20);
+}

@@ -2,5 +2,6 @@
 
 mod cluster;
 mod detection;
+mod old_state;
 mod requests;
 mod voters;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use epochstore_protocol::{ContainerId, CredentialId, Error, Incarnation, PoolRequest, ServerState};
+use epochstore_protocol::{CredentialId, Error, Incarnation, PoolRequest, ServerState};
 use futures::future::join_all;
 
 use crate::cluster::{Cluster, wait_until};
@@ -84,7 +84,7 @@ async fn voters_with_empty_corrupt_or_old_disks_count_again_after_catching_up() 
     // A follower returns with an old disk while the leader remembers its progress.
     let follower = voters_now[1];
     let old_disk = cluster.save_disk(follower);
-    cluster.create_container("storm").await;
+    let earlier = cluster.create_container("storm").await;
     cluster.kill_servers([follower]).await;
     cluster.replace_disk(follower, Some(&old_disk));
     cluster.start_server(follower);
@@ -94,7 +94,8 @@ async fn voters_with_empty_corrupt_or_old_disks_count_again_after_catching_up() 
     // Now each repaired voter is needed for the quorum.
     let untouched = voters[2..].iter().copied().filter(|&voter| voter != follower);
     cluster.kill_servers(untouched.take(2)).await;
-    assert_eq!(cluster.create_container("after").await.id, ContainerId(2));
+    assert!(cluster.create_container("after").await.id > earlier.id);
+    assert_eq!(cluster.list_container_names().await, ["storm", "after"]);
     let catalog = cluster.get_node(cluster.list_running()[0]).watch_catalog().borrow().clone();
     assert_eq!(catalog.revoked_credentials.len(), 10);
 }

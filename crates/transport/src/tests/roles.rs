@@ -61,7 +61,9 @@ fn list_requests() -> Vec<(Level, Request)> {
         (Administrator, PoolRequest::ListCredentials),
         (Administrator, PoolRequest::RevokeCredential(CredentialId(1))),
         (Server, PoolRequest::AdvanceHorizon { container, limit: epoch, is_urgent: true }),
-        (Server, PoolRequest::Recover { lost_servers: vec![] }),
+        (Server, PoolRequest::Recover { lost_servers: vec![], is_loss_accepted: true }),
+        (Server, PoolRequest::ReportLogPositions(vec![])),
+        (Server, PoolRequest::GetLogPositions(vec![])),
         (Server, PoolRequest::SwapConfigurations(vec![])),
     ];
     let mut requests = vec![

@@ -1,0 +1,95 @@
+//! Asks the servers what they know of the pool service, because voters cannot tell by themselves that they were replaced.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochstore_protocol::{PARITY_FRAGMENT_COUNT, PoolMap, Result};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::VoterStatus;
+use super::{Membership, VoterId};
+use crate::message::{PeerRequest, call_peer};
+use crate::node::Node;
+use crate::view::{Origin, Versions};
+
+/// Upper bound of the connections that are open at once.
+pub(super) const SURVEY_COUNT_MAX: usize = 128;
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// One more than the three servers that can be marked down in a small pool and the two that can have old disks.
+const ANSWER_COUNT_MIN: usize = 6;
+
+/// What one server knows of the pool service.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub(super) voter: Option<(VoterId, VoterStatus)>,
+    pub(super) versions: Versions,
+    pub(super) origin: Origin,
+    /// The index of the entry that created the server's map. A map of disk format 4 has no other origin.
+    pub(super) committed_index: u64,
+    /// Whether this process has registered, so that its catalog is not merely the stored one.
+    pub(super) is_registered: bool,
+}
+
+/// Answers `Survey`.
+pub(crate) fn describe_server(node: &Node) -> Survey {
+    let voter = node.voter.get_voter().map(|voter| (voter.id, voter.get_status()));
+    let state = node.view.get_state();
+    Survey {
+        voter,
+        versions: state.publication.get_versions(),
+        origin: state.publication.origin,
+        committed_index: state.publication.stamp.log_index,
+        is_registered: state.instance.is_some(),
+    }
+}
+
+/// The answers that a restarted voter has collected. Their maps and catalogs are in its view.
+#[derive(Default)]
+pub(super) struct SurveyResults {
+    answered_addresses: BTreeSet<String>,
+    /// The newest membership of any voter among them.
+    pub membership: Membership,
+}
+
+impl SurveyResults {
+    /// Asks each server of `map` that has not answered yet.
+    pub async fn collect_answers(&mut self, node: &Node, map: &PoolMap) {
+        let addresses = map.servers.iter().map(|entry| entry.address.clone());
+        let addresses = Vec::from_iter(addresses.filter(|address| !self.answered_addresses.contains(address)));
+        let calls =
+            stream::iter(addresses).map(|address| async move { (survey_server(node, &address).await, address) });
+        let mut results = calls.buffer_unordered(SURVEY_COUNT_MAX);
+        while let Some((result, address)) = results.next().await {
+            let Ok(survey) = result else { continue };
+            self.answered_addresses.insert(address);
+            if let Some((_, status)) = survey.voter
+                && status.membership.log_id() > self.membership.log_id()
+            {
+                self.membership = status.membership;
+            }
+        }
+    }
+
+    /// Returns how many more of the reachable servers of `map` must answer before it counts as the newest map.
+    pub fn count_missing_answers(&self, map: &PoolMap) -> usize {
+        let reachable = map.servers.iter().filter(|entry| entry.is_reachable());
+        let answer_count = reachable.clone().filter(|entry| self.answered_addresses.contains(&entry.address)).count();
+        compute_required_answer_count(reachable.count()).saturating_sub(answer_count)
+    }
+}
+
+fn compute_required_answer_count(server_count: usize) -> usize {
+    (server_count / 2 + 1).max(ANSWER_COUNT_MIN).min(server_count.saturating_sub(PARITY_FRAGMENT_COUNT))
+}
+
+async fn survey_server(node: &Node, address: &str) -> Result<Survey> {
+    let connector = node.create_connector();
+    let survey: Survey = call_peer(&connector, address, &PeerRequest::Survey, SURVEY_TIMEOUT).await?;
+    let known = node.view.get_versions();
+    if survey.versions.has_newer_part(known) {
+        node.view
+            .apply_update(call_peer(&connector, address, &PeerRequest::GetUpdate(known), SURVEY_TIMEOUT).await?)?;
+    }
+    Ok(survey)
+}

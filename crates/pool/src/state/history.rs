@@ -1,0 +1,94 @@
+//! Tells the versions that this pool service has issued from equal version numbers that a restored or lost log had.
+//!
+//! A log can lose committed entries only while the service has no leader. So each leader begins a *branch* with a random
+//! id, and a version is identified by its number together with the id of its branch.
+
+use std::collections::BTreeSet;
+
+use epochstore_protocol::{CatalogVersion, ContainerId, MapVersion, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// Older branches are dropped, and their versions are then accepted without verification.
+const BRANCH_COUNT_MAX: usize = 4096;
+/// The first container of a branch skips up to one in this many of the unused ids.
+const CONTAINER_SKIP_DIVISOR: u32 = 1024;
+
+pub(crate) type BranchId = u64;
+/// Stands for the branch of versions that cannot be verified, such as those of disk format 4.
+pub(crate) const UNKNOWN_BRANCH: BranchId = 0;
+
+/// The changes of one leader. The other fields are the state before the first of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    pub id: BranchId,
+    pub base_map_version: MapVersion,
+    pub base_catalog_version: CatalogVersion,
+    pub base_container: ContainerId,
+}
+
+/// The part of the catalog that detects old state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// Oldest first.
+    branches: Vec<Branch>,
+    /// The reachable servers whose voters may lack an acknowledged change.
+    pub lagging_voters: BTreeSet<ServerId>,
+}
+
+impl History {
+    pub fn get_last_branch(&self) -> Branch {
+        self.branches.last().copied().unwrap_or_default()
+    }
+
+    pub(super) fn add_branch(&mut self, branch: Branch) {
+        self.branches.push(branch);
+        self.branches.drain(..self.branches.len().saturating_sub(BRANCH_COUNT_MAX));
+    }
+
+    /// Makes all versions so far pass the verification, whatever their branch.
+    pub(super) fn forget_branches(&mut self) {
+        self.branches = vec![Branch::default()];
+    }
+
+    pub fn find_map_branch(&self, version: MapVersion) -> BranchId {
+        self.find_branch(|branch| branch.base_map_version < version)
+    }
+
+    pub fn contains_map(&self, version: MapVersion, branch: BranchId) -> bool {
+        [UNKNOWN_BRANCH, branch].contains(&self.find_map_branch(version))
+    }
+
+    pub fn contains_catalog(&self, version: CatalogVersion, branch: BranchId) -> bool {
+        [UNKNOWN_BRANCH, branch].contains(&self.find_branch(|branch| branch.base_catalog_version < version))
+    }
+
+    fn find_branch(&self, has_begun: impl Fn(&Branch) -> bool) -> BranchId {
+        self.branches.iter().rfind(|branch| has_begun(branch)).map_or(UNKNOWN_BRANCH, |branch| branch.id)
+    }
+
+    /// Returns the part that verifies and continues the history of a holder of these versions.
+    pub fn copy_suffix(&self, map_version: MapVersion, catalog_version: CatalogVersion) -> Self {
+        let has_begun =
+            |branch: &Branch| branch.base_map_version < map_version && branch.base_catalog_version < catalog_version;
+        let start = self.branches.iter().rposition(has_begun).unwrap_or(0);
+        Self { branches: self.branches[start..].to_vec(), lagging_voters: self.lagging_voters.clone() }
+    }
+
+    pub(super) fn apply_suffix(&mut self, suffix: Self) {
+        if let Some(first) = suffix.branches.first() {
+            self.branches.retain(|branch| branch.base_catalog_version < first.base_catalog_version);
+        }
+        suffix.branches.into_iter().for_each(|branch| self.add_branch(branch));
+        self.lagging_voters = suffix.lagging_voters;
+    }
+
+    /// Returns the id after `last_container`. Ids ascend, because groups tell a deleted container from a new one by
+    /// that. Each branch starts at a random distance, so its ids differ from those of a lost branch or an earlier format.
+    pub(super) fn choose_container_id(&self, last_container: ContainerId) -> Option<ContainerId> {
+        let branch = self.get_last_branch();
+        let skipped_count_max = (u32::MAX - last_container.0) / CONTAINER_SKIP_DIVISOR;
+        let is_first = branch.base_container == last_container;
+        let skipped_count = if is_first { (branch.id % (u64::from(skipped_count_max) + 1)) as u32 } else { 0 };
+        (last_container.0 + skipped_count).checked_add(1).map(ContainerId)
+    }
+}
