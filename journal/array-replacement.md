@@ -29,6 +29,4 @@ upper 64 bits of the object id. A read that finds its object deleted, or whose e
 entry, resolves the name at that position and follows it if those bits match. Other reads send no further request. An
 array that was deleted and created again does not match, and writes never follow.
 
-**Left open, from reading.** After a container's rollback to a snapshot taken during a put, a handle opened after that put
-reads the staged part as the latest state until the hidden array is reclaimed. Opening the name again gives the snapshot's
-contents.
+**Rollbacks** are in [bug-rollback-restores-staging.md](bug-rollback-restores-staging.md).

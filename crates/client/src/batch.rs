@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use epochstore_protocol::{Epoch, GroupId, Mutation, ValueKey};
-use epochstore_session::{Predecessor, WriteOperation};
+use epochstore_session::{HandleValidator, Predecessor, WriteOperation};
+use futures::FutureExt;
 
 use crate::array::ArrayWrite;
 use crate::directory::{DIRECTORY_DKEY_COUNT, DIRECTORY_OBJECT};
+use crate::support::run_requests;
 use crate::values::build_put_operation;
 use crate::{Array, Container, Error, Object, Result, Selection};
 
@@ -23,6 +25,8 @@ enum Update {
     Ready(WriteOperation),
     /// Becomes an operation at the commit, so that non-contiguous data is copied within the memory bound.
     ArrayWrite(ArrayWrite),
+    /// Accompanies a punch, which has no `validated_epoch` of its own, in one of its groups.
+    HandleCheck(Array, GroupId),
 }
 
 impl Container {
@@ -146,7 +150,11 @@ impl Batch<'_> {
     /// Makes boxes of an array unwritten.
     pub fn punch_array(&mut self, array: &Array, selections: &[Selection]) -> Result<&mut Self> {
         self.check_container(array.get_container())?;
-        Ok(self.add_operations(array.build_punch_operations(selections)?))
+        let operations = array.build_punch_operations(selections)?;
+        if let Some(&WriteOperation::Metadata { group, .. }) = operations.first() {
+            self.updates.push(Update::HandleCheck(array.clone(), group));
+        }
+        Ok(self.add_operations(operations))
     }
 
     /// Commits the batch and returns its epoch. An empty batch returns the highest epoch that this client has seen.
@@ -162,15 +170,16 @@ impl Batch<'_> {
             0 => None,
             _ => Some(pool.shared.gather_budget.reserve_bytes(gather_bytes as usize).await),
         };
-        let mut timer = pool.start_retry_timer();
+        let (mut timer, mut validator) = (pool.start_retry_timer(), None);
         loop {
-            match self.container.commit_after(self.build_operations(), predecessor.clone()).await {
+            match self.container.commit_after(self.build_operations(), predecessor.clone(), validator.take()).await {
                 Err(Error::Internal(epochstore_protocol::Error::StaleHandle { minimum_epoch })) => {
-                    self.validate_arrays(minimum_epoch).await?
+                    validate_arrays(&self.list_arrays(), minimum_epoch).await?;
+                    validator = Some(self.build_validator());
                 }
                 Err(error @ Error::NotFound(_)) => {
                     // A group knows only object ids, so this finds the name of the deleted array.
-                    return self.validate_arrays(Epoch::ZERO).await.and(Err(error));
+                    return validate_arrays(&self.list_arrays(), Epoch::ZERO).await.and(Err(error));
                 }
                 result => return result,
             }
@@ -189,25 +198,45 @@ impl Batch<'_> {
             group: self.container.locate_dkey(key.object, &key.dkey),
             mutation: Mutation::Require { key: key.clone(), expected_epoch: *expected_epoch },
         });
-        let updates = self.updates.iter().map(|update| match update {
-            Update::Ready(operation) => operation.clone(),
-            Update::ArrayWrite(write) => write.build_operation(),
+        let updates = self.updates.iter().filter_map(|update| match update {
+            Update::Ready(operation) => Some(operation.clone()),
+            Update::ArrayWrite(write) => Some(write.build_operation()),
+            Update::HandleCheck(array, group) => {
+                (!self.requires_owner(array)).then(|| array.build_handle_check(*group))
+            }
         });
         conditions.chain(updates).collect()
     }
 
-    async fn validate_arrays(&self, minimum_epoch: Epoch) -> Result<()> {
-        let arrays: Vec<_> = self.iter_array_writes().map(ArrayWrite::get_array).collect();
-        for array in arrays {
-            array.validate_latest(minimum_epoch).await?;
-        }
-        Ok(())
+    fn requires_owner(&self, array: &Array) -> bool {
+        self.conditions.iter().any(|(key, expected_epoch)| expected_epoch.is_some() && array.is_owned_by(key))
+    }
+
+    /// Returns each array that the batch writes or punches, once.
+    fn list_arrays(&self) -> Vec<Array> {
+        let mut arrays = Vec::from_iter(self.updates.iter().filter_map(|update| match update {
+            Update::ArrayWrite(write) => Some(write.get_array().clone()),
+            Update::HandleCheck(array, _) => Some(array.clone()),
+            Update::Ready(_) => None,
+        }));
+        arrays.sort_by_key(Array::get_object);
+        arrays.dedup_by_key(|array| array.get_object());
+        arrays
+    }
+
+    /// Returns a validation at the pool time, which no earlier deletion of another array can make stale.
+    fn build_validator(&self) -> HandleValidator {
+        let (arrays, session) = (self.list_arrays(), self.container.get_session().clone());
+        Box::new(move || {
+            let (arrays, epoch) = (arrays.clone(), session.get_clock().max(session.get_seen_epoch()));
+            async move { Ok(validate_arrays(&arrays, epoch).await.map(|()| epoch)?) }.boxed()
+        })
     }
 
     fn iter_array_writes(&self) -> impl Iterator<Item = &ArrayWrite> {
         self.updates.iter().filter_map(|update| match update {
             Update::ArrayWrite(write) => Some(write),
-            Update::Ready(_) => None,
+            Update::Ready(_) | Update::HandleCheck(..) => None,
         })
     }
 
@@ -232,4 +261,9 @@ impl Batch<'_> {
             other.get_name()
         )))
     }
+}
+
+async fn validate_arrays(arrays: &[Array], minimum_epoch: Epoch) -> Result<()> {
+    let validations = arrays.iter().map(|array| array.validate_latest(minimum_epoch)).collect();
+    run_requests(validations).await.map(drop)
 }

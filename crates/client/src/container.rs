@@ -6,7 +6,7 @@ use epochstore_placement::{locate_chunk, locate_dkey};
 use epochstore_protocol::{
     ContainerId, ContainerOptions, ContainerRecord, Epoch, GroupId, Mutation, ObjectId, PoolId, Redundancy, StripeScope,
 };
-use epochstore_session::{Predecessor, Session, Write, WriteOperation};
+use epochstore_session::{HandleValidator, Predecessor, Session, Write, WriteOperation};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Pool, Result};
@@ -100,17 +100,18 @@ impl Container {
 
     /// Commits `operations` atomically. An empty list changes nothing and returns the highest epoch seen so far.
     pub(crate) async fn commit_operations(&self, operations: Vec<WriteOperation>) -> Result<Epoch> {
-        self.commit_after(operations, None).await
+        self.commit_after(operations, None, None).await
     }
 
     pub(crate) async fn commit_after(
         &self,
         operations: Vec<WriteOperation>,
         predecessor: Option<Predecessor>,
+        validator: Option<HandleValidator>,
     ) -> Result<Epoch> {
         let byte_count = operations.iter().map(WriteOperation::get_data_bytes).sum();
         let write = self.build_write(operations, self.handle.options.choose_redundancy(byte_count));
-        Ok(self.get_session().write_after(write, predecessor).await?)
+        Ok(self.get_session().write_with_validator(write, predecessor, validator).await?)
     }
 
     pub(crate) async fn commit_with_redundancy(

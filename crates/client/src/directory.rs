@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::coalescer::Coalescer;
 use crate::object::RESERVED_OBJECT_MIN;
 use crate::replacement::get_target_name;
-use crate::support::{reject_reply, run_requests, validate_name};
+use crate::support::{reject_reply, report_unknown_outcome, run_requests, validate_name};
 use crate::values::{build_put_operation, list_akeys, read_values, validate_key};
 use crate::view::{View, retry_read};
 use crate::{Array, ArrayDefinition, Container, Error, ReadPosition, Result, Versioned};
@@ -77,14 +77,23 @@ impl Container {
     /// [`Error::AlreadyExists`] if the name has another definition.
     pub async fn create_array(&self, name: &str, definition: ArrayDefinition) -> Result<Array> {
         let array = self.open_or_create_array(name, definition.clone()).await?;
-        if *array.get_definition() != definition {
-            return Err(Error::AlreadyExists(format!(
-                "{} is defined with {}, which differs from the requested {definition}",
-                self.describe_array(name),
-                array.get_definition()
-            )));
-        }
+        self.check_definition(name, array.get_definition(), &definition)?;
         Ok(array)
+    }
+
+    pub(crate) fn check_definition(
+        &self,
+        name: &str,
+        actual: &ArrayDefinition,
+        requested: &ArrayDefinition,
+    ) -> Result<()> {
+        if actual == requested {
+            return Ok(());
+        }
+        let array = self.describe_array(name);
+        Err(Error::AlreadyExists(format!(
+            "{array} is defined with {actual}, which differs from the requested {requested}"
+        )))
     }
 
     /// Opens an array, whatever its definition, after creating it with `definition` if it does not exist.
@@ -169,8 +178,8 @@ impl Container {
         retry_read!(view, read_entries(&mut view, names).await)
     }
 
-    pub(crate) async fn list_staging_arrays(&self) -> Result<Vec<Array>> {
-        let mut view = View::open(self, &ReadPosition::Latest, Epoch::ZERO).await?;
+    pub(crate) async fn list_staging_arrays(&self, position: &ReadPosition) -> Result<Vec<Array>> {
+        let mut view = View::open(self, position, Epoch::ZERO).await?;
         Ok(retry_read!(view, list_arrays_of_dkeys(&mut view, STAGING_DKEY..STAGING_DKEY + 1, "").await)?.value)
     }
 
@@ -218,19 +227,29 @@ impl Container {
         name: &str,
         definition: &ArrayDefinition,
     ) -> Result<Versioned<DirectoryEntry>> {
-        let mut timer = self.get_pool().start_retry_timer();
-        loop {
-            if let Versioned { epoch, value: Some(entry) } = self.find_entry(name, &ReadPosition::Latest).await? {
-                return Ok(Versioned { epoch, value: entry });
+        let (mut timer, mut may_be_created) = (self.get_pool().start_retry_timer(), false);
+        let mut last_error = None;
+        let error = loop {
+            match self.find_entry(name, &ReadPosition::Latest).await {
+                Ok(Versioned { epoch, value: Some(entry) }) => return Ok(Versioned { epoch, value: entry }),
+                Ok(_) => {}
+                Err(error) => break error,
+            }
+            if let Some(error) = last_error.take()
+                && !timer.wait_for_retry().await
+            {
+                break Error::Unavailable(format!("cannot create {}: {error}", self.describe_array(name)));
             }
             let record = Arc::new(ArrayRecord { object: self.draw_array_object()?, definition: definition.clone() });
             let operations = vec![self.build_name_condition(name, None), record.build_put_operation(name)];
             match self.commit_operations(operations).await {
                 Ok(epoch) => return Ok(Versioned { epoch, value: Versioned { epoch, value: record } }),
-                Err(Error::ConditionFailed(_) | Error::OutcomeUnknown(_)) if timer.wait_for_retry().await => {}
-                Err(error) => return Err(error),
+                Err(error @ Error::ConditionFailed(_)) => last_error = Some(error),
+                Err(error @ Error::OutcomeUnknown(_)) => (last_error, may_be_created) = (Some(error), true),
+                Err(error) => break error,
             }
-        }
+        };
+        Err(if may_be_created { report_unknown_outcome(error) } else { error })
     }
 
     async fn delete_names_of_dkey<'a>(&self, names: BTreeSet<&'a str>) -> Result<Vec<(&'a str, Epoch)>> {

@@ -36,7 +36,8 @@ pub enum Difference {
 impl Container {
     /// Makes a snapshot's state the latest state again, in one atomic write. All snapshots stay as they are. Writes
     /// through the handles of arrays that the snapshot lacks then fail with [`Error::NotFound`]. A run's
-    /// [settings](crate::run_settings) keep their values, and its open attempts can no longer commit.
+    /// [settings](crate::run_settings) keep their values, and its open attempts can no longer commit. Nor can
+    /// unfinished replacements.
     pub async fn roll_back(&self, snapshot: &str) -> Result<Epoch> {
         let epoch = self.get_snapshot(snapshot).await?.epoch;
         let mut timer = self.get_pool().start_retry_timer();
@@ -65,6 +66,7 @@ impl Container {
         }
         // An attempt that begins after the settings were read fails their condition, so none is missed.
         updates.extend(build_record_puts(&object, epoch).await?);
+        updates.extend(self.build_staging_deletions(epoch).await?);
         operations.extend(self.broadcast_mutation(Mutation::Rollback { object: None, epoch }).chain(updates));
         self.commit_operations(operations).await
     }
@@ -147,10 +149,21 @@ async fn compute_differences(view: &mut View<'_>, base: Epoch, base_arrays: &[Ar
     let mut differences: Vec<_> = (deleted.map(|(_, array)| Difference::ArrayDeleted(array.get_name().into())))
         .chain(created.map(|(_, array)| Difference::ArrayCreated(array.get_name().into())))
         .collect();
+    // A replacement's writes up to `base` changed its name's contents only at the commit.
+    let mut staged_objects = BTreeSet::new();
+    for staging in view.container.list_staging_arrays(&ReadPosition::Epoch(base)).await? {
+        let object = staging.get_object();
+        let Some(array) = new_arrays.get(&object).filter(|_| !old_arrays.contains_key(&object)) else { continue };
+        staged_objects.insert(object);
+        let selections = array.look_up_all_written(view).await?.into_iter();
+        differences
+            .extend(selections.map(|selection| Difference::Region { array: array.get_name().into(), selection }));
+    }
     for change in list_changes(view, base).await? {
         match change {
             Change::Value(key) if key.object == DIRECTORY_OBJECT => {}
             Change::Value(key) => differences.push(Difference::Value(key)),
+            Change::Region(object, _) if staged_objects.contains(&object) => {}
             Change::Region(object, region) => {
                 let Some(array) = new_arrays.get(&object) else { continue };
                 let selection = array.get_definition().convert_to_selection(region.chunk, &region.bounds)?;

@@ -2,19 +2,21 @@
 //!
 //! The data goes to a staging array under a reserved name, and one commit then gives it the target's name. The writer
 //! keeps renewing the staging array's directory entry, so others can tell when it has died and delete the array. Every
-//! step is conditional on that entry: a wrong guess fails the replacement, and never publishes a part of it.
-//! See `journal/array-replacement.md`.
+//! step is conditional on that entry: a wrong guess fails the replacement, and never publishes a part of it. No entry
+//! survives a rollback of the container. See `journal/array-replacement.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::{Epoch, ObjectId, Query, draw_random_id};
+use epochstore_session::WriteOperation;
 use futures::future::try_join_all;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::directory::{ArrayRecord, DIRECTORY_OBJECT, DirectoryEntry, STAGING_DKEY, STAGING_PREFIX};
-use crate::support::validate_name;
+use crate::support::{report_unknown_outcome, validate_name};
 use crate::{Array, ArrayDefinition, Container, Error, ReadPosition, Result, Versioned};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,6 +31,8 @@ const LINEAGE_MASK: u128 = u128::MAX << 64;
 pub struct ArrayReplacement {
     staging: Array,
     renewal: JoinHandle<()>,
+    /// Whether a commit was sent and has no verdict.
+    may_be_committed: AtomicBool,
 }
 
 /// A replacement that has neither committed nor aborted, as another process sees it.
@@ -70,12 +74,13 @@ impl UnfinishedReplacement {
 
 impl Container {
     /// Begins to replace the byte array `name`, or to create it, after [`Self::delete_abandoned_replacements`].
+    /// This call and the commit fail with [`Error::AlreadyExists`] if the name has another definition.
     pub async fn begin_replacement(&self, name: &str) -> Result<ArrayReplacement> {
         validate_name("array", name)?;
         self.delete_abandoned_replacements(name).await?;
         let (definition, mut object) = (ArrayDefinition::new_byte_array(), self.draw_array_object()?);
-        let current = self.find_entry(name, &ReadPosition::Latest).await?.value;
-        if let Some(current) = current.filter(|entry| entry.value.definition == definition) {
+        if let Some(current) = self.find_entry(name, &ReadPosition::Latest).await?.value {
+            self.check_definition(name, &current.value.definition, &definition)?;
             object = ObjectId(current.value.object.0 & LINEAGE_MASK | object.0 & !LINEAGE_MASK);
         }
         let staging_name = format!("{STAGING_PREFIX}{:016x}/{name}", draw_random_id()?);
@@ -90,12 +95,27 @@ impl Container {
                 let _ = renew_entry(&renewed).await;
             }
         });
-        Ok(ArrayReplacement { staging, renewal })
+        Ok(ArrayReplacement { staging, renewal, may_be_committed: AtomicBool::new(false) })
+    }
+
+    /// Returns the operations that follow a rollback to `epoch`, and delete the staging arrays that it restores. They
+    /// lack the writes since that epoch, so they must never be committed.
+    pub(crate) async fn build_staging_deletions(&self, epoch: Epoch) -> Result<Vec<WriteOperation>> {
+        let (position, mut operations) = (ReadPosition::Epoch(epoch), Vec::new());
+        for staging in self.list_staging_arrays(&position).await? {
+            operations.extend(build_deletion(&staging, &position).await?);
+        }
+        Ok(operations)
     }
 
     /// Lists the replacements that are in progress, or whose writers have died.
     pub async fn list_unfinished_replacements(&self) -> Result<Vec<UnfinishedReplacement>> {
-        Ok(self.list_staging_arrays().await?.into_iter().map(|staging| UnfinishedReplacement { staging }).collect())
+        Ok(self
+            .list_staging_arrays(&ReadPosition::Latest)
+            .await?
+            .into_iter()
+            .map(|staging| UnfinishedReplacement { staging })
+            .collect())
     }
 
     /// Reclaims the replacements of the array `name` whose writers have died. If there are any, it takes 5 s to confirm
@@ -114,13 +134,16 @@ impl ArrayReplacement {
     }
 
     /// Replaces the contents in one atomic write. Snapshots keep the old ones. Reads through earlier handles see the new
-    /// contents, and writes through them fail with [`Error::NotFound`].
+    /// contents, and writes through them fail with [`Error::NotFound`]. After [`Error::OutcomeUnknown`] it can be repeated.
     pub async fn commit(&self) -> Result<Epoch> {
         self.renewal.abort();
         let mut timer = self.staging.get_container().get_pool().start_retry_timer();
         loop {
             match self.try_commit().await {
                 Err(Error::ConditionFailed(_)) if timer.wait_for_retry().await => {}
+                Err(error) if self.may_be_committed.load(Ordering::SeqCst) => {
+                    return Err(report_unknown_outcome(error));
+                }
                 result => return result,
             }
         }
@@ -137,13 +160,20 @@ impl ArrayReplacement {
 
     async fn try_commit(&self) -> Result<Epoch> {
         let (container, name) = (self.staging.get_container(), get_target_name(self.staging.get_name()));
-        let entry = find_own_entry(&self.staging).await?.ok_or_else(|| {
+        let mut entries = container.find_entries(&[self.staging.get_name(), name], &ReadPosition::Latest).await?.value;
+        let (current, entry) = (entries.pop().flatten(), entries.pop().flatten());
+        if let Some(current) = &current {
+            if current.value.object == self.staging.get_object() {
+                return Ok(current.epoch);
+            }
+            container.check_definition(name, &current.value.definition, self.staging.get_definition())?;
+        }
+        let entry = entry.ok_or_else(|| {
             Error::NotFound(format!(
                 "the replacement of {} was reclaimed or rolled back",
                 container.describe_array(name)
             ))
         })?;
-        let current = container.find_entry(name, &ReadPosition::Latest).await?.value;
         let mut operations = vec![
             container.build_name_condition(name, current.as_ref().map(|entry| entry.epoch)),
             container.build_name_condition(self.staging.get_name(), Some(entry.epoch)),
@@ -153,7 +183,12 @@ impl ArrayReplacement {
         if let Some(current) = current {
             operations.extend(container.build_destruction(&current.value));
         }
-        container.commit_operations(operations).await
+        let was_ambiguous = self.may_be_committed.swap(true, Ordering::SeqCst);
+        let result = container.commit_operations(operations).await;
+        if !matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_))) {
+            self.may_be_committed.store(was_ambiguous, Ordering::SeqCst);
+        }
+        result
     }
 }
 
@@ -176,11 +211,13 @@ impl Array {
             Err(Error::NotFound(_)) => (position, false),
             _ => return Ok(None),
         };
-        if *self.get_definition() != ArrayDefinition::new_byte_array() {
+        let has_public_name = !self.has_owner() && !self.get_name().starts_with(STAGING_PREFIX);
+        if !has_public_name || *self.get_definition() != ArrayDefinition::new_byte_array() {
             return Ok(None);
         }
         match self.get_container().open_array(self.get_name(), position).await {
-            Ok(other) if other.get_object() == self.get_object() => Ok(None),
+            // After an error, a rollback has given this array its name back, and the read is repeated.
+            Ok(other) if other.get_object() == self.get_object() && outcome.is_ok() => Ok(None),
             Ok(other) if self.has_same_lineage(&other) => Ok(Some(other)),
             // The data was still being staged at that epoch.
             Ok(_) | Err(Error::NotFound(_)) if has_data => {
@@ -214,15 +251,22 @@ async fn renew_entry(staging: &Array) -> Result<()> {
     container.commit_operations(operations).await.map(drop)
 }
 
-async fn delete_if_unchanged(staging: &Array, renewal_epoch: Epoch) -> Result<()> {
+/// Returns the operations that delete a staging array from the state at `position`.
+async fn build_deletion(staging: &Array, position: &ReadPosition) -> Result<Vec<WriteOperation>> {
     let (container, name) = (staging.get_container(), staging.get_name());
-    let mut operations =
-        vec![container.build_name_condition(name, Some(renewal_epoch)), container.build_name_punch(name)];
-    // Rollbacks can restore both the staging entry and the committed one.
-    let target = container.find_entry(get_target_name(name), &ReadPosition::Latest).await?.value;
+    let mut operations = vec![container.build_name_punch(name)];
+    // Rollbacks of earlier releases could restore both the staging entry and the committed one.
+    let target = container.find_entry(get_target_name(name), position).await?.value;
     if target.is_none_or(|entry| entry.value.object != staging.get_object()) {
         operations.extend(container.build_destruction(staging.get_record()));
     }
+    Ok(operations)
+}
+
+async fn delete_if_unchanged(staging: &Array, renewal_epoch: Epoch) -> Result<()> {
+    let container = staging.get_container();
+    let mut operations = vec![container.build_name_condition(staging.get_name(), Some(renewal_epoch))];
+    operations.extend(build_deletion(staging, &ReadPosition::Latest).await?);
     match container.commit_operations(operations).await {
         Ok(_) | Err(Error::ConditionFailed(_)) => Ok(()),
         Err(error) => Err(error),

@@ -102,6 +102,14 @@ pub(crate) fn reject_reply(reply: impl Debug) -> Error {
     Error::Malformed(format!("unexpected reply from a server: {:.200}", format!("{reply:?}")))
 }
 
+/// Returns the error of a call that `error` has ended after an attempt that may have been applied.
+pub(crate) fn report_unknown_outcome(error: Error) -> Error {
+    match error {
+        Error::OutcomeUnknown(_) => error,
+        _ => Error::OutcomeUnknown(format!("an earlier attempt may have been applied, and its retry failed: {error}")),
+    }
+}
+
 /// Prefixes the message of an availability or integrity error with the item that was being accessed.
 pub(crate) fn add_context(error: Error, context: &str) -> Error {
     match error {

@@ -39,7 +39,7 @@ pub use gather::StripeGather;
 pub use injection::{INJECTED_BUG_VARIABLE, SKIP_RECEIPT_CHECK};
 pub use options::SessionOptions;
 pub use session::Session;
-pub use write::{ExtentData, Predecessor, Write, WriteOperation};
+pub use write::{ExtentData, HandleValidator, Predecessor, Write, WriteOperation};
 
 /// The decisions of a write, without I/O or a clock, so that a simulator can run them.
 pub mod decisions {

@@ -34,6 +34,9 @@ pub type ExtentData = Bytes;
 /// The result of the writes that must commit before another.
 pub type Predecessor = Shared<BoxFuture<'static, Result<()>>>;
 
+/// Checks that all arrays of a write still exist, and returns their new `validated_epoch`.
+pub type HandleValidator = Box<dyn Fn() -> BoxFuture<'static, Result<Epoch>> + Send + Sync>;
+
 /// An atomic update of one container.
 #[derive(Clone, Debug)]
 pub struct Write {
@@ -103,6 +106,17 @@ impl Session {
     /// Like [`Self::write`]. The fragments are stored at once, but the commit is sent only after `predecessor` has
     /// succeeded. An error of `predecessor` is returned, and `write` is then not applied.
     pub async fn write_after(&self, write: Write, predecessor: Option<Predecessor>) -> Result<Epoch> {
+        self.write_with_validator(write, predecessor, None).await
+    }
+
+    /// Like [`Self::write_after`]. `validator` runs between the stores and the commit, so that the array handles do not
+    /// become stale during a long transfer.
+    pub async fn write_with_validator(
+        &self,
+        write: Write,
+        predecessor: Option<Predecessor>,
+        validator: Option<HandleValidator>,
+    ) -> Result<Epoch> {
         validate_write(&write)?;
         let _activity = self.begin_activity();
         if self.shared.maps.get_version() == MapVersion(0) {
@@ -110,9 +124,9 @@ impl Session {
         }
         let Write { container, redundancy, fence_token, is_idempotent, operations } = write;
         let batch = CommitBatch { container, redundancy, fence_token, is_idempotent, writes: vec![operations] };
-        match self.measure_packable(&batch).filter(|_| predecessor.is_none()) {
+        match self.measure_packable(&batch).filter(|_| predecessor.is_none() && validator.is_none()) {
             Some(packable) => self.write_packed(packable, batch).await,
-            None => self.commit_batch(&batch, None, predecessor).await,
+            None => self.commit_batch(&batch, None, predecessor, validator).await,
         }
     }
 

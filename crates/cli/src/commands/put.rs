@@ -15,6 +15,7 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use epochstore_client::{Array, ArrayDefinition, ArrayReplacement, Container, Epoch, Error, ReadPosition};
 use epochstore_server::parse_size;
+use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -81,9 +82,18 @@ async fn replace_contents(container: &Container, name: &str, mut input: Input) -
         }
     }
     let replacement = Arc::new(container.begin_replacement(name).await?);
-    tokio::spawn(abort_on_signal(TerminationSignals::register_unless_ignored()?, replacement.clone()));
+    let outcome_lock = Arc::new(Mutex::new(()));
+    tokio::spawn(abort_on_signal(
+        TerminationSignals::register_unless_ignored()?,
+        replacement.clone(),
+        outcome_lock.clone(),
+    ));
     let result = match write_blocks(replacement.get_array(), 0, input).await {
-        Ok(_) => replacement.commit().await.map_err(Into::into),
+        Ok(_) => {
+            // From here on a signal is ignored, because only the commit's result tells which contents the array has.
+            std::mem::forget(outcome_lock.lock().await);
+            replacement.commit().await.map_err(Into::into)
+        }
         Err(error) => Err(error),
     };
     if result.is_err() {
@@ -109,8 +119,13 @@ async fn overwrite_array(array: &Array, blocks: &VecDeque<Bytes>) -> epochstore_
 }
 
 /// This is a task of its own, because the main thread may be blocked in a read.
-async fn abort_on_signal(mut signals: TerminationSignals, replacement: Arc<ArrayReplacement>) {
+async fn abort_on_signal(
+    mut signals: TerminationSignals,
+    replacement: Arc<ArrayReplacement>,
+    outcome_lock: Arc<Mutex<()>>,
+) {
     signals.wait_for_signal().await;
+    let _guard = outcome_lock.lock().await;
     let _ = timeout(ABORT_TIMEOUT, replacement.abort()).await;
     let _ = writeln!(io::stderr(), "error: interrupted by a signal");
     std::process::exit(1);

@@ -94,3 +94,24 @@ async fn rollback_revives_only_the_deleted_arrays_of_its_snapshot() {
     older.write_bytes(0, "late").await.unwrap();
     verify_no_leak(&container).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rollback_deletes_a_replacement_that_its_snapshot_has_in_part() {
+    let cluster = start_cluster(6);
+    let container = open_container(&cluster).await;
+    let replacement = container.begin_replacement("a").await.unwrap();
+    replacement.get_array().write_bytes(0, vec![1; 1 << 20]).await.unwrap();
+    container.create_snapshot("s").await.unwrap();
+    replacement.get_array().write_bytes(1 << 20, "tail").await.unwrap();
+    container.roll_back("s").await.unwrap();
+    assert!(matches!(replacement.commit().await, Err(Error::NotFound(_))));
+    verify_no_leak(&container).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_commit_of_a_replacement_returns_its_epoch() {
+    let cluster = start_cluster(6);
+    let replacement = open_container(&cluster).await.begin_replacement("a").await.unwrap();
+    let epoch = replacement.commit().await.unwrap();
+    assert_eq!(replacement.commit().await, Ok(epoch));
+}

@@ -8,9 +8,9 @@ use epochstore_protocol::{
 };
 use foldhash::HashMap;
 
-use super::Array;
 use super::fetch::Prefetch;
 use super::pieces::{ChunkPiece, Layout};
+use super::{Array, Selection};
 use crate::support::reject_reply;
 use crate::view::View;
 use crate::{Error, Result};
@@ -109,6 +109,30 @@ impl Array {
         }
         reads.retain(|read| !read.parts.is_empty());
         Ok(reads)
+    }
+
+    /// Returns the written parts of the whole array, in no particular order.
+    pub(crate) async fn look_up_all_written(&self, view: &mut View<'_>) -> Result<Vec<Selection>> {
+        let (object, limit) = (self.get_object(), SIZE_PAGE_CHUNK_COUNT_MAX.get_value() as u32);
+        let convert = |region: &ChunkRegion| self.get_definition().convert_to_selection(region.chunk, &region.bounds);
+        let mut written = Vec::new();
+        for group in self.get_container().list_array_groups(self.get_record()) {
+            let mut before = None;
+            loop {
+                let result = view.run_queries(vec![(group, Query::ListChunks { object, before, limit })]).await?.pop();
+                let Some(QueryResult::Chunks(regions)) = result else { return Err(reject_reply(result)) };
+                let Some(last) = regions.last() else { break };
+                before = Some(last.chunk);
+                let boxes =
+                    regions.iter().filter_map(|region| convert(region).transpose()).collect::<Result<Vec<_>>>()?;
+                for read in self.look_up_pieces(view, self.cut_selections(&boxes, None)?.0).await? {
+                    for part in &read.parts {
+                        written.extend(convert(&part.piece.region)?);
+                    }
+                }
+            }
+        }
+        Ok(written)
     }
 
     /// Returns one more than the highest index in the first dimension that has written data, or 0.

@@ -142,25 +142,26 @@ impl Array {
     /// Checks that the array exists in the latest state, and that this is known for an epoch of at least `minimum`.
     pub(crate) async fn validate_latest(&self, minimum: Epoch) -> Result<()> {
         self.validate_name_at(None).await?;
-        self.validate_at(minimum).await
-    }
-
-    /// Checks that the array has not been deleted at `epoch`, which a server issued.
-    async fn validate_at(&self, epoch: Epoch) -> Result<()> {
-        if epoch <= self.get_validated_epoch() {
-            return Ok(());
+        if minimum > self.get_validated_epoch() {
+            self.get_container().get_session().observe_epoch(minimum);
+            match self.validate_name_at(Some(minimum)).await {
+                // The latest state of the name's group is now above `minimum`.
+                Err(Error::EpochReclaimed { .. }) => self.validate_name_at(None).await?,
+                result => result?,
+            };
         }
-        self.get_container().get_session().observe_epoch(epoch);
-        self.validate_name_at(Some(epoch)).await
-    }
-
-    async fn validate_name_at(&self, epoch: Option<Epoch>) -> Result<()> {
-        let found = self.find_existence(epoch).await?;
-        if !found.value {
-            return Err(Error::NotFound(format!("{} has been deleted as of epoch {}", self.describe(), found.epoch)));
-        }
-        self.shared.validated_epoch.fetch_max(found.epoch.0, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Checks that the array exists at `epoch`, or in the latest state. Returns an epoch since which it has existed
+    /// without interruption. It says nothing about lower ones, because a rollback can restore a deleted array.
+    async fn validate_name_at(&self, epoch: Option<Epoch>) -> Result<Epoch> {
+        let found = self.find_existence(epoch).await?;
+        let Some(put_epoch) = found.value else {
+            return Err(Error::NotFound(format!("{} has been deleted as of epoch {}", self.describe(), found.epoch)));
+        };
+        self.shared.validated_epoch.fetch_max(found.epoch.0, Ordering::Relaxed);
+        Ok(put_epoch)
     }
 
     /// Checks `selections` and cuts them into pieces. Also returns their size in bytes, which must be `expected_bytes`.

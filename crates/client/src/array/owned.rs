@@ -55,16 +55,25 @@ impl Container {
 }
 
 impl Array {
-    /// Returns whether the array has its owner or its name at `epoch`, or in the latest state.
-    pub(super) async fn find_existence(&self, epoch: Option<Epoch>) -> Result<Versioned<bool>> {
+    pub(crate) fn has_owner(&self) -> bool {
+        self.shared.owner.is_some()
+    }
+
+    pub(crate) fn is_owned_by(&self, key: &ValueKey) -> bool {
+        self.shared.owner.as_ref() == Some(key)
+    }
+
+    /// If the array has its owner or its name at `epoch`, or in the latest state, returns the epoch at which that was put.
+    pub(super) async fn find_existence(&self, epoch: Option<Epoch>) -> Result<Versioned<Option<Epoch>>> {
         let container = self.get_container();
         let Some(owner) = &self.shared.owner else {
             let Versioned { epoch, value } = container.find_shared_entry(self.get_name(), epoch).await?;
-            return Ok(Versioned { epoch, value: value.is_some_and(|entry| entry.value.object == self.get_object()) });
+            let entry = value.filter(|entry| entry.value.object == self.get_object());
+            return Ok(Versioned { epoch, value: entry.map(|entry| entry.epoch) });
         };
         let object = Object { container: container.clone(), id: owner.object };
         let found =
             object.get(&owner.dkey, &owner.akey, &epoch.map_or(ReadPosition::Latest, ReadPosition::Epoch)).await?;
-        Ok(Versioned { epoch: found.epoch, value: found.value.is_some() })
+        Ok(Versioned { epoch: found.epoch, value: found.value.map(|owner| owner.epoch) })
     }
 }

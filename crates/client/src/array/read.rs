@@ -138,9 +138,14 @@ impl Array {
 
     async fn get_object_size(&self, position: &ReadPosition) -> Result<Versioned<u64>> {
         let mut view = self.open_view(position).await?;
-        let size = retry_read!(view, self.look_up_size(&mut view).await)?;
-        if size.value == 0 {
-            self.validate_existence(position, size.epoch).await?;
+        retry_read!(view, self.try_get_size(&mut view).await)
+    }
+
+    async fn try_get_size(&self, view: &mut View<'_>) -> Result<u64> {
+        let preceding_epoch = self.get_validated_epoch();
+        let size = self.look_up_size(view).await?;
+        if size == 0 {
+            self.validate_existence(view, preceding_epoch).await?;
         }
         Ok(size)
     }
@@ -151,19 +156,22 @@ impl Array {
     }
 
     /// A deleted array looks unwritten to its groups, but must not read as the fill pattern.
-    async fn validate_existence(&self, position: &ReadPosition, epoch: Epoch) -> Result<()> {
-        match position {
-            _ if epoch <= self.get_validated_epoch() => Ok(()),
-            ReadPosition::Latest => {
-                // The group of the name may apply a deletion later than the groups of the data.
-                match self.validate_latest(epoch).await {
-                    // That group's latest state is now above `epoch`.
-                    Err(Error::EpochReclaimed { .. }) => self.validate_latest(epoch).await,
-                    result => result,
-                }
+    ///
+    /// `preceding_epoch` is at most the handle's validated epoch when the lookup through `view` began.
+    async fn validate_existence(&self, view: &View<'_>, preceding_epoch: Epoch) -> Result<()> {
+        let epoch = view.get_epoch();
+        if view.get_fixed_epoch().is_some() {
+            if epoch >= self.shared.creation_epoch {
+                self.validate_name_at(Some(epoch)).await?;
             }
-            ReadPosition::Epoch(_) | ReadPosition::Snapshot(_) => self.validate_at(epoch).await,
+            return Ok(());
         }
+        let put_epoch = self.validate_name_at(None).await?;
+        if put_epoch <= epoch.max(preceding_epoch) || self.find_existence(Some(epoch)).await?.value.is_some() {
+            return Ok(());
+        }
+        // A rollback has restored the array since the lookup. This restarts the read above it.
+        Err(Error::EpochReclaimed { epoch, horizon: put_epoch })
     }
 
     async fn read_pieces(
@@ -213,9 +221,6 @@ impl Array {
             self.try_read_pieces(&mut view, pieces, reused_reads.take(), &windows, sink.as_deref_mut()).await
         )
         .map_err(|error| add_context(error, &self.describe_read(selections)))?;
-        if written_bytes == 0 && !pieces.is_empty() {
-            self.validate_existence(position, epoch).await?;
-        }
         let reused_end = reused_end.filter(|&(lookup_epoch, _)| lookup_epoch == epoch).map(|(_, end)| end);
         Ok((ReadSummary { epoch, written_bytes, written }, reused_end))
     }
@@ -229,12 +234,16 @@ impl Array {
         windows: &Windows,
         sink: Option<&mut impl Sink>,
     ) -> Result<(Vec<Selection>, u64)> {
+        let preceding_epoch = if reused_reads.is_some() { Epoch::ZERO } else { self.get_validated_epoch() };
         let mut reads = match reused_reads {
             Some(reads) => reads,
             None => self.look_up_pieces(view, pieces.to_vec()).await?,
         };
         windows.attach_prefetches(&mut reads).await;
         let written_bytes = count_bytes(iter_pieces(&reads));
+        if written_bytes == 0 && !pieces.is_empty() {
+            self.validate_existence(view, preceding_epoch).await?;
+        }
         let mut written = Vec::new();
         for ChunkPiece { region, .. } in iter_pieces(&reads) {
             written.extend(self.get_definition().convert_to_selection(region.chunk, &region.bounds)?);

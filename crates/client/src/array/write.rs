@@ -1,7 +1,7 @@
 //! Writes and punches of arrays.
 
 use bytes::Bytes;
-use epochstore_protocol::{Epoch, Mutation};
+use epochstore_protocol::{Epoch, GroupId, Mutation};
 use epochstore_session::WriteOperation;
 
 use super::pieces::{ChunkPiece, Layout, visit_runs};
@@ -40,6 +40,15 @@ impl Array {
         let mut batch = self.get_container().begin_batch();
         batch.punch_array(self, &[selection.into()])?;
         batch.commit().await
+    }
+
+    /// Returns a write of no extents, which `group` refuses if this handle's array has been deleted.
+    pub(crate) fn build_handle_check(&self, group: GroupId) -> WriteOperation {
+        let (object, validated_epoch) = (self.get_object(), self.get_validated_epoch());
+        WriteOperation::Metadata {
+            group,
+            mutation: Mutation::WriteExtents { object, validated_epoch, extents: Vec::new() },
+        }
     }
 
     pub(crate) fn build_punch_operations(&self, selections: &[Selection]) -> Result<Vec<WriteOperation>> {

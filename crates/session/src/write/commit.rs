@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Commit, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, MapVersion, Mutation, Redundancy, Request,
-    Result, Role,
+    Commit, CommitPart, ContainerId, Epoch, Error, Generation, GroupReply, GroupRequest, MapVersion, Mutation,
+    Redundancy, Request, Result, Role,
 };
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use super::pack::WRITE_EXTENT_COUNT_MAX;
 use super::plan::Plan;
 use super::store::{Admission, StoreError};
-use super::{Predecessor, WriteOperation};
+use super::{HandleValidator, Predecessor, WriteOperation};
 use crate::Session;
 use crate::budget::QueueHead;
 use crate::call::{TimedOut, make_unexpected_reply_error};
@@ -114,6 +114,15 @@ fn is_final_refusal(error: &Error) -> bool {
     matches!(error, Error::ConditionFailed(_) | Error::Fenced { .. } | Error::StaleHandle { .. } | Error::NotFound(_))
 }
 
+fn raise_validated_epochs(mut parts: Vec<CommitPart>, minimum: Epoch) -> Vec<CommitPart> {
+    for mutation in parts.iter_mut().flat_map(|part| &mut part.writes).flatten() {
+        if let Mutation::WriteExtents { validated_epoch, .. } = mutation {
+            *validated_epoch = minimum.max(*validated_epoch);
+        }
+    }
+    parts
+}
+
 impl Session {
     /// Returns the epoch of the batch's first write. The caller keeps the watchdog ticking.
     pub(super) async fn commit_batch(
@@ -121,6 +130,7 @@ impl Session {
         batch: &CommitBatch,
         queue_head: Option<QueueHead<'_>>,
         mut predecessor: Option<Predecessor>,
+        validator: Option<HandleValidator>,
     ) -> Result<Epoch> {
         let shared = &*self.shared;
         let _extent_permit = self.admit_extents(batch, &mut predecessor).await?;
@@ -136,6 +146,7 @@ impl Session {
         let mut history = AttemptHistory { ambiguous_error: None, is_idempotent: batch.is_idempotent, is_read_only };
         let mut guard = None;
         let mut last_request = None;
+        let mut validated_epoch = Epoch::ZERO;
         let start_time = shared.watchdog.get_active_time();
         loop {
             let placement = self.get_placement();
@@ -167,6 +178,10 @@ impl Session {
                 retrier.exclude_duration(shared.watchdog.get_active_time() - wait_start_time);
                 continue;
             }
+            // Only the leader can give the verdict on an attempt that may have been applied.
+            if let Some(validator) = validator.as_ref().filter(|_| !history.may_be_applied()) {
+                validated_epoch = validator().await?;
+            }
 
             let current_guard = guard.get_or_insert_with(|| shared.ids.begin_commit(self.get_generation()));
             let commit = Commit {
@@ -175,7 +190,7 @@ impl Session {
                 container: batch.container,
                 minimum_epoch: self.get_seen_epoch(),
                 fence_token: batch.fence_token,
-                parts: plan.build_parts(),
+                parts: raise_validated_epochs(plan.build_parts(), validated_epoch),
             };
             let map_version = placement.get_map().version;
             let request =

@@ -192,7 +192,7 @@ impl Session {
         tokio::select! {
             biased;
             () = all_dropped => None,
-            result = self.commit_batch(batch, queue_head, None) => Some(result),
+            result = self.commit_batch(batch, queue_head, None, None) => Some(result),
         }
     }
 }
