@@ -48,6 +48,8 @@ pub(crate) struct Context {
     /// See [`GroupHost::take_rare_events`](crate::GroupHost::take_rare_events).
     pub rare_events: BTreeMap<&'static str, u64>,
     placement: Option<Arc<Placement>>,
+    /// The monotonic time of the first placement.
+    start_time: Option<Duration>,
     /// The time of the last `Action::RaisePoolTime`, which applies here before the driver has executed it.
     pool_time_floor: Duration,
     /// The version and the time of the last `Action::RequireMap`.
@@ -72,6 +74,7 @@ impl Context {
             actions: VecDeque::new(),
             rare_events: BTreeMap::new(),
             placement: None,
+            start_time: None,
             pool_time_floor: Duration::ZERO,
             last_map_request: (MapVersion(0), Duration::ZERO),
             writes: Vec::new(),
@@ -83,6 +86,7 @@ impl Context {
 
     pub fn set_placement(&mut self, placement: Arc<Placement>) {
         self.placement = Some(placement);
+        self.start_time.get_or_insert(self.now.monotonic);
         let mut silent_peers = std::mem::take(&mut self.silent_peers);
         silent_peers.retain(|instance, _| self.get_reachable_instance(instance.server) == Some(*instance));
         self.silent_peers = silent_peers;
@@ -162,6 +166,12 @@ impl Context {
 
     pub fn get_clock(&self) -> Epoch {
         Epoch::from_unix_time(self.get_pool_time())
+    }
+
+    /// Returns the pool time at which this host got its first map.
+    pub fn get_start_epoch(&self) -> Epoch {
+        let uptime = self.start_time.map_or(Duration::ZERO, |start_time| self.now.monotonic.saturating_sub(start_time));
+        Epoch::from_unix_time(self.get_pool_time().saturating_sub(uptime))
     }
 
     pub fn raise_pool_time(&mut self, time: Duration) {

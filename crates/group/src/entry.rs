@@ -66,10 +66,10 @@ impl ContainerList {
 /// A request to change a group's state. It is validated when it is applied, and may then be refused.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    /// A single-group commit, or the coordinator's part and decision of a commit that all `participants` prepared.
-    Commit { part: LoggedPart, participants: Vec<GroupId> },
-    /// A participant's intent.
-    Prepare { part: LoggedPart, coordinator: GroupId },
+    /// [`Entry::Commit`] up to format 4, which ignores `GroupIndex::find_array_conflicts`.
+    LegacyCommit { part: LoggedPart, participants: Vec<GroupId> },
+    /// The same for [`Entry::Prepare`].
+    LegacyPrepare { part: LoggedPart, coordinator: GroupId },
     /// The coordinator's decision, at a participant. `None` is an abort.
     Resolve { id: CommitId, coordinator: GroupId, decision: Option<Epoch> },
     /// The coordinator refuses a commit for good, unless it has a result already.
@@ -96,6 +96,22 @@ pub(crate) enum Entry {
     Archive(ArchiveStep),
     /// In a marker of a witness: the next chunk of the leader's image. The last one ends the witness.
     Backfill(ImageChunk),
+    /// A single-group commit, or the coordinator's part and decision of a commit that all `participants` prepared.
+    Commit { part: LoggedPart, participants: Vec<GroupId> },
+    /// A participant's intent.
+    Prepare { part: LoggedPart, coordinator: GroupId },
+    /// Closes `epoch`, and makes the array handles stale that were validated below it.
+    InvalidateHandles { container: ContainerId, epoch: Epoch },
+}
+
+impl Entry {
+    /// Returns the part of a commit or an intent of the current format.
+    pub fn get_part(&self) -> Option<&LoggedPart> {
+        match self {
+            Self::Commit { part, .. } | Self::Prepare { part, .. } => Some(part),
+            _ => None,
+        }
+    }
 }
 
 /// Decodes one value from the start of `bytes`, and returns it with the remaining bytes.

@@ -138,6 +138,8 @@ pub(crate) enum Demand {
     Close(Epoch),
     /// The intent must end.
     Abort,
+    /// `Abort` if the commit waits for its client, and `Close` while the servers work on it.
+    AbortIfIdle(Epoch),
 }
 
 #[cfg(test)]
@@ -155,7 +157,7 @@ mod tests {
             compute_encoding_digest::<TransactionMessage>(),
             compute_encoding_digest::<Entry>(),
         ];
-        let expected = [1428588676, 3973960121, 3063827236];
+        let expected = [1428588676, 4074416292, 3399171432];
         assert_eq!((WIRE_FORMAT_VERSION, digests), (5, expected), "{CHANGED_ENCODING_MESSAGE}");
     }
 
@@ -163,7 +165,7 @@ mod tests {
     fn log_entries_keep_their_encoding_within_a_disk_format_version() {
         assert_eq!(
             (DISK_FORMAT_VERSION, compute_encoding_digest::<Entry>()),
-            (5, 3063827236),
+            (5, 3399171432),
             "the encoding of a log entry has changed: raise DISK_FORMAT_VERSION unless it is unreleased, and add a fixture"
         );
     }

@@ -8,7 +8,7 @@ use epochstore_protocol::{
 };
 
 use crate::container::Container;
-use crate::intent::{Intent, QueryScope};
+use crate::intent::{Intent, QueryScope, UpdatePriority};
 use crate::piece::LAST_EPOCH;
 use crate::records::{
     ArchiveCursor, ArchiveStep, HolderChange, RetentionStep, RewritePlan, StripeCursor, StripePage, Swap,
@@ -53,7 +53,7 @@ impl GroupIndex {
     /// must be applied in epoch order with. If `update` is held, the result can include its own id.
     pub fn find_blocking_intents(&self, update: &IndexUpdate) -> Vec<CommitId> {
         let mut ids: Vec<_> =
-            self.guard_intents.iter().filter(|id| self.intents[id].blocks_update(update)).copied().collect();
+            self.guard_intents.iter().filter(|id| self.intents[id].update.blocks_update(update)).copied().collect();
         for mutation in update.iter_mutations() {
             let (scope, epoch) = match mutation {
                 Mutation::Require { key, .. } => (QueryScope::Keys([key].into()), Epoch::MAX),
@@ -70,6 +70,29 @@ impl GroupIndex {
         ids.sort_unstable();
         ids.dedup();
         ids
+    }
+
+    /// Returns the intents that destroy or restore an array to which `update` writes, and those with the opposite roles.
+    pub fn find_array_conflicts(&self, update: &IndexUpdate) -> Vec<CommitId> {
+        let guards = self.guard_intents.iter().filter(|id| self.intents[id].update.guards_written_array(update));
+        let mut ids: Vec<_> = guards.copied().collect();
+        if update.get_priority() > UpdatePriority::Ordinary {
+            let writes = self.intents.iter().filter(|(_, intent)| update.guards_written_array(&intent.update));
+            ids.extend(writes.map(|(id, _)| *id));
+        }
+        ids
+    }
+
+    /// Returns the lowest `validated_epoch` that is not stale.
+    pub fn get_handle_epoch_min(&self, container: ContainerId) -> Epoch {
+        self.read_container(container, |container| container.dropped_tombstone_epoch)
+    }
+
+    /// Makes the array handles stale that were validated below `epoch`.
+    pub fn invalidate_handles(&mut self, container: ContainerId, epoch: Epoch) {
+        self.modify_container(container, |container| {
+            container.dropped_tombstone_epoch = container.dropped_tombstone_epoch.max(epoch);
+        });
     }
 
     /// Applies write `i` of `update` at `epoch` plus `i` ticks. `epoch` must be above every applied horizon.

@@ -16,15 +16,59 @@ pub struct Intent {
     pub slots: Vec<Option<u32>>,
 }
 
+/// Which of two updates that block each other goes first, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UpdatePriority {
+    /// Any other update.
+    Ordinary,
+    /// Destroys an array.
+    Destruction,
+    /// Rolls back arrays or the container.
+    Rollback,
+}
+
 impl Intent {
-    /// Returns whether [`Self::blocks_update`] holds for any update.
+    /// Returns whether [`IndexUpdate::blocks_update`] or [`IndexUpdate::guards_written_array`] can hold for it.
     pub fn is_guard(&self) -> bool {
-        let is_guard = |mutation: &Mutation| matches!(mutation, Mutation::Require { .. } | Mutation::Rollback { .. });
-        self.update.iter_mutations().any(is_guard)
+        self.update.get_priority() > UpdatePriority::Ordinary
+            || self.update.iter_mutations().any(|mutation| matches!(mutation, Mutation::Require { .. }))
+    }
+}
+
+impl IndexUpdate {
+    /// Returns the highest priority of its mutations.
+    pub fn get_priority(&self) -> UpdatePriority {
+        let priorities = self.iter_mutations().map(|mutation| match mutation {
+            Mutation::Rollback { .. } => UpdatePriority::Rollback,
+            Mutation::DestroyObject(_) => UpdatePriority::Destruction,
+            _ => UpdatePriority::Ordinary,
+        });
+        priorities.max().unwrap_or(UpdatePriority::Ordinary)
     }
 
-    /// Returns whether `update` must wait for this intent's epoch, which may turn out to be above or below its own.
-    pub fn blocks_update(&self, update: &IndexUpdate) -> bool {
+    /// Returns whether a new intent of one of the two updates would block the other.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let is_blocking = |held: &Self, update| held.blocks_update(update) || held.guards_written_array(update);
+        is_blocking(self, other) || is_blocking(other, self)
+    }
+
+    /// Returns whether this update destroys or restores an array that `update` writes to. Neither may be checked while the
+    /// other is an intent, because the order of their epochs decides whether the write must be refused.
+    pub(crate) fn guards_written_array(&self, update: &Self) -> bool {
+        if self.container != update.container {
+            return false;
+        }
+        let guarded_objects = BTreeSet::from_iter(self.iter_mutations().filter_map(|mutation| match mutation {
+            Mutation::DestroyObject(object) | Mutation::Rollback { object: Some(object), .. } => Some(object),
+            _ => None,
+        }));
+        update.iter_mutations().any(
+            |mutation| matches!(mutation, Mutation::WriteExtents { object, .. } if guarded_objects.contains(object)),
+        )
+    }
+
+    /// Returns whether `update` must wait for the epoch of this intent, which may turn out to be above or below its own.
+    pub(crate) fn blocks_update(&self, update: &Self) -> bool {
         let is_blocking = |held: &Mutation| match held {
             Mutation::Require { key, .. } => {
                 let scope = QueryScope::Keys([key].into());
@@ -37,7 +81,7 @@ impl Intent {
             }
             _ => false,
         };
-        self.update.container == update.container && self.update.iter_mutations().any(is_blocking)
+        self.container == update.container && self.iter_mutations().any(is_blocking)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use epochstore_index::IndexUpdate;
 use epochstore_protocol::{
-    Commit, CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Result, ServerInstance,
+    Commit, CommitId, CommitPart, ContainerId, Epoch, Error, GroupId, GroupReply, Mutation, Result, ServerInstance,
 };
 
 use super::{Leader, Waiter};
@@ -47,17 +47,30 @@ impl Leader {
         header.minimum_epoch = header.minimum_epoch.max(context.get_clock());
         self.admit_update(header.id, &update, context)?;
         self.replica.state.charge_commit(header.id, container, &context.options)?;
+        self.invalidate_older_handles(&update, context);
         Ok(LoggedPart { header, update, are_receipts_valid })
     }
 
+    /// Makes the handles from before this process's start stale, if `update` has one. The pool may have been restored from a
+    /// copy, which has neither the later arrays nor their tombstones.
+    fn invalidate_older_handles(&mut self, update: &IndexUpdate, context: &mut Context) {
+        let (container, epoch) = (update.get_container(), context.get_start_epoch());
+        let is_older = |mutation: &Mutation| {
+            matches!(*mutation, Mutation::WriteExtents { validated_epoch, .. }
+                if validated_epoch < epoch && validated_epoch != Epoch::ZERO
+                    && validated_epoch >= self.replica.state.index.get_handle_epoch_min(container))
+        };
+        if update.iter_mutations().any(is_older) {
+            self.append_entry(Entry::InvalidateHandles { container, epoch }, Waiter::Nothing, context);
+        }
+    }
+
     /// Returns the answer to a commit or a `Prepare`.
-    pub(super) fn convert_outcome(&mut self, outcome: Outcome, context: &mut Context) -> Result<Epoch> {
+    pub(super) fn convert_outcome(&self, outcome: Outcome, context: &Context) -> Result<Epoch> {
         match outcome {
             Outcome::Epoch(result) => result,
             Outcome::StaleReceipt => Err(Error::StaleMap { current: context.get_map_version() }),
             Outcome::Blocked(intents) => {
-                context.count_rare_event("commit blocked by an intent");
-                self.expedite_intents(&intents, context);
                 let reason = format!("the commit depends on {} undecided cross-group commits", intents.len());
                 Err(Error::GroupNotReady { group: self.group, reason })
             }
@@ -74,6 +87,7 @@ impl Leader {
         result: Result<Epoch>,
         context: &mut Context,
     ) {
+        self.coordinator.end_decision(id);
         match &result {
             Ok(_) if self.replica.state.decisions.contains_key(&id) => {
                 return self.begin_resolution(id, Some(token), context);

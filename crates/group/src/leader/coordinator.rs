@@ -29,6 +29,8 @@ const NAMED_GROUP_COUNT_MAX: usize = 8;
 #[derive(Default)]
 pub(super) struct Coordinator {
     preparations: BTreeMap<CommitId, Preparation>,
+    /// The commits that have all votes but no outcome yet, with the time from which they count as idle.
+    pending_decisions: BTreeMap<CommitId, Duration>,
     resolutions: BTreeMap<CommitId, Resolution>,
     /// Decisions that every participant has applied. They are dropped in one entry at the next check.
     finished: Vec<CommitId>,
@@ -69,7 +71,18 @@ struct Resolution {
 
 impl Coordinator {
     pub fn is_idle(&self) -> bool {
-        self.preparations.is_empty() && self.resolutions.is_empty() && self.finished.is_empty()
+        self.preparations.is_empty()
+            && self.pending_decisions.is_empty()
+            && self.resolutions.is_empty()
+            && self.finished.is_empty()
+    }
+
+    pub fn end_decision(&mut self, id: CommitId) {
+        self.pending_decisions.remove(&id);
+    }
+
+    fn is_attempt_active(&self, id: CommitId) -> bool {
+        self.preparations.contains_key(&id) || self.pending_decisions.contains_key(&id)
     }
 
     /// Returns the requests that wait for other groups.
@@ -186,6 +199,7 @@ impl Leader {
         let entry = match proposal {
             Ok(_) => {
                 own_part.are_receipts_valid = are_receipts_valid(&self.members, &own_receipts, &context.options);
+                self.coordinator.pending_decisions.insert(id, context.now.monotonic + TRANSACTION_WAIT_TIMEOUT);
                 Entry::Commit { part: own_part, participants: participants.clone() }
             }
             Err(
@@ -253,7 +267,12 @@ impl Leader {
         let entry = match (state.get_outcome(id, &context.options), demand) {
             (Some(Err(Error::Expired { .. })), _) | (None, Demand::Abort) => Entry::Abort { id, error: Error::Aborted },
             (Some(_), _) => return self.send_verdict(inquiry, context),
-            (None, Demand::Close(epoch)) if epoch > state.last_epoch => Entry::Close(epoch),
+            (None, Demand::AbortIfIdle(_)) if !self.coordinator.is_attempt_active(id) => {
+                Entry::Abort { id, error: Error::Aborted }
+            }
+            (None, Demand::Close(epoch) | Demand::AbortIfIdle(epoch)) if epoch > state.last_epoch => {
+                Entry::Close(epoch)
+            }
             // A successor may have decided the commit.
             (None, _) => {
                 let waiter = Waiter::Inquiry { inquiry, is_abort: false };

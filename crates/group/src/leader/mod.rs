@@ -11,6 +11,7 @@ mod coordinator;
 mod expiry;
 mod log;
 mod participant;
+mod priority;
 mod quota;
 mod reads;
 mod retention;
@@ -29,6 +30,7 @@ use self::coordinator::{Coordinator, Inquiry};
 use self::expiry::ExpirySchedule;
 use self::log::ReplicatedLog;
 use self::participant::Participant;
+use self::priority::DeferredEntry;
 use self::quota::QuotaAccounts;
 use self::reads::Read;
 use self::retention::RetentionSchedule;
@@ -63,6 +65,7 @@ pub(crate) struct Leader {
     quota_accounts: QuotaAccounts,
     coordinator: Coordinator,
     participant: Participant,
+    deferred_entries: Vec<DeferredEntry>,
     transaction_deadline: Option<Duration>,
     /// When this leader began to serve, or last received a map.
     last_change_time: Duration,
@@ -137,6 +140,7 @@ impl Leader {
             quota_accounts: QuotaAccounts::new(),
             coordinator: Coordinator::default(),
             participant: Participant::default(),
+            deferred_entries: Vec::new(),
             transaction_deadline: None,
             last_change_time: context.now.monotonic,
             expiry: ExpirySchedule::default(),
@@ -259,6 +263,7 @@ impl Leader {
         }
         self.retry_unblocked_reads(context);
         self.send_inquiry_round(context);
+        self.retry_deferred_entries(context);
         self.check_retention(context);
         self.log.flush(&mut self.replica, context);
         if self.transaction_deadline.is_none() && !(self.coordinator.is_idle() && self.participant.is_idle()) {
@@ -286,11 +291,12 @@ impl Leader {
         if self.backfill.is_some() {
             context.count_rare_event("leader stepped down before the backfill");
         }
-        let Self { group, mut replica, log, coordinator, participant, .. } = *self;
+        let Self { group, mut replica, log, coordinator, participant, deferred_entries, .. } = *self;
         let lagging = format_servers(log.list_lagging_servers());
         let reason = format!("its replicas are being reconfigured; it was waiting for servers [{lagging}]");
         let in_doubt = Error::OutcomeUnknown(format!("group {group} may have logged the update, but {reason}"));
         let waiters = log.end_log(&mut replica, &context.options).into_iter().chain(participant.into_waiters());
+        let waiters = waiters.chain(deferred_entries.into_iter().map(|deferred| deferred.waiter));
         for waiter in waiters.chain(coordinator.into_waiters()) {
             let error = match waiter {
                 Waiter::Commit { .. } | Waiter::Maintenance { .. } => in_doubt.clone(),
@@ -328,8 +334,7 @@ impl Leader {
             self.replica.state.position = batch.position;
             for (entry, waiter) in batch.entries {
                 self.observe_entry(&entry, context);
-                let outcome = self.replica.state.apply_entry(entry, &context.options, &mut freed);
-                self.continue_waiter(waiter, outcome, context);
+                self.apply_or_defer(entry, waiter, &mut freed, context);
             }
         }
         for (container, stripes) in freed.0 {

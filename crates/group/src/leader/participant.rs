@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochstore_index::UpdatePriority;
 use epochstore_protocol::{CommitId, CommitPart, ContainerId, Epoch, GroupId};
 
 use super::coordinator::describe_groups;
@@ -45,6 +46,8 @@ struct IntentWatch {
     required_round: u64,
     answered_round: u64,
     abort_time: Duration,
+    /// From this time on, a commit of lower priority needs the abort of an idle attempt.
+    idle_abort_time: Duration,
     send_time: Option<Duration>,
 }
 
@@ -75,7 +78,13 @@ impl IntentWatch {
     fn send_inquiry(&mut self, group: GroupId, id: CommitId, round: InquiryRound, context: &mut Context) {
         let now = context.now.monotonic;
         self.send_time = Some(now);
-        let demand = if now >= self.abort_time { Demand::Abort } else { Demand::Close(self.requested) };
+        let demand = if now >= self.abort_time {
+            Demand::Abort
+        } else if now >= self.idle_abort_time {
+            Demand::AbortIfIdle(self.requested)
+        } else {
+            Demand::Close(self.requested)
+        };
         send_transaction(group, self.coordinator, TransactionMessage::Inquire { id, demand, round }, context);
     }
 }
@@ -91,7 +100,8 @@ impl Leader {
         context: &mut Context,
     ) {
         let id = header.id;
-        let error = match self.build_logged_part(header, container, part, context) {
+        let part = self.build_logged_part(header, container, part, context);
+        let error = match part.and_then(|part| self.check_deferred_conflicts(id, &part.update).map(|()| part)) {
             Ok(part) => {
                 let waiter = Waiter::Vote { coordinator, attempt, id };
                 return self.append_entry(Entry::Prepare { part, coordinator }, waiter, context);
@@ -115,6 +125,7 @@ impl Leader {
     }
 
     pub(super) fn finish_resolution(&mut self, id: CommitId, coordinator: Option<GroupId>, context: &mut Context) {
+        self.drop_deferred_prepares(id);
         if !self.replica.state.intents.contains_key(&id) {
             self.participant.is_recheck_due |= self.participant.watches.remove(&id).is_some();
         }
@@ -155,16 +166,20 @@ impl Leader {
                 required_round: 0,
                 answered_round: 0,
                 abort_time: context.now.monotonic + context.options.intent_timeout,
+                idle_abort_time: Duration::MAX,
                 send_time: None,
             });
         }
     }
 
-    /// Shortens the timeout of intents that block another commit.
-    pub(super) fn expedite_intents(&mut self, intents: &[CommitId], context: &Context) {
+    /// Shortens the timeout of intents that block a commit of `priority`.
+    pub(super) fn expedite_intents(&mut self, intents: &[CommitId], priority: UpdatePriority, context: &Context) {
         for id in intents {
             if let Some(watch) = self.participant.watches.get_mut(id) {
-                watch.abort_time = watch.abort_time.min(context.now.monotonic + BLOCKING_INTENT_TIMEOUT);
+                let has_precedence =
+                    self.replica.state.index.get_intent(*id).is_some_and(|held| held.get_priority() > priority);
+                let abort_time = if has_precedence { &mut watch.idle_abort_time } else { &mut watch.abort_time };
+                *abort_time = (context.now.monotonic + BLOCKING_INTENT_TIMEOUT).min(*abort_time);
             }
         }
     }
@@ -258,7 +273,7 @@ impl Leader {
         let (now, round) = (context.now.monotonic, self.get_inquiry_round());
         let Participant { watches, blocked_reads, .. } = &mut self.participant;
         for (id, watch) in watches.iter_mut() {
-            let is_answer_needed = now >= watch.abort_time || watch.has_unanswered_read();
+            let is_answer_needed = now >= watch.abort_time.min(watch.idle_abort_time) || watch.has_unanswered_read();
             let is_retry_due = watch.send_time.is_none_or(|time| now >= time + retry_interval);
             if is_answer_needed && is_retry_due {
                 watch.send_inquiry(self.group, *id, round, context);

@@ -44,11 +44,12 @@ impl GroupState {
         &mut self,
         part: &LoggedPart,
         participants: Vec<GroupId>,
+        is_legacy: bool,
         options: &HostOptions,
         freed: &mut FreedStripes,
     ) -> Outcome {
         let id = part.header.id;
-        let epoch = match self.admit_part(part, !participants.is_empty(), options) {
+        let epoch = match self.admit_part(part, !participants.is_empty(), is_legacy, options) {
             Ok(epoch) => epoch,
             Err(outcome) => return outcome,
         };
@@ -61,13 +62,19 @@ impl GroupState {
         Outcome::Epoch(Ok(epoch))
     }
 
-    pub(super) fn apply_prepare(&mut self, part: LoggedPart, coordinator: GroupId, options: &HostOptions) -> Outcome {
+    pub(super) fn apply_prepare(
+        &mut self,
+        part: LoggedPart,
+        coordinator: GroupId,
+        is_legacy: bool,
+        options: &HostOptions,
+    ) -> Outcome {
         let id = part.header.id;
         // The first intent stands, even if a retry names other stripes: its own are referenced and being rebuilt.
         if let Some(intent) = self.intents.get(&id).filter(|intent| intent.coordinator == coordinator) {
             return Outcome::Epoch(Ok(intent.proposal));
         }
-        let proposal = match self.admit_part(&part, true, options) {
+        let proposal = match self.admit_part(&part, true, is_legacy, options) {
             Ok(proposal) => proposal,
             Err(outcome) => return outcome,
         };
@@ -86,7 +93,13 @@ impl GroupState {
     /// Returns a new epoch for `part`, or else the outcome of its entry: an earlier result, or a refusal.
     ///
     /// Refusals that a retry with other receipts or stripes can overcome come first and are not recorded.
-    fn admit_part(&mut self, part: &LoggedPart, is_cross_group: bool, options: &HostOptions) -> Result<Epoch, Outcome> {
+    fn admit_part(
+        &mut self,
+        part: &LoggedPart,
+        is_cross_group: bool,
+        is_legacy: bool,
+        options: &HostOptions,
+    ) -> Result<Epoch, Outcome> {
         let LoggedPart { header, update, are_receipts_valid } = part;
         let refuse = |error| Outcome::Epoch(Err(error));
         if let Some(result) = self.get_outcome(header.id, options) {
@@ -102,7 +115,10 @@ impl GroupState {
             return Err(Outcome::StaleReceipt);
         }
         self.check_capacity(is_cross_group).map_err(refuse)?;
-        let blocking = self.index.find_blocking_intents(update);
+        let mut blocking = self.index.find_blocking_intents(update);
+        if !is_legacy {
+            blocking.extend(self.index.find_array_conflicts(update));
+        }
         if !blocking.is_empty() {
             return Err(Outcome::Blocked(blocking));
         }

@@ -87,9 +87,20 @@ impl GroupState {
 
     /// Applies one entry of the record at `self.position`.
     pub fn apply_entry(&mut self, entry: Entry, options: &HostOptions, freed: &mut FreedStripes) -> Outcome {
+        let is_legacy = matches!(entry, Entry::LegacyCommit { .. } | Entry::LegacyPrepare { .. });
         match entry {
-            Entry::Commit { part, participants } => return self.apply_commit(&part, participants, options, freed),
-            Entry::Prepare { part, coordinator } => return self.apply_prepare(part, coordinator, options),
+            Entry::Commit { part, participants } | Entry::LegacyCommit { part, participants } => {
+                return self.apply_commit(&part, participants, is_legacy, options, freed);
+            }
+            Entry::Prepare { part, coordinator } | Entry::LegacyPrepare { part, coordinator } => {
+                return self.apply_prepare(part, coordinator, is_legacy, options);
+            }
+            Entry::InvalidateHandles { container, epoch } => {
+                self.close_epoch(epoch);
+                if !self.containers.is_deleted(container) {
+                    self.index.invalidate_handles(container, epoch);
+                }
+            }
             Entry::Abort { id, error } => return self.apply_abort(id, error),
             Entry::Maintain(command) => return self.apply_maintenance(&command, options, freed),
             Entry::Resolve { id, coordinator, decision } => self.apply_resolve(id, coordinator, decision, freed),

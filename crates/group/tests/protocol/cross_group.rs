@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochstore_protocol::{Commit, Epoch, Error, GroupId, GroupRequest, Mutation, Query, ReadEpoch, Value, ValueData};
 use epochstore_simulator::{CONTAINER, Cluster};
 
-use crate::requests::{FIRST, KEY, LATEST, Requests, SECOND, get_epoch, invalidate_receipt};
+use crate::requests::{ARRAY, FIRST, KEY, LATEST, Requests, SECOND, get_epoch, invalidate_receipt};
 
 const THIRD: GroupId = GroupId(2);
 
@@ -226,4 +226,57 @@ fn a_latest_read_sees_a_commit_that_another_group_has_shown() {
         let request = GroupRequest::Read { container: CONTAINER, epoch: LATEST, query };
         assert_eq!(cluster.call_group(SECOND, request).map(get_epoch), Ok(epoch));
     }
+}
+
+#[test]
+fn a_write_gets_no_epoch_while_the_destruction_of_its_array_is_prepared() {
+    let mut cluster = Cluster::start(1);
+    cluster.get_server(cluster.get_leader(FIRST)).disk_delay = Duration::from_millis(100);
+    let destruction = cluster.build_metadata_commit(&[FIRST, SECOND], &Mutation::DestroyObject(ARRAY));
+    let token = cluster.submit_commit(&destruction);
+    cluster.run_until(|cluster| cluster.get_view(SECOND).unwrap().index.get_intent(destruction.id).is_some());
+    let mut commit = cluster.build_commit(&[SECOND], 1);
+    assert!(matches!(retry_commit(&mut cluster, &mut commit), Err(Error::NotFound(_))));
+    cluster.wait_for_reply(token).unwrap();
+}
+
+#[test]
+fn a_write_that_was_prepared_before_a_destruction_cannot_commit_above_it() {
+    let mut cluster = Cluster::start(1);
+    let abandoned = abandon_commit(&mut cluster, 1);
+    // The write's coordinator gets no tombstone.
+    let destruction = cluster.build_metadata_commit(&[SECOND], &Mutation::DestroyObject(ARRAY));
+    cluster.commit(&destruction).unwrap();
+    assert_eq!(cluster.commit(&abandoned), Err(Error::Aborted));
+}
+
+/// Leaves an intent that destroys `ARRAY` in `FIRST` and in `SECOND`.
+fn abandon_destruction(cluster: &mut Cluster) {
+    let mut commit = cluster.build_commit(&[THIRD], 1);
+    commit.parts.extend(cluster.build_metadata_commit(&[FIRST, SECOND], &Mutation::DestroyObject(ARRAY)).parts);
+    invalidate_receipt(&mut commit, 0);
+    cluster.commit(&commit).unwrap_err();
+}
+
+#[test]
+fn a_rollback_passes_continual_destructions_in_one_attempt() {
+    let mut cluster = Cluster::start(1);
+    let epoch = cluster.write(&[FIRST, SECOND], 1).0;
+    abandon_destruction(&mut cluster);
+    let rollback = cluster.build_metadata_commit(&[FIRST, SECOND], &Mutation::Rollback { object: None, epoch });
+    let token = cluster.submit_commit(&rollback);
+    for _ in 0..30 {
+        cluster.run_for(Duration::from_millis(50));
+        abandon_destruction(&mut cluster);
+    }
+    let version = cluster.read(SECOND, LATEST).unwrap().unwrap();
+    assert_eq!(cluster.wait_for_reply(token).map(get_epoch), Ok(version.0));
+}
+
+#[test]
+fn a_write_aborts_a_destruction_whose_client_has_stopped() {
+    let mut cluster = Cluster::start(1);
+    abandon_destruction(&mut cluster);
+    let mut commit = cluster.build_commit(&[SECOND], 1);
+    retry_commit(&mut cluster, &mut commit).unwrap();
 }
