@@ -22,7 +22,7 @@ pub enum Difference {
     ArrayDeleted(String),
     /// The array exists only in the newer state.
     ArrayCreated(String),
-    /// A box of an array was written or punched.
+    /// A box of an array was written or punched. Boxes can overlap where tens of thousands of them cross.
     Region {
         /// The array's name.
         array: String,

@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Change, ChunkBox, ChunkRegion, Epoch, Error, ObjectId, QueryResult, Result, Span, ValueKey, decode, encode,
+    Change, ChunkBox, ChunkRegion, Epoch, Error, ObjectId, QueryResult, RESULT_ENTRY_COUNT_MAX, Result, Span, ValueKey,
+    decode, encode,
 };
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ use crate::container::Container;
 use crate::piece::{ExtentPiece, Filter, LAST_EPOCH};
 use crate::query::{PAGE_ENTRY_COUNT_MAX, RESULT_BYTES_MAX};
 use crate::value_table::{make_first_key, select_visible};
+
+/// Upper bound of the disjoint boxes of a chunk's difference, relative to its pieces.
+const BOX_COUNT_PER_PIECE_MAX: usize = 2;
 
 /// The first position that a page has not covered. In each object the chunks precede the values.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,7 +128,8 @@ impl Container {
     }
 }
 
-/// Returns disjoint boxes that cover what differs from `first_row` on.
+/// Returns boxes that cover exactly what differs from `first_row` on. They are disjoint, unless that takes far more
+/// boxes than the chunk has pieces: N rows minus N columns are N^2 boxes.
 fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) -> Vec<ChunkBox> {
     if chunk.last_epoch <= base {
         return Vec::new();
@@ -138,10 +143,21 @@ fn find_changed_boxes(chunk: &Chunk, first_row: u32, base: Epoch, epoch: Epoch) 
     let written = (chunk.find_pieces(&Filter::select_visible(&rows, epoch)).into_iter())
         .filter(|piece| piece.footprint.write_epoch > base)
         .flat_map(|piece| subtract_visible(piece, base, &|other| other.extent == piece.extent));
-    let punched = (chunk.find_pieces(&Filter::select_visible(&rows, base)).into_iter())
-        .filter(|piece| piece.footprint.end <= epoch)
-        .flat_map(|piece| subtract_visible(piece, epoch, &|_| true));
-    written.chain(punched).filter_map(|bounds| clip_rows(bounds, rows[0])).collect()
+    let mut hidden = chunk.find_pieces(&Filter::select_visible(&rows, base));
+    hidden.retain(|piece| piece.footprint.end <= epoch);
+    let clip = |bounds| clip_rows(bounds, rows[0]);
+    let count_max = RESULT_ENTRY_COUNT_MAX + BOX_COUNT_PER_PIECE_MAX * chunk.get_piece_count();
+    let punched = hidden.iter().flat_map(|piece| subtract_visible(piece, epoch, &|_| true));
+    let mut boxes: Vec<_> = punched.filter_map(clip).take(count_max).collect();
+    if boxes.len() == count_max {
+        // Leaving the written boxes in covers the same bytes.
+        let changed = hidden.iter().flat_map(|piece| {
+            subtract_visible(piece, epoch, &|other| other.footprint.write_epoch <= base || other.extent == piece.extent)
+        });
+        boxes = changed.filter_map(clip).collect();
+    }
+    boxes.extend(written.filter_map(clip));
+    boxes
 }
 
 fn clip_rows(mut bounds: ChunkBox, rows: Span) -> Option<ChunkBox> {

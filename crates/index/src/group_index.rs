@@ -98,9 +98,10 @@ impl GroupIndex {
     /// Applies write `i` of `update` at `epoch` plus `i` ticks. `epoch` must be above every applied horizon.
     pub fn apply_update(&mut self, update: &IndexUpdate, epoch: Epoch) -> Vec<StripeLocation> {
         self.write_count += u64::from(update.get_write_count());
+        let has_pending_puts = self.has_pending_puts(update);
         self.modify_container(update.container, |container| {
             let slots = container.hold_stripes(update);
-            container.apply_writes(update, &slots, epoch);
+            container.apply_writes(update, &slots, epoch, has_pending_puts);
             container.release_stripes(&slots)
         })
     }
@@ -181,9 +182,25 @@ impl GroupIndex {
 
     /// Returns whether splitting the extents that `update` overlaps would take more than `bytes_max` of memory.
     pub fn exceeds_split_memory(&self, update: &IndexUpdate, bytes_max: usize) -> bool {
-        self.containers
-            .get(&update.container)
-            .is_some_and(|container| container.exceeds_split_memory(update, bytes_max))
+        self.read_container(update.container, |container| container.exceeds_split_memory(update, bytes_max))
+    }
+
+    /// Returns the count of the punches in `update` whose key, dkey or object has nothing to remove.
+    pub fn count_empty_punches(&self, update: &IndexUpdate) -> usize {
+        self.read_container(update.container, |container| {
+            update.iter_mutations().filter(|mutation| container.is_empty_punch(mutation)).count()
+        })
+    }
+
+    /// Returns the memory of the punches of dkeys and objects that the container's horizon has yet to pass.
+    pub fn get_punch_memory_bytes(&self, container: ContainerId) -> usize {
+        self.read_container(container, |container| container.punch_memory_bytes)
+    }
+
+    /// Returns the stripes that the container's intents hold.
+    pub fn iter_intent_stripes(&self, container: ContainerId) -> impl Iterator<Item = &StripeLocation> {
+        let intents = self.intents.values().filter(move |intent| intent.update.container == container);
+        intents.flat_map(|intent| &intent.update.stripes)
     }
 
     /// Returns whether `key` has a value in the latest state.
@@ -379,13 +396,28 @@ impl GroupIndex {
         })
     }
 
+    /// Returns whether an intent may yet give a value to a key that `update` punches, at an epoch below the punch's.
+    fn has_pending_puts(&self, update: &IndexUpdate) -> bool {
+        let objects = BTreeSet::from_iter(update.iter_mutations().filter_map(|mutation| match mutation {
+            Mutation::PunchValue(key) => Some(key.object),
+            _ => None,
+        }));
+        let intents = self.intents.values().filter(|intent| intent.update.container == update.container);
+        !objects.is_empty()
+            && intents.flat_map(|intent| intent.update.iter_mutations()).any(|mutation| match mutation {
+                Mutation::PutValue { key, .. } => objects.contains(&key.object),
+                _ => matches!(mutation, Mutation::Rollback { .. } | Mutation::LegacyRollback { .. }),
+            })
+    }
+
     fn resolve_intent(&mut self, id: CommitId, epoch: Option<Epoch>) -> Vec<StripeLocation> {
         let Some(intent) = self.intents.remove(&id) else { return Vec::new() };
         self.guard_intents.remove(&id);
+        let has_pending_puts = self.has_pending_puts(&intent.update);
         self.memory_bytes -= intent.estimate_memory_bytes();
         self.modify_container(intent.update.container, |container| {
             if let Some(epoch) = epoch {
-                container.apply_writes(&intent.update, &intent.slots, epoch);
+                container.apply_writes(&intent.update, &intent.slots, epoch, has_pending_puts);
             }
             container.release_stripes(&intent.slots)
         })

@@ -40,6 +40,7 @@ mod rewrite;
 mod scan;
 mod section;
 mod slab;
+mod splits;
 mod stripe;
 mod stripes;
 mod swap;

@@ -3,8 +3,6 @@
 //! Each constant includes the item's share of tree nodes, spare capacity and allocator headers. `tests/memory.rs`
 //! compares the sum with the allocator's count.
 
-use std::ops::ControlFlow;
-
 use epochstore_protocol::{ChunkRegion, Extent, Mutation, StripeLocation, ValueData, ValueKey};
 
 use crate::bounds::Bounds;
@@ -12,7 +10,7 @@ use crate::container::Container;
 use crate::expiry::PunchScope;
 use crate::inline::estimate_inline_memory_bytes;
 use crate::intent::Intent;
-use crate::piece::{ExtentPiece, Filter, Footprint};
+use crate::piece::Footprint;
 use crate::stripe::StoredExtent;
 use crate::update::IndexUpdate;
 use crate::value_table::{StoredData, Version};
@@ -28,7 +26,7 @@ const VERSION_BYTES: usize = 336;
 const PUNCH_BYTES: usize = 304;
 const INTENT_BYTES: usize = 384;
 /// A cut adds the expiry of the piece, and typically two remainders with bounds of their own.
-const SPLIT_BYTES: usize = EXPIRY_BYTES + 2 * (PIECE_BYTES + 2 * ALLOCATION_OVERHEAD_BYTES);
+pub const SPLIT_BYTES: usize = EXPIRY_BYTES + 2 * (PIECE_BYTES + 2 * ALLOCATION_OVERHEAD_BYTES);
 
 impl Container {
     pub fn estimate_memory_bytes(&self) -> usize {
@@ -112,34 +110,5 @@ impl IndexUpdate {
             .iter_mutations()
             .map(|mutation| size_of::<Mutation>() + ALLOCATION_OVERHEAD_BYTES + count_heap_bytes(mutation));
         self.stripes.len() * size_of::<StripeLocation>() + mutation_bytes.sum::<usize>()
-    }
-}
-
-impl Container {
-    /// Returns whether the pieces that `update` cuts would take more than `bytes_max` of new memory.
-    ///
-    /// A box of several dimensions can cut any number of pieces, as a column does to rows, so that memory is not in
-    /// proportion to the size of `update`.
-    pub fn exceeds_split_memory(&self, update: &IndexUpdate, bytes_max: usize) -> bool {
-        let iter_boxes = || {
-            let regions = update.iter_regions().filter(|(_, region)| region.bounds.0.len() > 1);
-            regions.filter_map(|(object, region)| {
-                Some((&self.chunks.find_chunk(object, region).ok()??.latest, &region.bounds))
-            })
-        };
-        let mut remaining_count = bytes_max / SPLIT_BYTES;
-        if iter_boxes().map(|(pieces, _)| pieces.get_piece_count()).sum::<usize>() <= remaining_count {
-            return false;
-        }
-        iter_boxes().any(|(pieces, hole)| {
-            let hole = Bounds::from(hole);
-            let mut count_split = |piece: &ExtentPiece| {
-                let split_count = usize::from(!hole.contains(&piece.footprint.bounds));
-                let Some(count) = remaining_count.checked_sub(split_count) else { return ControlFlow::Break(()) };
-                remaining_count = count;
-                ControlFlow::Continue(())
-            };
-            pieces.visit(&Filter::new(&hole), &mut count_split).is_break()
-        })
     }
 }

@@ -2,6 +2,7 @@
 
 use epochstore_protocol::{Epoch, Mutation, ObjectId, StripeLocation};
 
+use crate::chunk::ChunkKey;
 use crate::container::{Container, StripeSlots};
 use crate::expiry::{PunchScope, Subject};
 use crate::piece::LAST_EPOCH;
@@ -25,7 +26,15 @@ impl Container {
     }
 
     /// `slots` is the result of [`Self::hold_stripes`]. Extents and values in a stripe that it refused are skipped.
-    pub fn apply_writes(&mut self, update: &IndexUpdate, slots: &[Option<u32>], first_epoch: Epoch) {
+    ///
+    /// A key without a value needs a tombstone only if `has_pending_puts`, to hide a put that is applied late.
+    pub fn apply_writes(
+        &mut self,
+        update: &IndexUpdate,
+        slots: &[Option<u32>],
+        first_epoch: Epoch,
+        has_pending_puts: bool,
+    ) {
         // An intent need not hold its inline stripes, because it contains their payloads.
         let inline_slots: Vec<_> = (update.iter_inline_stripes())
             .filter_map(|stripe| Some((stripe.id, self.stripes.hold_inline_stripe(stripe)?)))
@@ -35,7 +44,13 @@ impl Container {
         for (tick_count, mutations) in (0..).zip(&update.writes) {
             let epoch = first_epoch.add_ticks(tick_count).min(LAST_EPOCH);
             self.last_epoch = self.last_epoch.max(epoch);
-            mutations.iter().for_each(|mutation| self.apply_mutation(mutation, &slots, epoch));
+            for mutation in mutations {
+                match mutation {
+                    Mutation::PunchValue(key)
+                        if !has_pending_puts && self.values.find_visible(key, epoch).is_none() => {}
+                    _ => self.apply_mutation(mutation, &slots, epoch),
+                }
+            }
         }
         inline_slots.into_iter().for_each(|(_, slot)| self.stripes.release_stripe(slot));
     }
@@ -74,6 +89,20 @@ impl Container {
                     self.dropped_tombstone_epoch = self.dropped_tombstone_epoch.max(epoch);
                 }
             }
+        }
+    }
+
+    /// Returns whether `mutation` punches a key without a value, or a dkey or an object without any version.
+    pub fn is_empty_punch(&self, mutation: &Mutation) -> bool {
+        let has_no_keys = |scope| self.values.iter_scope(&scope).next().is_none();
+        match *mutation {
+            Mutation::PunchValue(ref key) => self.values.find_visible(key, LAST_EPOCH).is_none(),
+            Mutation::PunchDkey { object, ref dkey } => has_no_keys(PunchScope::Dkey(object, dkey.clone())),
+            Mutation::PunchObject(object) | Mutation::DestroyObject(object) | Mutation::PunchChunks { object, .. } => {
+                let mut chunks = self.chunks.slots.range(ChunkKey::make_range((object, 0), (object, u64::MAX)));
+                chunks.next().is_none() && has_no_keys(PunchScope::Object(object))
+            }
+            _ => false,
         }
     }
 

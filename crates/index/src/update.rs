@@ -59,18 +59,6 @@ impl IndexUpdate {
         self.writes.iter().flatten()
     }
 
-    /// Returns the boxes that the update writes or punches.
-    pub(crate) fn iter_regions(&self) -> impl Iterator<Item = (ObjectId, &ChunkRegion)> {
-        self.iter_mutations().flat_map(|mutation| {
-            let (object, extents, regions) = match mutation {
-                Mutation::WriteExtents { object, extents, .. } => (*object, &extents[..], &[][..]),
-                Mutation::PunchExtents { object, regions } => (*object, &[][..], &regions[..]),
-                _ => Default::default(),
-            };
-            extents.iter().map(|extent| &extent.region).chain(regions).map(move |region| (object, region))
-        })
-    }
-
     /// Returns whether the update destroys `object`, or any object for `None`.
     pub(crate) fn destroys_object(&self, object: Option<ObjectId>) -> bool {
         self.iter_mutations().any(|mutation| {
@@ -250,4 +238,14 @@ fn validate_length(name: &str, bytes: &[u8], bytes_max: usize) -> Result<()> {
         return Ok(());
     }
     Err(Error::InvalidArgument(format!("{name} has {} bytes; the limit is {bytes_max}", bytes.len())))
+}
+
+/// Returns the boxes that `mutation` writes or punches.
+pub fn iter_mutation_regions(mutation: &Mutation) -> impl Iterator<Item = (ObjectId, &ChunkRegion)> {
+    let (object, extents, regions) = match mutation {
+        Mutation::WriteExtents { object, extents, .. } => (*object, &extents[..], &[][..]),
+        Mutation::PunchExtents { object, regions } => (*object, &[][..], &regions[..]),
+        _ => Default::default(),
+    };
+    extents.iter().map(|extent| &extent.region).chain(regions).map(move |region| (object, region))
 }

@@ -23,6 +23,11 @@ const LOG_EXPANSION_FACTOR: usize = 4;
 /// A server's commits in flight may take one part in this many of its unused memory. Its backups, whose usage is
 /// similar, receive the commits of other leaders at the same time.
 const PENDING_MEMORY_DIVISOR: u64 = 4;
+/// A commit with more punches that remove nothing counts as [`Growth::Data`]. Deleting arrays needs a few in most groups.
+const EMPTY_PUNCH_COUNT_MAX: usize = 1024;
+/// A removal that needs more memory than this waits for other commits in flight, and with the reserve used, so does one
+/// whose container has more than this in punches that aggregation has yet to drop.
+const REMOVAL_BYTES_MAX: usize = 1 << 20;
 
 /// How a commit can grow the state, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,17 +58,17 @@ impl Allowances {
 impl Leader {
     /// Fails with `NoSpace` if a replica lacks a resource for `update`, or its container lacks quota.
     pub(super) fn admit_update(&mut self, id: CommitId, update: &IndexUpdate, context: &mut Context) -> Result<()> {
-        let result = self.check_usage_levels(update, context).and_then(|()| self.check_memory_growth(update, context));
+        let state = &self.replica.state;
+        // The retry of a logged commit adds nothing, and must get its first result.
+        if state.get_outcome(id, &context.options).is_some() || state.intents.contains_key(&id) {
+            return Ok(());
+        }
+        self.check_usage_levels(update, context)?;
+        self.check_memory_growth(update, context)?;
         // Deletions and values without a stripe add no bytes, so no quota refuses them.
         let inline_bytes: usize = update.iter_inline_stripes().map(|stripe| stripe.payload.len()).sum();
         let byte_count = sum_stored_bytes(update.get_stripes().iter().map(|stripe| stripe.shape)) + inline_bytes as u64;
-        let result = result.and_then(|()| self.charge_quota(update.get_container(), byte_count, context));
-        let state = &self.replica.state;
-        // The retry of a logged commit adds nothing, and must get its first result.
-        result.or_else(|error| {
-            let is_logged = state.get_outcome(id, &context.options).is_some() || state.intents.contains_key(&id);
-            if is_logged { Ok(()) } else { Err(error) }
-        })
+        self.charge_quota(update.get_container(), byte_count, context)
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
@@ -76,7 +81,7 @@ impl Leader {
 
     /// Returns the memory that the entries in flight will take once they are applied.
     pub fn estimate_pending_bytes(&self) -> u64 {
-        (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR) as u64
+        (self.log.get_unapplied_bytes() * LOG_EXPANSION_FACTOR).max(self.log.get_update_memory_bytes()) as u64
     }
 
     fn check_memory_growth(&self, update: &IndexUpdate, context: &Context) -> Result<()> {
@@ -93,10 +98,13 @@ impl Leader {
         }
         let (update_bytes, bytes_max) =
             (update.estimate_memory_bytes() as u64, memory.get_unused_bytes() / PENDING_MEMORY_DIVISOR);
-        if update_bytes + memory.get_pending_bytes() <= bytes_max
-            || !matches!(classify_update(update, &state.index), Growth::Restructuring | Growth::Data)
-        {
+        if update_bytes + memory.get_pending_bytes() <= bytes_max {
             return Ok(());
+        }
+        match classify_update(update, &state.index) {
+            Growth::Removal => return self.check_removal(update, context),
+            Growth::RecordUpdate | Growth::NewRecord => return Ok(()),
+            Growth::Restructuring | Growth::Data => {}
         }
         let reason = format!(
             "the write needs {update_bytes} bytes of index memory, and server {own_server} admits {bytes_max} at once"
@@ -105,6 +113,24 @@ impl Leader {
             Error::NoSpace(reason)
         } else {
             Error::GroupNotReady { group: self.group, reason }
+        })
+    }
+
+    /// Delays a removal that exceeds the memory for commits in flight. It is never refused, because it frees memory.
+    fn check_removal(&self, update: &IndexUpdate, context: &Context) -> Result<()> {
+        let memory = &context.options.memory;
+        let punch_bytes = self.replica.state.index.get_punch_memory_bytes(update.get_container());
+        let awaited =
+            if memory.get_pending_bytes().min(update.estimate_memory_bytes() as u64) > REMOVAL_BYTES_MAX as u64 {
+                "the commits in flight"
+            } else if memory.get_unused_bytes() == 0 && punch_bytes > REMOVAL_BYTES_MAX {
+                "the aggregation of earlier deletions"
+            } else {
+                return Ok(());
+            };
+        Err(Error::GroupNotReady {
+            group: self.group,
+            reason: format!("index memory is short, so the deletion waits for {awaited}"),
         })
     }
 
@@ -136,7 +162,7 @@ impl Leader {
 }
 
 fn classify_update(update: &IndexUpdate, index: &GroupIndex) -> Growth {
-    if !update.get_stripes().is_empty() {
+    if !update.get_stripes().is_empty() || index.count_empty_punches(update) > EMPTY_PUNCH_COUNT_MAX {
         return Growth::Data;
     }
     let mut record_bytes = 0;

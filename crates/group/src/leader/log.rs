@@ -51,6 +51,8 @@ pub(super) struct ReplicatedLog {
     /// Sent, but not yet committed.
     batches: VecDeque<LogBatch>,
     pending_bytes: usize,
+    /// The estimated memory of the updates in `open_entries` and `batches`.
+    update_memory_bytes: usize,
     /// The last probe round that was sent.
     round: u64,
     last_timeout: Duration,
@@ -97,6 +99,7 @@ impl ReplicatedLog {
             header_bytes: encode_into(&PeerMessage::Append(replica.configuration.id), Vec::new()).len(),
             batches: VecDeque::new(),
             pending_bytes: 0,
+            update_memory_bytes: 0,
             round: 0,
             last_timeout: Duration::ZERO,
             next_usage_probe_time: Duration::ZERO,
@@ -107,6 +110,10 @@ impl ReplicatedLog {
     /// Returns the encoded size of the entries that are not applied yet.
     pub fn get_unapplied_bytes(&self) -> usize {
         self.pending_bytes + self.open_buffer.len()
+    }
+
+    pub fn get_update_memory_bytes(&self) -> usize {
+        self.update_memory_bytes
     }
 
     /// Refuses new work while the queues are full.
@@ -140,6 +147,7 @@ impl ReplicatedLog {
                 format!("the request needs a log entry of {entry_bytes} bytes; the limit is {LOG_ENTRY_BYTES_MAX}");
             return Some((waiter, Error::InvalidArgument(message)));
         }
+        self.update_memory_bytes += estimate_update_bytes(&entry);
         self.open_entries.push((entry, waiter));
         if BATCH_BYTES_MAX.is_reached_by(self.open_buffer.len()) {
             self.send_batch(replica, context);
@@ -234,6 +242,7 @@ impl ReplicatedLog {
         let committed = self.backups.iter().map(|backup| backup.progress.durable).fold(durable_position?, Ord::min);
         let batch = self.batches.pop_front_if(|batch| batch.position <= committed)?;
         self.pending_bytes -= batch.message.len();
+        self.update_memory_bytes -= batch.entries.iter().map(|(entry, _)| estimate_update_bytes(entry)).sum::<usize>();
         Some(batch)
     }
 
@@ -298,4 +307,8 @@ impl ReplicatedLog {
         waiters.extend(self.confirmations.into_iter().map(|confirmation| confirmation.waiter));
         waiters
     }
+}
+
+fn estimate_update_bytes(entry: &Entry) -> usize {
+    entry.get_part().map_or(0, |part| part.update.estimate_memory_bytes())
 }

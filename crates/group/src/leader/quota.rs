@@ -119,13 +119,16 @@ impl Leader {
         }
     }
 
-    /// Returns the stored bytes of `container` too.
+    /// Returns the stored bytes of `container` too. They exclude intents, because a coordinator adds all parts of a
+    /// commit to the usage at every attempt.
     fn get_account(&mut self, container: ContainerId, quota: Quota) -> (u64, &mut QuotaAccount) {
         let account = self.quota_accounts.entry(container).or_default();
         if account.accounting_version != quota.accounting_version {
             *account = QuotaAccount { accounting_version: quota.accounting_version, ..QuotaAccount::default() };
         }
-        (self.replica.state.index.get_usage(container, None).stored_bytes, account)
+        let index = &self.replica.state.index;
+        let intent_bytes = sum_stored_bytes(index.iter_intent_stripes(container).map(|stripe| stripe.shape));
+        (index.get_usage(container, None).stored_bytes.saturating_sub(intent_bytes), account)
     }
 }
 

@@ -130,3 +130,19 @@ fn a_small_commit_that_would_split_too_many_extents_is_refused() {
     assert_memory_refusal(write_lines(256, 1));
     write_lines(1, 1).unwrap();
 }
+
+#[test]
+fn deletions_of_absent_keys_leave_nothing_and_are_bounded() {
+    let mut cluster = start_with_memory_limit(5);
+    cluster.write(&[FIRST], 1);
+    let memory_bytes = cluster.get_view(FIRST).unwrap().index.get_memory_bytes();
+    let mut punch_keys = |key_count: u32, build_punch: fn(Bytes) -> Mutation| {
+        let punches = (0..key_count).map(|number| build_punch(number.to_string().into())).collect();
+        let part = CommitPart { group: FIRST, stripes: Vec::new(), writes: vec![punches] };
+        let commit = cluster.build_commit_from_parts(vec![part]);
+        cluster.commit(&commit)
+    };
+    punch_keys(1000, |akey| Mutation::PunchValue(ValueKey { akey, ..KEY })).unwrap();
+    assert_memory_refusal(punch_keys(10_000, |dkey| Mutation::PunchDkey { object: KEY.object, dkey }));
+    assert_eq!(cluster.get_view(FIRST).unwrap().index.get_memory_bytes(), memory_bytes);
+}

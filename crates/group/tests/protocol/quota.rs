@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochstore_protocol::{Error, GroupId, GroupRequest, Mutation, PoolRequest};
 use epochstore_simulator::{CONTAINER, Cluster};
 
-use crate::requests::{ARRAY, FIRST, Requests, SECOND};
+use crate::requests::{ARRAY, FIRST, Requests, SECOND, invalidate_receipt};
 
 const COMMIT_COUNT: u64 = 40;
 
@@ -81,4 +81,17 @@ fn a_full_quota_survives_a_failover_and_admits_retries_and_deletions() {
     // That is less than the history window.
     cluster.run_for(Duration::from_secs(3));
     cluster.commit(&refused).unwrap();
+}
+
+#[test]
+fn a_retry_is_not_charged_for_its_own_intents() {
+    let (mut cluster, commit_bytes) = start_with_quota(4);
+    cluster.call_pool(&PoolRequest::SetQuota { container: CONTAINER, limit_bytes: Some(3 * commit_bytes) }).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let mut commit = cluster.build_commit(&[FIRST, SECOND], 2);
+    invalidate_receipt(&mut commit, 0);
+    assert!(matches!(cluster.commit(&commit), Err(Error::StaleMap { .. })));
+    cluster.run_for(Duration::from_secs(2));
+    cluster.repair_receipts(&mut commit);
+    cluster.commit(&commit).unwrap();
 }

@@ -1,0 +1,13 @@
+# A quota counted a write against itself
+
+**Found by** a model, as a tester.
+
+**Symptom.** A retried write of 144 MiB into an empty quota of 192 MiB failed with `NoSpace`.
+
+**Cause.** The coordinator adds all parts to the usage at each attempt, and the usage already had the first attempt's intents.
+
+**Fix.** Usage excludes intents, and the retry of a logged commit is not charged again.
+
+**Cost.** A cross-group write counts from its commit, a few milliseconds later.
+
+**Tests.** `a_retry_is_not_charged_for_its_own_intents`, and the cases `quota_counts_own_intents` and `quota_refuses_retry_after_failover`.
