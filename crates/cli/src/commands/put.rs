@@ -17,7 +17,7 @@ use epochstore_client::{Array, ArrayDefinition, ArrayReplacement, Container, Epo
 use epochstore_server::parse_size;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 use crate::output::{print_line, start_transfer_bar};
@@ -90,7 +90,7 @@ async fn replace_contents(container: &Container, name: &str, mut input: Input) -
     ));
     let result = match write_blocks(replacement.get_array(), 0, input).await {
         Ok(_) => {
-            // From here on a signal is ignored, because only the commit's result tells which contents the array has.
+            // From here on only the commit's result tells which contents the array has.
             std::mem::forget(outcome_lock.lock().await);
             replacement.commit().await.map_err(Into::into)
         }
@@ -125,9 +125,16 @@ async fn abort_on_signal(
     outcome_lock: Arc<Mutex<()>>,
 ) {
     signals.wait_for_signal().await;
-    let _guard = outcome_lock.lock().await;
-    let _ = timeout(ABORT_TIMEOUT, replacement.abort()).await;
-    let _ = writeln!(io::stderr(), "error: interrupted by a signal");
+    let guard = outcome_lock.try_lock();
+    let suffix = if guard.is_ok() {
+        let _ = timeout(ABORT_TIMEOUT, replacement.abort()).await;
+        ""
+    } else {
+        // A commit that ends meanwhile ends the process with its own result.
+        sleep(ABORT_TIMEOUT).await;
+        " during the commit; the outcome is unknown"
+    };
+    let _ = writeln!(io::stderr(), "error: interrupted by a signal{suffix}");
     std::process::exit(1);
 }
 
