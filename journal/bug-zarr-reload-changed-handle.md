@@ -16,4 +16,4 @@ That restriction is the cost.
 
 **Tests.** `test_unsupported_zarr_version_is_refused`, and the cases `k8_zarr_write_bypasses_conditions`,
 `zarr_attribute_erases_consolidation`, `zarr_attribute_hides_members`, `zarr_stale_resize_after_attribute`,
-`zarr_attributes_vanish_during_append`.
+`zarr_attributes_vanish_during_append`, `zarr_shared_handle_loses_appended_shape`.

@@ -12,6 +12,7 @@ import ctypes
 import functools
 import itertools
 import os
+import uuid
 from typing import Any
 
 import h5py
@@ -55,6 +56,12 @@ def open_hdf5_file(file: Any) -> Tree:
     """Describe everything in an `h5py.File`, or raise an error that names what a checkpoint cannot hold."""
     builder = _TreeBuilder("NETCDF4_CLASSIC" if "_nc3_strict" in file.attrs else "NETCDF4")
     builder.add_group("", file["/"], [])
+    named_types = [dtype for group in builder.tree.groups.values() for dtype in group.types.values()]
+    if any(dtype.kind == "b" for dtype in named_types):
+        # h5py reads a NetCDF enum of FALSE and TRUE as Boolean, and so its fill value as true. The setting is global,
+        # but a worker process handles only this file.
+        h5py.get_config().bool_names = (uuid.uuid4().hex.encode(), uuid.uuid4().hex.encode())
+        return open_hdf5_file(file)
     builder.assign_dimensions()
     return builder.tree
 

@@ -40,6 +40,9 @@ class RunVariable(xarray.Variable):
         if result.data.name == self.data.name:
             return result
         selected = source[key].chunk(dict(result.chunksizes), name=f"read-{result.data.name}")
+        if _is_vectorized(source[key]._data):
+            # xarray fails to read one element of a lazy vectorized selection, so Dask must not fuse a slice with it.
+            return result.copy(deep=False, data=selected.data.map_blocks(np.asarray, meta=selected.data._meta))
         return result.copy(deep=False, data=selected.data)
 
     @property
@@ -59,6 +62,12 @@ class RunVariable(xarray.Variable):
         if isinstance(adapter, indexing.ImplicitToExplicitIndexingAdapter) and len(set(self.dims)) == self.ndim:
             return xarray.Variable(self.dims, adapter.array)
         return None
+
+
+def _is_vectorized(array: object) -> bool:
+    if isinstance(array, indexing.LazilyVectorizedIndexedArray):
+        return True
+    return hasattr(array, "array") and _is_vectorized(array.array)
 
 
 def _has_stored_values(array: object) -> bool:
