@@ -232,6 +232,8 @@ impl GroupDriver {
             }
             Action::Send { server, group, message } => self.outboxes.entry(server).or_default().push((group, message)),
             Action::Persist { sequence, writes } => {
+                #[cfg(feature = "fault-injection")]
+                let writes = crate::injection::drop_unsynced_writes(writes);
                 self.context.maintenance.handle_replica_write();
                 let handle = self.handle.clone();
                 self.replicas

@@ -5,19 +5,17 @@
 //!
 //! `EPOCHSTORE_INJECTED_BUG` selects a bug. SIGUSR1 stalls all writes of the server's targets, and SIGUSR2 ends that.
 
-use std::time::Duration;
-
 use epochstore_group::{HostOptions, InjectedFault};
 use epochstore_protocol::{Error, Result};
 use epochstore_session::{INJECTED_BUG_VARIABLE, SKIP_RECEIPT_CHECK};
 use epochstore_storage::Target;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::sleep;
 
-/// SIGKILL, unlike a power loss, keeps unsynced writes. So the bug that skips `fdatasync` also holds writes back in
-/// this process for this long, as a page cache would.
-const WRITE_BACK_DELAY: Duration = Duration::from_millis(40);
-const WRITE_BACK_DURATION: Duration = Duration::from_millis(10);
+/// SIGKILL, unlike a power loss, keeps unsynced writes. So with the bug that skips `fdatasync`, log records do not reach the
+/// kernel at all, as in a page cache that is never written back.
+pub(crate) fn drop_unsynced_writes<T>(writes: Vec<T>) -> Vec<T> {
+    if read_injected_fault() == Ok(Some(InjectedFault::AcknowledgeBeforePersistence)) { Vec::new() } else { writes }
+}
 
 fn read_injected_fault() -> Result<Option<InjectedFault>> {
     let Some(name) = std::env::var_os(INJECTED_BUG_VARIABLE) else { return Ok(None) };
@@ -45,16 +43,6 @@ pub(crate) fn inject_faults(options: HostOptions, target: &Target) -> Result<Hos
     }
     if injected_fault == Some(InjectedFault::AcknowledgeBeforePersistence) {
         target.set_sync_skipped(true);
-        tokio::spawn(delay_writes(target.clone()));
     }
     Ok(HostOptions { injected_fault, ..options })
-}
-
-async fn delay_writes(target: Target) {
-    loop {
-        target.set_stalled(true);
-        sleep(WRITE_BACK_DELAY).await;
-        target.set_stalled(false);
-        sleep(WRITE_BACK_DURATION).await;
-    }
 }
