@@ -3,6 +3,7 @@
 //! A group's status is computed from its index, the pool map and the damage records, never from the progress of a task. It is
 //! therefore never clean while work remains, however late the tasks are.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_group::LeaderView;
@@ -140,7 +141,7 @@ fn count_damaged_stripes(
     placement: &Placement,
     status: &mut GroupStatus,
 ) -> Option<()> {
-    let mut after = None;
+    let (mut after, mut all_damaged_holders) = (None, BTreeSet::new());
     loop {
         let page = group.damage.lock().list_damaged_stripes(after);
         let Some((last_key, _)) = page.last() else { return Some(()) };
@@ -150,7 +151,11 @@ fn count_damaged_stripes(
                 let Some(stripe) = view.index.get_stripe(*container, *stripe) else { continue };
                 let is_uncounted = count_unreadable_fragments(placement.get_map(), &stripe.holders, &[]) == 0;
                 record_redundancy(status, placement, &stripe.holders, damaged_holders, u64::from(is_uncounted));
+                all_damaged_holders.extend(
+                    damaged_holders.iter().copied().filter(|&holder| is_reachable(placement.get_map(), holder)),
+                );
             }
+            status.damaged_holder_count = all_damaged_holders.len() as u32;
         };
         context.read_group(group.id, count_page).ok()?;
     }

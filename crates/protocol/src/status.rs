@@ -131,6 +131,8 @@ pub struct GroupStatus {
     /// Count of holders whose inventory has not been compared with the index since they or the leader started,
     /// and of index replicas that have yet to receive the index.
     pub unverified_holder_count: u32,
+    /// Count of reachable holders that are known to lack a fragment.
+    pub damaged_holder_count: u32,
     /// Whether an index replica has yet to receive the index.
     pub has_witness: bool,
     /// Count of unreferenced fragments whose holders have not yet confirmed the delete.

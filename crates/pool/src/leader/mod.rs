@@ -1,6 +1,7 @@
 //! The work of the pool service's leader during one term. Nothing here is replicated: a new leader starts afresh.
 
 mod exclusion;
+mod extension;
 mod horizons;
 mod lifetimes;
 mod membership;
@@ -138,6 +139,11 @@ impl Leader {
 
     async fn execute_request(&self, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
         match request {
+            PoolRequest::Extend(ref servers) => {
+                let _exclusive = self.exclusion_lock.lock().await;
+                self.check_extension(servers.clone()).await?;
+                self.commit_operation(Operation::ExecuteAs(caller, request)).await
+            }
             PoolRequest::GetServiceStatus => {
                 let map_version = self.read_latest_map().await?.version;
                 let membership = self.get_membership();

@@ -3,21 +3,22 @@
 //! The pool map does not show whether the data of an earlier exclusion, failure or replaced disk has been rebuilt, so
 //! the groups' leaders are asked.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    Error, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result, ServerEntry,
-    ServerId, ServerState,
+    Error, GroupId, GroupStatus, PARITY_FRAGMENT_COUNT, PoolMap, PoolReply, PoolRequest, Request, Response, Result,
+    ServerEntry, ServerId, ServerState,
 };
 use epochstore_transport::{Connector, Payload};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Leader;
-use crate::Caller;
 use crate::node::Node;
 use crate::raft::Operation;
+use crate::{Caller, PoolState};
 
 /// How long the groups get to finish a failover. Together with one `STATUS_TIMEOUT` it fits in `LEADER_TIMEOUT`.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +53,10 @@ impl Leader {
             }
             if Instant::now() >= deadline {
                 verdict.and(check_unreported_groups(&*self.get_map()?, &servers))?;
+                // Otherwise the exclusion of a `Down` server is what lets the pool replace a further failed one.
+                if self.machine.read_state(PoolState::is_automatic_exclusion_allowed) {
+                    check_down_servers(&map, &servers, &groups)?;
+                }
                 break;
             }
             sleep(RETRY_DELAY).await;
@@ -100,12 +105,19 @@ fn check_group(map: &PoolMap, servers: &[ServerId], group: &GroupStatus) -> Resu
     let removed: Vec<_> =
         holders.clone().filter(|&holder| servers.contains(&holder) && !is_excluded(map, holder)).collect();
     let missing_count = usize::from(group.missing_fragment_count_max);
-    let loss_count = match removed.iter().filter(|&&server| is_reachable(map, server)).count() {
-        0 => missing_count.min(removed.len() + holders.filter(|&holder| is_excluded(map, holder)).count()),
-        reachable_count => missing_count + group.unverified_holder_count as usize + reachable_count,
+    let reachable_count = removed.iter().filter(|&&server| is_reachable(map, server)).count();
+    let excluded_count = holders.filter(|&holder| is_excluded(map, holder)).count();
+    let loss_count = match reachable_count {
+        // Other `Down` holders may still return with their data.
+        0 => missing_count.min(removed.len() + excluded_count + group.damaged_holder_count as usize),
+        _ => missing_count + reachable_count,
     };
-    if removed.is_empty() || loss_count <= PARITY_FRAGMENT_COUNT {
+    if removed.is_empty() || loss_count + group.unverified_holder_count as usize <= PARITY_FRAGMENT_COUNT {
         return Ok(());
+    }
+    if reachable_count == 0 && loss_count <= PARITY_FRAGMENT_COUNT {
+        // A failure starts this verification in the groups that get a new leader.
+        return Err(create_retried_refusal(group.group, "it has not verified its holders yet"));
     }
     Err(Error::InvalidArgument(format!(
         "servers {:?} hold data of group {}, which survives only {PARITY_FRAGMENT_COUNT} losses and has \
@@ -115,6 +127,22 @@ fn check_group(map: &PoolMap, servers: &[ServerId], group: &GroupStatus) -> Resu
         group.group,
         group.unverified_holder_count
     )))
+}
+
+/// Clients repeat the request until their timeout.
+fn create_retried_refusal(group: GroupId, cause: &str) -> Error {
+    Error::GroupNotReady { group, reason: format!("{cause}, so it may need the servers that are to be excluded") }
+}
+
+/// Keeps `Down` servers while a group is not served: it may wait for them, and their exclusion cannot help it.
+fn check_down_servers(map: &PoolMap, servers: &[ServerId], groups: &[GroupStatus]) -> Result<()> {
+    let mut entries = servers.iter().filter_map(|&server| map.get_server(server));
+    let is_any_down = entries.any(|entry| entry.has_started() && entry.state == ServerState::Down);
+    let served_groups = BTreeSet::from_iter(groups.iter().map(|status| status.group));
+    match (0..map.parameters.group_count).map(GroupId).find(|group| !served_groups.contains(group)) {
+        Some(group) if is_any_down => Err(create_retried_refusal(group, "it has not reported its holders")),
+        _ => Ok(()),
+    }
 }
 
 /// Assumes that a group that did not report has data on every server that has ever started.
@@ -177,6 +205,24 @@ mod tests {
             let servers: Vec<_> = servers.map(ServerId).collect();
             assert_eq!(check_group(&build_map(), &servers, &group).is_ok(), is_allowed, "{servers:?} in {group:?}");
         }
+    }
+
+    #[test]
+    fn a_down_server_is_kept_while_replaced_disks_may_make_it_the_third_loss() {
+        for (missing_count, damaged_count, unverified_count, is_allowed) in
+            [(3, 2, 0, false), (2, 1, 1, false), (1, 0, 2, false), (2, 1, 0, true), (2, 4, 0, true), (1, 0, 1, true)]
+        {
+            let group = GroupStatus {
+                holders: (2..7).map(ServerId).collect(),
+                missing_fragment_count_max: missing_count,
+                damaged_holder_count: damaged_count,
+                unverified_holder_count: unverified_count,
+                ..GroupStatus::default()
+            };
+            assert_eq!(check_group(&build_map(), &[ServerId(2)], &group).is_ok(), is_allowed, "{group:?}");
+            assert!(check_down_servers(&build_map(), &[ServerId(2)], &[group]).is_ok());
+        }
+        assert!(check_down_servers(&build_map(), &[ServerId(2)], &[]).is_err());
     }
 
     #[test]
