@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochstore_protocol::timeouts::{DISK_STALL_TIMEOUT, POOL_REQUEST_TIMEOUT};
 use epochstore_protocol::{
-    ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, Result,
+    ContainerId, Epoch, Error, MapVersion, NAME_BYTES_MAX, PoolMap, PoolReply, PoolRequest, Result, UpdateAttempt,
 };
 use tokio::time::{sleep, timeout};
 
@@ -24,7 +24,12 @@ use crate::{Caller, detector, format};
 const MAP_FETCH_DELAY: Duration = Duration::from_millis(20);
 const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
+pub(crate) async fn execute_request(
+    node: &Arc<Node>,
+    caller: Caller,
+    request: PoolRequest,
+    attempt: Option<UpdateAttempt>,
+) -> Result<PoolReply> {
     // A name of any length would otherwise be stored in the log of every voter.
     match &request {
         PoolRequest::CreateContainer { name, .. } => validate_name("container", name)?,
@@ -65,7 +70,10 @@ pub(crate) async fn execute_request(node: &Arc<Node>, caller: Caller, request: P
         PoolRequest::DrawClientIndexes(count) => {
             run_merged(node, MergeableRequest::DrawClientIndexes(count)).await.map(PoolReply::ClientIndex)
         }
-        request => call_leader(node, LeaderRequest::Execute(caller, request)).await,
+        request => match attempt {
+            Some(attempt) => call_leader(node, LeaderRequest::ExecuteAttempt(caller, request, attempt)).await,
+            None => call_leader(node, LeaderRequest::Execute(caller, request)).await,
+        },
     }
 }
 

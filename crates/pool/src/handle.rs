@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Catalog, CatalogUsage, Error, MapVersion, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServerInstance,
-    SharedClock, SlowEvidence, decode,
+    Catalog, CatalogUsage, Error, HistoryStamp, MapVersion, PoolMap, PoolReply, PoolRequest, ReplicaSummary, Result,
+    ServerId, ServerInstance, SharedClock, SlowEvidence, UpdateAttempt, decode,
 };
 use epochstore_transport::Credential;
 use tokio::runtime::Handle;
@@ -159,7 +159,7 @@ impl PoolNode {
     }
 
     /// Supplies the index replicas that this process has recovered, for `pool recover`. Call it before `handle_peer`.
-    pub fn report_stored_replicas(&self, replicas: Vec<epochstore_protocol::ReplicaSummary>) {
+    pub fn report_stored_replicas(&self, replicas: Vec<ReplicaSummary>) {
         self.node.stored_replicas.get_or_init(|| replicas);
     }
 
@@ -184,6 +184,11 @@ impl PoolNode {
         self.node.view.watch_catalog()
     }
 
+    /// Returns this server's stamp, or fails unless its catalog continues the one that a client has `known`.
+    pub fn continue_history(&self, known: Option<HistoryStamp>) -> Result<HistoryStamp> {
+        self.node.view.get_state().publication.get_history().continue_stamp(known)
+    }
+
     /// Returns a map of at least `version`, fetching it if need be, or `Unavailable` after a few seconds.
     pub async fn wait_for_map(&self, version: MapVersion) -> Result<Arc<PoolMap>> {
         let current = self.watch_map().borrow().clone();
@@ -196,12 +201,17 @@ impl PoolNode {
     /// Executes a request at the pool service's leader, within a bounded time. Both watches include its effect when it
     /// returns. After `Unavailable`, repeat the request with the same token.
     pub async fn execute_request(&self, request: PoolRequest) -> Result<PoolReply> {
-        self.execute_request_as(Caller::SERVER, request).await
+        self.execute_request_as(Caller::SERVER, request, None).await
     }
 
     /// Like [`Self::execute_request`], for a request that `caller` sent.
-    pub async fn execute_request_as(&self, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
-        self.run_task(|node| async move { forwarding::execute_request(&node, caller, request).await }).await
+    pub async fn execute_request_as(
+        &self,
+        caller: Caller,
+        request: PoolRequest,
+        attempt: Option<UpdateAttempt>,
+    ) -> Result<PoolReply> {
+        self.run_task(|node| async move { forwarding::execute_request(&node, caller, request, attempt).await }).await
     }
 
     /// Returns the usage of the catalog's bounds if this server leads the pool service, and otherwise nothing.

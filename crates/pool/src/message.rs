@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, Incarnation, MapVersion, PoolRequest, Request, Response, Result, ServerId, ServerInstance, decode, encode,
+    Error, Incarnation, MapVersion, PoolRequest, Request, Response, Result, ServerId, ServerInstance, UpdateAttempt,
+    decode, encode,
 };
 use epochstore_transport::{Connector, Payload};
 use serde::de::DeserializeOwned;
@@ -67,6 +68,8 @@ pub(crate) enum LeaderRequest {
     IsMember(VoterId),
     /// Lets each group adopt a log that is shorter than it has reported. Answered by `()`.
     ForgetLogPositions,
+    /// Like `Execute`, but refused after a later attempt.
+    ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -173,8 +173,11 @@ impl Publication {
             new_map = map.map(|map| (map, stamp));
         }
         let new_version = match &update.catalog {
-            Some(CatalogUpdate::Delta(delta, _)) => Some(delta.version),
-            Some(CatalogUpdate::Edits(edits)) => edits.last().map(|edit| edit.version),
+            Some(CatalogUpdate::Delta(delta, _)) => (delta.base_version <= versions.catalog).then_some(delta.version),
+            Some(CatalogUpdate::Edits(edits)) => edits
+                .iter()
+                .map(|edit| edit.version)
+                .find(|version| version.0.checked_sub(1) == Some(versions.catalog.0)),
             None => None,
         };
         if let Some(version) = new_version.filter(|&version| version > versions.catalog)

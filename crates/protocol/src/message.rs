@@ -144,6 +144,8 @@ pub enum Request {
         /// The sender.
         holder: crate::ServerId,
     },
+    /// Like `Pool`, for an update that the sender may repeat through another server.
+    PoolUpdate(PoolRequest, crate::UpdateAttempt),
 }
 
 /// The answer to a successful [`Request`].

@@ -39,6 +39,8 @@ pub struct LocalTime {
 pub struct ClockReading {
     /// Its own wall clock.
     pub wall_time: Duration,
+    /// Its median of the servers' wall clocks, once it has one.
+    pub median_wall_time: Option<Duration>,
     /// Its pool time, once it has one.
     pub pool_time: Option<Duration>,
     /// Whether a recent round has confirmed `pool_time`.
@@ -113,7 +115,12 @@ impl PoolClock {
     /// Returns the answer to a peer's request for a sample.
     pub fn get_reading(&self, now: LocalTime) -> ClockReading {
         let pool_time = self.extrapolate_reference(now.monotonic, Duration::MAX).map(|current| current.pool_time);
-        ClockReading { wall_time: now.wall, pool_time, is_confirmed: pool_time == Some(self.get_time(now.monotonic)) }
+        ClockReading {
+            wall_time: now.wall,
+            median_wall_time: self.estimate_wall_time(now.monotonic),
+            pool_time,
+            is_confirmed: pool_time == Some(self.get_time(now.monotonic)),
+        }
     }
 
     /// Makes the pool time continue from at least `floor`. Returns whether the floor has risen.
@@ -134,13 +141,18 @@ impl PoolClock {
         let times =
             preferred.filter_map(|sample| sample.estimate_time(sample.reading.pool_time?, now.wall, now.monotonic));
         let Some(pool_time) = find_lower_median(times.collect()) else { return false };
-        self.set_reference(now.monotonic, pool_time, compute_wall_time(now, samples).unwrap_or(pool_time));
+        let medians = samples
+            .iter()
+            .filter_map(|sample| sample.estimate_time(sample.reading.median_wall_time?, now.wall, now.monotonic));
+        let peer_wall_time = find_lower_median(medians.collect());
+        let wall_time = compute_wall_time(now, samples, peer_wall_time).or(peer_wall_time);
+        self.set_reference(now.monotonic, pool_time, wall_time.unwrap_or(pool_time));
         true
     }
 
     /// Starts at the median of the wall clocks. Returns whether there were enough samples.
     pub fn start_from_wall_clocks(&mut self, now: LocalTime, samples: &[ClockSample]) -> bool {
-        let Some(wall_time) = compute_wall_time(now, samples) else { return false };
+        let Some(wall_time) = compute_wall_time(now, samples, None) else { return false };
         let pool_time = if wall_time <= START_TIME_MAX { wall_time } else { Duration::ZERO };
         self.set_reference(now.monotonic, pool_time, wall_time);
         true
@@ -148,12 +160,14 @@ impl PoolClock {
 
     /// Corrects a started clock. Returns whether there were enough samples.
     pub fn apply_round(&mut self, now: LocalTime, samples: &[ClockSample]) -> bool {
-        let Some((own_time, wall_time)) = self.get_reading(now).pool_time.zip(compute_wall_time(now, samples)) else {
+        let wall_time = compute_wall_time(now, samples, self.get_wall_time(now.monotonic));
+        let Some((own_time, wall_time)) = self.get_reading(now).pool_time.zip(wall_time) else {
             return false;
         };
         let slewed_time =
             wall_time.clamp(own_time.saturating_sub(SLEW_PER_ROUND_MAX), own_time.saturating_add(SLEW_PER_ROUND_MAX));
-        let pool_time = compute_median_time(slewed_time, now.monotonic, samples, |reading| reading.pool_time);
+        let pool_time =
+            list_times(slewed_time, now.monotonic, samples, |reading| reading.pool_time).and_then(find_lower_median);
         pool_time.inspect(|&pool_time| self.set_reference(now.monotonic, pool_time, wall_time)).is_some()
     }
 
@@ -170,21 +184,28 @@ impl PoolClock {
     }
 }
 
-fn compute_wall_time(now: LocalTime, samples: &[ClockSample]) -> Option<Duration> {
-    compute_median_time(now.wall, now.monotonic, samples, |reading| Some(reading.wall_time))
+/// Returns the median of the wall clocks. If they are so few that two wrong ones could determine it, returns the value
+/// closest to `previous` that all but two of them permit.
+fn compute_wall_time(now: LocalTime, samples: &[ClockSample], previous: Option<Duration>) -> Option<Duration> {
+    let mut times = list_times(now.wall, now.monotonic, samples, |reading| Some(reading.wall_time))?;
+    times.sort_unstable();
+    match (previous, times.as_slice()) {
+        (Some(previous), &[earliest, _, latest] | &[_, earliest, latest, _]) => Some(previous.clamp(earliest, latest)),
+        _ => find_lower_median(times),
+    }
 }
 
-/// Returns the median of `local_time` and the peers' times, or `None` if one wrong clock could determine it.
-fn compute_median_time(
+/// Returns `local_time` and the peers' times, or `None` if one wrong clock could determine their median.
+fn list_times(
     local_time: Duration,
     monotonic: Duration,
     samples: &[ClockSample],
     select_time: impl Fn(&ClockReading) -> Option<Duration>,
-) -> Option<Duration> {
+) -> Option<Vec<Duration>> {
     let estimate_time =
         |sample: &ClockSample| sample.estimate_time(select_time(&sample.reading)?, local_time, monotonic);
     let times: Vec<_> = samples.iter().filter_map(estimate_time).chain([local_time]).collect();
-    if times.len() > CLOCK_PEER_COUNT_MIN { find_lower_median(times) } else { None }
+    (times.len() > CLOCK_PEER_COUNT_MIN).then_some(times)
 }
 
 /// The lower of two middle values is the safer one: epochs cannot return from a time that is too high.
@@ -252,6 +273,18 @@ mod tests {
             servers.run_rounds(10);
             servers.assert_times(START + 20 * SECOND, Duration::ZERO);
             assert_eq!(servers.0[0].0.get_wall_time(20 * SECOND), Some(START + 20 * SECOND));
+        }
+    }
+
+    #[test]
+    fn two_wrong_wall_clocks_among_three_or_four_samples_have_no_effect() {
+        for (wrong, sample_count) in [(START + DECADE, 2), (START - DECADE, 2), (START - DECADE, 3)] {
+            let servers = Servers::start([wrong, wrong, START, START, START]);
+            let (mut clock, now, samples) = (PoolClock::default(), servers.0[0].1, servers.collect_samples(0));
+            for update_clock in [PoolClock::start_from_peers, PoolClock::apply_round] {
+                assert!(update_clock(&mut clock, now, &samples[..sample_count]));
+                assert_eq!(clock.get_wall_time(now.monotonic), Some(START));
+            }
         }
     }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogUsage, CheckpointId, Claims, ConfigurationId, ContainerId, ContainerOptions, ContainerRecord, CredentialId,
-    CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, Quota, RunMarker, ServerId,
-    ServerInstance, Snapshot, UsageReport,
+    CatalogUsage, CatalogVersion, CheckpointId, Claims, ConfigurationId, ContainerId, ContainerOptions,
+    ContainerRecord, CredentialId, CredentialRecord, Epoch, GroupConfiguration, GroupId, LeaseKey, MapVersion, Quota,
+    RunMarker, ServerId, ServerInstance, Snapshot, UsageReport,
 };
 
 /// Count of the pool service's voters. It serves while a majority of this count is alive.
@@ -17,6 +17,24 @@ pub const VOTER_COUNT: usize = 5;
 
 /// Identifies a pool service update across retries. The client draws it at random.
 pub type RequestToken = u64;
+
+/// Identifies one transmission of a pool service update. The service refuses it once it has seen a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateAttempt {
+    /// Drawn at random for each call.
+    pub call: u64,
+    /// The count of the call's earlier attempts.
+    pub index: u32,
+}
+
+/// A version of the pool service's state. A pool that was restored from an earlier backup does not continue it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HistoryStamp {
+    /// The catalog's version.
+    pub catalog_version: CatalogVersion,
+    /// Drawn at random by the leader that issued the version.
+    pub branch: u64,
+}
 
 /// A server to add to the pool map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

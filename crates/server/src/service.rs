@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    Catalog, Claims, CredentialId, Error, FragmentRequest, GroupRequest, Request, Response, Result, Role, StripeScope,
+    Catalog, Claims, CredentialId, Error, FragmentRequest, GroupRequest, HistoryStamp, PoolRequest, Request, Response,
+    Result, Role, StripeScope, UpdateAttempt,
 };
 use epochstore_transport::{Credential, Link, PayloadQueue, Responder, Service, UnreadPayload};
 use tokio::sync::{SetOnce, watch};
@@ -72,6 +73,19 @@ impl ServerService {
         })
     }
 
+    fn forward_pool_request(
+        &self,
+        claims: Claims,
+        request: PoolRequest,
+        attempt: Option<UpdateAttempt>,
+        responder: Responder,
+    ) {
+        let (gateway, issuer) = (self.gateway.clone(), responder.issuer);
+        respond_later(responder, async move {
+            gateway.execute_request(claims, issuer, request, attempt).await.map(Response::Pool)
+        });
+    }
+
     fn record_request(&self, claims: &Claims, request: &Request, payload_bytes: usize, responder: &mut Responder) {
         if claims.role != Role::Server {
             self.recorder.observe_request(request, payload_bytes, responder);
@@ -105,7 +119,7 @@ impl Service for ServerService {
 
     async fn handle_request(&self, claims: &Claims, mut request: Request, payload: &[u8], mut responder: Responder) {
         self.record_request(claims, &request, payload.len(), &mut responder);
-        if matches!(request, Request::Pool(_) | Request::PoolPeer(_)) {
+        if matches!(request, Request::Pool(_) | Request::PoolUpdate(..) | Request::PoolPeer(_)) {
             self.pool_request_count.fetch_add(1, Ordering::Relaxed);
         }
         if let Request::Group { request: GroupRequest::Commit(commit), .. } = &mut request {
@@ -159,11 +173,9 @@ impl Service for ServerService {
                 let maintenance = self.get_data_plane().map(|plane| plane.maintenance.clone());
                 respond_later(responder, async move { maintenance?.run_sweep().await.map(|()| Response::Done) });
             }
-            Request::Pool(request) => {
-                let (gateway, claims, issuer) = (self.gateway.clone(), *claims, responder.issuer);
-                respond_later(responder, async move {
-                    gateway.execute_request(claims, issuer, request).await.map(Response::Pool)
-                });
+            Request::Pool(request) => self.forward_pool_request(*claims, request, None, responder),
+            Request::PoolUpdate(request, attempt) => {
+                self.forward_pool_request(*claims, request, Some(attempt), responder)
             }
             Request::PoolPeer(message) => {
                 let node = self.node.clone();
@@ -210,6 +222,13 @@ impl Service for ServerService {
     /// The answer to the registration carries the leader's catalog.
     fn check_readiness(&self) -> Result<()> {
         self.get_data_plane().map(drop)
+    }
+
+    fn continue_history(&self, known: Option<HistoryStamp>) -> Result<Option<HistoryStamp>> {
+        match self.check_readiness() {
+            Ok(()) => self.node.continue_history(known).map(Some),
+            Err(error) => known.map_or(Ok(None), |_| Err(error)),
+        }
     }
 
     fn is_revoked(&self, credential: CredentialId) -> bool {

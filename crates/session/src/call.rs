@@ -8,7 +8,7 @@ use epochstore_placement::{GroupLayout, Placement};
 use epochstore_protocol::timeouts::RECONNECT_TIMEOUT;
 use epochstore_protocol::{
     Error, FragmentRequest, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply, PoolRequest, Request, Response,
-    Result, ServerId, ServerInstance, StripeScope,
+    Result, ServerId, ServerInstance, StripeScope, UpdateAttempt, draw_random_id,
 };
 use epochstore_transport::{Payload, Reply, ReplyFuture};
 use tokio::time::Instant;
@@ -130,7 +130,10 @@ impl Session {
     /// Sends a request to the pool service, through any server.
     pub async fn call_pool(&self, request: PoolRequest) -> Result<PoolReply> {
         let is_update = is_update(&request);
-        let request = Request::Pool(request);
+        let mut request = match is_update {
+            true => Request::PoolUpdate(request, UpdateAttempt { call: draw_random_id()?, index: 0 }),
+            false => Request::Pool(request),
+        };
         let mut retrier = Retrier::new(self, "a pool service request");
         let mut may_be_applied = false;
         let mut failed_contact = None;
@@ -159,6 +162,9 @@ impl Session {
             }
             // A contact that is cut off from the pool service takes seconds to fail, so it gets no second attempt.
             failed_contact = contact;
+            if let Request::PoolUpdate(_, attempt) = &mut request {
+                attempt.index = attempt.index.saturating_add(1);
+            }
             if let Err(error) = retrier.back_off(map_version, error).await {
                 break error;
             }

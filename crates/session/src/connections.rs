@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use epochstore_protocol::{GroupRequest, Request};
-use epochstore_transport::{Connector, Credential};
+use epochstore_transport::Connector;
 
 pub(crate) struct DataConnections {
     pub main: Connector,
@@ -19,10 +19,10 @@ pub(crate) struct DataConnections {
 }
 
 impl DataConnections {
-    pub fn new(credential: &Credential) -> Self {
+    pub fn new(control_connector: &Connector) -> Self {
         Self {
-            main: Connector::new(credential.clone()),
-            bypass: Connector::new(credential.clone()),
+            main: control_connector.create_sibling(),
+            bypass: control_connector.create_sibling(),
             target_count_max: 0.into(),
         }
     }

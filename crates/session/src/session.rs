@@ -89,12 +89,13 @@ impl Session {
     }
 
     fn new(credential: Credential, seeds: Vec<String>, options: SessionOptions, clock: Option<SharedClock>) -> Self {
+        let control_connector = Connector::new(credential.clone());
         let shared = Shared {
             runtime: Handle::current(),
             events: Notify::new(),
             maps: MapCache::new(credential.claims.pool, seeds),
-            data_connections: DataConnections::new(&credential),
-            control_connector: Connector::new(credential.clone()),
+            data_connections: DataConnections::new(&control_connector),
+            control_connector,
             watchdog: Watchdog::default(),
             report_limits: ReportLimits::new(),
             clock: ServerClock::new(clock),

@@ -75,7 +75,7 @@ fn classify_request(request: &Request) -> (&'static str, Right) {
         Request::Group { request, .. } => classify_group_request(request),
         Request::ReportBadFragment { scope, .. } => ("reporting a bad fragment", Right::Read(scope.container)),
         Request::ReportInventoryChange { .. } => ("reporting a changed inventory", Right::Serve),
-        Request::Pool(request) => classify_pool_request(request),
+        Request::Pool(request) | Request::PoolUpdate(request, _) => classify_pool_request(request),
         Request::GetStatus => ("reading a server's status", Right::Administer),
         Request::Scrub => ("starting a scrub", Right::Administer),
         Request::Sweep => ("starting a sweep", Right::Administer),

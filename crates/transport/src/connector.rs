@@ -14,7 +14,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request, Response, Result, decode};
+use epochstore_protocol::{
+    Error, HistoryStamp, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX, Request, Response, Result, decode,
+};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpStream;
@@ -72,6 +74,8 @@ struct Dialer {
     pool: Arc<BufferPool>,
     /// Whether any server has accepted the credential.
     is_credential_verified: AtomicBool,
+    /// The highest stamp in any handshake.
+    history: Arc<Mutex<Option<HistoryStamp>>>,
     is_progress_reported: AtomicBool,
     write_backlog_time: Mutex<Option<Instant>>,
     longest_answer_delay_milliseconds: AtomicU64,
@@ -106,7 +110,17 @@ enum Failure {
 impl Connector {
     /// Returns a connector that spawns its tasks on the current tokio runtime.
     pub fn new(credential: Credential) -> Self {
+        Self::with_history(credential, Arc::default())
+    }
+
+    /// Returns a connector with connections of its own. Both refuse a pool that lacks the history that either has seen.
+    pub fn create_sibling(&self) -> Self {
+        Self::with_history(self.0.dialer.credential.clone(), self.0.dialer.history.clone())
+    }
+
+    fn with_history(credential: Credential, history: Arc<Mutex<Option<HistoryStamp>>>) -> Self {
         let dialer = Dialer {
+            history,
             credential,
             pool: BufferPool::new(),
             is_credential_verified: AtomicBool::new(false),
@@ -384,10 +398,18 @@ impl ConnectionTask {
         if stream.local_addr().ok() == stream.peer_addr().ok() {
             return Err(convert_io_error(std::io::ErrorKind::ConnectionRefused.into()));
         }
-        let handshake =
-            authenticate_server(&mut stream, &self.dialer.credential, &self.connection.address, connect_time);
+        let known_history = *self.dialer.history.lock();
+        let handshake = authenticate_server(
+            &mut stream,
+            &self.dialer.credential,
+            &self.connection.address,
+            connect_time,
+            known_history,
+        );
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await;
-        handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
+        let stamp = handshake.map_err(|_| Error::Io(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))??;
+        let mut history = self.dialer.history.lock();
+        *history = stamp.max(*history);
         crate::dial::record_handshake(connect_time.elapsed());
         bound_retransmission_timeout(&stream, connect_time.elapsed());
         self.dialer.is_credential_verified.store(true, Ordering::Relaxed);

@@ -1,24 +1,25 @@
 //! Mutual challenge-response authentication.
 //!
 //! ```text
-//! client -> server   Hello: identity, client nonce
-//! server -> client   Challenge: server nonce, endpoint, HMAC(secret, ServerProof, transcript)
+//! client -> server   Hello: identity, client nonce, history stamp
+//! server -> client   Challenge: server nonce, endpoint, history stamp, HMAC(secret, ServerProof, transcript)
 //! client -> server   HMAC(secret, ClientProof, transcript), followed at once by requests
 //! ```
 //!
-//! The transcript is the wire version, the identity, both nonces and the endpoint, so a recorded proof is useless on
+//! The transcript is the wire version, the identity, both nonces and stamps and the endpoint, so a proof is useless on
 //! another connection. The client checks the endpoint before it sends its proof, so a relay never obtains one.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use epochstore_protocol::{Error, Result, WIRE_FORMAT_VERSION, decode, encode};
+use epochstore_protocol::{Error, HistoryStamp, Result, Role, WIRE_FORMAT_VERSION, decode, encode};
 use rustix::net::{SendFlags, send};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::TcpStream;
 
+use crate::Service;
 use crate::credential::{Credential, Identity, Purpose, SECRET_BYTES, generate_random_bytes};
 use crate::frame::{EncodedFrame, FrameKind, HEADER_BYTES, Header, Payload};
 use crate::socket::convert_io_error;
@@ -35,12 +36,16 @@ type Proof = [u8; SECRET_BYTES];
 struct Hello {
     identity: Identity,
     nonce: Nonce,
+    /// The highest stamp of the client's earlier handshakes.
+    history: Option<HistoryStamp>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Challenge {
     nonce: Nonce,
     endpoint: Endpoint,
+    /// See [`Service::continue_history`].
+    history: Result<Option<HistoryStamp>>,
     proof: Proof,
 }
 
@@ -93,23 +98,26 @@ fn get_addresses(stream: &TcpStream) -> Result<(SocketAddr, SocketAddr)> {
 }
 
 /// Runs the client's side of the handshake, on a `stream` that was opened to `address` after `connect_time`.
+/// Returns the server's successor of `history`.
 pub(crate) async fn authenticate_server(
     stream: &mut TcpStream,
     credential: &Credential,
     address: &str,
     connect_time: Instant,
-) -> Result<()> {
-    let hello = Hello { identity: credential.get_identity(), nonce: generate_random_bytes() };
+    history: Option<HistoryStamp>,
+) -> Result<Option<HistoryStamp>> {
+    let hello = Hello { identity: credential.get_identity(), nonce: generate_random_bytes(), history };
     write_message(stream, FrameKind::Handshake, &hello, SendFlags::empty()).await?;
     let challenge: Challenge = read_message(stream).await?;
-    let transcript = encode_transcript(&hello, challenge.nonce, &challenge.endpoint);
+    let transcript = encode_transcript(&hello, challenge.nonce, &challenge.endpoint, &challenge.history);
     if !credential.secret.verify_tag(Purpose::ServerProof, &transcript, &challenge.proof) {
         return Err(create_proof_error(&hello.identity));
     }
     challenge.endpoint.verify_connection(stream, address, connect_time)?;
+    let history = challenge.history?;
     // A connection is opened for a request, so the proof shares a TCP segment and the server's wakeup with that.
     let proof = credential.secret.compute_tag(Purpose::ClientProof, &transcript);
-    write_message(stream, FrameKind::Handshake, &proof, SendFlags::MORE).await
+    write_message(stream, FrameKind::Handshake, &proof, SendFlags::MORE).await.map(|()| history)
 }
 
 /// Runs the server's side of the handshake, and tells a client that fails it why.
@@ -117,8 +125,9 @@ pub(crate) async fn authenticate_client(
     stream: &mut TcpStream,
     credential: &Credential,
     endpoint: Endpoint,
+    service: &impl Service,
 ) -> Result<Identity> {
-    let result = challenge_client(stream, credential, endpoint).await;
+    let result = challenge_client(stream, credential, endpoint, service).await;
     if let Err(error) = &result {
         // The client may have disconnected, and `error` is the cause to report in either case.
         let _ = write_message(stream, FrameKind::Refusal, error, SendFlags::empty()).await;
@@ -126,12 +135,21 @@ pub(crate) async fn authenticate_client(
     result
 }
 
-async fn challenge_client(stream: &mut TcpStream, credential: &Credential, endpoint: Endpoint) -> Result<Identity> {
+async fn challenge_client(
+    stream: &mut TcpStream,
+    credential: &Credential,
+    endpoint: Endpoint,
+    service: &impl Service,
+) -> Result<Identity> {
     let hello: Hello = read_message(stream).await?;
     let secret = credential.recompute_secret(&hello.identity)?;
     let nonce = generate_random_bytes();
-    let transcript = encode_transcript(&hello, nonce, &endpoint);
-    let challenge = Challenge { nonce, endpoint, proof: secret.compute_tag(Purpose::ServerProof, &transcript) };
+    // Servers compare their histories at the registration.
+    let is_server = hello.identity.claims.role == Role::Server;
+    let history = if is_server { Ok(None) } else { service.continue_history(hello.history) };
+    let transcript = encode_transcript(&hello, nonce, &endpoint, &history);
+    let challenge =
+        Challenge { nonce, endpoint, history, proof: secret.compute_tag(Purpose::ServerProof, &transcript) };
     write_message(stream, FrameKind::Handshake, &challenge, SendFlags::empty()).await?;
     let proof: Proof = read_message(stream).await?;
     if !secret.verify_tag(Purpose::ClientProof, &transcript, &proof) {
@@ -140,8 +158,13 @@ async fn challenge_client(stream: &mut TcpStream, credential: &Credential, endpo
     Ok(hello.identity)
 }
 
-fn encode_transcript(hello: &Hello, server_nonce: Nonce, endpoint: &Endpoint) -> Vec<u8> {
-    encode(&(WIRE_FORMAT_VERSION, hello, server_nonce, endpoint))
+fn encode_transcript(
+    hello: &Hello,
+    server_nonce: Nonce,
+    endpoint: &Endpoint,
+    history: &Result<Option<HistoryStamp>>,
+) -> Vec<u8> {
+    encode(&(WIRE_FORMAT_VERSION, hello, server_nonce, endpoint, history))
 }
 
 fn create_proof_error(identity: &Identity) -> Error {

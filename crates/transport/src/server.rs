@@ -152,7 +152,9 @@ impl<S: Service> Server<S> {
 
     async fn run_handshake(&self, stream: &mut TcpStream, _permit: OwnedSemaphorePermit) -> Result<Identity> {
         let endpoint = Endpoint::new(stream, self.service.get_advertised_address(), self.listen_time)?;
-        let handshake = self.handshakes.wait_for_peer(|| 1, authenticate_client(stream, &self.credential, endpoint));
+        let handshake = self
+            .handshakes
+            .wait_for_peer(|| 1, authenticate_client(stream, &self.credential, endpoint, &*self.service));
         let timeout_error = |_| Error::Unavailable(format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timeout_error)?
     }

@@ -15,7 +15,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, Ticket, VOTER_COUNT,
+    CatalogUsage, PoolMap, PoolReply, PoolRequest, Result, ServerId, ServiceStatus, SharedClock, Ticket, UpdateAttempt,
+    VOTER_COUNT,
 };
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
@@ -117,10 +118,12 @@ impl Leader {
 
     pub async fn handle_request(&self, node: &Arc<Node>, request: LeaderRequest) -> Result<Bytes> {
         Ok(match request {
-            LeaderRequest::Execute(caller, PoolRequest::Exclude(servers)) => {
-                encode_reply(&self.exclude_servers(node, caller, servers).await?)
+            LeaderRequest::Execute(caller, request) => {
+                encode_reply(&self.execute_request(node, caller, request, None).await?)
             }
-            LeaderRequest::Execute(caller, request) => encode_reply(&self.execute_request(caller, request).await?),
+            LeaderRequest::ExecuteAttempt(caller, request, attempt) => {
+                encode_reply(&self.execute_request(node, caller, request, Some(attempt)).await?)
+            }
             LeaderRequest::Synchronize => encode_reply(&self.read_latest_map().await.map(drop)?),
             LeaderRequest::AdvanceHorizons(limits) => encode_reply(&self.advance_horizons(limits).await?),
             LeaderRequest::Register(registration) => encode_reply(&self.register_server(registration).await?),
@@ -137,12 +140,25 @@ impl Leader {
         })
     }
 
-    async fn execute_request(&self, caller: Caller, request: PoolRequest) -> Result<PoolReply> {
+    async fn execute_request(
+        &self,
+        node: &Arc<Node>,
+        caller: Caller,
+        request: PoolRequest,
+        attempt: Option<UpdateAttempt>,
+    ) -> Result<PoolReply> {
         match request {
             PoolRequest::Extend(ref servers) => {
                 let _exclusive = self.exclusion_lock.lock().await;
                 self.check_extension(servers.clone()).await?;
                 self.commit_operation(Operation::ExecuteAs(caller, request)).await
+            }
+            PoolRequest::Exclude(servers) => {
+                // Attempts that pass this take `exclusion_lock` in the same order.
+                if let Some(attempt) = attempt {
+                    self.commit_operation(Operation::BeginAttempt(attempt)).await?;
+                }
+                self.exclude_servers(node, caller, servers).await
             }
             PoolRequest::GetServiceStatus => {
                 let map_version = self.read_latest_map().await?.version;
@@ -189,7 +205,11 @@ impl Leader {
                         | PoolRequest::RecordRunMarker { lifetime: Some(_), .. }
                         | PoolRequest::HoldLease { .. }
                 );
-                let result = self.commit_operation(Operation::ExecuteAs(caller, request)).await;
+                let operation = match attempt {
+                    Some(attempt) => Operation::ExecuteAttempt(caller, request, attempt),
+                    None => Operation::ExecuteAs(caller, request),
+                };
+                let result = self.commit_operation(operation).await;
                 if creates_pin {
                     self.pin_created.notify_one();
                 }

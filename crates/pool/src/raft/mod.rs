@@ -2,6 +2,7 @@
 //!
 //! A voter's id is random and belongs to its log file: a server that loses the file can only return under a new id.
 
+mod attempts;
 mod election;
 mod log_file;
 mod log_store;
@@ -19,7 +20,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use epochstore_protocol::{Error, PoolReply, PoolRequest, ServerId};
+use epochstore_protocol::{Error, PoolReply, PoolRequest, ServerId, UpdateAttempt};
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
@@ -76,13 +77,17 @@ pub(crate) enum Operation {
     RecoverState(Option<StoredCatalog>, Option<Reconstruction>),
     /// The operator accepts that groups lose the records that their remaining index replicas lack.
     ForgetLogPositions,
+    /// Refused after a later attempt of the same call.
+    BeginAttempt(UpdateAttempt),
+    /// `BeginAttempt`, and if that succeeds, `ExecuteAs`.
+    ExecuteAttempt(Caller, PoolRequest, UpdateAttempt),
 }
 
 impl Operation {
     /// Returns whether its loss would undo an acknowledged change. Other operations are repeated, or their effects expire.
     pub fn has_lasting_effect(&self) -> bool {
         match self {
-            Self::ExecuteAs(_, request) => !matches!(
+            Self::ExecuteAs(_, request) | Self::ExecuteAttempt(_, request, _) => !matches!(
                 request,
                 PoolRequest::BeginSnapshot { .. }
                     | PoolRequest::HoldLease { .. }

@@ -13,6 +13,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::attempts::AttemptTable;
 use super::log_store::LogStore;
 use super::{Command, LogId, Membership, Operation, SnapshotMeta, Types, VoterId};
 use crate::PoolState;
@@ -24,7 +25,7 @@ use crate::view::{MapStamp, Origin, Publication, View, compute_map_digest};
 const FORMAT_3_HEADER: &[u8] = b"state3";
 /// Begins a snapshot in which the quotas follow the state.
 const FORMAT_4_HEADER: &[u8] = b"state4";
-/// Begins a snapshot in which the history and the origin follow the quotas.
+/// Begins a snapshot in which the history, the origin and the attempts follow the quotas.
 const SNAPSHOT_HEADER: &[u8] = b"state5";
 
 /// The content of a snapshot.
@@ -36,11 +37,19 @@ struct ServiceState<Pool = PoolState> {
     clock: Option<(VoterId, Duration)>,
     #[serde(skip)]
     origin: Origin,
+    #[serde(skip)]
+    attempts: AttemptTable,
 }
 
 impl ServiceState {
     fn new(pool: PoolId) -> Self {
-        Self { pool: PoolState::new(pool), stamp: MapStamp::default(), clock: None, origin: Origin::default() }
+        Self {
+            pool: PoolState::new(pool),
+            stamp: MapStamp::default(),
+            clock: None,
+            origin: Origin::default(),
+            attempts: AttemptTable::default(),
+        }
     }
 
     fn to_publication(&self) -> Publication {
@@ -49,16 +58,16 @@ impl ServiceState {
     }
 
     fn encode_snapshot(&self) -> Bytes {
-        let parts = (self, self.pool.export_quotas(), self.pool.export_history(), self.origin);
+        let parts = (self, self.pool.export_quotas(), self.pool.export_history(), self.origin, &self.attempts);
         encode_into(&parts, SNAPSHOT_HEADER.to_vec()).into()
     }
 
     fn decode_snapshot(bytes: &[u8]) -> Result<Self> {
         if let Some(bytes) = bytes.strip_prefix(SNAPSHOT_HEADER) {
-            let (mut state, quotas, history, origin): (Self, _, _, _) = decode(bytes)?;
+            let (mut state, quotas, history, origin, attempts): (Self, _, _, _, _) = decode(bytes)?;
             state.pool.import_quotas(quotas);
             state.pool.import_history(history);
-            return Ok(Self { origin, ..state });
+            return Ok(Self { origin, attempts, ..state });
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_4_HEADER) {
             let (mut state, quotas): (Self, StoredQuotas) = decode(bytes)?;
             state.pool.import_quotas(quotas);
@@ -66,14 +75,16 @@ impl ServiceState {
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_3_HEADER) {
             return decode(bytes);
         }
-        let ServiceState::<PoolStateV1> { pool, stamp, clock, origin } = decode(bytes)?;
-        Ok(Self { pool: pool.into(), stamp, clock, origin })
+        let ServiceState::<PoolStateV1> { pool, stamp, clock, origin, attempts } = decode(bytes)?;
+        Ok(Self { pool: pool.into(), stamp, clock, origin, attempts })
     }
 
     /// Like `apply_command`, and writes the audit record.
     fn apply_committed_command(&mut self, log_id: LogId, command: Command) -> Result<PoolReply> {
         let record = match &command.operation {
-            Operation::ExecuteAs(caller, request) => self.pool.prepare_audit_record(*caller, request),
+            Operation::ExecuteAs(caller, request) | Operation::ExecuteAttempt(caller, request, _) => {
+                self.pool.prepare_audit_record(*caller, request)
+            }
             _ => None,
         };
         let time = command.time;
@@ -107,6 +118,11 @@ impl ServiceState {
             }
             Operation::ChangeMembership(changes) => self.pool.change_membership(&changes),
             Operation::ExcludeUnused(servers) => result = self.pool.exclude_unused_servers(&servers).and(result),
+            Operation::BeginAttempt(attempt) => result = self.attempts.begin_attempt(attempt).and(result),
+            Operation::ExecuteAttempt(caller, request, attempt) => {
+                let admission = self.attempts.begin_attempt(attempt);
+                result = admission.and_then(|()| self.pool.execute_request_as(time, Some(caller), &request));
+            }
             Operation::ExpirePins => self.pool.expire_pins(time),
             Operation::RebaseClock | Operation::BeginBranch(_) => {}
             Operation::MarkVoters { servers, is_lagging } => self.pool.mark_voters(&servers, is_lagging),

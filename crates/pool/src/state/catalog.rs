@@ -68,7 +68,7 @@ impl From<StoredCatalog> for VersionedCatalog {
 /// The parts of a catalog that changed after `base_version`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CatalogDelta {
-    base_version: CatalogVersion,
+    pub base_version: CatalogVersion,
     pub version: CatalogVersion,
     last_container: ContainerId,
     containers: Vec<(CatalogVersion, Arc<ContainerRecord>)>,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use epochstore_protocol::{CatalogVersion, ContainerId, MapVersion, ServerId};
+use epochstore_protocol::{CatalogVersion, ContainerId, Error, HistoryStamp, MapVersion, Result, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// Older branches are dropped, and their versions are then accepted without verification.
@@ -42,7 +42,9 @@ impl History {
 
     pub(super) fn add_branch(&mut self, branch: Branch) {
         self.branches.push(branch);
-        self.branches.drain(..self.branches.len().saturating_sub(BRANCH_COUNT_MAX));
+        if self.branches.len() > BRANCH_COUNT_MAX {
+            self.branches.splice(..2, [Branch::default()]);
+        }
     }
 
     /// Makes all versions so far pass the verification, whatever their branch.
@@ -51,19 +53,34 @@ impl History {
     }
 
     pub fn find_map_branch(&self, version: MapVersion) -> BranchId {
-        self.find_branch(|branch| branch.base_map_version < version)
+        self.find_branch(|branch| branch.base_map_version < version).unwrap_or(UNKNOWN_BRANCH)
     }
 
-    pub fn contains_map(&self, version: MapVersion, branch: BranchId) -> bool {
-        [UNKNOWN_BRANCH, branch].contains(&self.find_map_branch(version))
+    pub fn contains_map(&self, version: MapVersion, id: BranchId) -> bool {
+        is_same_branch(self.find_branch(|branch| branch.base_map_version < version), id)
     }
 
-    pub fn contains_catalog(&self, version: CatalogVersion, branch: BranchId) -> bool {
-        [UNKNOWN_BRANCH, branch].contains(&self.find_branch(|branch| branch.base_catalog_version < version))
+    pub fn contains_catalog(&self, version: CatalogVersion, id: BranchId) -> bool {
+        is_same_branch(self.find_branch(|branch| branch.base_catalog_version < version), id)
     }
 
-    fn find_branch(&self, has_begun: impl Fn(&Branch) -> bool) -> BranchId {
-        self.branches.iter().rfind(|branch| has_begun(branch)).map_or(UNKNOWN_BRANCH, |branch| branch.id)
+    fn find_branch(&self, has_begun: impl Fn(&Branch) -> bool) -> Option<BranchId> {
+        self.branches.iter().rfind(|branch| has_begun(branch)).map(|branch| branch.id)
+    }
+
+    /// Returns the first version of the last branch, or fails unless this history contains the one that is `known`.
+    pub fn continue_stamp(&self, known: Option<HistoryStamp>) -> Result<HistoryStamp> {
+        let Branch { id: branch, base_catalog_version, .. } = self.get_last_branch();
+        match known {
+            Some(known) if !self.contains_catalog(known.catalog_version, known.branch) => {
+                Err(Error::Unavailable(format!(
+                    "the server lacks catalog_version={}, which this client has seen; if the pool was restored or \
+                 formatted again, restart the client",
+                    known.catalog_version
+                )))
+            }
+            _ => Ok(HistoryStamp { catalog_version: CatalogVersion(base_catalog_version.0.saturating_add(1)), branch }),
+        }
     }
 
     /// Returns the part that verifies and continues the history of a holder of these versions.
@@ -91,4 +108,9 @@ impl History {
         let skipped_count = if is_first { (branch.id % (u64::from(skipped_count_max) + 1)) as u32 } else { 0 };
         (last_container.0 + skipped_count).checked_add(1).map(ContainerId)
     }
+}
+
+/// `issuer` is `None` for a version from before the first branch.
+fn is_same_branch(issuer: Option<BranchId>, id: BranchId) -> bool {
+    issuer == Some(UNKNOWN_BRANCH) || issuer.unwrap_or(UNKNOWN_BRANCH) == id
 }

@@ -3,8 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use epochstore_pool::Caller;
 use epochstore_pool::PoolNode;
-use epochstore_protocol::{Epoch, Error, Incarnation, MapVersion, PoolReply, PoolRequest, ServerId, ServerState};
+use epochstore_protocol::{
+    Epoch, Error, Incarnation, MapVersion, PoolReply, PoolRequest, ServerId, ServerState, UpdateAttempt,
+};
 use futures::future::join_all;
 
 use crate::cluster::{Cluster, wait_until};
@@ -173,4 +176,18 @@ async fn a_moved_directory_supersedes_the_previous_one_only_with_the_log() {
     assert!(new.read_file_version().unwrap() > old.read_file_version().unwrap());
     std::fs::remove_file(log_path).unwrap();
     assert!(new.read_file_version().unwrap() < old.read_file_version().unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_attempt_does_not_undo_a_later_update() {
+    let cluster = Cluster::start(5).await;
+    let (container, node) = (cluster.create_container("storm").await.id, cluster.get_node(0));
+    let set_quota = |limit_bytes, call, index| {
+        let request = PoolRequest::SetQuota { container, limit_bytes: Some(limit_bytes) };
+        node.execute_request_as(Caller::SERVER, request, Some(UpdateAttempt { call, index }))
+    };
+    set_quota(10, 1, 1).await.unwrap();
+    set_quota(20, 2, 0).await.unwrap();
+    assert!(matches!(set_quota(10, 1, 0).await, Err(Error::ConditionFailed(_))));
+    assert_eq!(node.watch_catalog().borrow().quotas[&container].limit_bytes, 20);
 }

@@ -122,7 +122,7 @@ fn classify_request(request: &Request) -> Option<SeriesKey> {
         Request::Fragment { scope, .. } => ("fetch", Some(scope.container)),
         Request::Group { request: GroupRequest::Commit(commit), .. } => ("commit", Some(commit.container)),
         Request::Group { request: GroupRequest::Read { container, .. }, .. } => ("lookup", Some(*container)),
-        Request::Pool(_) => ("pool_service", None),
+        Request::Pool(_) | Request::PoolUpdate(..) => ("pool_service", None),
         _ => return None,
     })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochstore_pool::{Caller, PoolNode};
 use epochstore_protocol::{
     Claims, ContainerId, CredentialId, Epoch, Error, GroupId, GroupReply, GroupRequest, MapVersion, PoolReply,
-    PoolRequest, Result, Role,
+    PoolRequest, Result, Role, UpdateAttempt,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_transport::Credential;
@@ -35,6 +35,7 @@ impl PoolGateway {
         claims: Claims,
         issuer: Option<CredentialId>,
         request: PoolRequest,
+        attempt: Option<UpdateAttempt>,
     ) -> Result<PoolReply> {
         if let PoolRequest::RecordSnapshot { container, epoch, .. }
         | PoolRequest::RecordRunMarker { container, epoch, .. }
@@ -53,11 +54,11 @@ impl PoolGateway {
         }
         let is_open_by_name = matches!(request, PoolRequest::OpenContainer(_));
         let (is_format, caller) = (matches!(request, PoolRequest::Format { .. }), Caller::new(&claims, issuer));
-        match (self.node.execute_request_as(caller, request).await, claims.role) {
+        match (self.node.execute_request_as(caller, request, attempt).await, claims.role) {
             // The first administrator credential is derived before there is a pool service to record it.
             (Ok(_), Role::Administrator) if is_format => {
                 let registration = PoolRequest::RegisterCredential { claims, label: String::new() };
-                self.node.execute_request_as(caller, registration).await
+                self.node.execute_request_as(caller, registration, None).await
             }
             (Err(Error::NotFound(_)), Role::ReadOnly(own) | Role::ReadWrite(own))
                 if is_open_by_name && !self.is_deleted(own) =>

@@ -102,7 +102,7 @@ impl PoolState {
         let minority = self.minority.clone().filter(|(servers, _)| servers.contains(&server));
         let map = minority.as_ref().map_or(self.placement.get_map(), |(_, map)| map).clone();
         let result = match request {
-            Request::Group { .. } | Request::Pool(_) if minority.is_some() => {
+            Request::Group { .. } | Request::Pool(_) | Request::PoolUpdate(..) if minority.is_some() => {
                 return self.held_responders.push(responder);
             }
             Request::GetMap { minimum_version, .. } if minimum_version > map.version => {
@@ -164,11 +164,13 @@ impl PoolState {
                 self.bad_fragment_reports.push(fragment);
                 Ok(Response::Done)
             }
-            Request::Pool(_) if self.isolated_contact.is_some_and(|(isolated, _)| isolated == server) => {
+            Request::Pool(_) | Request::PoolUpdate(..)
+                if self.isolated_contact.is_some_and(|(isolated, _)| isolated == server) =>
+            {
                 self.isolated_contact.as_mut().unwrap().1 += 1;
                 Err(Error::Unavailable("the pool service has no leader".into()))
             }
-            Request::Pool(request) => {
+            Request::Pool(request) | Request::PoolUpdate(request, _) => {
                 if let PoolRequest::ReportUnreachable { instance, is_refused } = request {
                     self.handle_report(instance.server, is_refused);
                 }

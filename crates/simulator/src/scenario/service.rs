@@ -66,7 +66,7 @@ pub(super) async fn handle_request(
             world.call_maintenance(server, |maintenance| maintenance.handle_inventory_change(group, holder));
             Response::Done
         }
-        Request::Pool(request) => Response::Pool(call_pool(world, server, &request)?),
+        Request::Pool(request) | Request::PoolUpdate(request, _) => Response::Pool(call_pool(world, server, &request)?),
         request => panic!("the simulator does not serve {request:?}"),
     };
     Ok(Reply { response, payload: Bytes::new() })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochstore_protocol::{Claims, CredentialId, Request, Result, get_unix_time};
+use epochstore_protocol::{Claims, CredentialId, HistoryStamp, Request, Result, get_unix_time};
 
 use crate::link::Link;
 use crate::payload_queue::PayloadQueue;
@@ -69,6 +69,11 @@ pub trait Service: Send + Sync + 'static {
     /// Fails until [`Self::is_revoked`] knows every revocation from before this process started.
     fn check_readiness(&self) -> Result<()> {
         Ok(())
+    }
+
+    /// Returns the stamp that a client presents in its later handshakes. Fails unless the pool continues the `known` one.
+    fn continue_history(&self, _known: Option<HistoryStamp>) -> Result<Option<HistoryStamp>> {
+        Ok(None)
     }
 
     /// Returns whether `credential` was revoked. It is called for every request from a client.

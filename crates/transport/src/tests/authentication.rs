@@ -100,8 +100,10 @@ async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
     };
     // The age of the connection is not under test.
     let connect_time = std::time::Instant::now() + Duration::from_secs(3600);
-    let (result, frames) =
-        tokio::join!(authenticate_server(&mut client, &credential, proxy_address, connect_time), record_handshake);
+    let (result, frames) = tokio::join!(
+        authenticate_server(&mut client, &credential, proxy_address, connect_time, None),
+        record_handshake
+    );
     result.unwrap();
     assert!(!frames.concat().windows(8).any(|window| window == &credential.secret.0[..8]));
 

@@ -107,7 +107,7 @@ impl TestServer {
     async fn open_authenticated_stream(&self) -> TcpStream {
         let mut stream = TcpStream::connect(&self.address).await.unwrap();
         stream.set_nodelay(true).unwrap();
-        authenticate_server(&mut stream, &self.derive_administrator(), &self.address, std::time::Instant::now())
+        authenticate_server(&mut stream, &self.derive_administrator(), &self.address, std::time::Instant::now(), None)
             .await
             .unwrap();
         stream
