@@ -18,4 +18,5 @@ equal version sends none.
 **Limits.** A client passes the check if the copy was taken from *running* servers under the same leader, and so does state that is over 4,096
 leaders old. A leftover process that still runs can announce its leader, so a restore must stop every server.
 
-**Tests.** The cases `restored_pool_serves_lost_array_as_zeros`, `added_server_stops_restored_pool` and `earlier_format_server_deletes_container`.
+**Tests.** The cases `restored_pool_serves_lost_array_as_zeros`, `added_server_stops_restored_pool`,
+`paused_server_deletes_restored_container` and `earlier_format_server_deletes_container`.

@@ -1,8 +1,8 @@
 //! Decides when a server may convert directories of an earlier disk format, which the earlier release then refuses.
 //!
 //! Until then the server writes nothing, and answers only pings. A voter counts the servers of each release, because it
-//! alone knows the quorum. Every other server follows the first converted one that it finds, so a pool of N servers makes
-//! O(N) probes per round. See `journal/upgrades.md`.
+//! alone knows the quorum. Every other server follows once it has found a registered or three converted ones, so
+//! a pool of N servers makes O(N) probes per round. See `journal/upgrades.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::PoolNodeOptions;
 use crate::message::{PeerRequest, call_peer, encode_reply};
-use crate::raft::{Membership, is_quorum, read_membership};
+use crate::raft::{Membership, Survey, is_quorum, read_membership};
 use crate::registration::load_publication;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -89,7 +89,7 @@ impl StoredMembers {
 
 async fn poll_servers(options: &PoolNodeOptions, mut members: StoredMembers) {
     let (credential, is_voter) = (&options.credential, members.membership.is_some());
-    let mut is_mismatch_logged = false;
+    let (mut is_mismatch_logged, mut converted_addresses) = (false, BTreeSet::new());
     loop {
         let addresses = members.list_addresses().unwrap_or_else(|| options.seeds.clone());
         let probe_count = if is_voter { addresses.len() } else { SAMPLE_SERVER_COUNT };
@@ -101,7 +101,15 @@ async fn poll_servers(options: &PoolNodeOptions, mut members: StoredMembers) {
         let mut counts = ReleaseCounts::default();
         while let Some((address, result)) = probes.next().await {
             match result {
-                Ok(UpgradeState::Converted) => return,
+                Ok(UpgradeState::Registered) => return,
+                Ok(UpgradeState::Converted) => {
+                    counts.waiting_addresses.insert(address);
+                    converted_addresses.insert(address.clone());
+                    // A server with a damaged superblock converts without waiting, so two prove nothing.
+                    if converted_addresses.len() > PARITY_FRAGMENT_COUNT {
+                        return;
+                    }
+                }
                 Ok(UpgradeState::Waiting(other)) => {
                     counts.waiting_addresses.insert(address);
                     members.adopt_newer_parts(other);
@@ -131,6 +139,8 @@ async fn poll_servers(options: &PoolNodeOptions, mut members: StoredMembers) {
 enum UpgradeState {
     Waiting(StoredMembers),
     Converted,
+    /// It is converted, and the pool service has registered it.
+    Registered,
     /// Its disk has no pool, and so no vote.
     Empty,
 }
@@ -141,7 +151,10 @@ async fn probe_server(credential: &Credential, address: &str, known_version: Map
     call_peer::<()>(&connector, address, &PeerRequest::Ping, PROBE_TIMEOUT).await?;
     let request = PeerRequest::Inspect { address: address.to_owned() };
     match call_peer(&connector, address, &request, PROBE_TIMEOUT).await {
-        Ok(true) => Ok(UpgradeState::Converted),
+        Ok(true) => {
+            let survey: Survey = call_peer(&connector, address, &PeerRequest::Survey, PROBE_TIMEOUT).await?;
+            Ok(if survey.is_registered { UpgradeState::Registered } else { UpgradeState::Converted })
+        }
         Ok(false) => Ok(UpgradeState::Empty),
         Err(Error::Unavailable(_)) => {
             let request = PeerRequest::GetStoredMembers(known_version);

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, ensure};
 use epochstore_client::{CredentialId, PoolFile};
-use epochstore_protocol::{CredentialListing, CredentialRecord, PoolId, Role};
+use epochstore_protocol::{CredentialListing, CredentialRecord, Role};
 
 use crate::context::Context;
 use crate::output::{format_unix_time, print_line, print_table};
@@ -53,10 +53,10 @@ pub async fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Create(arguments) => create_credential(context, arguments).await,
         Command::List => print_credentials(context).await,
         Command::Revoke { credential } => {
-            let own_claims = context.load_pool_file()?.credential.claims;
-            let id = resolve_credential(&credential, own_claims.pool)?;
+            let id = resolve_credential(context, &credential)?;
+            let own_id = context.load_pool_file()?.credential.claims.id;
             ensure!(
-                id != own_claims.id,
+                id != own_id,
                 "credential {id} is the one in use; revoke it with another administrator's pool file"
             );
             let pool = context.connect_pool().await?;
@@ -134,7 +134,7 @@ async fn print_credentials(context: &Context) -> Result<()> {
     print_table(["ID", "STATE", "ROLE", "CONTAINER", "LABEL", "ISSUER", "CREATED", "EXPIRES"], rows.collect())
 }
 
-fn resolve_credential(text: &str, pool: PoolId) -> Result<CredentialId> {
+fn resolve_credential(context: &Context, text: &str) -> Result<CredentialId> {
     // Only a full-length id is accepted, because revoking an id that does not exist succeeds.
     if let Some(id) = u64::from_str_radix(text, 16).ok().map(CredentialId).filter(|id| id.to_string() == text) {
         return Ok(id);
@@ -143,6 +143,7 @@ fn resolve_credential(text: &str, pool: PoolId) -> Result<CredentialId> {
     let claims =
         pool_file.context("expected a credential id of 16 hexadecimal digits, or a pool file")?.credential.claims;
     ensure!(claims.role != Role::Server, "{text} holds the server key, which cannot be revoked");
+    let pool = context.load_pool_file()?.credential.claims.pool;
     ensure!(claims.pool == pool, "{text} belongs to pool {}, but --pool names pool {pool}", claims.pool);
     Ok(claims.id)
 }

@@ -143,7 +143,25 @@ async fn lost_failover_needs_consent_and_is_then_taken_from_the_index_replicas()
     cluster.stop().unwrap();
     (0..3).for_each(|index| std::fs::remove_dir_all(get_pool_directory(&cluster, index)).unwrap());
     (0..5).for_each(|index| cluster.start_server(index).unwrap());
-    run_recovery(&cluster, &[], "failover of group");
+    run_recovery(&cluster, &[], "a group's failover");
+    run_recovery_with_options(&cluster, ["--accept-loss".to_owned()], "continues from");
+    verify_array(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn pool_service_files_that_are_older_than_the_indexes_need_consent() {
+    let cluster = start_cluster(5);
+    write_array(&cluster, 1).await;
+    cluster.stop().unwrap();
+    let paths =
+        (0..5).flat_map(|index| ["identity", "raft-log"].map(|name| get_pool_directory(&cluster, index).join(name)));
+    let backups = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+    cluster.start(&StartOptions::default()).unwrap();
+    write_array(&cluster, 2).await;
+    cluster.stop().unwrap();
+    backups.iter().for_each(|(contents, path)| std::fs::write(path, contents).unwrap());
+    (0..5).for_each(|index| cluster.start_server(index).unwrap());
+    run_recovery(&cluster, &[], "a group's failover");
     run_recovery_with_options(&cluster, ["--accept-loss".to_owned()], "continues from");
     verify_array(&cluster, 2).await;
 }

@@ -14,6 +14,8 @@ use crate::raft::{Command, LogId, Operation, convert_raft_error};
 
 /// The minimum time between two entries that expire pins.
 pub(super) const EXPIRY_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// While any pin can expire, the leader logs its time this often, because its successor continues from the last command's.
+const TIME_RECORD_INTERVAL: Duration = Duration::from_secs(10);
 /// Expiry times are moved once the pool time and the monotonic clock have diverged by this much.
 const CLOCK_DIVERGENCE_MAX: Duration = Duration::from_millis(250);
 
@@ -81,11 +83,10 @@ impl Leader {
     async fn wait_for_expiry(&self) -> Result<()> {
         let now = self.get_rebased_time().await?;
         let expiry_time = self.machine.read_state(PoolState::get_next_expiry);
-        let delay = expiry_time.map_or(Duration::MAX, |time| time.saturating_sub(now));
-        if delay.is_zero() {
-            return self.commit_operation(Operation::ExpirePins).await.map(drop);
+        let delay = expiry_time.map_or(Duration::MAX, |time| time.saturating_sub(now).min(TIME_RECORD_INTERVAL));
+        if delay.is_zero() || timeout(delay, self.pin_created.notified()).await.is_err() {
+            self.commit_operation(Operation::ExpirePins).await?;
         }
-        let _ = timeout(delay, self.pin_created.notified()).await;
         Ok(())
     }
 }

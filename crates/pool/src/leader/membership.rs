@@ -48,7 +48,7 @@ impl Leader {
             return Err(Error::Corrupt(format!(
                 "server {address} has map_version={} and catalog_version={}, which the pool service at map_version={} \
                  and catalog_version={} has not issued; either the pool was formatted again, or most voters have lost \
-                 state: restore their disks, or delete this server's pool/ directory to accept the loss",
+                 state: restore their disks, or erase this server's directories to accept the loss",
                 known.map, known.catalog, current.map, current.catalog
             )));
         }

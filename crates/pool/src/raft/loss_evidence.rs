@@ -24,8 +24,40 @@ pub(crate) struct StoredState {
 pub(super) struct LogSummary {
     pub catalog_version: CatalogVersion,
     pub last_container: ContainerId,
-    map_version: MapVersion,
+    pub map_version: MapVersion,
     configurations: Vec<GroupConfiguration>,
+}
+
+/// The highest map version and container id in some index replicas. The pool service has committed both.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct ReplicaBounds {
+    map_version: MapVersion,
+    last_container: ContainerId,
+}
+
+impl ReplicaBounds {
+    pub fn from_replicas(replicas: &[ReplicaSummary]) -> Self {
+        let get_bounds = |replica: &ReplicaSummary| Self {
+            map_version: replica.configuration.id.map_version,
+            last_container: replica.last_container,
+        };
+        replicas.iter().map(get_bounds).fold(Self::default(), Self::merge_bounds)
+    }
+
+    pub fn merge_bounds(self, other: Self) -> Self {
+        Self {
+            map_version: self.map_version.max(other.map_version),
+            last_container: self.last_container.max(other.last_container),
+        }
+    }
+
+    /// Describes a committed change that a state with `map_version` and `last_container` lacks.
+    pub fn find_missing_change(self, map_version: MapVersion, last_container: ContainerId) -> Option<String> {
+        if self.map_version > map_version {
+            return Some(format!("a group's failover at map_version={}", self.map_version));
+        }
+        (self.last_container > last_container).then(|| format!("the container with id {}", self.last_container))
+    }
 }
 
 /// Answers `DescribeStoredState`.
@@ -41,15 +73,6 @@ pub(crate) fn describe_stored_state(node: &Node) -> Result<StoredState> {
 }
 
 impl LogSummary {
-    /// Describes a committed change that `replica` proves and the log lacks.
-    pub fn find_missing_change(&self, replica: &ReplicaSummary) -> Option<String> {
-        let ReplicaSummary { group, configuration, last_container, .. } = replica;
-        if configuration.id.map_version > self.map_version {
-            return Some(format!("the failover of group {group} at map_version={}", configuration.id.map_version));
-        }
-        (*last_container > self.last_container).then(|| format!("the container with id {last_container}"))
-    }
-
     /// Returns a group that has logged records under a configuration that the log lacks. An unfinished failover leaves
     /// such a configuration too, but without further records. `replicas` must be current.
     pub fn find_unrecorded_failover(&self, replicas: &[ReplicaSummary]) -> Option<GroupId> {

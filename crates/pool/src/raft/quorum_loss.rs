@@ -12,7 +12,7 @@ use epochstore_protocol::{Error, PoolMap, ReplicaSummary, Result, ServerEntry, S
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::loss_evidence::{LogSummary, StoredState, find_longest_logs};
+use super::loss_evidence::{LogSummary, ReplicaBounds, StoredState, find_longest_logs};
 use super::recovery::VoterStatus;
 use super::survey::{SURVEY_COUNT_MAX, Survey};
 use super::{LogId, Voter, VoterHost, VoterId, is_quorum};
@@ -51,7 +51,8 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
     let map = node.view.get_map();
     let map = map.ok_or_else(|| Error::Unavailable(format!("server {} has no pool map", node.get_address())))?;
     let mut surveys = survey_servers(node, &map, lost_servers).await?;
-    let newest_map = fetch_newest(node, &surveys, |survey| (survey.origin.map_entry, survey.versions.map)).await?.map;
+    let newest_map =
+        fetch_newest(node, &surveys, |survey| (survey.origin.map_entry, survey.known.versions.map)).await?.map;
     let newest_map = newest_map.unwrap_or(map.clone());
     if newest_map.servers.len() > map.servers.len() {
         surveys = survey_servers(node, &newest_map, lost_servers).await?;
@@ -61,19 +62,24 @@ pub(crate) async fn recover_service(node: &Arc<Node>, lost_servers: &[String], i
         return Err(refuse_recovery("no server that answers has a voter's state".into()));
     };
     let find_status = |id| iter_voters(&surveys).find(|voter| voter.1 == id).map(|voter| voter.2);
-    let is_log_complete = surveys
-        .iter()
-        .all(|(_, survey)| !has_newer_map(survey, last_log_id) && survey.origin.catalog_entry <= Some(last_log_id));
-    // The log of a running service grows during the survey.
-    if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| is_log_complete || status.is_running)) {
+    if is_quorum(&status.membership, |id| find_status(id).is_some_and(|status| status.is_running)) {
+        return resume_service(node, &surveys, is_loss_accepted).await;
+    }
+    let (mut log, replicas) = fetch_stored_states(node, &surveys, host).await?;
+    let is_log_complete = surveys.iter().all(|(_, survey)| {
+        !has_newer_map(survey, last_log_id)
+            && survey.origin.catalog_entry <= Some(last_log_id)
+            && survey.replica_bounds.find_missing_change(log.map_version, log.last_container).is_none()
+    });
+    if is_log_complete && is_quorum(&status.membership, |id| find_status(id).is_some()) {
         return resume_service(node, &surveys, is_loss_accepted).await;
     }
     if surveys.len() < VOTER_COUNT {
         return Err(refuse_recovery(format!("{} servers answer, and it needs {VOTER_COUNT}", surveys.len())));
     }
 
-    let (mut log, replicas) = fetch_stored_states(node, &surveys, host).await?;
-    let newest = fetch_newest(node, &surveys, |survey| (survey.origin.catalog_entry, survey.versions.catalog)).await?;
+    let newest =
+        fetch_newest(node, &surveys, |survey| (survey.origin.catalog_entry, survey.known.versions.catalog)).await?;
     let is_newer =
         newest.origin.catalog_entry > Some(last_log_id) || newest.get_versions().catalog > log.catalog_version;
     log.last_container = log.last_container.max(newest.catalog.get_catalog().last_container);
@@ -191,15 +197,18 @@ fn describe_loss(
 ) -> Option<String> {
     // The group configurations that follow from a newer map are unknown, so a group could adopt a superseded log.
     if let Some((host, survey)) = surveys.iter().find(|(_, survey)| has_newer_map(survey, last_log_id)) {
-        return Some(format!("map_version={} of server {}", survey.versions.map, host.address));
+        return Some(format!("map_version={} of server {}", survey.known.versions.map, host.address));
     }
-    let change = replicas.iter().find_map(|replica| log.find_missing_change(replica));
+    let change = ReplicaBounds::from_replicas(replicas).find_missing_change(log.map_version, log.last_container);
     if change.is_some() || surveys.iter().any(|(_, survey)| survey.is_registered) {
         return change;
     }
     // A stored catalog can lack the last seconds.
     if let Some((host, survey)) = surveys.iter().find(|(_, survey)| survey.origin.catalog_entry > Some(last_log_id)) {
-        return Some(format!("the stored catalog_version={} of server {}", survey.versions.catalog, host.address));
+        return Some(format!(
+            "the stored catalog_version={} of server {}",
+            survey.known.versions.catalog, host.address
+        ));
     }
     log.find_unrecorded_failover(replicas).map(|group| format!("the last failover of group {group}"))
 }

@@ -6,7 +6,7 @@
 //! them, so no committed entry is lost. See `journal/pool-service.md`.
 //!
 //! Unless a quorum is running, all that answer may be old or replaced. The voter then also needs the answers of most
-//! servers, none of which may know a later entry, and three voters that had every acknowledged change.
+//! servers, none of which may know a later entry, and enough voters that had every acknowledged change.
 
 use std::cmp;
 use std::collections::BTreeMap;
@@ -119,10 +119,16 @@ fn is_unmarked(id: VoterId, membership: &Membership, newest: &Publication) -> bo
     })
 }
 
-/// Returns whether one of the answers has every acknowledged change, even if two disks are old.
+/// Returns whether the `answers` of a majority include a log with every acknowledged change.
+///
+/// Three unmarked voters do even if two disks are old. With one marked voter, two must suffice if the other two are
+/// silent, because a pool must start after a power loss from which two servers never return.
 fn has_unmarked_log(membership: &Membership, answers: &Answers, newest: &Publication) -> bool {
     let is_counted = |id| answers.contains_key(&id) && is_unmarked(id, membership, newest);
-    is_quorum(membership, is_counted) || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
+    let marked_count = membership.voter_ids().filter(|&id| !is_unmarked(id, membership, newest)).count();
+    marked_count <= 1
+        || is_quorum(membership, is_counted)
+        || membership.voter_ids().any(|id| is_counted(id) && is_current(answers, id))
 }
 
 pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Comparison {
@@ -135,10 +141,14 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
     // The stored map lags the log by seconds. The start of Raft reports a log that cannot be replayed.
     let logged = LazyLock::new(|| replay_log(node, &voter.store).map(|(_, logged)| logged).unwrap_or_default());
     let find_newest_publication = || {
+        // State of disk format 4 has no origin.
+        let get_rank =
+            |publication: &Publication| (publication.origin.get_last_entry(), publication.get_versions().map);
         let known = node.view.get_state().publication.clone();
-        if logged.origin.get_last_entry() > known.origin.get_last_entry() { logged.clone() } else { known }
+        if get_rank(&logged) >= get_rank(&known) { logged.clone() } else { known }
     };
     loop {
+        let known_before_poll = node.view.get_state().publication.clone();
         let answers = poll_voters(node, voter, &membership, failed_leader).await;
         let statuses = || answers.values().flatten();
         let longest = statuses().max_by_key(|status| status.last_log_id).expect("the answers include this voter");
@@ -157,8 +167,10 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
             membership = newest_membership.clone();
             continue;
         }
-        // Any server's map and catalog prove that the entries which created them were committed.
-        let Publication { stamp, origin, .. } = node.view.get_state().publication.clone();
+        // Any server's map and catalog prove that the entries which created them were committed. A running quorum
+        // commits further ones during the poll.
+        let Publication { stamp, origin, .. } =
+            if is_verified { known_before_poll } else { node.view.get_state().publication.clone() };
         let has_committed_entry = longest.last_log_id >= origin.get_last_entry()
             && longest
                 .last_log_id
@@ -169,11 +181,18 @@ pub(super) async fn compare_voters(node: &Arc<Node>, voter: &Voter) -> Compariso
         let newest = (!is_verified).then(find_newest_publication);
         let newest_map = newest.as_ref().and_then(|newest| newest.map.as_ref());
         let missing_count = newest_map.map_or(0, |map| surveys.count_missing_answers(map));
+        // Only the own log is replayed, so a voter with a shorter one follows the first that runs.
+        let is_first = !answers.keys().any(|&id| is_current(&answers, id));
+        let missing_change = newest.as_ref().filter(|_| is_first).and_then(|newest| {
+            let last_container = newest.catalog.get_catalog().last_container;
+            surveys.replica_bounds.find_missing_change(newest.get_versions().map, last_container)
+        });
         let cause = match coverage {
             Coverage::Insufficient => "most voters do not answer or have no state".to_owned(),
             _ if is_superseded(node, voter) => "`pool recover` has replaced this voter".to_owned(),
-            _ if !has_committed_entry => {
-                format!("the logs of the voters that answer are older than a server's map or catalog; {LOSS_ADVICE}")
+            _ if !has_committed_entry || missing_change.is_some() => {
+                let change = missing_change.as_deref().unwrap_or("a server's map or catalog");
+                format!("the logs of the voters that answer are older than {change}; {LOSS_ADVICE}")
             }
             _ if missing_count > 0 => {
                 format!("{missing_count} more servers must confirm that the voters were not replaced; {LOSS_ADVICE}")
@@ -221,4 +240,5 @@ pub(super) async fn wait_for_required_log(node: &Arc<Node>, voter: &Voter) {
         () = catch_up => *voter.required_log.lock() = None,
         () = repeat_comparison => {}
     }
+    *voter.wait_cause.lock() = None;
 }

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochstore_protocol::{PARITY_FRAGMENT_COUNT, PoolMap, Result};
+use epochstore_protocol::{Error, PARITY_FRAGMENT_COUNT, PoolMap, Result};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::loss_evidence::ReplicaBounds;
 use super::recovery::VoterStatus;
 use super::{Membership, VoterId};
 use crate::message::{PeerRequest, call_peer};
 use crate::node::Node;
-use crate::view::{Origin, Versions};
+use crate::view::{BranchedVersions, Origin};
 
 /// Upper bound of the connections that are open at once.
 pub(super) const SURVEY_COUNT_MAX: usize = 128;
@@ -23,12 +24,13 @@ const ANSWER_COUNT_MIN: usize = 6;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Survey {
     pub(super) voter: Option<(VoterId, VoterStatus)>,
-    pub(super) versions: Versions,
+    pub(super) known: BranchedVersions,
+    pub(super) replica_bounds: ReplicaBounds,
     pub(super) origin: Origin,
     /// The index of the entry that created the server's map. A map of disk format 4 has no other origin.
     pub(super) committed_index: u64,
     /// Whether this process has registered, so that its catalog is not merely the stored one.
-    pub(super) is_registered: bool,
+    pub is_registered: bool,
 }
 
 /// Answers `Survey`.
@@ -37,7 +39,8 @@ pub(crate) fn describe_server(node: &Node) -> Survey {
     let state = node.view.get_state();
     Survey {
         voter,
-        versions: state.publication.get_versions(),
+        known: state.publication.get_branched_versions(),
+        replica_bounds: ReplicaBounds::from_replicas(node.stored_replicas.get().map_or(&[], Vec::as_slice)),
         origin: state.publication.origin,
         committed_index: state.publication.stamp.log_index,
         is_registered: state.instance.is_some(),
@@ -50,6 +53,7 @@ pub(super) struct SurveyResults {
     answered_addresses: BTreeSet<String>,
     /// The newest membership of any voter among them.
     pub membership: Membership,
+    pub replica_bounds: ReplicaBounds,
 }
 
 impl SurveyResults {
@@ -63,6 +67,7 @@ impl SurveyResults {
         while let Some((result, address)) = results.next().await {
             let Ok(survey) = result else { continue };
             self.answered_addresses.insert(address);
+            self.replica_bounds = self.replica_bounds.merge_bounds(survey.replica_bounds);
             if let Some((_, status)) = survey.voter
                 && status.membership.log_id() > self.membership.log_id()
             {
@@ -87,9 +92,10 @@ async fn survey_server(node: &Node, address: &str) -> Result<Survey> {
     let connector = node.create_connector();
     let survey: Survey = call_peer(&connector, address, &PeerRequest::Survey, SURVEY_TIMEOUT).await?;
     let known = node.view.get_versions();
-    if survey.versions.has_newer_part(known) {
+    if survey.known.versions.has_newer_part(known) {
         node.view
             .apply_update(call_peer(&connector, address, &PeerRequest::GetUpdate(known), SURVEY_TIMEOUT).await?)?;
     }
-    Ok(survey)
+    let is_same_history = node.view.get_state().publication.descends_from(survey.known);
+    is_same_history.then_some(survey).ok_or_else(|| Error::Corrupt(format!("server {address} has another history")))
 }

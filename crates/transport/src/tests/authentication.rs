@@ -77,7 +77,8 @@ async fn expiry_and_revocation_apply_to_open_connections_and_derived_credentials
     }
 }
 
-type Challenge = ([u8; 16], crate::handshake::Endpoint, [u8; 32]);
+type Challenge = ([u8; 16], crate::handshake::Endpoint, Result<Stamp>, [u8; 32]);
+type Stamp = Option<epochstore_protocol::HistoryStamp>;
 
 #[tokio::test]
 async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
@@ -89,7 +90,8 @@ async fn recorded_handshake_has_no_secret_and_cannot_be_replayed() {
     let record_handshake = async {
         let (mut downstream, mut upstream) =
             (proxy.accept().await.unwrap().0, TcpStream::connect(&server.address).await.unwrap());
-        let hello: (crate::credential::Identity, [u8; 16]) = read_message(&mut downstream, FrameKind::Handshake).await;
+        let hello: (crate::credential::Identity, [u8; 16], Stamp) =
+            read_message(&mut downstream, FrameKind::Handshake).await;
         let hello = encode_frame(FrameKind::Handshake, &hello, &[]);
         upstream.write_all(&hello).await.unwrap();
         let challenge: Challenge = read_message(&mut upstream, FrameKind::Handshake).await;
