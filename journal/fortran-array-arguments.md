@@ -1,5 +1,7 @@
 # Fortran array arguments
 
+[bug-fortran-descriptors.md](bug-fortran-descriptors.md) replaces the design below.
+
 ## The problem
 
 With gfortran, a put of an `associate` name for a section, and a zero-copy put of `cells%salinity`, stored other elements

@@ -28,6 +28,12 @@ fail() {
     exit 1
 }
 
+# Usage: skip_test NAME REASON
+skip_test() {
+    [[ ${CI:-} != true ]] || fail "$1: CI=true requires this test, but $2"
+    echo "== $1: skipped, because $2"
+}
+
 run_program() {
     timeout 120 "$@"
 }

@@ -4,6 +4,17 @@
 ! Indexes start at 1 and the fastest dimension comes first, so t(x,y,z) is (z,y,x) in C and Python. Every subroutine
 ! has an optional `status`. Without it, an error prints its message and stops the program.
 
+#ifdef __GFORTRAN__
+#define PACKED_BY_CALLER , contiguous
+! Its preprocessor has no operator that joins tokens.
+#define EXPAND_NAME(name) name
+#define JOIN_NAMES(prefix,suffix) EXPAND_NAME(prefix)EXPAND_NAME(_)EXPAND_NAME(suffix)
+#else
+#define PACKED_BY_CALLER
+#define JOIN_TOKENS(prefix,suffix) prefix##_##suffix
+#define JOIN_NAMES(prefix,suffix) JOIN_TOKENS(prefix,suffix)
+#endif
+
 #include "epochstore_bindings.inc"
 #include "epochstore_descriptors.inc"
 #include "epochstore_indexes.inc"
@@ -14,61 +25,9 @@
 
 ! One module per element type, from one template. Their generic interfaces merge in the module below.
 
-#define TYPED_MODULE epochstore_typed_text
-#define ELEMENT character(*)
-#define IS_TEXT
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_logical
-#define ELEMENT logical
-#define DATA_TYPE EPOCHSTORE_BOOL
-#define IS_DEFAULT_LOGICAL
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_bool
-#define ELEMENT logical(c_bool)
-#define DATA_TYPE EPOCHSTORE_BOOL
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_int8
-#define ELEMENT integer(c_int8_t)
-#define DATA_TYPE EPOCHSTORE_INT8
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_int16
-#define ELEMENT integer(c_int16_t)
-#define DATA_TYPE EPOCHSTORE_INT16
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_int32
-#define ELEMENT integer(c_int32_t)
-#define DATA_TYPE EPOCHSTORE_INT32
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_int64
-#define ELEMENT integer(c_int64_t)
-#define DATA_TYPE EPOCHSTORE_INT64
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_float32
-#define ELEMENT real(c_float)
-#define DATA_TYPE EPOCHSTORE_FLOAT32
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_float64
-#define ELEMENT real(c_double)
-#define DATA_TYPE EPOCHSTORE_FLOAT64
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_complex64
-#define ELEMENT complex(c_float_complex)
-#define DATA_TYPE EPOCHSTORE_COMPLEX64
-#include "epochstore_typed.inc"
-
-#define TYPED_MODULE epochstore_typed_complex128
-#define ELEMENT complex(c_double_complex)
-#define DATA_TYPE EPOCHSTORE_COMPLEX128
-#include "epochstore_typed.inc"
+#define IS_INTERFACE
+#include "epochstore_types.inc"
+#undef IS_INTERFACE
 
 module epochstore
   use epochstore_constants
@@ -89,3 +48,6 @@ module epochstore
   use epochstore_typed_complex128
   implicit none
 end module
+
+! The external procedures of those interfaces.
+#include "epochstore_types.inc"

@@ -1,53 +1,45 @@
-! Copies arrays by the byte strides of their C descriptors.
+! Finds and copies the elements of an array by the descriptor that gfortran passes.
 !
-! For a pointer to a component, gfortran passes a descriptor with the right strides, but the code that it generates for
-! the dummy argument assumes multiples of the element size. See journal/fortran-array-arguments.md.
+! No address depends on the descriptor's `span`, which `a = reshape(...)` leaves uninitialized. The code that gfortran
+! generates for `select rank` and for bind(c) arguments does use it. See journal/bug-fortran-descriptors.md.
 
 module epochstore_descriptors
   use, intrinsic :: iso_c_binding
+  use epochstore_bindings, only: c_memcpy
   implicit none
   private
-  public :: descriptor_t, has_assumed_size, needs_packing, pack_array, unpack_array
+  public :: has_assumed_size, has_unknown_layout
+#ifdef __GFORTRAN__
+  public :: descriptor_t, get_descriptor, needs_packing, pack_array, unpack_elements
 
   type, bind(c) :: dimension_t
-    integer(c_ptrdiff_t) :: lower_bound, extent, stride_bytes
-  end type
-
-  ! CFI_cdesc_t. The standard fixes the position of its first three members only.
-  type, bind(c) :: descriptor_t
-    type(c_ptr) :: address
-    integer(c_size_t) :: element_bytes
-    integer(c_int) :: version
-    integer(c_int8_t) :: rank, attribute
-    integer(c_int16_t) :: type_code
-    ! Only the first `rank` exist.
-    type(dimension_t) :: dimensions(15)
+    ! In elements.
+    integer(c_ptrdiff_t) :: stride = 0
+    integer(c_ptrdiff_t) :: lower_bound = 1, upper_bound = 1
   end type
 
   ! What gfortran passes to a procedure that is not bind(c).
-  type, bind(c) :: gfortran_descriptor_t
+  type, bind(c) :: descriptor_t
     type(c_ptr) :: address
     integer(c_size_t) :: offset, element_bytes
     integer(c_int) :: version
     integer(c_int8_t) :: rank, type_code
     integer(c_int16_t) :: attribute
-    ! A dimension is its stride, its lower bound and its upper bound.
-    integer(c_ptrdiff_t) :: span, dimensions(3, 15)
+    integer(c_ptrdiff_t) :: span
+    ! Only the first `rank` are passed.
+    type(dimension_t) :: dimensions(15)
   end type
 
   abstract interface
-    subroutine query_bound(values, bound)
+    ! memcpy, which is exempt from the type-based aliasing rules, with the descriptor of `values` as its source.
+    type(c_ptr) function copy_descriptor(descriptor, values, byte_count)
       import
-      type(*), intent(in) :: values(..)
-      integer(c_ptrdiff_t), intent(out) :: bound
-    end subroutine
-
-    subroutine describe_array(values, descriptor) bind(c)
-      import
-      type(*), intent(in), target :: values(..)
-      type(descriptor_t), intent(out) :: descriptor
-    end subroutine
+      type(descriptor_t), target :: descriptor
+      type(*), target :: values(..)
+      integer(c_size_t), value :: byte_count
+    end function
   end interface
+#endif
 
 contains
 
@@ -60,112 +52,114 @@ contains
 #ifdef __GFORTRAN__
     if (has_assumed_size) then
       block
-        procedure(query_bound), pointer :: query
-        integer(c_ptrdiff_t) :: lower_bound
-        call c_f_procpointer(c_funloc(get_last_lower_bound), query)
-        call query(values, lower_bound)
-        has_assumed_size = lower_bound /= 0
+        type(descriptor_t) :: descriptor
+        descriptor = get_descriptor(values)
+        has_assumed_size = descriptor%dimensions(rank(values))%lower_bound /= 0
       end block
     end if
 #endif
   end function
 
-  subroutine get_last_lower_bound(descriptor, bound) bind(c, name='epochstore_fortran_get_last_lower_bound')
-    type(gfortran_descriptor_t), intent(in) :: descriptor
-    integer(c_ptrdiff_t), intent(out) :: bound
-    bound = descriptor%dimensions(2, descriptor%rank)
-  end subroutine
-
-  ! Whether `values` is non-contiguous, and the compiler cannot be trusted to pack it.
-  logical function needs_packing(values)
-    type(*), intent(in), target :: values(..)
+  ! Whether an argument that the caller has not packed may be a pointer to a component. Its `span` may equally be
+  ! uninitialized, and a section of such a pointer has a wrong address.
+  logical function has_unknown_layout(values)
+    type(*), intent(in) :: values(..)
 #ifdef __GFORTRAN__
-    needs_packing = count_contiguous_elements(get_descriptor(values)) < size(values, kind=c_ptrdiff_t)
+    integer(c_int64_t), parameter :: STRUCTURE_BYTES_LIMIT = 2_c_int64_t**40
+    type(descriptor_t) :: descriptor
+    descriptor = get_descriptor(values)
+    has_unknown_layout = rank(values) > 0 .and. all(get_extent(descriptor%dimensions) > 0) .and. &
+                         descriptor%span > descriptor%element_bytes .and. descriptor%span < STRUCTURE_BYTES_LIMIT
 #else
-    needs_packing = .false.
+    has_unknown_layout = .false.
 #endif
   end function
 
-  ! Copies `values`, which `needs_packing`, to `buffer` in array element order.
-  subroutine pack_array(values, buffer)
-    type(*), intent(in), target :: values(..)
-    type(c_ptr), value :: buffer
-    call copy_elements(get_descriptor(values), buffer, is_packing=.true.)
-  end subroutine
-
-  subroutine unpack_array(buffer, values)
-    type(c_ptr), value :: buffer
-    type(*), intent(inout), target :: values(..)
-    call copy_elements(get_descriptor(values), buffer, is_packing=.false.)
-  end subroutine
-
+#ifdef __GFORTRAN__
   type(descriptor_t) function get_descriptor(values) result(descriptor)
     type(*), intent(in), target :: values(..)
-    procedure(describe_array), pointer :: describe
-    ! A bind(c) procedure receives the descriptor by address.
-    call c_f_procpointer(c_funloc(copy_descriptor), describe)
-    call describe(values, descriptor)
+    ! `volatile` keeps the optimizer from comparing the interface with that of memcpy.
+    type(c_funptr), volatile :: function_address
+    procedure(copy_descriptor), pointer :: copy
+    type(c_ptr) :: unused
+    function_address = c_funloc(c_memcpy)
+    call c_f_procpointer(function_address, copy)
+    unused = copy(descriptor, values, c_sizeof(descriptor) - &
+                  (size(descriptor%dimensions) - rank(values)) * c_sizeof(descriptor%dimensions(1)))
   end function
 
-  subroutine copy_descriptor(source, copy) bind(c, name='epochstore_fortran_copy_descriptor')
-    type(descriptor_t), intent(in) :: source
-    type(descriptor_t), intent(out) :: copy
-    copy = descriptor_t(source%address, source%element_bytes, source%version, source%rank, source%attribute, &
-                        source%type_code, dimension_t(0, 1, 0))
-    copy%dimensions(:source%rank) = source%dimensions(:source%rank)
+  elemental integer(c_ptrdiff_t) function get_extent(axis)
+    type(dimension_t), intent(in) :: axis
+    get_extent = max(axis%upper_bound - axis%lower_bound + 1, 0_c_ptrdiff_t)
+  end function
+
+  pure logical function needs_packing(descriptor)
+    type(descriptor_t), intent(in) :: descriptor
+    needs_packing = count_contiguous_elements(descriptor) < product(get_extent(descriptor%dimensions))
+  end function
+
+  ! Copies the array to `buffer` in array element order.
+  subroutine pack_array(descriptor, buffer)
+    type(descriptor_t), intent(in) :: descriptor
+    type(c_ptr), value :: buffer
+    call copy_elements(descriptor, buffer, 0_c_ptrdiff_t, product(get_extent(descriptor%dimensions)), is_packing=.true.)
+  end subroutine
+
+  ! Reverses `pack_array` for the `element_count` elements that follow the first `offset`.
+  subroutine unpack_elements(descriptor, buffer, offset, element_count)
+    type(descriptor_t), intent(in) :: descriptor
+    type(c_ptr), value :: buffer
+    integer(c_ptrdiff_t), intent(in) :: offset, element_count
+    call copy_elements(descriptor, buffer, offset, offset + element_count, is_packing=.false.)
   end subroutine
 
   ! Counts the elements of the leading dimensions that have no gaps.
-  integer(c_ptrdiff_t) function count_contiguous_elements(descriptor) result(element_count)
+  pure integer(c_ptrdiff_t) function count_contiguous_elements(descriptor) result(element_count)
     type(descriptor_t), intent(in) :: descriptor
     integer :: axis
     element_count = 1
     do axis = 1, descriptor%rank
-      if (descriptor%dimensions(axis)%extent > 1 .and. &
-          descriptor%dimensions(axis)%stride_bytes /= element_count * descriptor%element_bytes) return
-      element_count = element_count * max(descriptor%dimensions(axis)%extent, 0_c_ptrdiff_t)
+      if (get_extent(descriptor%dimensions(axis)) > 1 .and. descriptor%dimensions(axis)%stride /= element_count) return
+      element_count = element_count * get_extent(descriptor%dimensions(axis))
     end do
   end function
 
-  subroutine copy_elements(descriptor, buffer, is_packing)
+  subroutine copy_elements(descriptor, buffer, start_offset, end_offset, is_packing)
     type(descriptor_t), intent(in) :: descriptor
     type(c_ptr), value :: buffer
+    integer(c_ptrdiff_t), intent(in) :: start_offset, end_offset
     logical, intent(in) :: is_packing
-    integer(c_ptrdiff_t) :: run_length, run_bytes, run_index, indexes(size(descriptor%dimensions))
+    integer(c_ptrdiff_t) :: run_length, offset, length, quotient, array_offset, extents(descriptor%rank)
     integer(c_intptr_t) :: array_address, buffer_address
-    integer :: axis, first_axis
+    integer :: axis
     run_length = count_contiguous_elements(descriptor)
-    run_bytes = run_length * descriptor%element_bytes
-    first_axis = 1
-    do while (product(descriptor%dimensions(:first_axis)%extent) <= run_length)
-      first_axis = first_axis + 1
-    end do
-    array_address = transfer(descriptor%address, array_address)
-    buffer_address = transfer(buffer, buffer_address)
-    indexes = 0
-    do run_index = 1, product(descriptor%dimensions%extent) / run_length
-      if (is_packing) then
-        call copy_bytes(array_address, buffer_address, run_bytes)
-      else
-        call copy_bytes(buffer_address, array_address, run_bytes)
-      end if
-      buffer_address = buffer_address + run_bytes
-      do axis = first_axis, descriptor%rank
-        indexes(axis) = indexes(axis) + 1
-        array_address = array_address + descriptor%dimensions(axis)%stride_bytes
-        if (indexes(axis) < descriptor%dimensions(axis)%extent) exit
-        array_address = array_address - indexes(axis) * descriptor%dimensions(axis)%stride_bytes
-        indexes(axis) = 0
+    extents = get_extent(descriptor%dimensions(:descriptor%rank))
+    offset = start_offset
+    do while (offset < end_offset)
+      quotient = offset
+      array_offset = 0
+      do axis = 1, descriptor%rank
+        array_offset = array_offset + mod(quotient, extents(axis)) * descriptor%dimensions(axis)%stride
+        quotient = quotient / extents(axis)
       end do
+      length = min(run_length - mod(offset, run_length), end_offset - offset)
+      array_address = transfer(descriptor%address, array_address) + array_offset * descriptor%element_bytes
+      buffer_address = transfer(buffer, buffer_address) + offset * descriptor%element_bytes
+      if (is_packing) then
+        call copy_bytes(array_address, buffer_address, length * descriptor%element_bytes)
+      else
+        call copy_bytes(buffer_address, array_address, length * descriptor%element_bytes)
+      end if
+      offset = offset + length
     end do
   end subroutine
 
   subroutine copy_bytes(source_address, target_address, byte_count)
-    use epochstore_bindings, only: c_memcpy
     integer(c_intptr_t), intent(in) :: source_address, target_address
     integer(c_size_t), intent(in) :: byte_count
     type(c_ptr) :: unused
     unused = c_memcpy(transfer(target_address, c_null_ptr), transfer(source_address, c_null_ptr), byte_count)
   end subroutine
+#endif
 
 end module

@@ -57,10 +57,17 @@
     type(request_t), intent(inout) :: request
     logical, intent(inout) :: values(request%element_count)
     integer(c_int8_t), allocatable, target :: bytes(:)
+    integer(c_ptrdiff_t), allocatable :: offsets(:)
+    integer(c_ptrdiff_t) :: run_length, run_index
     allocate (bytes(request%element_count))
     bytes(:) = merge(1_c_int8_t, 0_c_int8_t, values)
     request%code = read_buffer(request, DATA_TYPE, c_loc(bytes), request%element_count)
-    values = bytes /= 0
+    call list_filled_runs(request, offsets, run_length)
+    do run_index = 1, size(offsets, kind=c_ptrdiff_t)
+      associate (offset => offsets(run_index))
+        values(offset + 1:offset + run_length) = bytes(offset + 1:offset + run_length) /= 0
+      end associate
+    end do
   end subroutine
 
 #else
@@ -77,6 +84,54 @@
   end subroutine
 #endif
 
+#ifdef IS_TEXT
+#define PACKED_ELEMENT character(len(values))
+#else
+#define PACKED_ELEMENT ELEMENT
+#endif
+#ifdef __GFORTRAN__
+  subroutine write_any_rank(request, values)
+    type(request_t), intent(inout) :: request
+    ELEMENT, intent(in), target :: values(..)
+    call transfer_elements(request, values, is_write=.true.)
+  end subroutine
+
+  subroutine read_any_rank(request, values)
+    type(request_t), intent(inout) :: request
+    ELEMENT, intent(inout), target :: values(..)
+    call transfer_elements(request, values, is_write=.false.)
+  end subroutine
+
+  subroutine transfer_elements(request, values, is_write)
+    type(request_t), intent(inout) :: request
+    ELEMENT, target :: values(..)
+    logical, intent(in) :: is_write
+    PACKED_ELEMENT, allocatable, target :: packed(:)
+    PACKED_ELEMENT, pointer, contiguous :: elements(:)
+    type(descriptor_t) :: descriptor
+    integer(c_ptrdiff_t), allocatable :: offsets(:)
+    integer(c_ptrdiff_t) :: run_length, run_index
+    descriptor = get_descriptor(values)
+    descriptor%element_bytes = storage_size(values, c_size_t) / 8
+    if (needs_packing(descriptor) .or. request%element_count == 0 .or. rank(values) == 0) then
+      allocate (packed(request%element_count))
+      call pack_array(descriptor, c_loc(packed))
+      elements => packed
+    else
+      call c_f_pointer(descriptor%address, elements, [request%element_count])
+    end if
+    if (is_write) then
+      call write_elements(request, elements)
+      return
+    end if
+    call read_elements(request, elements)
+    if (.not. allocated(packed)) return
+    call list_filled_runs(request, offsets, run_length)
+    do run_index = 1, size(offsets, kind=c_ptrdiff_t)
+      call unpack_elements(descriptor, c_loc(packed), offsets(run_index), run_length)
+    end do
+  end subroutine
+#else
   subroutine read_scalar(request, value)
     type(request_t), intent(inout) :: request
     ELEMENT, intent(inout) :: value
@@ -90,27 +145,9 @@
     value = values(1)
   end subroutine
 
-#ifdef IS_TEXT
-#define PACKED_ELEMENT character(len(values))
-#else
-#define PACKED_ELEMENT ELEMENT
-#endif
   subroutine write_any_rank(request, values)
     type(request_t), intent(inout) :: request
     ELEMENT, intent(in), target :: values(..)
-    PACKED_ELEMENT, allocatable, target :: packed(:)
-    PACKED_ELEMENT :: empty(0)
-    if (request%element_count == 0) then
-      if (.not. has_assumed_size(values)) then
-        call write_elements(request, empty)
-        return
-      end if
-    else if (needs_packing(values)) then
-      allocate (packed(request%element_count))
-      call pack_array(values, c_loc(packed))
-      call write_elements(request, packed)
-      return
-    end if
     select rank (values)
     rank (0); call write_elements(request, [values])
     rank (1); call write_elements(request, values)
@@ -128,20 +165,6 @@
   subroutine read_any_rank(request, values)
     type(request_t), intent(inout) :: request
     ELEMENT, intent(inout), target :: values(..)
-    PACKED_ELEMENT, allocatable, target :: packed(:)
-    PACKED_ELEMENT :: empty(0)
-    if (request%element_count == 0) then
-      if (.not. has_assumed_size(values)) then
-        call read_elements(request, empty)
-        return
-      end if
-    else if (needs_packing(values)) then
-      allocate (packed(request%element_count))
-      call pack_array(values, c_loc(packed))
-      call read_elements(request, packed)
-      call unpack_array(c_loc(packed), values)
-      return
-    end if
     select rank (values)
     rank (0); call read_scalar(request, values)
     rank (1); call read_elements(request, values)
@@ -155,4 +178,5 @@
     rank default; request%code = reject_argument('the array has an assumed size, or a rank above 8')
     end select
   end subroutine
+#endif
 #undef PACKED_ELEMENT

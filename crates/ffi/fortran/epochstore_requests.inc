@@ -10,6 +10,10 @@ module epochstore_requests
   ! A zero-copy put of a smaller array copies it, which takes less time than waiting for the servers.
   integer(c_size_t), parameter :: ZERO_COPY_BYTES_MIN = 16 * 1024**2
 
+  ! The type of a dummy argument that no actual argument matches.
+  type :: absent_argument_t
+  end type
+
   type :: request_t
     integer :: kind
     ! The result so far.
@@ -46,6 +50,7 @@ contains
     request%checkpoint = checkpoint
     request%name = terminate_text(name)
     request%element_count = product(array_shape)
+    request%selection = selection_t(0, c_null_ptr, c_null_ptr, c_null_ptr, c_null_ptr, c_null_ptr)
     if (present(decomposition)) request%decomposition = decomposition
     if (present(caller_address)) request%caller_address = caller_address
     select case (kind)
@@ -106,7 +111,39 @@ contains
                                        ', but the selection ' // format_integer(length))
   end subroutine
 
-  ! Column i of `starts` and `counts` describes box i. Without `counts`, every box is one element.
+  ! Lists the runs of the array that a get has filled: `run_length` elements after each of `offsets`. Only these may be
+  ! copied back from a temporary, because other threads may be changing the rest.
+  subroutine list_filled_runs(request, offsets, run_length)
+    type(request_t), intent(in) :: request
+    integer(c_ptrdiff_t), allocatable, intent(out) :: offsets(:)
+    integer(c_ptrdiff_t), intent(out) :: run_length
+    integer(c_int64_t), dimension(request%selection%dimension_count) :: lengths, starts, counts
+    integer(c_ptrdiff_t) :: run_index, quotient
+    integer :: axis
+    run_length = request%element_count
+    if (size(lengths) == 0 .or. .not. c_associated(request%selection%memory_start)) then
+      allocate (offsets(1), source=0_c_ptrdiff_t)
+    else if (request%code /= EPOCHSTORE_OK) then
+      allocate (offsets(0))
+    else
+      lengths = read_shape(request%selection%memory_shape, request%selection%dimension_count)
+      starts = read_shape(request%selection%memory_start, request%selection%dimension_count)
+      counts = read_shape(request%selection%count, request%selection%dimension_count)
+      run_length = counts(1)
+      allocate (offsets(product(counts) / max(run_length, 1_c_ptrdiff_t)), source=int(starts(1), c_ptrdiff_t))
+      do run_index = 1, size(offsets, kind=c_ptrdiff_t)
+        quotient = run_index - 1
+        do axis = 2, size(lengths)
+          offsets(run_index) = offsets(run_index) + &
+                               (starts(axis) + mod(quotient, counts(axis))) * product(lengths(:axis - 1))
+          quotient = quotient / counts(axis)
+        end do
+      end do
+    end if
+  end subroutine
+
+  ! Column i of `starts` and `counts` describes box i. Without `counts`, every box is one element. An assumed size
+  ! is passed like `starts(:, 2:0)`, so it has no boxes, and the size of the values is then refused.
   subroutine describe_extents(request, starts, counts)
     type(request_t), intent(inout) :: request
     type(*), intent(in) :: starts(..)
@@ -117,6 +154,7 @@ contains
     request%extents = extents_t(size(starts, 1, c_int), max(size(starts, 2, c_size_t), 0_c_size_t), stored_starts, &
                                 c_null_ptr)
     if (.not. present(counts)) return
+    call check_layout('counts', counts, request%code)
     request%extents%counts = store_columns('counts', counts, 0)
     if (request%code /= EPOCHSTORE_OK) return
     if (any(max(shape(counts, c_size_t), 0_c_size_t) /= max(shape(starts, c_size_t), 0_c_size_t))) &
@@ -144,7 +182,8 @@ contains
   ! Prepares the boxes once, for variables of `shape`. Column i of `starts` and `counts` describes box i.
   subroutine epochstore_create_decomposition(run, shape, decomposition, starts, counts, status)
     integer(epochstore_handle), intent(in) :: run
-    type(*), intent(in) :: shape(..), starts(..)
+    type(*), intent(in) :: shape(..)
+    type(*), intent(in) PACKED_BY_CALLER :: starts(..)
     integer(epochstore_handle), intent(out) :: decomposition
     type(*), intent(in), optional :: counts(..)
     integer, intent(out), optional :: status

@@ -5,7 +5,7 @@
 module epochstore_support
   use, intrinsic :: iso_fortran_env, only: error_unit
   use epochstore_bindings
-  use epochstore_descriptors, only: has_assumed_size
+  use epochstore_descriptors, only: has_assumed_size, has_unknown_layout
   use epochstore_indexes
   implicit none
 
@@ -46,10 +46,24 @@ contains
     reject_argument = c_set_error(EPOCHSTORE_ERROR_INVALID_ARGUMENT, terminate_text('invalid argument: ' // message))
   end function
 
+  ! Sets `code` if the elements of the argument `label`, which the caller has not packed, cannot be located.
+  subroutine check_layout(label, values, code)
+    character(*), intent(in) :: label
+    type(*), intent(in) :: values(..)
+    integer(c_int), intent(inout) :: code
+    if (has_unknown_layout(values)) code = reject_argument('gfortran passes no reliable layout for ' // label // &
+        ', which is a pointer to a component, or was allocated by an assignment; pass a copy from an allocate statement')
+  end subroutine
+
+  ! A NUL that is not padding would truncate the text. It becomes a byte that UTF-8 lacks, which the library refuses.
   pure function terminate_text(text)
     character(*), intent(in) :: text
     character(len_trim(text) + 1, c_char) :: terminate_text
+    integer(c_size_t) :: position
     terminate_text = trim(text) // c_null_char
+    do position = 1, verify(text, c_null_char // ' ', back=.true., kind=c_size_t)
+      if (text(position:position) == c_null_char) terminate_text(position:position) = char(255, c_char)
+    end do
   end function
 
   function read_text(address) result(text)
@@ -107,19 +121,17 @@ contains
     end select
   end function
 
-  ! Returns the elements of the argument `label`, or sets `code`.
+  ! Returns the elements of the argument `label`, or sets `code`. It reads no element once `code` is an error.
   subroutine read_indexes(label, values, expected_rank, indexes, code)
     character(*), intent(in) :: label
     type(*), intent(in) :: values(..)
     integer, intent(in) :: expected_rank
     integer(c_int64_t), allocatable, intent(out) :: indexes(:)
     integer(c_int), intent(inout) :: code
-    allocate (indexes(size(values, kind=c_size_t)), source=0_c_int64_t)
+    allocate (indexes(product(max(shape(values, c_size_t), 0_c_size_t))), source=0_c_int64_t)
     if (rank(values) /= expected_rank) then
       code = reject_argument(label // ' must have rank ' // format_integer(expected_rank))
-    else if (has_assumed_size(values)) then
-      code = reject_argument(label // ' has an assumed size')
-    else if (size(indexes, kind=c_size_t) > 0) then
+    else if (code == EPOCHSTORE_OK .and. size(indexes, kind=c_size_t) > 0) then
       if (.not. copy_indexes(values, indexes)) code = reject_argument(label // ' must have 32-bit or 64-bit integers')
     end if
   end subroutine
@@ -140,6 +152,8 @@ contains
     integer, intent(in) :: origin
     integer(c_int), intent(inout) :: code
     integer(c_int64_t), allocatable :: indexes(:)
+    if (has_assumed_size(values)) code = reject_argument(label // ' has an assumed size')
+    call check_layout(label, values, code)
     call read_indexes(label, values, 1, indexes, code)
     call convert_to_c_order(indexes, origin)
     store_indexes = arena%store_words(indexes)
@@ -200,7 +214,9 @@ contains
     class(arena_t), intent(inout) :: arena
     character(*), intent(in), optional :: text
     store_text = c_null_ptr
-    if (present(text)) store_text = arena%store_words(transfer(terminate_text(text), [0_c_int64_t]))
+    if (.not. present(text)) return
+    ! Without a size, the optimizer of gfortran 15.2 rounds the word count of `transfer` down.
+    store_text = arena%store_words(transfer(terminate_text(text), 0_c_int64_t, len_trim(text, c_size_t) / 8 + 1))
   end function
 
   type(c_ptr) function store_texts(arena, texts)

@@ -1,72 +1,57 @@
-! The template of the public subroutines for one element type.
-!
-! `values` has an assumed rank, is neither `contiguous` nor a pointer, and its procedure is not bind(c), because gfortran
-! passes some layouts wrongly to every other declaration: see journal/fortran-array-arguments.md.
+! The template of the subroutines for one element type that serve every rank.
 
-  subroutine put_values(checkpoint, name, values, SELECTION_ARGUMENTS, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: name
-    ELEMENT, intent(in) :: values(..)
-    type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
-    integer, intent(out), optional :: status
-    call write_array(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS)
-  end subroutine
-
-  subroutine get_values(checkpoint, name, values, SELECTION_ARGUMENTS, status)
+#if defined(__GFORTRAN__) && !defined(IS_TEXT)
+  subroutine get_box_int32(checkpoint, name, values, SELECTION_ARGUMENTS, status)
     integer(epochstore_handle), intent(in) :: checkpoint
     character(*), intent(in) :: name
     ELEMENT, intent(inout) :: values(..)
-    type(*), dimension(..), intent(in), optional :: SELECTION_ARGUMENTS
+    type(*), dimension(..), intent(in), optional :: start, count, stride
+    integer(c_int32_t), intent(in) :: memory_start(..)
     integer, intent(out), optional :: status
-    call read_array(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS)
+    call get_box(checkpoint, name, values, SELECTION_ARGUMENTS, status)
   end subroutine
+
+  subroutine get_box_int64(checkpoint, name, values, SELECTION_ARGUMENTS, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    ELEMENT, intent(inout) :: values(..)
+    type(*), dimension(..), intent(in), optional :: start, count, stride
+    integer(c_int64_t), intent(in) :: memory_start(..)
+    integer, intent(out), optional :: status
+    call get_box(checkpoint, name, values, SELECTION_ARGUMENTS, status)
+  end subroutine
+
+  ! A get with `memory_start`. `values` is not `contiguous`, because the caller would copy all of it back, over the
+  ! elements of other threads.
+  subroutine get_box(checkpoint, name, values, SELECTION_ARGUMENTS, status)
+    integer(epochstore_handle), intent(in) :: checkpoint
+    character(*), intent(in) :: name
+    ELEMENT, intent(inout) :: values(..)
+    type(*), dimension(..), intent(in), optional :: start, count, stride
+    type(*), intent(in) :: memory_start(..)
+    integer, intent(out), optional :: status
+    type(descriptor_t) :: descriptor
+    integer(c_int) :: code
+    logical :: has_memory_start
+    ! An absent optional argument of the caller has a null address.
+    descriptor = get_descriptor(memory_start)
+    has_memory_start = c_associated(descriptor%address)
+    code = EPOCHSTORE_OK
+    call check_layout('values', values, code)
+    ! An assumed size is passed like an empty section, and the library refuses a `count` that exceeds that.
+    if (.not. present(count) .and. findloc(shape(values, c_int64_t), -1, 1, back=.true.) == max(rank(values), 1)) &
+        code = reject_argument('the array may have an assumed size, so memory_start needs count')
+    if (code /= EPOCHSTORE_OK) then
+      call report_status(code, status)
+    else if (has_memory_start) then
+      call read_array(SELECTION_REQUEST, checkpoint, name, values, status, SELECTION_ARGUMENTS)
+    else
+      call read_array(SELECTION_REQUEST, checkpoint, name, values, status, start, count, stride)
+    end if
+  end subroutine
+#endif
 
 #ifndef IS_TEXT
-  subroutine put_zero_copy(checkpoint, name, values, start, count, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: name
-    ELEMENT, intent(in) :: values(..)
-    type(*), intent(in), optional :: start(..), count(..)
-    integer, intent(out), optional :: status
-    call write_array(ZERO_COPY_REQUEST, checkpoint, name, values, status, start, count)
-  end subroutine
-
-  subroutine put_extents(checkpoint, name, values, starts, counts, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: name
-    ELEMENT, intent(in) :: values(..)
-    type(*), intent(in) :: starts(..)
-    type(*), intent(in), optional :: counts(..)
-    integer, intent(out), optional :: status
-    call write_array(EXTENTS_REQUEST, checkpoint, name, values, status, starts, counts)
-  end subroutine
-
-  subroutine get_extents(checkpoint, name, values, starts, counts, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: name
-    ELEMENT, intent(inout) :: values(..)
-    type(*), intent(in) :: starts(..)
-    type(*), intent(in), optional :: counts(..)
-    integer, intent(out), optional :: status
-    call read_array(EXTENTS_REQUEST, checkpoint, name, values, status, starts, counts)
-  end subroutine
-
-  subroutine put_decomposed(checkpoint, name, values, decomposition, status)
-    integer(epochstore_handle), intent(in) :: checkpoint, decomposition
-    character(*), intent(in) :: name
-    ELEMENT, intent(in) :: values(..)
-    integer, intent(out), optional :: status
-    call write_array(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition)
-  end subroutine
-
-  subroutine get_decomposed(checkpoint, name, values, decomposition, status)
-    integer(epochstore_handle), intent(in) :: checkpoint, decomposition
-    character(*), intent(in) :: name
-    ELEMENT, intent(inout) :: values(..)
-    integer, intent(out), optional :: status
-    call read_array(DECOMPOSED_REQUEST, checkpoint, name, values, status, decomposition=decomposition)
-  end subroutine
-
   ! Only an allocatable argument is certain to be the caller's own, contiguous memory.
   subroutine start_get(checkpoint, name, values, SELECTION_ARGUMENTS, status)
     integer(epochstore_handle), intent(in) :: checkpoint
@@ -90,24 +75,6 @@
                     caller_address=c_loc(values))
   end subroutine
 #endif
-
-  subroutine set_attribute(checkpoint, name, values, variable, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: name
-    ELEMENT, intent(in) :: values(..)
-    character(*), intent(in), optional :: variable
-    integer, intent(out), optional :: status
-    call write_array(ATTRIBUTE_REQUEST, checkpoint, name, values, status, variable=variable)
-  end subroutine
-
-  subroutine get_attribute(checkpoint, name, values, variable, status)
-    integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: name
-    ELEMENT, intent(inout) :: values(..)
-    character(*), intent(in), optional :: variable
-    integer, intent(out), optional :: status
-    call read_array(ATTRIBUTE_REQUEST, checkpoint, name, values, status, variable=variable)
-  end subroutine
 
   subroutine write_array(kind, checkpoint, name, values, status, SELECTION_ARGUMENTS, variable, decomposition)
     integer, intent(in) :: kind

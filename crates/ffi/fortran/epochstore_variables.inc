@@ -28,7 +28,8 @@ contains
   subroutine epochstore_define_variables(checkpoint, names, data_type, shape, dimension_names, fill_value, &
                                          incremental, chunk_shape, status)
     integer(epochstore_handle), intent(in) :: checkpoint
-    character(*), intent(in) :: names(..), data_type
+    character(*), intent(in) PACKED_BY_CALLER :: names(..)
+    character(*), intent(in) :: data_type
     type(*), intent(in), optional :: shape(..), chunk_shape(..)
     class(*), intent(in), optional :: fill_value
     character(*), intent(in), optional :: dimension_names(..)
@@ -47,6 +48,7 @@ contains
       variable%shape = store_indexes(arena, 'shape', shape, variable%dimension_count, 0, code)
     end if
     if (present(dimension_names)) then
+      call check_layout('dimension_names', dimension_names, code)
       call store_names(arena, 'dimension_names', dimension_names, addresses, code)
       variable%dimension_names = arena%store_words(transfer(addresses(size(addresses):1:-1), [0_c_int64_t]))
       if (size(dimension_names) /= variable%dimension_count) &
@@ -62,7 +64,7 @@ contains
       type is (logical)
         variable%fill_value = arena%store_words(transfer(spread(logical(fill_value, c_bool), 1, 8), [0_c_int64_t]))
       class default
-        variable%fill_value = arena%store_words(transfer(fill_value, [0_c_int64_t]))
+        variable%fill_value = arena%store_words(transfer(fill_value, 0_c_int64_t, 2))
       end select
       if (get_data_type(fill_value) /= data_type) code = reject_argument('fill_value is not of data_type ' // data_type)
     end if
@@ -74,7 +76,7 @@ contains
     call report_status(code, status)
   end subroutine
 
-  ! `names` has an assumed rank so that its descriptor keeps the stride of a pointer to a component.
+  ! Reads no element once `code` is an error.
   subroutine store_names(arena, label, names, addresses, code)
     type(arena_t), intent(inout) :: arena
     character(*), intent(in) :: label
@@ -86,17 +88,21 @@ contains
     allocate (packed(max(size(names), 0)))
     allocate (addresses(size(packed)))
     addresses(:) = c_null_ptr
-    if (.not. has_assumed_size(names)) then
-      if (rank(names) == 1 .and. size(packed) == 0) return
-    end if
+    if (has_assumed_size(names)) code = reject_argument(label // ' has an assumed size')
+    if (rank(names) /= 1) code = reject_argument(label // ' must have rank 1')
+    if (code /= EPOCHSTORE_OK .or. size(packed) == 0) return
+#ifdef __GFORTRAN__
+    block
+      type(descriptor_t) :: descriptor
+      descriptor = get_descriptor(names)
+      descriptor%element_bytes = len(names)
+      call pack_array(descriptor, c_loc(packed))
+    end block
+#else
     select rank (names)
-    rank (1)
-      if (.not. needs_packing(names)) packed(:) = names
-    rank default
-      code = reject_argument(label // ' must have rank 1 and a known size')
-      return
+    rank (1); packed(:) = names
     end select
-    if (needs_packing(names)) call pack_array(names, c_loc(packed))
+#endif
     do index = 1, size(packed)
       addresses(index) = arena%store_text(packed(index))
     end do

@@ -29,7 +29,7 @@ pub(crate) unsafe fn read_optional_text<'a>(parameter: &str, pointer: *const c_c
     }
     // SAFETY: the module's contract.
     let text = unsafe { CStr::from_ptr(pointer) };
-    text.to_str().map(Some).map_err(|error| reject_argument(format!("{parameter} is not UTF-8: {error}")))
+    text.to_str().map(Some).map_err(|error| reject_argument(format!("{parameter} is not UTF-8 without NUL: {error}")))
 }
 
 pub(crate) unsafe fn read_text<'a>(parameter: &str, pointer: *const c_char) -> Result<&'a str> {

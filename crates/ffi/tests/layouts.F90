@@ -10,11 +10,12 @@
   call epochstore_put_decomposed(writer, 'boxes', array, decomposition); \
   call epochstore_set_attribute(writer, 'attribute', array)
 
+! gfortran 15.2 compiles `array = 0` wrongly for an `associate` name of a section.
 #define GET_NUMBERS(array) \
-  array = 0; call epochstore_get(reader, 'put', array); call check_storage(__LINE__); \
-  array = 0; call epochstore_get_extents(reader, 'put', array, POINTS); call check_storage(__LINE__); \
-  array = 0; call epochstore_get_decomposed(reader, 'put', array, decomposition); call check_storage(__LINE__); \
-  array = 0; call epochstore_get_attribute(reader, 'attribute', array); call check_storage(__LINE__)
+  array = -NUMBERS; call epochstore_get(reader, 'put', array); call check_storage(__LINE__); \
+  array = -NUMBERS; call epochstore_get_extents(reader, 'put', array, POINTS); call check_storage(__LINE__); \
+  array = -NUMBERS; call epochstore_get_decomposed(reader, 'put', array, decomposition); call check_storage(__LINE__); \
+  array = -NUMBERS; call epochstore_get_attribute(reader, 'attribute', array); call check_storage(__LINE__)
 
 #define CHECK_REALS(array) \
   array = NUMBERS; PUT_NUMBERS(array, EPOCHSTORE_FLOAT32); call check_reals(__LINE__); GET_NUMBERS(array)
@@ -28,11 +29,21 @@
 
 #define CHECK_INTEGERS(array) PUT_INTEGERS(array); GET_NUMBERS(array)
 
-#define CHECK_TEXTS(array) \
+! An optional argument is refused if the compiler passes it as a pointer to a component.
+#define CHECK_INTEGER_POINTER(array) \
+  array = NUMBERS; PUT_NUMBERS(array, EPOCHSTORE_INT32); \
+  call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, array, status=status); call check_refusal(__LINE__); \
+  call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, NUMBERS, fill_value=0); \
+  call check_integers(__LINE__); GET_NUMBERS(array); \
+  call epochstore_get(grid_reader, 'grid', box, start=array, status=status); call check_refusal(__LINE__)
+
+#define CHECK_TEXTS(array) CHECK_TEXTS_AND_NAMES(array, array)
+
+#define CHECK_TEXTS_AND_NAMES(array, names) \
   array = TEXTS; call define_variables(EPOCHSTORE_STRING); \
   call epochstore_put(writer, 'put', array); \
   call epochstore_set_attribute(writer, 'attribute', array); \
-  call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, NUMBERS, array, fill_value=0); \
+  call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, NUMBERS, names, fill_value=0); \
   call check_texts(__LINE__); \
   array = ''; call epochstore_get(reader, 'put', array); call check_storage(__LINE__); \
   array = ''; call epochstore_get_attribute(reader, 'attribute', array); call check_storage(__LINE__)
@@ -70,7 +81,7 @@ program layouts
   character(4), pointer :: text_pointer(:)
 
   integer(epochstore_handle) :: run, writer, reader = 0, grid_reader, decomposition
-  integer :: grid(4, 9, 1, 16), box(3, 5, 1, 7) = 0, step = 1, index
+  integer :: grid(4, 9, 1, 16), box(3, 5, 1, 7) = 0, step = 1, index, status
   integer, allocatable :: expected_storage(:)
 
   allocate (wide_cell_t :: wide_cells(4))
@@ -128,7 +139,7 @@ program layouts
   call test_pointer_arguments(number_pointer, real_pointer, text_pointer, view)
   call test_unaligned_strides()
   call test_array_results()
-  call test_empty_arrays(0, reals)
+  call test_empty_arrays(0)
   call test_higher_ranks()
   call test_large_zero_copy_puts()
 
@@ -140,6 +151,14 @@ contains
     if (condition) return
     write (error_unit, '(a,i0)') 'layouts.F90: wrong values in line ', line
     error stop
+  end subroutine
+
+  subroutine check_refusal(line)
+    integer, intent(in) :: line
+    character(*), parameter :: EXPECTED_PREFIX = 'invalid argument: gfortran passes no reliable layout'
+    character(len(EXPECTED_PREFIX)) :: prefix
+    prefix = epochstore_get_error_message()
+    call check_condition(status == EPOCHSTORE_ERROR_INVALID_ARGUMENT .and. prefix == EXPECTED_PREFIX, line)
   end subroutine
 
   subroutine commit_and_reopen()
@@ -220,12 +239,14 @@ contains
     real, pointer :: salinities(:)
     character(4), pointer :: labels(:)
     type(view_t) :: holder
-    CHECK_INTEGERS(integers)
-    CHECK_INTEGERS(integers(:4))
-    CHECK_INTEGERS(holder%numbers)
+    CHECK_INTEGER_POINTER(integers)
+    CHECK_INTEGER_POINTER(integers(:4))
+    CHECK_INTEGER_POINTER(holder%numbers)
     CHECK_REALS(salinities)
     CHECK_REALS(salinities(:4))
-    CHECK_TEXTS(labels)
+    CHECK_TEXTS_AND_NAMES(labels, TEXTS)
+    call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, NUMBERS, labels, status=status)
+    call check_refusal(__LINE__)
   end subroutine
 
   ! The size of the structure is no multiple of the size of its components.
@@ -278,23 +299,23 @@ contains
     PUT_NUMBERS(moved, EPOCHSTORE_FLOAT32); call check_reals(__LINE__)
     integers = pack(NUMBERS, step > 0)
     PUT_NUMBERS(integers, EPOCHSTORE_INT32)
-    call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, integers, fill_value=0)
+    call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, integers, fill_value=0, status=status)
+    if (__GNUC__ > 12 .and. status /= EPOCHSTORE_OK) then
+      call check_refusal(__LINE__)
+      call epochstore_define(writer, 'shape', EPOCHSTORE_INT32, integers + 0, fill_value=0)
+    end if
     call check_integers(__LINE__)
   end subroutine
 
   ! A rank without cells passes empty temporaries, which gfortran describes almost like an assumed size.
-  subroutine test_empty_arrays(cell_count, assumed_size)
+  subroutine test_empty_arrays(cell_count)
     integer, intent(in) :: cell_count
-    real, intent(in) :: assumed_size(*)
-    integer :: status
     PUT_NUMBERS(real(NUMBERS), EPOCHSTORE_FLOAT32)
     call epochstore_put(writer, 'put', cells(:cell_count)%salinity)
     call epochstore_put(writer, 'put', 2 * reals(:cell_count))
     call epochstore_put(writer, 'put', reals(3:cell_count))
     call epochstore_put_extents(writer, 'put', pack(reals, .false.), POINTS(:, :cell_count) + 1, POINTS(:, :cell_count))
     call epochstore_define_variables(writer, TEXTS(:cell_count) // '_old', EPOCHSTORE_INT32)
-    call epochstore_put(writer, 'put', assumed_size, status=status)
-    if (status /= EPOCHSTORE_ERROR_INVALID_ARGUMENT) error stop 'an array of assumed size was accepted'
     call check_reals(__LINE__)
     call epochstore_get(reader, 'put', cells(:cell_count)%salinity)
   end subroutine

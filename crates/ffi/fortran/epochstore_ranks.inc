@@ -1,0 +1,58 @@
+! Instantiates epochstore_specifics.inc for every rank. gfortran needs fixed ranks, because at an assumed rank it passes
+! an empty section like an array of assumed size.
+
+#ifdef IS_INTERFACE
+! gfortran compares an interface with the definition, unless the procedure's name is also generic.
+#define BEGIN_GENERIC(generic) interface SPECIFIC(generic)
+#define END_GENERIC(generic) end interface; interface generic; procedure SPECIFIC(generic); end interface
+#define IMPORT_NAMES import
+#define STATEMENT(text)
+#else
+#define BEGIN_GENERIC(generic)
+#define END_GENERIC(generic)
+#define IMPORT_NAMES use, intrinsic :: iso_c_binding; use TRANSFER_MODULE
+#define STATEMENT(text) text
+#endif
+
+#ifdef __GFORTRAN__
+! A get with `memory_start` resolves to `get_box_int32` or `get_box_int64`.
+#define MEMORY_START_TYPE type(absent_argument_t)
+#define RANK_NUMBER 0
+#define RANK_SHAPE
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 1
+#define RANK_SHAPE (:)
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 2
+#define RANK_SHAPE (:, :)
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 3
+#define RANK_SHAPE (:, :, :)
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 4
+#define RANK_SHAPE (:, :, :, :)
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 5
+#define RANK_SHAPE (:, :, :, :, :)
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 6
+#define RANK_SHAPE (:, :, :, :, :, :)
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 7
+#define RANK_SHAPE (:, :, :, :, :, :, :)
+#include "epochstore_specifics.inc"
+#define RANK_NUMBER 8
+#define RANK_SHAPE (:, :, :, :, :, :, :, :)
+#include "epochstore_specifics.inc"
+#else
+#define MEMORY_START_TYPE type(*), dimension(..)
+#define RANK_NUMBER 0
+#define RANK_SHAPE (..)
+#include "epochstore_specifics.inc"
+#endif
+
+#undef BEGIN_GENERIC
+#undef END_GENERIC
+#undef IMPORT_NAMES
+#undef STATEMENT
+#undef MEMORY_START_TYPE

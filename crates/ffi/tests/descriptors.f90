@@ -1,0 +1,148 @@
+! Passes the arrays for which gfortran builds an incomplete or a wrong descriptor.
+
+! A later call from the same caller has `word` in its uninitialized variables.
+recursive subroutine fill_stack(word)
+  use, intrinsic :: iso_fortran_env, only: int64
+  integer(int64), intent(in) :: word
+  integer(int64), volatile :: words(8192)
+  words = word
+end subroutine
+
+module descriptor_tests
+  use epochstore
+  implicit none
+  integer(epochstore_handle) :: run, writer, reader = 0
+  integer :: grid(4, 3) = reshape([1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12], [4, 3]), status
+
+  type :: cell_t
+    integer :: padding = -1, number
+  end type
+
+contains
+
+  subroutine begin_checkpoint()
+    call epochstore_begin_checkpoint(run, 1, writer)
+    call epochstore_define(writer, 'grid', EPOCHSTORE_INT32, shape(grid), ['x', 'y'], fill_value=0)
+  end subroutine
+
+  subroutine commit_and_reopen()
+    call epochstore_commit(writer)
+    call epochstore_close(writer)
+    call epochstore_close(reader)
+    call epochstore_open_checkpoint(run, reader)
+  end subroutine
+
+  subroutine check_refusal(expected_text)
+    character(*), intent(in) :: expected_text
+    if (status /= EPOCHSTORE_ERROR_INVALID_ARGUMENT) error stop 'not refused: ' // expected_text
+    if (index(epochstore_get_error_message(), expected_text) == 0) error stop epochstore_get_error_message()
+  end subroutine
+
+  subroutine test_assigned_arrays()
+    integer, allocatable :: source(:, :), blocking(:, :), starts(:, :), points(:)
+    integer, allocatable, asynchronous :: started(:, :)
+    integer :: start(2)
+    source = cshift(grid, 1)
+    blocking = cshift(grid, 2)
+    started = cshift(grid, 3)
+    starts = spread(grid(:3, 1), 1, 2)
+    points = maxval(grid, 1)
+    start = 1
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid', source, start, shape(source))
+    call commit_and_reopen()
+    call epochstore_get(reader, 'grid', blocking, [start(1), 1])
+    call epochstore_get_extents(reader, 'grid', points, starts)
+    call epochstore_start_get(reader, 'grid', started)
+    call epochstore_wait_for_gets(reader)
+    if (any(blocking /= source) .or. any(started /= source) .or. any(points /= [2, 7, 12])) &
+        error stop 'wrong values in an assigned array'
+  end subroutine
+
+  subroutine test_component_pointer(numbers)
+    integer, pointer :: numbers(:)
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid', numbers(3:6), start=[1, 1])
+    call commit_and_reopen()
+    call epochstore_get(reader, 'grid', numbers(2:5), start=[1, 1])
+    call epochstore_get(reader, 'grid', numbers(2:5), [1, 2], memory_start=[1, 1], status=status)
+    call check_refusal('no reliable layout for values')
+    if (any(numbers /= [1, 3, 4, 5, 6, 6])) error stop 'wrong values in a section of a component pointer'
+  end subroutine
+
+  subroutine test_empty_sections(upper_bound, assumed_size)
+    integer, intent(in) :: upper_bound
+    integer :: assumed_size(4, 0:*)
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid', grid)
+    call epochstore_put(writer, 'grid', grid(:, 2:upper_bound))
+    call epochstore_put_extents(writer, 'grid', grid(2:upper_bound, 1), grid(:2, 2:upper_bound))
+    call commit_and_reopen()
+    call epochstore_get(reader, 'grid', grid(:, 2:upper_bound))
+    call epochstore_get(reader, 'grid', grid(:, 2:upper_bound), count=[4, 0], memory_start=[1, 1])
+    call epochstore_get(reader, 'grid', assumed_size, memory_start=[1, 1], status=status)
+    call check_refusal('assumed size')
+    call epochstore_get(reader, 'grid', assumed_size, count=[4, 3], memory_start=[1, 1], status=status)
+    call check_refusal('[0, 4]')
+  end subroutine
+
+  subroutine get_with_options(values, start, count, memory_start)
+    integer, intent(inout) :: values(:, :)
+    integer, intent(in), optional :: start(:), count(:), memory_start(:)
+    call epochstore_get(reader, 'grid', values, start, count, memory_start=memory_start)
+  end subroutine
+
+  subroutine test_optional_arguments()
+    integer :: padded(8, 3)
+    padded = 0
+    call get_with_options(padded(::2, :))
+    if (any(padded(::2, :) /= grid)) error stop 'wrong values with an absent memory_start'
+    padded = 0
+    call get_with_options(padded(::2, :), [1, 1], [2, 2], [3, 2])
+    if (any(padded(5::2, 2:) /= grid(:2, :2)) .or. count(padded /= 0) /= 4) error stop 'wrong values with memory_start'
+  end subroutine
+
+  subroutine test_names()
+    character(:), allocatable :: names(:)
+    character(2) :: restored(2)
+    names = ['t1', 't2']
+    call begin_checkpoint()
+    call epochstore_put(writer, 'grid' // achar(0) // '2', grid, status=status)
+    call check_refusal('NUL')
+    call epochstore_set_attribute(writer, 'a' // achar(0) // 'b', 1, status=status)
+    call check_refusal('NUL')
+    call epochstore_define(writer, 'line', EPOCHSTORE_INT32, [1], ['x' // achar(0) // 'y'], status=status)
+    call check_refusal('NUL')
+    call epochstore_put(writer, 'grid' // achar(0) // ' ' // achar(0), grid)
+    call epochstore_define_variables(writer, names, EPOCHSTORE_STRING, [2, 1], names, fill_value='')
+    call epochstore_put(writer, 't2', names, [1, 1])
+    call commit_and_reopen()
+    call epochstore_get(reader, 't2', restored, [1, 1])
+    if (any(restored /= ['t1', 't2'])) error stop 'wrong texts of deferred length'
+  end subroutine
+
+end module
+
+program descriptors
+  use, intrinsic :: iso_fortran_env, only: int64
+  use descriptor_tests
+  implicit none
+  integer(int64), parameter :: STACK_WORDS(4) = [0_int64, -1_int64, 16_int64, 2_int64**46]
+  type(cell_t), target :: cells(6)
+  integer, pointer :: numbers(:)
+  integer :: word_index, buffer(4, 3)
+
+  call epochstore_open_run('descriptors', run, create=.true.)
+  do word_index = 1, size(STACK_WORDS)
+    call fill_stack(STACK_WORDS(word_index))
+    call test_assigned_arrays()
+  end do
+  cells%number = [1, 2, 3, 4, 5, 6]
+  numbers => cells%number
+  call test_component_pointer(numbers)
+  if (any(cells%padding /= -1)) error stop 'a get changed another component'
+  call test_empty_sections(0, buffer)
+  call fill_stack(16_int64)
+  call test_optional_arguments()
+  call test_names()
+end program
