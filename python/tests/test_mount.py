@@ -200,7 +200,7 @@ def test_unsupported_calls_fail(first: Path, second: Path) -> None:
 def test_snapshot_is_frozen_and_named_in_mountinfo(run: epochstore.Run, first: Path, tmp_path: Path) -> None:
     (first / "directory").mkdir()
     (first / "directory/file").write_text("old")
-    run.create_snapshot("step 1")
+    snapshot = run.create_snapshot("step 1")
     shutil.rmtree(first / "directory")
     with mount_container(run, tmp_path / "frozen", "--snapshot", "step 1") as frozen:
         assert (frozen / "directory/file").read_text() == "old"
@@ -208,7 +208,8 @@ def test_snapshot_is_frozen_and_named_in_mountinfo(run: epochstore.Run, first: P
             (frozen / "new").touch()
         (line,) = [line for line in Path("/proc/self/mountinfo").read_text().splitlines() if f" {frozen} " in line]
         file_system_type, source, options = line.partition(" - ")[2].split()
-        assert (file_system_type, source.partition("/")[2]) == ("fuse.epochstore", f"{run.name}@step%201")
+        assert file_system_type == "fuse.epochstore"
+        assert source.partition("/")[2] == f"{run.name}@step%201:{snapshot.epoch}"
         assert "allow_other" not in options
 
 

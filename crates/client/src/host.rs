@@ -93,6 +93,23 @@ pub fn start_runtime(worker_count: usize, configure: impl FnOnce(&mut Builder)) 
     builder.build().map_err(|error| Error::Io(format!("cannot start the client's threads: {error}")))
 }
 
+/// Returns whether this thread can no longer use a runtime. That is so in `atexit` handlers and static destructors.
+pub fn are_thread_locals_destroyed() -> bool {
+    tokio::runtime::Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed())
+}
+
+/// Runs `body` on a new thread that receives no signals, and waits for its result.
+pub fn run_on_new_thread<T: Send>(body: impl FnOnce() -> T + Send) -> Result<T> {
+    std::thread::scope(|scope| {
+        let thread = {
+            let _guards = (HostStateGuard::save_state(), SignalMaskGuard::block_signals());
+            std::thread::Builder::new().spawn_scoped(scope, body)
+        };
+        let thread = thread.map_err(|error| Error::Io(format!("cannot start a thread: {error}")))?;
+        Ok(thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload)))
+    })
+}
+
 pub(crate) fn check_setting(name: &str, value: usize, range: RangeInclusive<usize>) -> Result<()> {
     if range.contains(&value) {
         return Ok(());

@@ -60,7 +60,7 @@ pub use epochstore_session::{Predecessor, SessionOptions};
 pub use epochstore_transport::PoolFile;
 pub use error::{Error, Result};
 pub use history::Difference;
-pub use host::{HostStateGuard, start_runtime};
+pub use host::{HostStateGuard, are_thread_locals_destroyed, run_on_new_thread, start_runtime};
 pub use object::{KeyPage, KeyRange, Object};
 pub use pool::Pool;
 pub use read_window::{ReadExecutor, ReadWindow, WindowPlan};

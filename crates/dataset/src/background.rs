@@ -18,6 +18,9 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 /// Upper bound of the wait at exit. Every request has a shorter timeout, so only a stalled runtime reaches it.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// Whether the exit handler has run since it was last registered.
+static HAS_EXIT_HANDLER_RUN: AtomicBool = AtomicBool::new(false);
+
 /// Identifies a [`Run`](crate::Run) and its clones in this process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct JobId(u64);
@@ -84,6 +87,14 @@ pub fn report_commits_at_exit() -> bool {
 /// which is the first that it sets.
 pub fn set_exit_hook(hook: fn() -> bool) {
     get_registry().exit_hook.get_or_init(|| hook);
+}
+
+/// Makes the exit wait for commits and call the hook again if it has already done so. Call it after starting such work,
+/// because the program's own exit handlers can run later than the library's.
+pub fn renew_exit_handler() {
+    if HAS_EXIT_HANDLER_RUN.load(Ordering::SeqCst) && HAS_EXIT_HANDLER_RUN.swap(false, Ordering::SeqCst) {
+        register_exit_handler();
+    }
 }
 
 impl JobId {
@@ -215,7 +226,11 @@ extern "C" fn finish_commits_at_exit(status: c_int, _: *mut c_void) {
     wait_for_background_commits(EXIT_TIMEOUT);
     report_commits_at_exit();
     let Registry { exit_hook, has_exit_failure, .. } = get_registry();
-    if status & 0xff == 0 && (exit_hook.get().is_some_and(|hook| !hook()) || has_exit_failure.load(Ordering::Relaxed)) {
+    let must_fail =
+        status & 0xff == 0 && (exit_hook.get().is_some_and(|hook| !hook()) || has_exit_failure.load(Ordering::Relaxed));
+    // Set last, so that the calls of other threads cannot prolong the exit.
+    HAS_EXIT_HANDLER_RUN.store(true, Ordering::SeqCst);
+    if must_fail {
         // SAFETY: glibc supports `exit` in an exit handler, and continues with the remaining handlers. `_exit` would
         // lose the buffers of stdio and of the Fortran runtime.
         unsafe { libc::exit(libc::EXIT_FAILURE) }

@@ -50,7 +50,9 @@ mod write;
 mod writer;
 
 pub use attributes::{ATTRIBUTE_BYTES_MAX, Attribute, AttributeValue};
-pub use background::{report_background_commits, report_commits_at_exit, set_exit_hook, wait_for_background_commits};
+pub use background::{
+    renew_exit_handler, report_background_commits, report_commits_at_exit, set_exit_hook, wait_for_background_commits,
+};
 pub use coverage::Coverage;
 pub use data_type::DataType;
 pub use definition::VariableDefinition;

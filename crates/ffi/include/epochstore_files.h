@@ -75,6 +75,9 @@ int epochstore_open_mounted_file_system(const char *pool_file,
 // Returns the properties of a path.
 int epochstore_get_path_status(epochstore_handle file_system, const char *path, struct epochstore_path_status *status);
 
+// Returns the `st_ino` that a mount reports for a path other than the root.
+int epochstore_get_inode_number(epochstore_handle file_system, const char *path, uint64_t *inode_number);
+
 // Calls `visit` with `context` for each entry of a directory, in ascending name order. `name` is valid during that call.
 int epochstore_list_directory(epochstore_handle file_system,
                               const char *path,
@@ -135,6 +138,9 @@ int epochstore_get_file_size(epochstore_handle file, uint64_t *size);
 
 // Truncates the file, or extends it with zeros, after this handle's queued writes.
 int epochstore_set_file_size(epochstore_handle file, uint64_t size);
+
+// Like epochstore_set_file_size(), but leaves a longer file unchanged, and erases no concurrent write.
+int epochstore_extend_file(epochstore_handle file, uint64_t size);
 
 // Sets `is_same` to 1 if two handles refer to the same file, and otherwise to 0, without any request to the pool.
 int epochstore_is_same_file(epochstore_handle file, epochstore_handle other_file, int *is_same);

@@ -14,6 +14,7 @@ use epochstore_files::{
 use crate::arguments::{
     borrow_output, has_flag, read_optional_text, read_slice, read_text, require_pointer, reset_output, store_export,
 };
+use crate::exit::sync_file;
 use crate::handles::{Entry, Handle, get_entry, insert_entry, list_unsynced_files, reject_kind};
 use crate::run::{EPOCHSTORE_CREATE, connect_pool};
 use crate::status::{
@@ -151,6 +152,21 @@ pub unsafe extern "C" fn epochstore_get_path_status(
             size: metadata.size,
             modification_time,
         };
+        Ok(())
+    })
+}
+
+/// Returns the `st_ino` that a mount reports for a path other than the root.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn epochstore_get_inode_number(
+    file_system: Handle,
+    path: *const c_char,
+    inode_number: Option<&mut MaybeUninit<u64>>,
+) -> c_int {
+    run_call(|| {
+        let (inode_number, tree) = (reset_output("inode_number", inode_number, 0)?, get_file_system(file_system)?);
+        // SAFETY: the crate's contract.
+        *inode_number = tree.block_on(tree.resolve_path(unsafe { read_path("path", path) }?))?.get_inode_number();
         Ok(())
     })
 }
@@ -324,7 +340,7 @@ pub unsafe extern "C" fn epochstore_read_file(
 /// other handles have synced by now.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_sync_file(file: Handle) -> c_int {
-    run_call(|| get_file(file).and_then(|file| Ok(file.block_on(file.sync_writes())?)))
+    run_call(|| get_file(file).and_then(|file| Ok(sync_file(&file)?)))
 }
 
 /// Returns the size, including this handle's queued writes. It may ask every group, so one rank should broadcast it.
@@ -341,6 +357,12 @@ pub extern "C" fn epochstore_get_file_size(file: Handle, size: Option<&mut Maybe
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_set_file_size(file: Handle, size: u64) -> c_int {
     run_call(|| get_file(file).and_then(|file| Ok(file.block_on(file.set_size(size))?)))
+}
+
+/// Like epochstore_set_file_size(), but leaves a longer file unchanged, and erases no concurrent write.
+#[unsafe(no_mangle)]
+pub extern "C" fn epochstore_extend_file(file: Handle, size: u64) -> c_int {
+    run_call(|| get_file(file).and_then(|file| Ok(file.block_on(file.extend_size(size))?)))
 }
 
 /// Sets `is_same` to 1 if two handles refer to the same file, and otherwise to 0, without any request to the pool.
@@ -366,7 +388,7 @@ fn sync_before_rename(tree: &Blocking<FileSystem>, source: &[u8]) -> Result<()> 
     }
     let node = tree.block_on(tree.resolve_path(source))?;
     for file in files.iter().filter(|file| node.get_kind() == NodeKind::Directory || file.get_node() == node) {
-        match file.block_on(file.sync_writes()) {
+        match sync_file(file) {
             Err(FileError::Removed(_)) => {}
             result => result?,
         }

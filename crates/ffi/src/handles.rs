@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::c_int;
-use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use epochstore_client::Blocking;
 use epochstore_dataset::{CheckpointReader, CheckpointWriter, Decomposition, Run, VariableReader, set_exit_hook};
-use epochstore_files::{File, FileError, FileSystem};
+use epochstore_files::{File, FileSystem};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arena::CachedList;
+use crate::exit::{sync_file, sync_files_at_exit};
 use crate::metadata::{Attribute, Variable};
 use crate::status::{Failure, Result, is_process_claimed, reject_argument, run_call};
 
@@ -71,27 +71,10 @@ pub(crate) fn list_unsynced_files() -> Vec<Blocking<File>> {
     }))
 }
 
-/// Syncs the files that the program has not closed, as `exit` does for stdio. Prints failures, and then returns `false`.
-fn sync_files_at_exit() -> bool {
-    let files = list_unsynced_files();
-    if files.is_empty() {
-        return true;
-    }
-    let sync_files = move || {
-        // The timeouts of all files then run concurrently.
-        files.iter().for_each(|file| file.block_on(file.submit_writes()));
-        let mut is_successful = true;
-        for error in files.iter().filter_map(|file| file.block_on(file.sync_writes()).err()) {
-            if !matches!(error, FileError::Removed(_)) {
-                // Nothing else can report it if standard error is closed.
-                let _ = writeln!(std::io::stderr(), "epochstore: the sync of an open file at exit failed: {error}");
-                is_successful = false;
-            }
-        }
-        is_successful
-    };
-    // The runtime needs thread-local variables, and those of the exiting thread are already destroyed.
-    std::thread::Builder::new().spawn(sync_files).is_ok_and(|thread| thread.join().unwrap_or(false))
+/// Neither waits for a lock nor allocates, so a signal handler may call it.
+pub(crate) fn may_have_unsynced_files() -> bool {
+    let is_unsynced = |entry: &Entry| matches!(entry, Entry::File(file) if file.has_unsynced_writes());
+    TABLE.try_read().is_none_or(|table| table.values().any(is_unsynced))
 }
 
 pub(crate) fn get_entry(handle: Handle) -> Result<Entry> {
@@ -153,7 +136,7 @@ pub extern "C" fn epochstore_close(handle: Handle) -> c_int {
                 reader.checkpoint.close().await;
                 reader.checkpoint.wait_for_gets().await
             })?,
-            Entry::File(file) => file.block_on(file.sync_writes())?,
+            Entry::File(file) => sync_file(&file)?,
             Entry::Decomposition(_) | Entry::FileSystem(_) => {}
         }
         Ok(())

@@ -34,3 +34,4 @@ pub mod files;
 
 mod arena;
 mod arguments;
+mod exit;

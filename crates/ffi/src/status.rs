@@ -3,10 +3,13 @@
 use std::any::Any;
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use epochstore_client::{Error, HostStateGuard};
+
+use crate::exit::run_body;
 
 /// Success. The values of the codes never change.
 pub const EPOCHSTORE_OK: c_int = 0;
@@ -48,6 +51,8 @@ static OWNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     static MESSAGE: RefCell<CString> = RefCell::default();
+    /// Replaces `MESSAGE` once that is destroyed, as it is in an exit handler.
+    static EXIT_MESSAGE: ManuallyDrop<RefCell<CString>> = ManuallyDrop::default();
 }
 
 /// Why a call failed.
@@ -89,7 +94,7 @@ pub(crate) fn reject_argument(message: impl Into<String>) -> Failure {
 /// Runs the body of an exported function, and converts its result or panic to a code and a message.
 pub(crate) fn run_call(body: impl FnOnce() -> Result<()>) -> c_int {
     let _host_state = HostStateGuard::save_state();
-    let result = catch_unwind(AssertUnwindSafe(|| check_process().and_then(|()| body())));
+    let result = catch_unwind(AssertUnwindSafe(|| check_process().and_then(|()| run_body(body))));
     match result.unwrap_or_else(|payload| Err(describe_panic(&*payload))) {
         Ok(()) => EPOCHSTORE_OK,
         Err(Failure { code, message }) => {
@@ -124,15 +129,18 @@ fn describe_panic(payload: &(dyn Any + Send)) -> Failure {
     Failure { code: EPOCHSTORE_ERROR_INTERNAL, message: format!("internal error: {}", text.unwrap_or("panic")) }
 }
 
-fn store_message(message: CString) {
-    // This fails only in an exit handler, after the thread's variables have been destroyed.
-    let _ = MESSAGE.try_with(|stored| stored.replace(message));
+fn access_message<T>(mut access: impl FnMut(&RefCell<CString>) -> T) -> T {
+    MESSAGE.try_with(&mut access).unwrap_or_else(|_| EXIT_MESSAGE.with(|stored| access(stored)))
+}
+
+fn store_message(mut message: CString) {
+    access_message(|stored| stored.replace(std::mem::take(&mut message)));
 }
 
 /// Returns the message of this thread's last failed call. It is never NULL, and valid until the thread's next failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn epochstore_get_error_message() -> *const c_char {
-    MESSAGE.try_with(|stored| stored.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+    access_message(|stored| stored.borrow().as_ptr())
 }
 
 /// Sets this thread's message and returns `code`, so that a layer above can report another rank's or its own failure.

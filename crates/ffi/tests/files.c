@@ -40,7 +40,9 @@ static void test_interleaved_writers(epochstore_handle tree) {
 
     uint64_t size;
     CHECK_ERROR(epochstore_write_file(first, SPANS({1, 1, INT64_MAX, 3}), 1, even), INVALID_ARGUMENT, "ends above");
-    CHECK_OK(epochstore_set_file_size(first, 10));
+    CHECK_OK(epochstore_set_file_size(first, 8));
+    CHECK_OK(epochstore_extend_file(first, 10));
+    CHECK_OK(epochstore_extend_file(first, 9));
     CHECK_OK(epochstore_get_file_size(first, &size));
     CHECK(size == 10);
     CHECK_OK(epochstore_close(first));

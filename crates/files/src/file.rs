@@ -245,10 +245,19 @@ impl File {
 
     /// Truncates the file, or extends it with zeros, after the writes that this file system has queued for it.
     pub async fn set_size(&self, size: u64) -> Result<()> {
+        self.change_size(size, true).await
+    }
+
+    /// Like [`Self::set_size`], but leaves a longer file unchanged, and erases no concurrent write.
+    pub async fn extend_size(&self, size: u64) -> Result<()> {
+        self.change_size(size, false).await
+    }
+
+    async fn change_size(&self, size: u64, may_shrink: bool) -> Result<()> {
         self.check_writable()?;
         self.wait_for_all_handles().await?;
         self.clear_set_id_bits().await?;
-        let result = self.0.file_system.truncate_node(self.get_node(), size).await;
+        let result = self.0.file_system.truncate_node(self.get_node(), size, may_shrink).await;
         self.invalidate_cache();
         result
     }

@@ -64,19 +64,22 @@ impl FileSystem {
         data.get_size(position).await.map_err(|error| convert_data_error(&data, error))
     }
 
-    /// Sets a file's size, and punches its data beyond in the same commit.
-    pub(crate) async fn truncate_node(&self, node: Node, size: u64) -> Result<()> {
+    /// Sets a file's size, and punches its data beyond in the same commit. A longer file is unchanged unless `may_shrink`.
+    pub(crate) async fn truncate_node(&self, node: Node, size: u64, may_shrink: bool) -> Result<()> {
         if size > FILE_BYTES_MAX {
             return Err(reject_argument(format!("size={size} exceeds {FILE_BYTES_MAX}")));
         }
-        self.retry_conflicts(|| self.try_truncate(node, size)).await
+        self.retry_conflicts(|| self.try_truncate(node, size, may_shrink)).await
     }
 
-    async fn try_truncate(&self, node: Node, size: u64) -> Result<()> {
+    async fn try_truncate(&self, node: Node, size: u64, may_shrink: bool) -> Result<()> {
         let mut transaction = self.begin_transaction()?;
         let (record, append_epoch, old_size) = transaction.read_size(node).await?;
         let data = self.attach_reserved_data(node, &record, Epoch::ZERO)?;
         let is_shortened = size < old_size.byte_count;
+        if is_shortened && !may_shrink {
+            return Ok(());
+        }
         // An extension punches nothing, so that it cannot erase a concurrent write.
         let tail = size..if is_shortened { record.reserved_bytes } else { size };
         if tail.is_empty() {

@@ -55,9 +55,8 @@ pub async fn serve_mount(
     termination: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let snapshot = options.snapshot.as_deref();
-    let source = MountSource::new(&container, snapshot);
     let file_system = FileSystem::open(container, snapshot, BUFFER_LIMITS).await.map_err(io::Error::other)?;
-    let config = build_config(&source, file_system.is_writable(), options);
+    let config = build_config(&MountSource::new(&file_system, snapshot), file_system.is_writable(), options);
     let state = Arc::new(MountState::new(file_system));
     if !directory.metadata()?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
