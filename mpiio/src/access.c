@@ -5,6 +5,7 @@
 #include "collective.h"
 #include "datatype.h"
 #include "interpose.h"
+#include "requests.h"
 #include "write_order.h"
 
 // Without AT_OFFSET or ORDERED, a call uses the individual file pointer.
@@ -54,6 +55,8 @@ static int run_access(pool_file *file, access_call call, int64_t *transferred_by
     if (!error) error = find_position(&file->view, offset, transfer.byte_count, &transfer.position);
     if (error) transfer.byte_count = 0;
     int transfer_error = call.flags & COLLECTIVE ? transfer_collectively(&transfer) : transfer_independently(&transfer);
+    // The program can then tell other ranks of the error without aborting the job.
+    if (transfer_error && transfer.is_write) mark_failure_reported(file);
     free_layout(&transfer.memory);
     *transferred_bytes = transfer.transferred_bytes;
     return error ? error : transfer_error;
@@ -89,17 +92,20 @@ static int ignore_cancellation(void *byte_count, int is_complete) {
     return MPI_SUCCESS;
 }
 
-// Returns a request that is already complete. A write continues in the background, like every write.
+// The request of a collective write completes once every rank has committed its part, so that later writes follow it.
+// Any other request is already complete, and its write continues in the background.
 static int run_nonblocking(pool_file *file, access_call call, MPI_Request *request) {
     *request = MPI_REQUEST_NULL;
+    bool needs_barrier = call.flags & COLLECTIVE && call.flags & WRITE && file->rank_count > 1;
     // A non-blocking collective call must not wait for other ranks.
     call.flags &= ~COLLECTIVE;
     int64_t *byte_count = resize_array(NULL, 1, sizeof *byte_count);
     int error = run_access(file, call, byte_count);
+    if (needs_barrier && !error && (error = sync_rank(file))) mark_failure_reported(file);
     if (!error) error = PMPI_Grequest_start(query_request, free_request, ignore_cancellation, byte_count, request);
-    if (!error) return PMPI_Grequest_complete(*request);
-    free(byte_count);
-    return error;
+    if (error) free(byte_count);
+    if (needs_barrier) complete_after_barrier(file->communicator, *request);
+    return error || needs_barrier ? error : PMPI_Grequest_complete(*request);
 }
 
 static int begin_split(pool_file *file, access_call call) {

@@ -239,7 +239,8 @@ int transfer_collectively(file_transfer *transfer) {
     exchange_state state = {.transfer = transfer};
     if (file->rank_count == 1) return transfer_independently(transfer);
     if (transfer->is_write && !file->has_short_runs) return write_long_runs(transfer);
-    if (is_writable(file)) RETURN_IF_ERROR(sync_all_ranks(file));
+    // An aggregator reads for other ranks, so it must see what those have written through any handle.
+    if (is_writable(file) || file->has_short_runs) RETURN_IF_ERROR(sync_all_ranks(file));
     if (!file->has_short_runs || !plan_exchange(&state)) return transfer_independently(transfer);
     int error = MPI_SUCCESS;
     while (state.round_offset != INT64_MAX && !error) {

@@ -5,6 +5,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+#include "interpose.h"
+
 int report_error(int error_class, const char *format, ...) {
     char message[2048];
     va_list arguments;
@@ -42,7 +44,7 @@ int convert_error(int code) {
 }
 
 int reduce_error(MPI_Comm communicator, int error) {
-    RETURN_IF_ERROR(PMPI_Allreduce(MPI_IN_PLACE, &error, 1, MPI_INT, MPI_MAX, communicator));
+    RETURN_IF_ERROR(FIND_NEXT(PMPI_Allreduce)(MPI_IN_PLACE, &error, 1, MPI_INT, MPI_MAX, communicator));
     return error;
 }
 

@@ -16,7 +16,8 @@ int report_error(int error_class, const char *format, ...) __attribute__((format
 // Converts the result of this thread's latest epochstore call, and prints a cause that the class does not state.
 int convert_error(int code);
 
-// Collective. Returns the same class on every rank, which is MPI_SUCCESS only if every `error` is.
+// Collective. Returns the same class on every rank, which is MPI_SUCCESS only if every `error` is. It commits no
+// queued write.
 int reduce_error(MPI_Comm communicator, int error);
 
 // Like reallocarray(), but aborts if memory is exhausted, as libepochstore does.

@@ -41,14 +41,14 @@ typedef struct pool_file {
     byte_range collective_range;
     // Contains those of this rank.
     byte_range rank_range;
-    // A lower bound of the size, unless another process has truncated the file.
-    _Atomic int64_t known_size;
     // A private duplicate, whose errors are fatal.
     MPI_Comm communicator;
     int rank, rank_count, access_mode;
     epochstore_handle file_system;
     // The path in `file_system`.
     char *path;
+    // On rank 0, the absolute path of the symbolic link that MPI_MODE_DELETE_ON_CLOSE removes, or NULL.
+    char *link_path;
     // The attached handle, for all transfers.
     epochstore_handle data;
     // On rank 0, the handle whose syncs update the modification time. 0 elsewhere.

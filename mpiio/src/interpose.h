@@ -7,6 +7,8 @@
 #include <mpi.h>
 #include <stdatomic.h>
 
+#include "reentry.h"
+
 #define EXPORTED __attribute__((visibility("default")))
 #define UNPARENTHESIZE(...) __VA_ARGS__
 // Appends an item to a parenthesized list.
@@ -34,7 +36,7 @@ void *find_next_symbol(const char *name, const void *caller, void *_Atomic *cach
 
 // If the parameter `handle` is a pool file, evaluates `result` with that `file` and applies its error handler. A call
 // on any other file can order ranks.
-#define INTERPOSE_FILE(name, parameters, arguments, result)                                       \
-    INTERPOSE(int, File_##name, parameters, arguments, pool_file *file = find_pool_file(handle);  \
-              if (file) return file->is_open ? handle_error(file, result) : reject_closed_file(); \
+#define INTERPOSE_FILE(name, parameters, arguments, result)                                                         \
+    INTERPOSE(int, File_##name, parameters, arguments, pool_file *file = find_pool_file(handle);                    \
+              if (file) return file->is_open ? handle_error(file, EVALUATE_IN_CALL(result)) : reject_closed_file(); \
               commit_queued_writes())

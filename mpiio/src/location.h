@@ -11,6 +11,11 @@ typedef struct {
     char tree[2048];
     // The path from the root of the tree.
     char path[PATH_MAX];
+    // The directory at which the kernel starts its lookup, or "" for the root: the working directory, or the root of a
+    // bind mount. The kernel keeps its path even after another host has renamed it.
+    char base_path[PATH_MAX];
+    uint64_t base_inode_number;
+    bool is_read_only;
 } file_location;
 
 // Returns whether `name` starts with "epochstore:". `name` may be NULL.
@@ -28,6 +33,13 @@ int resolve_location(const char *name, file_location *location);
 // Stores this process's connection to the tree, which stays open. `flags` is 0 or EPOCHSTORE_CREATE. Returns a status of
 // the C library, and prints nothing.
 int connect_to_tree(const file_location *location, int flags, epochstore_handle *file_system);
+
+// Like connect_to_tree() before a lookup of `location->path`, but returns an MPI error class. It connects again if the
+// container has been replaced, and fails if the base directory has moved.
+int connect_to_current_tree(const file_location *location, int flags, epochstore_handle *file_system);
+
+// Returns the absolute path of `name` if that is a symbolic link, or else NULL. The caller frees it.
+char *find_link_path(const char *name);
 
 // Deletes the file that has the prefixed `name`.
 int delete_file(const char *name);

@@ -1,6 +1,7 @@
 // Makes PnetCDF use MPI-IO for the pool's files. From 1.15 on, its default driver calls open() instead. Every version
 // also passes names to open(), access() and unlink(), which would miss a prefixed file and could find a local one.
 
+#include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -26,10 +27,11 @@ static int convert_to_status(int error) {
 }
 
 static int read_signature(const char *name, char signature[SIGNATURE_BYTES]) {
+    ENTER_CALL();
     file_location location;
     epochstore_handle file_system, file;
     RETURN_IF_ERROR(resolve_location(name, &location));
-    RETURN_IF_ERROR(convert_error(connect_to_tree(&location, 0, &file_system)));
+    RETURN_IF_ERROR(connect_to_current_tree(&location, 0, &file_system));
     RETURN_IF_ERROR(convert_error(epochstore_open_file(file_system, location.path, 0, 0, &file)));
     epochstore_file_span span = {.length = SIGNATURE_BYTES, .count = 1};
     int error = convert_error(epochstore_read_file(file, &span, 1, signature, NULL));
@@ -138,4 +140,14 @@ int delete_clobbered_file(const char *name) {
     clobbered_name = NULL;
     int error = delete_file(name);
     return error == MPI_ERR_NO_SUCH_FILE ? MPI_SUCCESS : error;
+}
+
+int check_pnetcdf_caller(const char *name, const void *caller) {
+    Dl_info module;
+    if (!has_pool_prefix(name) || name[get_original_length(name)] || !dladdr(caller, &module) ||
+        !strstr(module.dli_fname, "libpnetcdf.so")) {
+        return MPI_SUCCESS;
+    }
+    return report_error(MPI_ERR_BAD_FILE, "a call of %s on \"%s\" was not redirected; use a path under a mount",
+                        module.dli_fname, name);
 }

@@ -8,14 +8,12 @@ int get_size(pool_file *file, MPI_Offset *size) {
     uint64_t byte_count;
     if (has_writable_handle(file)) RETURN_IF_ERROR(sync_rank(file));
     RETURN_IF_ERROR(convert_error(epochstore_get_file_size(file->data, &byte_count)));
-    *size = file->known_size = byte_count;
+    *size = byte_count;
     return MPI_SUCCESS;
 }
 
 static int apply_size(pool_file *file, MPI_Offset size, bool may_shrink) {
-    MPI_Offset current_size = 0;
-    if (!may_shrink) RETURN_IF_ERROR(get_size(file, &current_size));
-    return size < current_size ? MPI_SUCCESS : convert_error(epochstore_set_file_size(file->exporter, size));
+    return convert_error((may_shrink ? epochstore_set_file_size : epochstore_extend_file)(file->exporter, size));
 }
 
 static int resize_file(pool_file *file, MPI_Offset size, bool may_shrink) {
@@ -27,7 +25,6 @@ static int resize_file(pool_file *file, MPI_Offset size, bool may_shrink) {
     if (size < 0 || bounds[0] != ~bounds[1]) {
         return report_error(MPI_ERR_ARG, "size %lld is negative or differs between ranks", (long long)size);
     }
-    if (may_shrink) reset_known_sizes(file);
     return reduce_error(file->communicator, file->rank == 0 ? apply_size(file, size, may_shrink) : MPI_SUCCESS);
 }
 

@@ -91,26 +91,24 @@ static int read_unordered_prefix(file_transfer *transfer) {
     return report_error(MPI_ERR_IO, "\"%s\" was truncated during a read", transfer->file->path);
 }
 
-// Raises the known size to `size` if the file is that long. Unlike a size query, this normally involves one group.
-static int probe_size(pool_file *file, int64_t size) {
+// Finds out whether the file is now shorter than `size`. Unlike a size query, this normally involves one group.
+static int probe_size(pool_file *file, int64_t size, bool *is_shorter) {
     epochstore_file_span span = {.offset = size - 1, .length = 1, .count = 1};
     size_t byte_count;
+    RETURN_IF_ERROR(sync_rank(file));
     RETURN_IF_ERROR(convert_error(epochstore_read_file(file->data, &span, 1, &(char){0}, &byte_count)));
-    if (byte_count > 0) file->known_size = size;
+    *is_shorter = byte_count == 0;
     return MPI_SUCCESS;
 }
 
 static int read_bytes(file_transfer *transfer) {
-    pool_file *file = transfer->file;
     int64_t byte_count = transfer->byte_count;
-    int64_t end_offset = find_file_range(transfer->view, transfer->position, byte_count).end;
-    if (end_offset > file->known_size && byte_count > PACKED_BYTES_MAX) RETURN_IF_ERROR(probe_size(file, end_offset));
-    bool may_be_short = end_offset > file->known_size;
-    RETURN_IF_ERROR(transfer_prefix(transfer, byte_count, may_be_short));
-    bool is_short = transfer->transferred_bytes < byte_count;
-    if (may_be_short && !is_short) file->known_size = end_offset;
-    if (is_short && !may_be_short) reset_known_sizes(file);
-    return MPI_SUCCESS;
+    bool may_be_short = true;
+    if (byte_count > PACKED_BYTES_MAX) {
+        int64_t end_offset = find_file_range(transfer->view, transfer->position, byte_count).end;
+        RETURN_IF_ERROR(probe_size(transfer->file, end_offset, &may_be_short));
+    }
+    return transfer_prefix(transfer, byte_count, may_be_short);
 }
 
 int read_view(file_transfer *transfer) {
@@ -127,10 +125,7 @@ int read_view(file_transfer *transfer) {
 }
 
 int write_view(file_transfer *transfer) {
-    int error = transfer_prefix(transfer, transfer->byte_count, false);
-    // This leaves nothing queued, so the program can tell other ranks of the error without aborting the job.
-    if (error) RETURN_IF_ERROR(sync_rank(transfer->file));
-    return error;
+    return transfer_prefix(transfer, transfer->byte_count, false);
 }
 
 int transfer_independently(file_transfer *transfer) {

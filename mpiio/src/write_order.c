@@ -12,10 +12,21 @@ enum { TREE_DEGREE = 16 };
 static LIST_HEAD(, pool_file) handles;
 static atomic_bool has_any_queued_writes;
 // Guards `handles`, and the `queue` and `next_handle` of each.
-static pthread_mutex_t order_mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_mutex_t order_mutex = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
 
 #define FOR_EACH_OTHER_HANDLE(other, file) \
     for (pool_file *other = (file)->next_handle; other != (file); other = other->next_handle)
+
+static void exit_immediately(void) {
+    fflush(stdout);
+    _Exit(EXIT_FAILURE);
+}
+
+static void lock_order_mutex(void) {
+    if (pthread_mutex_lock(&order_mutex) == 0) return;
+    report_error(MPI_ERR_IO, "aborting the job, because a signal handler has interrupted a commit with an MPI call");
+    exit_immediately();
+}
 
 // A forked child cannot commit its parent's writes, and may have inherited `order_mutex` in the locked state.
 static void clear_queued_flag(void) {
@@ -27,7 +38,7 @@ __attribute__((constructor)) static void register_fork_handler(void) {
 }
 
 void track_handle(pool_file *file) {
-    pthread_mutex_lock(&order_mutex);
+    lock_order_mutex();
     pool_file *other;
     LIST_FOREACH(other, &handles, list_entry) {
         int is_same;
@@ -40,7 +51,7 @@ void track_handle(pool_file *file) {
 }
 
 void untrack_handle(pool_file *file) {
-    pthread_mutex_lock(&order_mutex);
+    lock_order_mutex();
     pool_file *previous = file;
     FOR_EACH_OTHER_HANDLE(other, file) {
         // A read-only handle may use its cache again, so this drops what precedes the writes. It sends no request.
@@ -53,22 +64,25 @@ void untrack_handle(pool_file *file) {
 }
 
 void mark_queued_writes(pool_file *file, queue_state kind) {
-    pthread_mutex_lock(&order_mutex);
+    lock_order_mutex();
     file->queue = MAX(file->queue, kind);
     has_any_queued_writes = true;
     pthread_mutex_unlock(&order_mutex);
 }
 
-// Commits the queue of `file` if its state is at least `state_min`. The caller holds `order_mutex`.
+// Commits the queue of `file` if its state is at least `state_min`. The caller holds `order_mutex`. A failed queue keeps
+// its state, so every later commit repeats the failure until mark_failure_reported().
 static int commit_queue(pool_file *file, queue_state state_min) {
     if (file->queue < state_min) return MPI_SUCCESS;
-    file->queue = QUEUE_EMPTY;
-    return convert_error(epochstore_sync_file(file->data));
+    int error = convert_error(epochstore_sync_file(file->data));
+    // The readers of a deleted file fail too.
+    if (error == MPI_SUCCESS || error == MPI_ERR_NO_SUCH_FILE) file->queue = QUEUE_EMPTY;
+    return error;
 }
 
 int commit_other_handles(pool_file *file) {
     int error = MPI_SUCCESS;
-    pthread_mutex_lock(&order_mutex);
+    lock_order_mutex();
     FOR_EACH_OTHER_HANDLE(other, file) {
         if (!error) error = commit_queue(other, QUEUE_COLLECTIVE);
     }
@@ -78,41 +92,32 @@ int commit_other_handles(pool_file *file) {
 
 bool has_writable_handle(pool_file *file) {
     bool is_found = is_writable(file);
-    pthread_mutex_lock(&order_mutex);
+    lock_order_mutex();
     FOR_EACH_OTHER_HANDLE(other, file) is_found |= is_writable(other);
     pthread_mutex_unlock(&order_mutex);
     return is_found;
 }
 
-void reset_known_sizes(pool_file *file) {
-    pthread_mutex_lock(&order_mutex);
-    file->known_size = 0;
-    FOR_EACH_OTHER_HANDLE(other, file) other->known_size = 0;
-    pthread_mutex_unlock(&order_mutex);
-}
-
 int sync_rank(pool_file *file) {
     RETURN_IF_ERROR(commit_other_handles(file));
-    int error = convert_error(epochstore_sync_file(file->data));
-    if (!error) return MPI_SUCCESS;
-    pthread_mutex_lock(&order_mutex);
-    file->queue = QUEUE_EMPTY;
-    pthread_mutex_unlock(&order_mutex);
-    return error;
+    return convert_error(epochstore_sync_file(file->data));
 }
 
-static void exit_immediately(void) {
-    fflush(stdout);
-    _Exit(EXIT_FAILURE);
+void mark_failure_reported(pool_file *file) {
+    lock_order_mutex();
+    // A call can also fail while the queued writes are intact. The program gets an error in either case.
+    if (file->queue != QUEUE_EMPTY) epochstore_sync_file(file->data);
+    file->queue = QUEUE_EMPTY;
+    pthread_mutex_unlock(&order_mutex);
 }
 
 // The caller holds `order_mutex`, so no other thread can send a message between a failure and the abort.
-static void commit_or_abort(queue_state state_min) {
+static void commit_or_abort(const pool_file *excluded_file) {
     pool_file *file;
     LIST_FOREACH(file, &handles, list_entry) {
-        int error = commit_queue(file, state_min);
-        // The readers of a deleted file fail too.
-        if (error == MPI_SUCCESS || error == MPI_ERR_NO_SUCH_FILE) continue;
+        if (file == excluded_file) continue;
+        int error = commit_queue(file, QUEUE_COLLECTIVE);
+        if (file->queue == QUEUE_EMPTY) continue;
         report_error(error, "aborting the job, because a queued write to \"%s\" failed", file->path);
         // MPI_Abort may call exit(), and the program's exit handlers would wait for `order_mutex`.
         atexit(exit_immediately);
@@ -123,8 +128,9 @@ static void commit_or_abort(queue_state state_min) {
 
 void commit_queued_writes(void) {
     if (!has_any_queued_writes) return;
-    pthread_mutex_lock(&order_mutex);
-    commit_or_abort(QUEUE_COLLECTIVE);
+    ENTER_CALL();
+    lock_order_mutex();
+    commit_or_abort(NULL);
     // Cleared last, so that another thread cannot send a message during the commits.
     has_any_queued_writes = false;
     pthread_mutex_unlock(&order_mutex);
@@ -132,7 +138,16 @@ void commit_queued_writes(void) {
 
 int sync_all_ranks(pool_file *file) {
     file->collective_range = file->rank_range = EMPTY_RANGE;
-    return reduce_error(file->communicator, sync_rank(file));
+    int error = sync_rank(file);
+    lock_order_mutex();
+    pool_file *other;
+    LIST_FOREACH(other, &handles, list_entry) {
+        if (other == file && error) continue;
+        int other_error = commit_queue(other, QUEUE_COLLECTIVE);
+        if (!error && other->queue != QUEUE_EMPTY) error = other_error;
+    }
+    pthread_mutex_unlock(&order_mutex);
+    return reduce_error(file->communicator, error);
 }
 
 static byte_range merge_ranges(byte_range left, byte_range right) {
@@ -189,9 +204,9 @@ static void reduce_summary(const pool_file *file, write_summary *summary, int64_
 // That is certain if the calls advance through the file, or if each rank stays within its own segment.
 int order_collective_write(pool_file *file, byte_range range) {
     int error = commit_other_handles(file);
-    pthread_mutex_lock(&order_mutex);
+    lock_order_mutex();
     if (!error) error = commit_queue(file, QUEUE_INDEPENDENT);
-    commit_or_abort(QUEUE_INDEPENDENT);
+    commit_or_abort(file);
     pthread_mutex_unlock(&order_mutex);
 
     write_summary summary = {error, range, merge_ranges(file->rank_range, range), true};

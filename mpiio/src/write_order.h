@@ -16,14 +16,13 @@ int commit_other_handles(pool_file *file);
 // Returns whether this process has a writable handle of the file, in which case its peers may write at any time.
 bool has_writable_handle(pool_file *file);
 
-// Records a truncation in every handle of the file.
-void reset_known_sizes(pool_file *file);
-
-// Commits this process's writes to the file, and drops the handle's cache. The caller must return an error to the
-// program, because that error no longer aborts the job.
+// Commits this process's writes to the file, and drops the handle's cache.
 int sync_rank(pool_file *file);
 
-// Collective. Afterwards every rank reads what any rank wrote before.
+// Records that a write, sync or close of `file` returns an error, so that its failed writes no longer abort the job.
+void mark_failure_reported(pool_file *file);
+
+// Collective. Afterwards every rank reads what any rank wrote before, to any file. Otherwise it fails on every rank.
 int sync_all_ranks(pool_file *file);
 
 // Collective. Commits the earlier writes of all ranks that a collective write of this rank's `range` must follow.

@@ -109,6 +109,30 @@ static void test_file_calls(MPI_File file) {
     CHECK_EQUAL(read_value(file, 0), 1);
 }
 
+// Rank 1 starts two writes before rank 0 starts any. They stay incomplete until then, and every wait call ends them.
+static void test_nonblocking_collective_writes(MPI_File file) {
+    for (case_index = 0; case_index < 4; case_index++) {
+        MPI_Request requests[2];
+        MPI_Status status;
+        int is_complete = false, index, complete_count;
+        if (rank == 0) MPI_Barrier(MPI_COMM_WORLD);
+        for (index = 0; index < 2; index++) {
+            CHECK_OK(MPI_File_iwrite_at_all(file, 2 * rank + index, "x", 1, MPI_CHAR, &requests[index]));
+        }
+        if (rank == 1) {
+            CHECK_OK(MPI_Test(&requests[0], &is_complete, &status));
+            CHECK(!is_complete);
+            MPI_Barrier(MPI_COMM_WORLD);
+        }
+        if (case_index == 0) CHECK_OK(MPI_Waitall(1, requests, &status));
+        if (case_index == 1) CHECK_OK(MPI_Waitany(1, requests, &index, &status));
+        if (case_index == 2) CHECK_OK(MPI_Waitsome(1, requests, &complete_count, &index, &status));
+        while (case_index == 3 && !is_complete) CHECK_OK(MPI_Testall(1, requests, &is_complete, &status));
+        CHECK_EQUAL(get_count(&status, MPI_CHAR), 1);
+        CHECK_OK(MPI_Wait(&requests[1], &status));
+    }
+}
+
 // Each rank advances through its own segment, and then overwrites the next rank's.
 static void test_collective_segments(MPI_File file) {
     enum { SEGMENT_LENGTH = 4 };
@@ -171,6 +195,7 @@ int main(int argument_count, char **arguments) {
     test_communicators(file);
     test_windows(file);
     test_file_calls(file);
+    test_nonblocking_collective_writes(file);
     test_collective_segments(file);
     CHECK_OK(MPI_File_close(&file));
     if (rank == 0) test_handles_of_one_rank(arguments[1]);
