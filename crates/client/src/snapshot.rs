@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CheckpointId, Epoch, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, RunMarker, Snapshot,
-    draw_random_id,
+    CheckpointChange, CheckpointId, Epoch, GroupRequest, LeaseKey, PoolReply, PoolRequest, RequestToken, RunMarker,
+    Snapshot, draw_random_id,
 };
 use futures::future::try_join;
 
@@ -56,6 +56,12 @@ impl Container {
         let (token, container, epoch) = (draw_random_id()?, self.get_id(), source.epoch);
         self.request_snapshot(PoolRequest::RecordRunMarker { token, container, marker, id, epoch, lifetime: None })
             .await
+    }
+
+    /// Pins, unpins or deletes the complete checkpoint `id`, atomically with the check of its pin and readers.
+    pub async fn change_checkpoint(&self, id: CheckpointId, change: CheckpointChange) -> Result<()> {
+        let (token, container) = (draw_random_id()?, self.get_id());
+        self.get_pool().update_service(PoolRequest::ChangeCheckpoint { token, container, id, change }).await
     }
 
     /// Keeps `epoch` readable for `lifetime`, under a new lease or the one that `key` already holds. A read-only

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use epochstore_client::run_settings::{KEEP_COUNT_AKEY, SETTINGS_DKEY};
 use epochstore_client::{Error, ReadPosition, Result, Snapshot};
-use epochstore_protocol::{RunMarker, SnapshotKind};
+use epochstore_protocol::{CheckpointChange, RunMarker, SnapshotKind};
 
 use crate::incremental::discard_arrays;
 use crate::incremental::history::list_owned_arrays;
@@ -42,10 +42,9 @@ impl Run {
     /// Exempts a checkpoint from retention, or ends the exemption.
     pub async fn set_pinned(&self, selector: CheckpointSelector, is_pinned: bool) -> Result<()> {
         self.check_background_commits()?;
-        let (attempt, snapshot) = self.find_checkpoint(selector).await?;
-        let marker = if is_pinned { RunMarker::Pin } else { RunMarker::Checkpoint };
-        self.get_container().record_checkpoint(&snapshot, marker, attempt.into()).await?;
-        if is_pinned { Ok(()) } else { self.remove_marker(RunMarker::Pin, attempt).await }
+        let (attempt, _) = self.find_checkpoint(selector).await?;
+        let change = if is_pinned { CheckpointChange::Pin } else { CheckpointChange::Unpin };
+        self.get_container().change_checkpoint(attempt.into(), change).await
     }
 
     /// Deletes a checkpoint that is not pinned. Its open readers keep working. An id may also select an incomplete
@@ -63,31 +62,37 @@ impl Run {
             }
             (result, _) => result?,
         };
-        if is_pin(&snapshot) {
-            return Err(Error::InvalidArgument(format!(
-                "the checkpoint at step {} is pinned; unpin it first",
-                attempt.step
-            )));
+        if !is_pin(&snapshot) {
+            // The latest state shares the incremental arrays of the last checkpoint. They go first, so that an interrupted
+            // deletion can be repeated; an attempt that needs them restores them from the snapshot.
+            match list_owned_arrays(&CheckpointReader::new(self.get_container(), attempt, snapshot)).await {
+                Err(Error::EpochReclaimed { .. }) => {}
+                names => discard_arrays(self.get_container(), attempt, &names?).await?,
+            }
+            remove_deferred_index(self.get_container(), attempt).await?;
         }
-        // The latest state shares the incremental arrays of the last checkpoint. They go first, so that an interrupted
-        // deletion can be repeated; an attempt that needs them restores them from the snapshot.
-        match list_owned_arrays(&CheckpointReader::new(self.get_container(), attempt, snapshot)).await {
-            Err(Error::EpochReclaimed { .. }) => {}
-            names => discard_arrays(self.get_container(), attempt, &names?).await?,
-        }
-        remove_deferred_index(self.get_container(), attempt).await?;
-        self.remove_marker(RunMarker::Checkpoint, attempt).await
+        self.remove_checkpoint(attempt, CheckpointChange::Delete).await
     }
 
     /// Deletes the superseded checkpoints that are not among `exempt_checkpoints`.
     pub(crate) async fn apply_retention(&self, exempt_checkpoints: &[AttemptId]) -> Result<()> {
         let Some(keep_count) = self.load_keep_count().await? else { return Ok(()) };
-        for attempt in list_superseded(&self.get_container().list_snapshots().await?, keep_count) {
-            if !exempt_checkpoints.contains(&attempt) {
-                self.remove_marker(RunMarker::Checkpoint, attempt).await?;
+        let superseded = list_superseded(&self.get_container().list_snapshots().await?, keep_count);
+        for attempt in superseded.into_iter().filter(|attempt| !exempt_checkpoints.contains(attempt)) {
+            // A call that has changed the setting applies the new one.
+            if self.load_keep_count().await? != Some(keep_count) {
+                break;
             }
+            self.remove_checkpoint(attempt, CheckpointChange::DeleteIfUnused).await?;
         }
         Ok(())
+    }
+
+    async fn remove_checkpoint(&self, attempt: AttemptId, deletion: CheckpointChange) -> Result<()> {
+        match self.get_container().change_checkpoint(attempt.into(), deletion).await {
+            Err(Error::NotFound(_)) => Ok(()),
+            result => result,
+        }
     }
 
     pub(crate) async fn remove_marker(&self, marker: RunMarker, attempt: AttemptId) -> Result<()> {

@@ -273,6 +273,30 @@ pub enum PoolRequest {
     GetLogPositions(Vec<GroupId>),
     /// Makes the receiving server fetch the current catalog, and store it durably. Answered by `Done`.
     StoreCatalog,
+    /// Changes a complete checkpoint, depending on its pin and its readers. Answered by `Done`.
+    ChangeCheckpoint {
+        /// The retry token.
+        token: RequestToken,
+        /// The container.
+        container: ContainerId,
+        /// The checkpoint.
+        id: CheckpointId,
+        /// What to do with it.
+        change: CheckpointChange,
+    },
+}
+
+/// A change that one log entry both checks and applies. Each fails with `NotFound` if the checkpoint has been deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckpointChange {
+    /// Adds its pin.
+    Pin,
+    /// Removes its pin, if it has one.
+    Unpin,
+    /// Deletes it, or fails with `InvalidArgument` if it is pinned.
+    Delete,
+    /// Deletes it, unless it is pinned or has a reader.
+    DeleteIfUnused,
 }
 
 /// Orders events in different groups without a clock. A ticket is above all that were received before it was requested.

@@ -148,6 +148,9 @@ fn classify_pool_request(request: &PoolRequest) -> (&'static str, Right) {
         }
         // Without the pool service, no server can tell whether an administrator credential is revoked.
         PoolRequest::Recover { .. } => ("recovering the pool service", Right::Serve),
+        PoolRequest::ChangeCheckpoint { container, .. } => {
+            ("pinning or deleting a checkpoint", Right::Write(container))
+        }
         PoolRequest::SetQuota { .. } => ("setting a quota", Right::Administer),
         PoolRequest::ReportUsage(_) => ("reporting the usage of a quota", Right::Serve),
         PoolRequest::ReportLogPositions(_) => ("reporting log positions", Right::Serve),

@@ -37,6 +37,13 @@ impl PoolState {
                 };
                 (action, get_name(container), Some(name.clone()))
             }
+            &PoolRequest::ChangeCheckpoint { container, id, change, .. }
+                if self.tokens.get_result(TokenKey::from_request(Some(caller), request)?).is_none() =>
+            {
+                let marker = self.plan_checkpoint_change(container, id, change).ok()?.1?;
+                let action = if marker == RunMarker::Pin { "unpin_checkpoint" } else { "delete_checkpoint" };
+                (action, get_name(&container), Some(marker.format_name(id)))
+            }
             PoolRequest::RegisterCredential { claims, .. } if !self.credentials.contains_key(&claims.id) => {
                 let (action, container) = match &claims.role {
                     Role::ReadOnly(container) => ("create_read_only_credential", get_name(container)),

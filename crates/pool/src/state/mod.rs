@@ -305,6 +305,9 @@ impl PoolState {
             &PoolRequest::PromoteCandidate { container, id, epoch, .. } => {
                 return self.promote_candidate(sender, container, id, epoch).map(PoolReply::Snapshot);
             }
+            &PoolRequest::ChangeCheckpoint { container, id, change, .. } => {
+                self.change_checkpoint(sender, container, id, change)?
+            }
             &PoolRequest::HoldLease { container, key, epoch, lifetime } => {
                 return self
                     .hold_lease(sender, container, key, epoch, compute_expiry(lifetime))

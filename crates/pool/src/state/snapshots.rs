@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochstore_protocol::{
-    CheckpointId, ContainerId, Epoch, Error, LeaseKey, Result, RunMarker, Snapshot, SnapshotKind,
+    CheckpointChange, CheckpointId, ContainerId, Epoch, Error, LeaseKey, Result, RunMarker, Snapshot, SnapshotKind,
 };
 
 use super::PoolState;
@@ -94,6 +94,53 @@ impl PoolState {
         let checkpoint = self.record_run_marker(caller, container, Snapshot { name, epoch, expiry_time: None })?;
         self.delete_snapshot(None, container, &candidate_name, false)?;
         Ok(checkpoint)
+    }
+
+    pub(super) fn change_checkpoint(
+        &mut self,
+        caller: Caller,
+        container: ContainerId,
+        id: CheckpointId,
+        change: CheckpointChange,
+    ) -> Result<()> {
+        let (added, removed) = self.plan_checkpoint_change(container, id, change)?;
+        if let Some(snapshot) = added {
+            self.record_run_marker(caller, container, snapshot)?;
+        }
+        removed.map_or(Ok(()), |marker| self.delete_snapshot(None, container, &marker.format_name(id), false))
+    }
+
+    /// Returns the marker that `change` adds, and the one that it removes.
+    pub(super) fn plan_checkpoint_change(
+        &self,
+        container: ContainerId,
+        id: CheckpointId,
+        change: CheckpointChange,
+    ) -> Result<(Option<Snapshot>, Option<RunMarker>)> {
+        let [pin, checkpoint] = [RunMarker::Pin, RunMarker::Checkpoint].map(|marker| {
+            let found = self.containers.get_snapshot(container, &marker.format_name(id)).ok();
+            found.filter(|snapshot| snapshot.get_kind() != SnapshotKind::User)
+        });
+        let Some(&Snapshot { epoch, .. }) = pin.or(checkpoint) else {
+            return Err(Error::NotFound(format!(
+                "the checkpoint with step={} and id={} has been deleted",
+                id.step, id.serial
+            )));
+        };
+        let build_marker =
+            |marker: RunMarker| Some(Snapshot { name: marker.format_name(id), epoch, expiry_time: None });
+        let mut snapshots = self.get_versioned_catalog().get_record(container)?.snapshots.iter();
+        let has_reader = snapshots.any(|other| other.epoch == epoch && other.get_kind() == SnapshotKind::Lease);
+        match change {
+            CheckpointChange::Pin => Ok((build_marker(RunMarker::Pin), None)),
+            // Up to disk format 4, a deletion could leave only the pin.
+            CheckpointChange::Unpin => Ok((build_marker(RunMarker::Checkpoint), pin.and(Some(RunMarker::Pin)))),
+            CheckpointChange::Delete if pin.is_some() => {
+                Err(Error::InvalidArgument(format!("the checkpoint at step {} is pinned; unpin it first", id.step)))
+            }
+            CheckpointChange::DeleteIfUnused if pin.is_some() || has_reader => Ok((None, None)),
+            CheckpointChange::Delete | CheckpointChange::DeleteIfUnused => Ok((None, Some(RunMarker::Checkpoint))),
+        }
     }
 
     pub(super) fn hold_lease(

@@ -34,7 +34,8 @@ impl TokenKey {
             PoolRequest::RecordSnapshot { container, token, .. }
             | PoolRequest::CreateCandidate { container, token, .. }
             | PoolRequest::PromoteCandidate { container, token, .. } => (container, token, false),
-            PoolRequest::DeleteSnapshot { container, token, .. } => (container, token, true),
+            PoolRequest::DeleteSnapshot { container, token, .. }
+            | PoolRequest::ChangeCheckpoint { container, token, .. } => (container, token, true),
             _ => return None,
         };
         Some(match caller {

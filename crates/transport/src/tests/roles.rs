@@ -47,6 +47,15 @@ fn list_requests() -> Vec<(Level, Request)> {
         (ReadWrite, mark(RunMarker::Candidate, Some(short))),
         (ReadWrite, mark(RunMarker::Checkpoint, None)),
         (ReadWrite, PoolRequest::CreateCandidate { token, container, id, minimum_epoch: epoch }),
+        (
+            ReadWrite,
+            PoolRequest::ChangeCheckpoint {
+                token,
+                container,
+                id,
+                change: epochstore_protocol::CheckpointChange::Delete,
+            },
+        ),
         (ReadWrite, PoolRequest::PromoteCandidate { token, container, id, epoch }),
         (Administrator, PoolRequest::Format { servers: vec![], group_count: 1 }),
         (Administrator, PoolRequest::Extend(vec![])),

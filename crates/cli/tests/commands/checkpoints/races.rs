@@ -78,3 +78,46 @@ async fn partial_attempt_is_compared_with_a_concurrent_commit_that_ends_first() 
         assert_eq!(run.get_container().list_snapshots().await.unwrap().pop(), complete.unwrap().snapshot);
     }
 }
+
+#[tokio::test]
+async fn exactly_one_of_a_pin_and_a_deletion_succeeds() {
+    let cluster = start_cluster(5);
+    let (run, operator) = (start_job(&cluster).await, start_job(&cluster).await);
+    for is_pin_paused in [false, true] {
+        for poll_count in 1.. {
+            let id = run.begin_checkpoint(1, Latest).await.unwrap().commit().await.unwrap().id;
+            let (pin, deletion) = (run.set_pinned(Id(id), true), operator.delete_checkpoint(Id(id)));
+            let results = match is_pin_paused {
+                true => interleave_calls(pin, poll_count, deletion).await,
+                false => interleave_calls(deletion, poll_count, pin).await.map(|(deletion, pin)| (pin, deletion)),
+            };
+            let Some((pin, deletion)) = results else { break };
+            let is_listed = run.list_checkpoints().await.unwrap().iter().any(|info| info.id == id);
+            assert_eq!((pin.is_ok(), deletion.is_ok()), (is_listed, !is_listed), "poll_count={poll_count}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn retention_keeps_a_checkpoint_that_is_opened_after_its_listing() {
+    let cluster = start_cluster(5);
+    let (run, analyst) = (start_job(&cluster).await, start_job(&cluster).await);
+    for poll_count in 1.. {
+        run.set_retention(None).await.unwrap();
+        let id = run.begin_checkpoint(1, Latest).await.unwrap().commit().await.unwrap().id;
+        commit_element(&run, 1, 0, false).await;
+        let open_if_listed = async {
+            let reader = analyst.open_checkpoint(Id(id)).await.ok()?;
+            analyst.list_checkpoints().await.unwrap().iter().any(|info| info.id == id).then_some(reader)
+        };
+        let Some((result, reader)) =
+            interleave_calls(run.set_retention(NonZeroU32::new(1)), poll_count, open_if_listed).await
+        else {
+            break;
+        };
+        result.unwrap();
+        if reader.is_some() {
+            analyst.set_pinned(Id(id), true).await.unwrap();
+        }
+    }
+}
