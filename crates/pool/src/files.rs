@@ -18,6 +18,8 @@ use crate::directory::iter_file_paths;
 
 /// The last disk format version that changed these files. The superblock has the version of the whole directory.
 const FILE_FORMAT_VERSION: u16 = 1;
+/// The version of a file that starts with a watermark, which the records of version 1 follow.
+const WATERMARK_FORMAT_VERSION: u16 = 5;
 pub(crate) const PROBE_FILE_NAME: &str = "failure-probe";
 
 pub(crate) fn append_record(buffer: &mut Vec<u8>, value: &impl Serialize) {
@@ -35,21 +37,35 @@ pub(crate) fn encode_file(value: &impl Serialize) -> Vec<u8> {
     buffer
 }
 
+/// Returns the prefix of a file whose next `durable_bytes` are known to be durable. Its length is constant.
+pub(crate) fn encode_watermark(durable_bytes: u64) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    append_record(&mut buffer, &WATERMARK_FORMAT_VERSION);
+    append_record(&mut buffer, &durable_bytes.to_le_bytes());
+    buffer
+}
+
+/// Returns a file's watermark and the bytes that follow it.
+fn split_watermark(mut bytes: &[u8]) -> Option<(u64, &[u8])> {
+    take_record(&mut bytes).filter(|version: &u16| *version == WATERMARK_FORMAT_VERSION)?;
+    Some((take_record(&mut bytes).map_or(u64::MAX, u64::from_le_bytes), bytes))
+}
+
 fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    *bytes = rest;
-    (compute_crc32c(record) == u32::from_le_bytes(*checksum)).then(|| decode(record).ok())?
+    (compute_crc32c(record) == u32::from_le_bytes(*checksum)).then(|| decode(record).ok())?.inspect(|_| *bytes = rest)
 }
 
-/// Returns the records that precede any damage, and none if the file does not exist.
+/// Returns the records that precede any damage, and none if the file does not exist or is damaged below its watermark.
 pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let contents = match retry_on_resource_exhaustion(|| fs::read(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(|error| convert_io_error(path, error))?,
     };
-    let mut bytes = contents.as_slice();
+    let (durable_bytes, body) = split_watermark(&contents).unwrap_or((0, &contents));
+    let mut bytes = body;
     let records: Vec<T> = match take_record::<u16>(&mut bytes) {
         Some(FILE_FORMAT_VERSION) => std::iter::from_fn(|| take_record(&mut bytes)).collect(),
         Some(version) => {
@@ -60,6 +76,11 @@ pub(crate) fn read_records<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
         }
         None => Vec::new(),
     };
+    let valid_bytes = (body.len() - bytes.len()) as u64;
+    if valid_bytes < durable_bytes {
+        tracing::error!(path = %path.display(), valid_bytes, "ignoring a file that has lost acknowledged records");
+        return Ok(Vec::new());
+    }
     if records.is_empty() || bytes.iter().any(|&byte| byte != 0) {
         tracing::warn!(path = %path.display(), valid_record_count = records.len(), "ignoring the damaged end of a file");
     }
@@ -106,7 +127,8 @@ pub(crate) fn get_spare_path(path: &Path) -> PathBuf {
 /// no new blocks, and works on a file system that another process has filled.
 pub(crate) fn replace_file(path: &Path, contents: &[u8], extra_bytes: u64) -> io::Result<File> {
     let spare_path = get_spare_path(path);
-    let open_spare = || File::options().write(true).create(true).truncate(false).mode(0o600).open(&spare_path);
+    let open_spare =
+        || File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&spare_path);
     let file = retry_on_resource_exhaustion(open_spare)?;
     let mut padded = contents.to_vec();
     padded.resize(contents.len().max(file.metadata()?.len() as usize), 0);

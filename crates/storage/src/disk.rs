@@ -228,10 +228,12 @@ impl Disk {
         }
     }
 
-    /// Returns whether the name of `file` now belongs to another file.
+    /// Returns whether the name of `file` now belongs to another file, or to none.
     pub fn is_replaced(&self, file: &DiskFile) -> bool {
-        let named = rustix::fs::statat(&self.directory, file.id.get_name(), AtFlags::empty());
-        matches!((named, rustix::fs::fstat(&file.file)), (Ok(named), Ok(open)) if named.st_ino != open.st_ino)
+        match rustix::fs::statat(&self.directory, file.id.get_name(), AtFlags::empty()) {
+            Ok(named) => rustix::fs::fstat(&file.file).is_ok_and(|open| named.st_ino != open.st_ino),
+            Err(error) => error == Errno::NOENT,
+        }
     }
 
     /// Deletes a file if it exists. The deletion is not durable.

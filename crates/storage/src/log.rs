@@ -115,6 +115,7 @@ impl Log {
         let header_bytes = SegmentHeader::get_padded_bytes(entries.len()) as u32;
         let bytes_min = (header_bytes * HEADER_SIZE_DIVISOR).next_power_of_two().max(SEGMENT_BYTES_MIN);
         let Some((pin, segment_bytes, file)) = self.allocate_segment(bytes_min)? else { return Ok(false) };
+        self.restore_head_file()?;
         if let Some(head) = self.head.take() {
             write_summary(&self.shared.disk, &head.file, head.segment_bytes, head.salt, &head.summary)?;
             // The end that was too small for the next record is not dead space: compaction would leave as much.
@@ -200,6 +201,30 @@ impl Log {
         Ok(file)
     }
 
+    /// Copies the head back to its name if another process has replaced or removed that. The open file may be the only
+    /// one with the last batches, and both reads and recovery go by name.
+    fn restore_head_file(&mut self) -> Result<()> {
+        let disk = &self.shared.disk;
+        let Some(head) = self.head.as_mut().filter(|head| disk.is_replaced(&head.file)) else { return Ok(()) };
+        let id = head.file.id;
+        tracing::warn!(path = %disk.path.join(id.get_name()).display(), "restoring a head segment that was replaced");
+        self.has_spare = false;
+        let copy = disk.open_for_writing(FileId::Spare, head.segment_bytes.into())?;
+        let mut buffer = IoBuffer::new(SEGMENT_BYTES_MIN as usize);
+        // The header is last, so that an interrupted copy is no segment.
+        for offset in (0..head.position.offset).step_by(buffer.len()).rev() {
+            let read_bytes = disk.read_blocks(&head.file, offset.into(), &mut buffer)?;
+            buffer[read_bytes..].fill(0);
+            disk.write_slices(&copy, offset.into(), &mut [IoSlice::new(&buffer)])?;
+        }
+        disk.sync_file(&copy)?;
+        if !disk.rename_file(FileId::Spare, id)? {
+            return Err(Error::Io(format!("cannot restore {}", disk.path.join(id.get_name()).display())));
+        }
+        head.file = DiskFile { id, ..copy };
+        Ok(())
+    }
+
     /// Makes a batch durable, with one write and one `fdatasync`. It was laid out for the head's position.
     pub fn append_batch(&mut self, directory: &BatchDirectory, slices: Vec<IoSlice<'_>>) -> Result<()> {
         let head = self.head.as_mut().expect("a batch is laid out for a head");
@@ -212,6 +237,7 @@ impl Log {
         self.shared.disk.sync_file(&head.file)?;
         head.position.offset = directory.span.get_end();
         head.summary.extend(directory.entries.iter().filter_map(Entry::get_data));
+        self.restore_head_file()?;
         if let Some((slot, filled_bytes)) = self.former_head.take() {
             self.shared.inventory.lock().segments.seal_segment(slot, filled_bytes);
         }
@@ -244,6 +270,12 @@ impl Log {
             Some(head) => self.superblock.advance_watermark(&self.shared.disk, head.position),
             None => Ok(()),
         }
+    }
+
+    /// Like [`Self::advance_watermark`], but durably. Recovery then takes no batch so far for a torn write.
+    pub fn sync_watermark(&mut self) -> Result<()> {
+        self.advance_watermark()?;
+        self.superblock.sync_watermark(&self.shared.disk)
     }
 
     /// Erases one free segment, so that a restart does not bring its fragments back. Returns when to call this again.

@@ -71,6 +71,7 @@ pub struct SuperblockFile {
     pub superblock: Superblock,
     file: DiskFile,
     next_copy_index: usize,
+    durable_watermark: LogPosition,
 }
 
 impl SuperblockFile {
@@ -80,7 +81,7 @@ impl SuperblockFile {
     /// release refuses the directory before there is a record that it would take for corrupt.
     pub fn create(disk: &Disk, superblock: Superblock) -> Result<Self> {
         let file = disk.open_for_writing(FileId::Superblock, (COPY_COUNT * BLOCK_BYTES) as u64)?;
-        let mut created = Self { superblock, file, next_copy_index: 0 };
+        let mut created = Self { durable_watermark: superblock.watermark, superblock, file, next_copy_index: 0 };
         for _ in 0..COPY_COUNT {
             created.write_copy(disk)?;
             disk.sync_file(&created.file)?;
@@ -101,14 +102,24 @@ impl SuperblockFile {
         Ok(())
     }
 
-    /// Records that the log is durable up to `watermark`. No `fdatasync` is needed: a lost update leaves a lower bound,
-    /// and a copy fits in one sector.
+    /// Records that the log is durable up to `watermark`. An update that a crash loses leaves a lower bound, and
+    /// a copy fits in one sector.
     pub fn advance_watermark(&mut self, disk: &Disk, watermark: LogPosition) -> Result<()> {
         if watermark <= self.superblock.watermark {
             return Ok(());
         }
         self.superblock.watermark = watermark;
         self.write_copy(disk)
+    }
+
+    /// Makes the watermark durable under the superblock's name.
+    pub fn sync_watermark(&mut self, disk: &Disk) -> Result<()> {
+        if self.durable_watermark == self.superblock.watermark {
+            return Ok(());
+        }
+        disk.sync_file(&self.file)?;
+        self.durable_watermark = self.superblock.watermark;
+        if disk.is_replaced(&self.file) { self.rewrite_file(disk) } else { Ok(()) }
     }
 
     fn write_copy(&mut self, disk: &Disk) -> Result<()> {

@@ -187,10 +187,14 @@ impl Writer {
             self.write_batch(&mut batch)?;
             self.shared.record_commit_speed(start_time.elapsed());
         }
-        batch.replica_callbacks.into_iter().for_each(|callback| callback());
         batch.staged_counts.into_iter().for_each(|count| self.complete_fragments(count, &Ok(())));
         self.shared.space_changed.notify_waiters();
-        if is_first_batch {
+        if !batch.replica_callbacks.is_empty() {
+            // Leaders find a lost fragment, but nothing else reveals a shortened replica. This needs its own `fdatasync`:
+            // with a shared one, a power loss could leave the watermark ahead of a torn batch.
+            self.log.sync_watermark()?;
+            batch.replica_callbacks.into_iter().for_each(|callback| callback());
+        } else if is_first_batch {
             // From now on, recovery notices if the new head is lost.
             self.log.advance_watermark()?;
         }

@@ -3,11 +3,13 @@
 //! All appends that are queued together share one `fdatasync`. The file is extended with zeros ahead of its end, so
 //! that most of those calls have no file system metadata to commit. Any error is final, unless the file moves to another
 //! device.
+//!
+//! A second `fdatasync` covers the watermark at the start of the file, which tells damage from a torn append.
 
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -15,7 +17,7 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 
 use crate::directory::NodeDirectory;
-use crate::files::{preallocate_file, remove_file, replace_file};
+use crate::files::{encode_watermark, preallocate_file, remove_file, replace_file};
 
 pub(crate) const LOG_FILE_NAME: &str = "raft-log";
 const PREALLOCATION_BYTES: u64 = 256 << 10;
@@ -88,6 +90,33 @@ struct OpenFile {
     allocated_bytes: u64,
 }
 
+impl OpenFile {
+    fn create(path: &Path, contents: &[u8]) -> io::Result<Self> {
+        let contents = [&encode_watermark(contents.len() as u64), contents].concat();
+        let file = replace_file(path, &contents, PREALLOCATION_BYTES)?;
+        Ok(Self { end_offset: contents.len() as u64, allocated_bytes: file.metadata()?.len(), file })
+    }
+
+    /// Appends `bytes` durably to the file at `path`, also if another process has replaced that with a copy.
+    fn append_bytes(&mut self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, self.end_offset)?;
+        self.end_offset += bytes.len() as u64;
+        if self.end_offset > self.allocated_bytes {
+            self.allocated_bytes = preallocate_file(&self.file, self.end_offset + PREALLOCATION_BYTES)?;
+        }
+        self.file.sync_data()?;
+        let start_offset = encode_watermark(0).len() as u64;
+        self.file.write_all_at(&encode_watermark(self.end_offset - start_offset), 0)?;
+        self.file.sync_data()?;
+        if path.metadata().ok().map(|named| named.ino()) != Some(self.file.metadata()?.ino()) {
+            let mut contents = vec![0; (self.end_offset - start_offset) as usize];
+            self.file.read_exact_at(&mut contents, start_offset)?;
+            *self = Self::create(path, &contents)?;
+        }
+        Ok(())
+    }
+}
+
 fn run_writer(
     directory: &NodeDirectory,
     directory_path: &Path,
@@ -123,9 +152,7 @@ fn write_batch(path: &Path, file: &mut Option<OpenFile>, writes: Vec<Write>) -> 
             Write::Append(bytes) => appended.extend(bytes),
             Write::Replace(contents) => {
                 appended.clear();
-                let replaced = replace_file(path, &contents, PREALLOCATION_BYTES)?;
-                let allocated_bytes = replaced.metadata()?.len();
-                *file = Some(OpenFile { file: replaced, end_offset: contents.len() as u64, allocated_bytes });
+                *file = Some(OpenFile::create(path, &contents)?);
             }
             Write::Remove => return remove_file(path),
         }
@@ -134,10 +161,47 @@ fn write_batch(path: &Path, file: &mut Option<OpenFile>, writes: Vec<Write>) -> 
         return Ok(());
     }
     let file = file.as_mut().ok_or_else(|| io::Error::other("an append precedes the creation of the file"))?;
-    file.file.write_all_at(&appended, file.end_offset)?;
-    file.end_offset += appended.len() as u64;
-    if file.end_offset > file.allocated_bytes {
-        file.allocated_bytes = preallocate_file(&file.file, file.end_offset + PREALLOCATION_BYTES)?;
+    file.append_bytes(path, &appended)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::files::{append_record, encode_file, read_records};
+
+    fn encode_record(value: u8) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        append_record(&mut bytes, &value);
+        bytes
     }
-    file.file.sync_data()
+
+    #[test]
+    fn damage_to_an_acknowledged_record_yields_no_prefix_but_a_torn_append_does() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut file) = (directory.path().join(LOG_FILE_NAME), None);
+        write_batch(&path, &mut file, vec![Write::Replace(encode_file(&1u8)), Write::Append(encode_record(2))])
+            .unwrap();
+        let contents = fs::read(&path).unwrap();
+        let last_offset = contents.iter().rposition(|&byte| byte != 0).unwrap();
+        for offset in 0..last_offset + 8 {
+            let mut damaged = contents.clone();
+            damaged[offset] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            let expected: &[u8] = if offset <= last_offset { &[] } else { &[1, 2] };
+            assert_eq!(read_records::<u8>(&path).unwrap(), expected, "offset={offset}");
+        }
+    }
+
+    #[test]
+    fn appends_survive_the_replacement_of_the_file_by_a_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, copy_path, mut file) = (directory.path().join(LOG_FILE_NAME), directory.path().join("copy"), None);
+        write_batch(&path, &mut file, vec![Write::Replace(encode_file(&1u8))]).unwrap();
+        fs::copy(&path, &copy_path).unwrap();
+        fs::rename(copy_path, &path).unwrap();
+        (2..4).for_each(|value| write_batch(&path, &mut file, vec![Write::Append(encode_record(value))]).unwrap());
+        assert_eq!(read_records::<u8>(&path).unwrap(), [1, 2, 3]);
+    }
 }

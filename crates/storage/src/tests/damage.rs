@@ -3,9 +3,10 @@
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::mpsc;
 
 use bytes::Bytes;
-use epochstore_protocol::{Error, RecoveredReplica};
+use epochstore_protocol::{Error, RecoveredReplica, ReplicaWrite};
 use pollster::block_on;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -283,4 +284,35 @@ fn the_directory_of_another_server_is_refused_unchanged_despite_one_damaged_file
         assert!(target.was_directory_consistent());
         verify_fragments(&target, 0..1, 10);
     }
+}
+
+#[test]
+fn damage_to_the_last_acknowledged_batch_drops_the_replica_instead_of_shortening_it() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    create_replica(&target, 0, generate_bytes(0, 100));
+    let (record, path, (sender, receiver)) = (generate_bytes(1, 100), fixture.get_superblock_path(), mpsc::channel());
+    let writes = vec![(get_replica_key(0), ReplicaWrite::Append(record.clone()))];
+    target.write_replicas(writes, move || sender.send(fs::read(path).unwrap()).unwrap());
+    let superblock_at_acknowledgment = receiver.recv_timeout(TIMEOUT).unwrap();
+    drop(target);
+    fs::write(fixture.get_superblock_path(), superblock_at_acknowledgment).unwrap();
+    corrupt_pattern(&fixture, &record);
+    assert_eq!(fixture.open_target().1, []);
+}
+
+#[test]
+fn writes_survive_the_replacement_of_the_head_by_an_older_copy() {
+    let fixture = Fixture::new();
+    let (target, _) = fixture.open_target();
+    let mut replica = create_replica(&target, 0, generate_bytes(0, 100));
+    let (head, copy) = (fixture.list_segments().remove(0), fixture.options.directory.join("copy"));
+    fs::copy(&head, &copy).unwrap();
+    store_fragments(&target, 0..1, 100);
+    fs::rename(copy, head).unwrap();
+    append_record(&target, &mut replica, generate_bytes(1, 100));
+    verify_fragments(&target, 0..1, 100);
+    append_record(&target, &mut replica, generate_bytes(2, 100));
+    drop(target);
+    assert_eq!(fixture.open_target().1, [replica]);
 }
