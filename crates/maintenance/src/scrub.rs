@@ -63,7 +63,19 @@ pub(crate) async fn run_background_scrubs(context: Arc<Context>) {
     }
 }
 
+/// Fails once this server is marked down, because the reads of a hung disk would never end.
 pub(crate) async fn run_requested_scrub(context: &Context) -> Result<()> {
+    let server = context.instance.server;
+    tokio::select! {
+        biased;
+        outcome = scrub_and_evacuate(context) => outcome,
+        () = context.wait_for_placement(|placement| !is_reachable(placement.get_map(), server)) => {
+            Err(Error::Unavailable(format!("server {server} was marked down or excluded during its scrub")))
+        }
+    }
+}
+
+async fn scrub_and_evacuate(context: &Context) -> Result<()> {
     let _exclusive = context.scrub.requested.lock().await;
     let outcome = Scrub::new(context, None).verify_all().await;
     let deadline = Instant::now() + EVACUATION_TIMEOUT;

@@ -104,7 +104,7 @@ impl Devices {
         };
         let options = config.iter_directories().filter(is_usable).map(create_options).collect();
         let (mut active, mut draining, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
-        let results = recovery::open_targets(options, config.directories.iter().filter(is_usable).count());
+        let results = recovery::open_targets(options);
         let (mut failed, mut first_error) = (failed.to_vec(), None);
         for (directory, result) in results {
             match result {

@@ -96,7 +96,7 @@ fn create_node_options(
     PoolNodeOptions {
         is_directory_consistent: device.target.was_directory_consistent(),
         get_disk_stall: Box::new(move || {
-            let stalls = monitored_targets.iter().filter(|target| target.is_open()).map(Target::get_stall_duration);
+            let stalls = monitored_targets.iter().filter(|target| target.is_open()).map(Target::get_longest_stall);
             let longest_stall = stalls.clone().max().unwrap_or_default();
             stalls.min().unwrap_or(DEVICE_FAILURE_TIMEOUT).max(longest_stall.saturating_sub(DEVICE_FAILURE_TIMEOUT))
         }),

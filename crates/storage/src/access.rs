@@ -62,9 +62,10 @@ impl Target {
         self.shared.reader.get_failure()
     }
 
-    /// Tests the device with a durable write and a read. It blocks.
+    /// Tests the device with a durable write, a read, and the reads that made it count as unreadable. It blocks.
     pub fn probe_device(&self) -> Result<()> {
         self.run_probing_load(SlowCause::CommitLatency, &mut |_| false)?;
+        self.shared.reader.repeat_failed_reads()?;
         read_superblock(&self.shared.disk).map(drop)
     }
 }

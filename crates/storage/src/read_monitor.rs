@@ -2,10 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use epochstore_protocol::{Error, Result};
-use foldhash::HashSet;
+use epochstore_protocol::{Error, Result, Span};
+use foldhash::HashMap;
 
+use crate::format::align_down;
 use crate::read_request::{AbortHandle, ReadRequest};
+use crate::segments::Location;
 
 /// A device counts as unreadable once reads at this many different locations have failed in a row.
 pub const FAILED_READ_COUNT_MAX: usize = 32;
@@ -17,8 +19,10 @@ pub struct ReadMonitor {
     refusal: Option<Error>,
     /// Since when the reader thread has had work without completing any.
     pub busy_since: Option<Instant>,
-    /// The slot and offset of each read that has failed since the last success.
-    failed_locations: HashSet<(u32, u32)>,
+    /// The reads that have failed since the last success, by their slot and first block.
+    failed_locations: HashMap<(u32, usize), Location>,
+    /// The locations that caused the last `failure`. The device works again only if it can read them.
+    pub unreadable_locations: Vec<Location>,
     failure: Option<Error>,
 }
 
@@ -48,13 +52,16 @@ impl ReadMonitor {
         if self.refusal.is_some() { std::mem::take(&mut self.abort_handles) } else { Vec::new() }
     }
 
-    pub fn record_result(&mut self, slot: u32, offset: u32, result: Result<(), &Error>) {
+    pub fn record_result(&mut self, slot: u32, span: Span, result: Result<(), &Error>) {
         self.busy_since = Some(Instant::now());
         match result {
             Ok(()) => self.failed_locations.clear(),
             Err(error @ Error::Io(_)) if self.failure.is_none() => {
-                self.failed_locations.insert((slot, offset));
-                self.failure = (self.failed_locations.len() >= FAILED_READ_COUNT_MAX).then(|| error.clone());
+                self.failed_locations.insert((slot, align_down(span.start as usize)), Location { slot, span });
+                if self.failed_locations.len() >= FAILED_READ_COUNT_MAX {
+                    self.failure = Some(error.clone());
+                    self.unreadable_locations = self.failed_locations.values().copied().collect();
+                }
             }
             Err(_) => {}
         }

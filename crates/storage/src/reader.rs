@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use smallvec::{SmallVec, smallvec};
 
-use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES};
-use crate::disk::{Disk, DiskFile, FileId};
+use crate::buffer::{BUFFER_RETENTION, BufferDemand, HUGE_PAGE_BYTES, IoBuffer};
+use crate::disk::{Disk, DiskFile, FileId, tolerate_damage};
 use crate::format::{STORED_FRAGMENT_BYTES_MAX, align_down, align_up};
 use crate::read_cache::{BufferLease, ReadCache};
 use crate::read_monitor::ReadMonitor;
@@ -98,6 +98,20 @@ impl Reader {
         self.0.monitor.lock().get_failure()
     }
 
+    /// Repeats the reads that caused the last failure, on the calling thread, except those of deleted files.
+    pub fn repeat_failed_reads(&self) -> Result<()> {
+        let (disk, locations) = (&self.0.disk, self.0.monitor.lock().unreadable_locations.clone());
+        for location in locations {
+            if let Some(file) = tolerate_damage(disk.open_for_reading(FileId::Segment(location.slot)))? {
+                let (start, end) =
+                    (align_down(location.span.start as usize), align_up(location.span.get_end() as usize));
+                disk.read_blocks(&file, start as u64, &mut IoBuffer::new(end - start))?;
+            }
+        }
+        self.0.monitor.lock().unreadable_locations.clear();
+        Ok(())
+    }
+
     /// See [`ReadCache::set_memory_limit`].
     pub fn set_cache_limit(&self, byte_count: usize) {
         self.0.cache.lock().set_memory_limit(byte_count);
@@ -168,7 +182,7 @@ impl StartedRead {
         if !is_complete {
             return self.finish_separately(state);
         }
-        state.monitor.lock().record_result(self.read.slot, self.read.bounds.start, Ok(()));
+        state.monitor.lock().record_result(self.read.slot, self.read.bounds, Ok(()));
         let slice_lease = |span: Span| self.lease.slice_range(span.start as usize - offset, span.length as usize);
         let mut cache = state.cache.lock();
         for request in &self.read.requests {
@@ -189,7 +203,7 @@ impl StartedRead {
         for request in mem::take(&mut self.read.requests) {
             let bounds = request.get_required_bounds();
             let result = self.read_span(&state.disk, bounds);
-            state.monitor.lock().record_result(self.read.slot, bounds.start, result.as_ref().copied());
+            state.monitor.lock().record_result(self.read.slot, bounds, result.as_ref().copied());
             match result {
                 // It gets a copy, because the next read may overwrite its first and last blocks.
                 Ok(()) => request.deliver_copy(self.lease.as_ref(), self.read.get_offset()),
@@ -316,7 +330,7 @@ impl ReaderThread {
                     lease,
                 }),
                 Err(error) => {
-                    self.state.monitor.lock().record_result(read.slot, read.bounds.start, Err(&error));
+                    self.state.monitor.lock().record_result(read.slot, read.bounds, Err(&error));
                     read.requests.into_iter().for_each(|request| request.complete(Err(error.clone())));
                 }
             }

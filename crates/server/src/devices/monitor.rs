@@ -36,7 +36,7 @@ impl Devices {
             let error = tokio::select! {
                 error = device.target.wait_for_failure() => error,
                 error = node.wait_for_device_failure(&pool_directory) => error,
-                never = self.handle_transient_faults(index, device), if self.iter_open().count() > 1 => match never {},
+                never = self.handle_transient_faults(index, device) => match never {},
             };
             log_failure(&device.directory, &error);
             self.selector.set_health(index, DeviceHealth::Failed(error.clone()));
@@ -87,7 +87,9 @@ impl Devices {
                 let describe_stall = |stall| Error::Io(format!("the device has made no progress for {stall:.1?}"));
                 target.get_read_failure().or(stall.map(describe_stall))
             };
-            let is_suspected = find_fault().is_some() && self.has_other_working_device(index).await;
+            // The pool's failure detector judges a stall of all devices, because only other servers can be compared then.
+            let is_suspected = target.get_read_failure().is_some()
+                || find_fault().is_some() && self.has_other_working_device(index).await;
             match find_fault().filter(|_| is_suspected) {
                 Some(error) if check_count + 1 == FAULT_CHECK_COUNT => return error,
                 Some(_) => check_count += 1,

@@ -18,8 +18,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 
 type Recovery = Result<(Target, Vec<RecoveredReplica>)>;
 
-/// Returns one result per element of `options`. No device counts as hung before one of the first `active_count` is open.
-pub(super) fn open_targets(options: Vec<TargetOptions>, active_count: usize) -> Vec<(PathBuf, Recovery)> {
+/// Returns one result per element of `options`.
+pub(super) fn open_targets(options: Vec<TargetOptions>) -> Vec<(PathBuf, Recovery)> {
     let directories: Vec<_> = options.iter().map(|options| options.directory.clone()).collect();
     let (sender, receiver) = mpsc::channel();
     for (index, options) in options.into_iter().enumerate() {
@@ -35,13 +35,10 @@ pub(super) fn open_targets(options: Vec<TargetOptions>, active_count: usize) -> 
             results[index].get_or_insert(result);
             continue;
         }
-        let has_finished = |index: usize| probes[index].as_ref().is_some_and(JoinHandle::is_finished);
-        let has_working_device =
-            (0..active_count).any(|index| matches!(results[index], Some(Ok(_))) && has_finished(index));
         for ((result, probe), directory) in results.iter_mut().zip(&mut probes).zip(directories.clone()) {
             if probe.as_ref().is_none_or(JoinHandle::is_finished) {
                 *probe = Some(thread::spawn(move || write_nameless_file(&directory)));
-            } else if has_working_device {
+            } else {
                 result.get_or_insert(Err(Error::Io(format!("the device has made no progress for {PROBE_TIMEOUT:?}"))));
             }
         }
