@@ -47,13 +47,19 @@ pub fn plan_repair(
     if unreadable_count > PARITY_FRAGMENT_COUNT || layout.members.len() <= PARITY_FRAGMENT_COUNT {
         return RepairPlan::Blocked;
     }
+    // A slow member may lack the space for a fragment.
+    let is_usable =
+        |&member: &ServerId| !layout.is_avoided(member) || layout.get_stripe_width_max() <= PARITY_FRAGMENT_COUNT;
     let mut holders = stripe.holders.clone();
     let mut moves = Vec::new();
     for (index, &holder) in (0..).zip(&stripe.holders) {
         let destination = match layout.members.contains(&holder) {
             true if is_readable(map, holder, damaged_holders) => continue,
-            true => Some(holder),
-            false => layout.choose_replacement(stripe.id, &holders),
+            true if is_usable(&holder) => Some(holder),
+            _ => {
+                let others = Vec::from_iter(holders.iter().copied().filter(|&other| other != holder));
+                layout.choose_replacement(stripe.id, &others).filter(is_usable)
+            }
         };
         let Some(destination) = destination else {
             return RepairPlan::Rewrite {
@@ -138,6 +144,18 @@ mod tests {
         for placement in [ServerState::Slow, ServerState::SlowBackup, ServerState::Recovered].map(create_placement) {
             for stripe in [&old_stripe, &new_stripe] {
                 assert_eq!(plan_repair(&placement, GROUP, stripe, &[]), RepairPlan::Healthy);
+            }
+        }
+    }
+
+    #[test]
+    fn a_slow_server_gets_no_repaired_fragment() {
+        for (data_count, is_rewritten) in [(4, false), (6, true)] {
+            let stripe = create_stripe(8, data_count);
+            let placement = create_placement(8, &[(stripe.holders[0], ServerState::Slow)]);
+            match plan_repair(&placement, GROUP, &stripe, &stripe.holders[..1]) {
+                RepairPlan::Move(moves) => assert!(!is_rewritten && !stripe.holders.contains(&moves[0].destination)),
+                plan => assert_eq!((is_rewritten, plan), (true, RepairPlan::Rewrite { data_count_max: 5 })),
             }
         }
     }

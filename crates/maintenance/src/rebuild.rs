@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use epochstore_group::{MaintenanceCommand, Relocation};
 use epochstore_protocol::{
-    ContainerId, Error, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeLocation, StripeScope, Threshold,
+    ContainerId, Error, FragmentMove, PARITY_FRAGMENT_COUNT, Result, ServerId, StripeLocation, StripeScope, Threshold,
     define_threshold,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream};
@@ -37,8 +37,6 @@ const BATCH_STRIPE_COUNT_MAX: Threshold<usize> = define_threshold!(256, 1..=3);
 /// How long a relocation waits for others to share its log entry, which costs a flush on every index replica.
 const BATCH_DELAY_MAX: Duration = Duration::from_millis(100);
 const REPORT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A pass ends after this many failed stripes, because their cause is then probably common to all.
-const PASS_FAILURE_COUNT_MAX: usize = 1024;
 
 /// Runs for the life of the process, and is idle while this server does not lead `group`.
 pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
@@ -89,6 +87,8 @@ struct Rebuild<'a> {
 struct StoredRepair {
     stripe: StripeKey,
     relocations: Vec<Relocation>,
+    /// Why some of the copies are not stored.
+    error: Option<Error>,
 }
 
 impl<'a> Rebuild<'a> {
@@ -256,13 +256,11 @@ impl<'a> Rebuild<'a> {
             {}
             drop(sender);
         };
-        let (mut outcome, mut failure_count) = (Ok(()), 0);
+        // No count of failures ends the pass, because the next one would start with the same stripes.
+        let mut outcome = Ok(());
         let log_all = async {
-            while failure_count < PASS_FAILURE_COUNT_MAX
-                && let Some(batch) = receive_batch(&mut receiver).await
-            {
+            while let Some(batch) = receive_batch(&mut receiver).await {
                 let errors = self.log_repairs(batch).await;
-                failure_count += errors.len();
                 outcome = outcome.clone().and(errors.into_iter().next().map_or(Ok(()), Err));
             }
         };
@@ -288,6 +286,7 @@ impl<'a> Rebuild<'a> {
         if class == WorkClass::Critical && unreadable_count != PARITY_FRAGMENT_COUNT {
             return Ok(None);
         }
+        let mut relocations = Vec::new();
         let result = match plan_repair(placement, scope.group, &stripe, &damaged_holders) {
             RepairPlan::Healthy => return Ok(None),
             RepairPlan::Blocked => return self.recheck_damage(scope, &stripe, &damaged_holders).await.map(|()| None),
@@ -296,17 +295,36 @@ impl<'a> Rebuild<'a> {
                     .zip(&stripe.holders)
                     .filter(|(_, holder)| is_readable(placement.get_map(), **holder, &damaged_holders));
                 let source_indexes = sources.map(|(index, _)| index).collect();
-                self.dispatcher.move_fragments(scope, &stripe, source_indexes, moves).await
+                self.store_moves(scope, &stripe, source_indexes, moves, &mut relocations).await
             }
             RepairPlan::Rewrite { data_count_max } => {
-                rewrite_stripe(self.context, class, scope, stripe.id, data_count_max).await.map(|()| Vec::new())
+                rewrite_stripe(self.context, class, scope, stripe.id, data_count_max).await
             }
         };
         match result {
-            Ok(relocations) => Ok(Some(StoredRepair { stripe: key, relocations })),
             Err(_) if self.context.is_stripe_freed(scope, stripe.id) => Ok(None),
-            Err(error) => Err(error),
+            result => Ok(Some(StoredRepair { stripe: key, relocations, error: result.err() })),
         }
+    }
+
+    /// Executes `moves`, and adds to `relocations`. A full destination fails only its own move.
+    async fn store_moves(
+        self,
+        scope: StripeScope,
+        stripe: &StripeLocation,
+        source_indexes: Vec<u8>,
+        moves: Vec<FragmentMove>,
+        relocations: &mut Vec<Relocation>,
+    ) -> Result<()> {
+        let send_order = |moves| self.dispatcher.move_fragments(scope, stripe, source_indexes.clone(), moves);
+        let results = match send_order(moves.clone()).await {
+            Err(Error::NoSpace(_)) if moves.len() > 1 => {
+                future::join_all(moves.into_iter().map(|item| send_order(vec![item]))).await
+            }
+            result => vec![result],
+        };
+        relocations.extend(results.iter().flatten().flatten());
+        results.into_iter().try_for_each(|result| result.map(drop))
     }
 
     /// Drops the damage records of a blocked stripe whose fragments can be read again. A read error that persists is returned,
@@ -345,11 +363,13 @@ impl<'a> Rebuild<'a> {
         for result in batch {
             result.map_or_else(|error| errors.push(error), |repair| repairs.push(repair));
         }
+        errors.extend(repairs.iter().filter_map(|repair| repair.error.clone()));
         repairs.sort_unstable_by_key(|repair| repair.stripe);
         for repairs in repairs.chunk_by(|a, b| a.stripe.0 == b.stripe.0) {
             let relocations = repairs.iter().flat_map(|repair| &repair.relocations).copied().collect();
+            let complete_count = repairs.iter().filter(|repair| repair.error.is_none()).count();
             match self.log_relocations(repairs[0].stripe.0, relocations).await {
-                Ok(()) => self.context.counters.add_rebuilt_stripes(repairs.len() as u64),
+                Ok(()) => self.context.counters.add_rebuilt_stripes(complete_count as u64),
                 Err(error) => errors.push(error),
             }
         }

@@ -49,6 +49,8 @@ pub enum SlowCause {
     ReadRate,
     /// The microseconds of a device's small durable write.
     CommitLatency,
+    /// The bytes that a server with a failed device has left. `peer_value` is what it needs to get fragments again.
+    AvailableSpace,
 }
 
 impl SlowCause {
@@ -62,6 +64,7 @@ impl SlowCause {
             Self::WriteRate => "write_rate",
             Self::ReadRate => "read_rate",
             Self::CommitLatency => "commit_latency",
+            Self::AvailableSpace => "available_space",
         }
     }
 }
@@ -82,6 +85,13 @@ impl fmt::Display for SlowEvidence {
         let (divisor, unit) = match self.cause {
             SlowCause::PacketLoss => (1.0, "%"),
             SlowCause::ResponseDelay | SlowCause::CommitLatency => (1e3, " ms"),
+            SlowCause::AvailableSpace => {
+                let [available, required] = [self.value, self.peer_value].map(|bytes| bytes >> 20);
+                return write!(
+                    formatter,
+                    "available space {available} MiB after a disk failure; it needs {required} MiB"
+                );
+            }
             _ => (f64::from(1 << 20), " MiB/s"),
         };
         let [value, peer_value] = [self.value, self.peer_value].map(|value| value as f64 / divisor);

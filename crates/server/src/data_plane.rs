@@ -8,7 +8,7 @@ use epochstore_group::{DecodedReplica, GroupHost, HostOptions, MemoryBudget};
 use epochstore_maintenance::{Maintenance, MaintenanceOptions};
 use epochstore_pool::PoolNode;
 use epochstore_protocol::{
-    DeviceState, MapVersion, Result, ServerInstance, ServerStatus, StorageStatus, TargetSpace, UsageLevel,
+    DeviceState, MapVersion, Result, ServerInstance, ServerState, ServerStatus, StorageStatus, TargetSpace, UsageLevel,
 };
 use epochstore_session::{Session, SessionOptions};
 use epochstore_storage::{Access, Target};
@@ -145,7 +145,8 @@ impl DataPlane {
         let (targets, selector) = (self.targets.clone(), self.selector.clone());
         let file_system =
             if targets[0].is_device_modelled() { self.instance.server.0.into() } else { self.file_systems[0].id };
-        self.view.node.monitor_speed(Arc::new(DataPlaneSpeed { link, targets, selector, file_system }));
+        let space_shortage = self.devices.space_shortage.clone();
+        self.view.node.monitor_speed(Arc::new(DataPlaneSpeed { link, targets, selector, space_shortage, file_system }));
     }
 
     pub(crate) fn get_status(&self) -> ServerStatus {
@@ -172,7 +173,11 @@ impl DataPlane {
             open_indexes.map(|index| devices[index].storage).fold(StorageStatus::default(), combine_status);
         storage.available_bytes = TargetSpace::sum_available_bytes(&target_spaces);
         // Fragments avoid a full target while another has room. The commits of its groups cannot.
-        if storage.log_level == UsageLevel::Available && (storage.full_target_count as usize) < target_spaces.len() {
+        let has_room =
+            storage.log_level == UsageLevel::Available && (storage.full_target_count as usize) < target_spaces.len();
+        // A slow server gets neither.
+        let state = self.view.get_placement().get_map().get_server(self.instance.server).map(|entry| entry.state);
+        if has_room || state == Some(ServerState::Slow) {
             storage.full_target_count = 0;
         }
         devices.extend(self.devices.failed.iter().cloned());

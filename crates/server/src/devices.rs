@@ -13,13 +13,17 @@ mod pool_directory;
 mod recovery;
 mod replicas;
 mod selection;
+mod shortage;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use epochstore_pool::PoolNodeOptions;
-use epochstore_protocol::{DeviceState, DeviceStatus, Error, PoolId, RecoveredReplica, Result, StorageStatus};
+use epochstore_protocol::{
+    DeviceState, DeviceStatus, Error, PoolId, RecoveredReplica, Result, SlowEvidence, StorageStatus,
+};
 use epochstore_storage::{Target, TargetOptions};
+use parking_lot::Mutex;
 
 use self::condition::DeviceHealth;
 pub(crate) use self::drain::Drain;
@@ -74,6 +78,8 @@ pub(crate) struct Devices {
     /// They had failed by the start, and are neither read nor written.
     pub(crate) failed: Vec<DeviceStatus>,
     pub(crate) selector: Arc<TargetSelector>,
+    /// Set while the devices that have not failed lack the space for the server's share.
+    pub(crate) space_shortage: Arc<Mutex<Option<SlowEvidence>>>,
 }
 
 /// The result of [`Devices::open`].
@@ -123,7 +129,13 @@ impl Devices {
         if active.is_empty() {
             return Err(first_error.unwrap_or_else(|| Error::Io("all data directories have failed".to_owned())).into());
         }
-        let devices = Self { selector: Arc::new(TargetSelector::new(&active, &draining)), active, draining, failed };
+        let devices = Self {
+            selector: Arc::new(TargetSelector::new(&active, &draining)),
+            active,
+            draining,
+            failed,
+            space_shortage: Arc::default(),
+        };
         let ownership =
             Ownership::verify_devices(&devices, &replicas, config.get_advertised_address(), &create_node_options)?;
         let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;

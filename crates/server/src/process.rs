@@ -157,6 +157,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         Err(error) = start_data_plane => Err(error),
         error = devices.monitor_health(&node) => Err(error.into()),
         never = devices.move_pool_files(&node, pool_device_index) => match never {},
+        never = devices.monitor_space() => match never {},
         error = node.wait_for_failure() => Err(error.into()),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use epochstore_pool::{ServerCounters, SpeedSource};
-use epochstore_protocol::{Result, SlowCause, TransferCounters};
+use epochstore_protocol::{Result, SlowCause, SlowEvidence, TransferCounters};
 use epochstore_storage::Target;
 use epochstore_transport::{Link, LinkCounters};
+use parking_lot::Mutex;
 
 use crate::devices::TargetSelector;
 
@@ -14,6 +15,7 @@ pub(crate) struct DataPlaneSpeed {
     /// The active targets.
     pub(crate) targets: Vec<Target>,
     pub(crate) selector: Arc<TargetSelector>,
+    pub(crate) space_shortage: Arc<Mutex<Option<SlowEvidence>>>,
     pub(crate) file_system: u64,
 }
 
@@ -30,6 +32,10 @@ impl SpeedSource for DataPlaneSpeed {
             devices: self.targets.iter().map(Target::get_device_counters).collect(),
             file_system: self.file_system,
         }
+    }
+
+    fn find_space_shortage(&self) -> Option<SlowEvidence> {
+        *self.space_shortage.lock()
     }
 
     fn set_device_slow(&self, device_index: usize, is_slow: bool) {

@@ -60,6 +60,8 @@ pub struct ServerCounters {
 pub trait SpeedSource: Send + Sync {
     /// Returns the current totals. It must not block.
     fn get_counters(&self) -> ServerCounters;
+    /// Returns evidence while the server lacks the space for its share, because it has lost a device. It must not block.
+    fn find_space_shortage(&self) -> Option<SlowEvidence>;
     /// Steers new fragments away from a device, or back to it.
     fn set_device_slow(&self, device_index: usize, is_slow: bool);
     /// Repeats the operation that `cause` concerns until `on_transfer`, which gets the length of each, returns false.
@@ -191,8 +193,11 @@ impl Default for SpeedMonitor {
 impl SpeedMonitor {
     /// Returns why the device of `device_index`, or with `None` the whole server, is slow.
     pub fn get_evidence(&self, device_index: Option<usize>) -> Option<SlowEvidence> {
-        let state = self.state.lock();
-        if device_index.is_some() { state.evidence.get(&device_index).copied() } else { state.get_server_evidence() }
+        if device_index.is_some() {
+            return self.state.lock().evidence.get(&device_index).copied();
+        }
+        let shortage = self.source.get().and_then(|source| source.find_space_shortage());
+        shortage.or_else(|| self.state.lock().get_server_evidence())
     }
 
     /// Makes an idle server probe its peers for a while.
