@@ -19,8 +19,8 @@ pub struct ReadMonitor {
     refusal: Option<Error>,
     /// Since when the reader thread has had work without completing any.
     pub busy_since: Option<Instant>,
-    /// The reads that have failed since the last success, by their slot and first block.
-    failed_locations: HashMap<(u32, usize), Location>,
+    /// The reads that have failed since the last success, by their slot and offset.
+    failed_locations: HashMap<(u32, u32), Location>,
     /// The locations that caused the last `failure`. The device works again only if it can read them.
     pub unreadable_locations: Vec<Location>,
     failure: Option<Error>,
@@ -57,14 +57,22 @@ impl ReadMonitor {
         match result {
             Ok(()) => self.failed_locations.clear(),
             Err(error @ Error::Io(_)) if self.failure.is_none() => {
-                self.failed_locations.insert((slot, align_down(span.start as usize)), Location { slot, span });
-                if self.failed_locations.len() >= FAILED_READ_COUNT_MAX {
+                self.failed_locations.insert((slot, span.start), Location { slot, span });
+                if self.failed_locations.len() >= FAILED_READ_COUNT_MAX && !self.have_failures_common_block() {
                     self.failure = Some(error.clone());
                     self.unreadable_locations = self.failed_locations.values().copied().collect();
                 }
             }
             Err(_) => {}
         }
+    }
+
+    /// Returns whether one unreadable block, which can hold many small records, explains all failed reads.
+    fn have_failures_common_block(&self) -> bool {
+        let locations = self.failed_locations.values();
+        let last_start =
+            locations.clone().map(|location| (location.slot, align_down(location.span.start as usize))).max();
+        last_start < locations.map(|location| (location.slot, location.span.get_end() as usize)).min()
     }
 
     pub fn get_stall_duration(&self) -> Duration {

@@ -79,3 +79,22 @@ fn only_consecutive_errors_at_many_locations_are_a_read_failure() {
     set_read_error(&target, Some((FileId::Superblock, 0..4096, Errno::IO)));
     assert!(target.probe_device().is_err());
 }
+
+#[test]
+fn a_probe_fails_while_the_blocks_of_a_read_failure_are_unreadable_and_one_block_is_no_failure() {
+    let fixture = Fixture::new();
+    let target = open_with_error(&fixture, None).unwrap();
+    store_fragments(&target, 0..1000, 30);
+    let read_all = || (0..1000).for_each(|number| drop(read_fragment(&target, number)));
+    let last = target.shared.inventory.lock().fragments.get_copy(get_scope(900), get_copy(900, 0).fragment).unwrap();
+    let block_start = u64::from(last.location.span.start) / 4096 * 4096;
+    set_read_error(&target, Some((FileId::Segment(last.location.slot), block_start..block_start + 4096, Errno::IO)));
+    read_all();
+    assert_eq!((target.get_read_failure(), target.probe_device()), (None, Ok(())));
+    set_read_error(&target, Some((FileId::Segment(0), 0..2 * MIB as u64, Errno::IO)));
+    read_all();
+    target.set_access(Access::Suspended);
+    assert!(target.probe_device().is_err());
+    set_read_error(&target, None);
+    assert_eq!(target.probe_device(), Ok(()));
+}
