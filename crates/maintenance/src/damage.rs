@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use epochstore_protocol::{ContainerId, Error, FragmentId, Incarnation, ServerId, ServerInstance, StripeId};
+use epochstore_protocol::{ContainerId, Error, FragmentId, Incarnation, PoolMap, ServerId, ServerInstance, StripeId};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::context::PAGE_STRIPE_COUNT_MAX;
+use crate::plan::is_reachable;
 
 /// Upper bound of a group's unchecked reports. Further ones are dropped; the next read or scrub repeats them.
 const REPORT_COUNT_MAX: usize = 1 << 18;
@@ -38,6 +39,8 @@ pub(crate) struct DamageTable {
     /// At most one entry per stripe of the group. The entry of a freed stripe stays until rebuild visits it.
     damaged_holders: BTreeMap<StripeKey, DamagedHolders>,
     reports: BTreeSet<(ContainerId, FragmentId)>,
+    /// The reports that wait for the return of an unreachable holder, with that holder.
+    deferred_reports: BTreeMap<(ContainerId, FragmentId), ServerId>,
     /// Why the last repair of damage left work.
     pub repair_obstacle: Option<Obstacle>,
     /// Why fragments remain on former members.
@@ -53,7 +56,7 @@ impl DamageTable {
         self.changed_holders.insert(server);
     }
 
-    /// Forgets what was known about `server`, whose new instance may have another disk.
+    /// Forgets what was known about `server`, whose new instance may have another disk. It reports its known damage again.
     pub fn begin_verification(&mut self, server: ServerId) {
         self.verified.remove(&server);
         self.changed_holders.remove(&server);
@@ -106,6 +109,22 @@ impl DamageTable {
         self.reports.remove(&(container, fragment));
     }
 
+    pub fn defer_report(&mut self, container: ContainerId, fragment: FragmentId, holder: ServerId) {
+        if self.deferred_reports.len() < REPORT_COUNT_MAX {
+            self.deferred_reports.insert((container, fragment), holder);
+        }
+    }
+
+    /// Has the deferred reports checked again.
+    pub fn resume_reports(&mut self) {
+        self.reports.extend(std::mem::take(&mut self.deferred_reports).into_keys());
+    }
+
+    /// Returns whether there is a report that can be checked under `map`.
+    pub fn has_due_reports(&self, map: &PoolMap) -> bool {
+        self.has_reports() || self.deferred_reports.values().any(|&holder| is_reachable(map, holder))
+    }
+
     pub fn list_reports(&self) -> Vec<(ContainerId, FragmentId)> {
         self.reports.iter().copied().collect()
     }
@@ -122,5 +141,24 @@ impl DamageTable {
 
     pub fn has_reports(&self) -> bool {
         !self.reports.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochstore_protocol::{Generation, ServerState};
+
+    use super::*;
+    use crate::plan::tests::create_placement;
+
+    #[test]
+    fn a_deferred_report_is_due_once_its_holder_has_returned() {
+        let fragment = FragmentId { stripe: StripeId { generation: Generation(1), client: 2, sequence: 3 }, index: 0 };
+        let mut table = DamageTable::default();
+        table.defer_report(ContainerId(1), fragment, ServerId(4));
+        assert!(!table.has_due_reports(create_placement(5, &[(ServerId(4), ServerState::Down)]).get_map()));
+        assert!(table.has_due_reports(create_placement(5, &[]).get_map()));
+        table.resume_reports();
+        assert_eq!(table.list_reports(), [(ContainerId(1), fragment)]);
     }
 }

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `plan` | | the pure decision of what to rebuild, and where to |
 //! | `damage`, `verify` | leader | which holders lack fragments that the index assigns to them |
+//! | `damage_reports` | both | passes knowledge of a bad fragment to its holder and to later leaders |
 //! | `rebuild`, `dispatch` | leader | the loops over a group's stripes, and the orders to other servers |
 //! | `downtime` | leader | how long rebuild waits for a server that is down |
 //! | `repair` | holder | executes an order: copies or decodes fragments of one stripe |
@@ -23,6 +24,7 @@
 mod backoff;
 mod context;
 mod damage;
+mod damage_reports;
 mod dead_clients;
 mod delete;
 mod dispatch;

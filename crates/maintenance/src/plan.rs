@@ -73,7 +73,7 @@ pub fn plan_repair(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::Arc;
 
     use epochstore_protocol::{
@@ -84,7 +84,7 @@ mod tests {
 
     const GROUP: GroupId = GroupId(0);
 
-    fn create_placement(server_count: u32, states: &[(ServerId, ServerState)]) -> Placement {
+    pub(crate) fn create_placement(server_count: u32, states: &[(ServerId, ServerState)]) -> Placement {
         let create_entry = |server| ServerEntry {
             address: String::new(),
             fault_domain: String::new(),

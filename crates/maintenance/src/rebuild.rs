@@ -20,7 +20,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::context::Context;
-use crate::damage::{DamageTable, Obstacle, StripeKey};
+use crate::damage::{Obstacle, StripeKey};
+use crate::damage_reports::forward_reports;
 use crate::dispatch::{Dispatcher, ORDER_COUNT_MAX};
 use crate::downtime::update_downtimes;
 use crate::led_group::{GroupServers, LedGroup};
@@ -47,8 +48,12 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
         changes.mark_unchanged();
         let placement = context.get_placement();
         let map_version = placement.get_map().version;
+        group.damage.lock().resume_reports();
         if placement.get_layout(group.id).get_leader() != Some(context.instance.server) {
-            *group.damage.lock() = DamageTable::default();
+            let reports = std::mem::take(&mut *group.damage.lock()).list_reports();
+            if !reports.is_empty() {
+                context.runtime.spawn(forward_reports(context.clone(), group.id, reports));
+            }
             grace_deadline = None;
         }
         match context.read_group(group.id, |view| GroupServers::new(placement, group.id, view)) {
@@ -68,6 +73,7 @@ pub(crate) async fn run_rebuild(context: Arc<Context>, group: Arc<LedGroup>) {
             _ => tokio::select! {
                 biased;
                 _ = changes.changed() => {}
+                () = group.new_damage.notified() => {}
                 () = context.wait_for_placement(|placement| placement.get_map().version != map_version) => {}
             },
         }

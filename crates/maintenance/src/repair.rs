@@ -19,6 +19,7 @@ use smallvec::smallvec;
 use tokio::time::timeout;
 
 use crate::context::{Context, create_response_error};
+use crate::damage_reports::inform_holder;
 use crate::plan::is_reachable;
 use crate::request_window::{RequestSlot, WindowOptions};
 use crate::throttle::WorkClass;
@@ -137,6 +138,7 @@ impl Repair<'_> {
             return Ok((index, stored));
         }
         self.damaged_indexes.lock().push(index);
+        inform_holder(self.context, holder, self.scope, FragmentId { stripe: stripe.id, index }).await;
         Err(Error::Corrupt(format!("server {holder} has no intact fragment {index} of stripe {}", stripe.id)))
     }
 

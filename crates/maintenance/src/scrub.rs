@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochstore_protocol::{
-    Error, FRAGMENT_BYTES_MAX, FragmentId, Generation, Request, Result, StripeId, StripeLocation, StripeScope,
+    Error, FRAGMENT_BYTES_MAX, FragmentId, Generation, Result, StripeId, StripeLocation, StripeScope,
 };
 use epochstore_storage::Target;
 use epochstore_stripe::{rebuild_fragments, verify_fragment};
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::FileRewriter;
 use crate::backoff::Backoff;
 use crate::context::Context;
+use crate::damage_reports::{inform_holder, inform_leader};
 use crate::plan::is_reachable;
 use crate::scrub_pacer::{ScrubPacer, ScrubSize};
 use crate::throttle::WorkClass;
@@ -206,12 +207,17 @@ impl<'a> Scrub<'a> {
         let byte_count = stored.as_ref().map_or(0, |stored| stored.len() as u64);
         let result = stored.and_then(|stored| verify_fragment(fragment, &stored));
         drop(permit);
-        if result.is_ok() || !target.contains_fragment(scope, fragment) && result == Err(Error::FragmentNotFound) {
-            return Ok(byte_count);
+        match result {
+            Ok(_) => target.clear_damage(scope, fragment),
+            Err(Error::FragmentNotFound) if !target.contains_fragment(scope, fragment) => {}
+            Err(Error::FragmentNotFound | Error::Unavailable(_)) => {
+                inform_leader(self.context, scope, fragment).await?
+            }
+            Err(_) => {
+                let outcome = target.record_damage(scope, fragment).await;
+                inform_leader(self.context, scope, fragment).await.and(outcome)?;
+            }
         }
-        let leader = self.context.get_placement().find_layout(scope.group).and_then(|layout| layout.get_leader());
-        let leader = leader.ok_or_else(|| Error::Unavailable(format!("group {} has no leader", scope.group)))?;
-        self.context.session.call_server(leader, Request::ReportBadFragment { scope, fragment }).await?;
         Ok(byte_count)
     }
 
@@ -241,7 +247,9 @@ impl<'a> Scrub<'a> {
             if expected.parts.concat() != *stored {
                 tracing::warn!(stripe = %stripe.id, index, "a parity fragment does not match the data fragments");
                 self.context.counters.add_corrupt_fragment();
-                group.record_damage((scope.container, stripe.id), stripe.holders[usize::from(*index)]);
+                let holder = stripe.holders[usize::from(*index)];
+                inform_holder(self.context, holder, scope, FragmentId { stripe: stripe.id, index: *index }).await;
+                group.record_damage((scope.container, stripe.id), holder);
             }
         }
         Ok(byte_count)

@@ -95,7 +95,7 @@ pub(crate) fn compute_group_status(context: &Context, group: GroupId) -> Option<
     let servers = context.read_group(group, |view| GroupServers::new(placement.clone(), group, view)).ok()?;
     let damage = led_group.damage.lock();
     let unverified_count = servers.map_or(layout.members.len(), |servers| servers.list_unverified(&damage).len());
-    status.unverified_holder_count = unverified_count as u32 + u32::from(damage.has_reports());
+    status.unverified_holder_count = unverified_count as u32 + u32::from(damage.has_due_reports(map));
     status.rebuild_obstacle = damage.describe_obstacle();
     drop(damage);
     status.holders.extend(&layout.replicas);

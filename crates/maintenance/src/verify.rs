@@ -13,8 +13,9 @@ use smallvec::SmallVec;
 use tokio::time::{sleep, timeout};
 
 use crate::context::{Context, PAGE_STRIPE_COUNT_MAX, create_response_error};
+use crate::damage_reports::inform_holder;
 use crate::led_group::{GroupServers, LedGroup};
-use crate::plan::is_readable;
+use crate::plan::{is_reachable, is_readable};
 
 /// Upper bound of the reports of one group that are checked concurrently.
 const CONCURRENT_CHECK_COUNT_MAX: usize = 8;
@@ -73,7 +74,7 @@ async fn find_missing(
     }
 }
 
-/// Turns each report into a damage record or drops it. A reader with an outdated location reports intact fragments too.
+/// Turns each report into a damage record, defers it or drops it. A reader with an outdated location reports intact fragments too.
 pub(crate) async fn check_reports(context: &Context, group: &LedGroup, servers: &GroupServers) -> Result<()> {
     let reports = group.damage.lock().list_reports();
     let checks = stream::iter(reports).map(|(container, fragment)| async move {
@@ -95,6 +96,10 @@ async fn check_report(
     let stripe = context.read_group(group.id, |view| view.index.get_stripe(container, fragment.stripe))?;
     let Some(stripe) = stripe else { return Ok(()) };
     let Some(&holder) = stripe.holders.get(usize::from(fragment.index)) else { return Ok(()) };
+    if !is_reachable(servers.placement.get_map(), holder) {
+        group.damage.lock().defer_report(container, fragment, holder);
+        return Ok(());
+    }
     let damaged_holders = group.damage.lock().get_damaged_holders(key);
     let scope = StripeScope { container, group: group.id };
     if is_readable(servers.placement.get_map(), holder, &damaged_holders)
@@ -102,6 +107,7 @@ async fn check_report(
         // The fragment may have been freed or moved, and then deleted, during the fetch.
         && context.read_group(group.id, |view| view.index.is_copy_referenced(container, fragment, holder))?
     {
+        inform_holder(context, holder, scope, fragment).await;
         group.record_damage(key, holder);
         if !is_container_deleted(context, container).await {
             tracing::warn!(stripe = %stripe.id, index = fragment.index, %holder, "a fragment is missing or corrupt");

@@ -188,7 +188,7 @@ pub enum FragmentRequest {
     },
     /// Removes copies that a log entry made unreferenced for good. Answered by `Response::Done`.
     Delete(Vec<CopyId>),
-    /// Answered by `Response::Fragments`, with those of the listed fragments that the holder lacks.
+    /// Answered by `Response::Fragments`, with those of the listed fragments that the holder lacks or knows to be damaged.
     FindMissing(Vec<FragmentId>),
     /// Answered by `Response::Done`, with the selected bytes and their checksums as the frame's payload. Unlike `Fetch`,
     /// it may be answered from the holder's cache.
@@ -198,6 +198,8 @@ pub enum FragmentRequest {
     GatherBatch(Vec<(GroupId, GatherRequest)>),
     /// Answered by `Response::Repair`.
     Repair(Box<RepairOrder>),
+    /// Has `FindMissing` report the holder's copy until it is stored again. Answered by `Response::Done` once that is durable.
+    RecordDamage(FragmentId),
 }
 
 impl FragmentRequest {

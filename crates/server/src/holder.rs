@@ -59,9 +59,16 @@ impl DataPlane {
             FragmentRequest::Repair(order) => {
                 self.maintenance.handle_repair_order(scope, order, |reply| responder.send(reply.map(Response::Repair)));
             }
+            FragmentRequest::RecordDamage(fragment) => {
+                let target = self.selector.find_target(scope, fragment).clone();
+                tokio::spawn(async move {
+                    responder.send(target.record_damage(scope, fragment).await.map(|()| Response::Done));
+                });
+            }
             FragmentRequest::FindMissing(mut fragments) => {
-                fragments
-                    .retain(|&fragment| !self.selector.find_target(scope, fragment).contains_fragment(scope, fragment));
+                fragments.retain(|&fragment| {
+                    !self.selector.find_target(scope, fragment).contains_intact_fragment(scope, fragment)
+                });
                 responder.send(Ok(Response::Fragments(fragments)));
             }
         }

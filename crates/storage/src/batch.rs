@@ -175,8 +175,12 @@ impl DeviceBatch {
         self.new_lineages.iter().for_each(|&(lineage, key)| inventory.add_lineage(lineage, key));
         let mut sources = self.payloads.drain(..).map(|payload| payload.source);
         for entry in directory.entries.iter().filter_map(Entry::get_data) {
+            let source = sources.next().flatten();
+            if let (None, Record::Fragment { scope, copy }) = (&source, entry.record) {
+                inventory.damaged_fragments.remove(&(scope, copy.fragment));
+            }
             // A record that was deleted while its relocation was being written stays deleted.
-            if sources.next().flatten().is_none_or(|source| inventory.is_current(&source)) {
+            if source.is_none_or(|source| inventory.is_current(&source)) {
                 inventory.add_record(slot, &entry);
             }
         }

@@ -200,8 +200,9 @@ impl Compactor {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::warn!(record = ?source.record, %error, "compaction found a damaged record");
                 match source.record {
-                    // An empty payload keeps the fragment listed as corrupt, so that the scrub reports it.
+                    // An empty payload keeps the fragment listed as corrupt, so that it is rebuilt.
                     Record::Fragment { .. } => {
+                        inventory.lost_fragment_count += 1;
                         batch.add_payload(source.record, Bytes::new(), compute_crc32c(&[]), Some(source))
                     }
                     Record::ReplicaPart { .. } => inventory.remove_record(source.record),

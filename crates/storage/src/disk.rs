@@ -26,6 +26,7 @@ use crate::speed_meter::SpeedMeter;
 const IGNORED_NAMES: [&str; 2] = ["pool", "lost+found"];
 const SUPERBLOCK_NAME: &str = "superblock";
 const OWNER_NAME: &str = "owner";
+const DAMAGE_NAME: &str = "damage";
 const SPARE_NAME: &str = "spare";
 const SEGMENT_NAME_PREFIX: &str = "segment-";
 
@@ -35,6 +36,8 @@ pub enum FileId {
     Superblock,
     /// Repeats the superblock's identity and owner.
     Owner,
+    /// Lists the damaged fragments, while there are any.
+    Damage,
     /// Allocated blocks without contents, which become a segment if the file system is full.
     Spare,
     /// The segment file with this slot number. The number says nothing about the contents.
@@ -46,6 +49,7 @@ impl FileId {
         match self {
             Self::Superblock => SUPERBLOCK_NAME.to_owned(),
             Self::Owner => OWNER_NAME.to_owned(),
+            Self::Damage => DAMAGE_NAME.to_owned(),
             Self::Spare => SPARE_NAME.to_owned(),
             Self::Segment(slot) => format!("{SEGMENT_NAME_PREFIX}{slot:08}"),
         }
@@ -53,7 +57,7 @@ impl FileId {
 
     fn parse_name(name: &str) -> Option<Self> {
         let slot = name.strip_prefix(SEGMENT_NAME_PREFIX).and_then(|slot| slot.parse().ok());
-        [Self::Superblock, Self::Owner, Self::Spare]
+        [Self::Superblock, Self::Owner, Self::Damage, Self::Spare]
             .into_iter()
             .chain(slot.map(Self::Segment))
             .find(|id| id.get_name() == name)

@@ -23,6 +23,8 @@ pub const SEGMENT_BYTES_MIN: u32 = 2 << 20;
 pub const SEGMENT_BYTES_MAX: u32 = 1 << 30;
 /// Size of a frame's checksum, magic, version, body length and salt.
 pub const FRAME_HEADER_BYTES: usize = 24;
+/// Size of a frame that names a damaged fragment.
+pub const DAMAGE_FRAME_BYTES: usize = FRAME_HEADER_BYTES + ENTRY_BYTES;
 
 /// The superblock versions that this release opens. Each is a subset of the next.
 pub const READABLE_DISK_FORMAT_VERSIONS: RangeInclusive<u16> = 1..=DISK_FORMAT_VERSION;
@@ -35,6 +37,7 @@ const SUPERBLOCK_MAGIC: [u8; 6] = *b"EPSUPR";
 const SEGMENT_MAGIC: [u8; 6] = *b"EPSEGM";
 const BATCH_MAGIC: [u8; 6] = *b"EPBTCH";
 const SUMMARY_MAGIC: [u8; 6] = *b"EPSUMM";
+const DAMAGE_MAGIC: [u8; 6] = *b"EPDAMG";
 
 const FRAGMENT_KIND: u8 = 1;
 const PART_KIND: u8 = 2;
@@ -343,6 +346,21 @@ pub fn decode_summary(suffix: &[u8], header: &SegmentHeader) -> Option<Vec<DataE
     let body = decode_segment_frame(SUMMARY_MAGIC, Some(header.salt), &suffix[start..])?.body;
     let entries = decode_entries(body, Span::from_bounds(0, header.segment_bytes))?;
     Some(entries.iter().filter_map(Entry::get_data).collect())
+}
+
+/// Encodes a frame that names a damaged fragment of the directory with `directory_id`.
+pub fn encode_damage(directory_id: u64, scope: StripeScope, fragment: FragmentId) -> Vec<u8> {
+    let record = Record::Fragment { scope, copy: CopyId { fragment, generation: Generation(0) } };
+    let entry = Entry::Data(DataEntry { record, span: Span::from_bounds(0, 0), checksum: 0 });
+    encode_frame(DAMAGE_MAGIC, SEGMENT_FRAME_VERSION, directory_id, |body| entry.encode(body))
+}
+
+pub fn decode_damage(directory_id: u64, bytes: &[u8]) -> Option<(StripeScope, FragmentId)> {
+    let body = decode_segment_frame(DAMAGE_MAGIC, Some(directory_id), bytes)?.body;
+    match decode_entries(body, Span::from_bounds(0, 0))?.first()?.get_data()?.record {
+        Record::Fragment { scope, copy } => Some((scope, copy.fragment)),
+        Record::ReplicaPart { .. } => None,
+    }
 }
 
 /// Decodes entries whose payloads must lie inside `bounds`.

@@ -3,10 +3,11 @@
 //! The writer changes the inventory only after `fdatasync`, so a replaced record stays live until its successor is
 //! durable, and everything that a reader finds is on the disk.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use epochstore_protocol::{CopyId, Generation, ReplicaKey, Result, StripeScope};
+use epochstore_protocol::{CopyId, FragmentId, Generation, ReplicaKey, Result, StripeScope};
 use foldhash::HashMap;
 
 use crate::format::{DataEntry, Record};
@@ -49,10 +50,14 @@ pub struct RecordRelocation {
 #[derive(Default)]
 pub struct Inventory {
     pub fragments: FragmentIndex,
+    /// The stored fragments that a check has found corrupt or unreadable. They stay readable, because it may have erred.
+    pub damaged_fragments: BTreeSet<(StripeScope, FragmentId)>,
     pub lineages: HashMap<u64, Lineage>,
     pub segments: SegmentTable,
     /// The length of all parts.
     pub replica_bytes: u64,
+    /// How many fragments compaction has found missing from their files since the start.
+    pub lost_fragment_count: u64,
 }
 
 impl Inventory {
@@ -97,6 +102,7 @@ impl Inventory {
         match record {
             Record::Fragment { scope, copy } => {
                 if let Some(location) = self.fragments.remove_copy(scope, copy) {
+                    self.damaged_fragments.remove(&(scope, copy.fragment));
                     self.segments.remove_record(location);
                 }
             }
@@ -107,6 +113,13 @@ impl Inventory {
                 }
             }
         }
+    }
+
+    /// Adds a fragment to the damaged ones if it is stored, and returns whether it is.
+    pub fn mark_damaged(&mut self, scope: StripeScope, fragment: FragmentId) -> bool {
+        let is_stored = self.fragments.get_copy(scope, fragment).is_some();
+        self.damaged_fragments.extend(is_stored.then_some((scope, fragment)));
+        is_stored
     }
 
     pub fn remove_lineage(&mut self, lineage: u64) {

@@ -12,6 +12,7 @@ mod batch;
 mod batch_limit;
 mod buffer;
 mod compaction;
+mod damage_file;
 #[cfg(feature = "discarding-device")]
 mod discarded_checkpoints;
 #[cfg(feature = "discarding-device")]

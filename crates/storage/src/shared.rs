@@ -10,6 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::access_state::AccessState;
+use crate::damage_file::DamageRequest;
 use crate::disk::{Disk, FileSystemSpace};
 use crate::format::DirectoryOwner;
 use crate::inventory::{Inventory, RecordRelocation};
@@ -29,6 +30,7 @@ pub struct Queues {
     pub store_callbacks: StoreCallbacks,
     /// Bounded by the callers, whose protocol limits the entries that are not yet durable.
     pub replica_requests: VecDeque<ReplicaRequest>,
+    pub damage_requests: Vec<DamageRequest>,
     pub relocations: Vec<RecordRelocation>,
     /// Whether anything changed since the writer last looked.
     pub is_signaled: bool,

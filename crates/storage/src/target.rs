@@ -14,8 +14,9 @@ use epochstore_protocol::{
     describe_io_error,
 };
 use smallvec::SmallVec;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
+use crate::damage_file::DamageFile;
 use crate::disk::Disk;
 use crate::format::{DirectoryOwner, Record, SEGMENT_BYTES_MIN, STORED_FRAGMENT_BYTES_MAX, is_segment_size_valid};
 use crate::log::Log;
@@ -100,7 +101,8 @@ impl Target {
             shared.owner.get_or_init(|| owner.clone());
         }
         let log = Log::new(Arc::clone(&shared), recovered.log);
-        let writer = Writer::new(Arc::clone(&shared), log, ReplicaQueue::new(recovered.states));
+        let damage_file = DamageFile::load(&shared.disk, directory_id, &mut shared.inventory.lock())?;
+        let writer = Writer::new(Arc::clone(&shared), log, ReplicaQueue::new(recovered.states), damage_file);
         let thread = thread::Builder::new()
             .name("storage-writer".to_owned())
             .spawn(|| writer.run())
@@ -330,6 +332,7 @@ impl Target {
             // The lock is released after each page.
             while self.shared.inventory.lock().remove_fragment_page(scope) {}
         }
+        self.shared.inventory.lock().damaged_fragments.retain(|(scope, _)| scope.container != container);
         self.start_reclamation();
     }
 
@@ -341,6 +344,43 @@ impl Target {
     /// Returns whether a durable copy of the fragment exists.
     pub fn contains_fragment(&self, scope: StripeScope, fragment: FragmentId) -> bool {
         !self.are_fragments_hidden() && self.shared.inventory.lock().fragments.get_copy(scope, fragment).is_some()
+    }
+
+    /// Like [`Self::contains_fragment`], but a copy that is known to be damaged does not count.
+    pub fn contains_intact_fragment(&self, scope: StripeScope, fragment: FragmentId) -> bool {
+        let inventory = self.shared.inventory.lock();
+        !self.are_fragments_hidden()
+            && inventory.fragments.get_copy(scope, fragment).is_some_and(|copy| copy.location.span.length > 0)
+            && !inventory.damaged_fragments.contains(&(scope, fragment))
+    }
+
+    /// Durably records that the stored copy of a fragment, if any, is damaged, until it is stored again or deleted.
+    /// After an error, a restart may forget that.
+    pub async fn record_damage(&self, scope: StripeScope, fragment: FragmentId) -> Result<()> {
+        if !self.shared.inventory.lock().mark_damaged(scope, fragment) {
+            return Ok(());
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.shared.signal_writer(|queues| {
+            queues.stop_reason.clone().map_or_else(|| self.shared.check_access(), Err)?;
+            let callback_id = queues.store_callbacks.add_callback(Box::new(move |result| _ = sender.send(result)));
+            queues.damage_requests.push(((scope, fragment), callback_id));
+            Ok::<_, Error>(())
+        })?;
+        receiver.await.unwrap_or_else(|_| Err(Error::Io("the storage writer thread panicked".to_owned())))
+    }
+
+    /// Undoes [`Self::record_damage`] for a fragment that has passed a later check.
+    pub fn clear_damage(&self, scope: StripeScope, fragment: FragmentId) {
+        let was_damaged = self.shared.inventory.lock().damaged_fragments.remove(&(scope, fragment));
+        if was_damaged {
+            self.shared.signal_writer(|_| ());
+        }
+    }
+
+    /// Returns how many fragments compaction has found missing from their files since the target was opened.
+    pub fn get_lost_fragment_count(&self) -> u64 {
+        self.shared.inventory.lock().lost_fragment_count
     }
 
     /// Returns the scopes with at least one fragment, in ascending order.

@@ -16,6 +16,7 @@ use crate::batch::DeviceBatch;
 use crate::batch_limit::{BatchLimit, BatchSample};
 use crate::buffer::{HUGE_PAGE_BYTES, IoBuffer};
 use crate::compaction::Compactor;
+use crate::damage_file::DamageFile;
 use crate::log::Log;
 use crate::pacing::Pacer;
 use crate::replica_queue::ReplicaQueue;
@@ -37,6 +38,7 @@ pub struct Writer {
     log: Log,
     replicas: ReplicaQueue,
     compactor: Compactor,
+    damage_file: DamageFile,
     /// Staging buffers that callers no longer fill.
     backlog: VecDeque<StagingBuffer>,
     small_prefix: IoBuffer,
@@ -47,13 +49,14 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(shared: Arc<Shared>, log: Log, replicas: ReplicaQueue) -> Self {
+    pub fn new(shared: Arc<Shared>, log: Log, replicas: ReplicaQueue, damage_file: DamageFile) -> Self {
         Self {
             compactor: Compactor::new(Arc::clone(&shared)),
             pacer: Pacer::new(Arc::clone(&shared)),
             shared,
             log,
             replicas,
+            damage_file,
             backlog: VecDeque::new(),
             batch_limit: BatchLimit::default(),
             last_read_time: None,
@@ -95,6 +98,7 @@ impl Writer {
             let is_closing = self.collect_work();
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             self.log.store_owner()?;
+            self.damage_file.store_changes(&self.shared)?;
             let has_work = self.has_work() || self.shared.is_renewal_requested.load(Ordering::Relaxed);
             let is_blocked = has_work && !self.commit_batch()?;
             self.pacer.publish_expected_duration(Duration::ZERO);

@@ -131,3 +131,18 @@ async fn a_holder_refuses_a_fragment_that_was_damaged_in_transit() {
     }
     assert!(test.fetch_fragment(scope, &stripe, 0).await.unwrap() == expected);
 }
+
+#[tokio::test]
+async fn damage_that_a_holder_has_recorded_is_repaired_after_a_restart_of_all_servers() {
+    let (test, scope, stripe) = start_with_wide_stripe().await;
+    // No read needs a parity fragment, and recovery checks only those in the head segment, which the scrub ends.
+    test.pool.scrub().await.unwrap();
+    let expected = test.fetch_fragment(scope, &stripe, 7).await.unwrap();
+    corrupt_fragment(&test, scope, &stripe, 7).await;
+    let request = FragmentRequest::RecordDamage(FragmentId { stripe: stripe.id, index: 7 });
+    test.pool.get_session().call_holder(stripe.holders[7], scope, request, Default::default()).await.unwrap();
+    test.cluster.stop().unwrap();
+    test.start_servers();
+    test.settle_and_audit().await;
+    assert!(test.fetch_fragment(scope, &stripe, 7).await.unwrap() == expected);
+}

@@ -36,6 +36,7 @@ impl Devices {
             let error = tokio::select! {
                 error = device.target.wait_for_failure() => error,
                 error = node.wait_for_device_failure(&pool_directory) => error,
+                never = self.report_fragment_losses(index, &device.target) => match never {},
                 never = self.handle_transient_faults(index, device) => match never {},
             };
             log_failure(&device.directory, &error);
@@ -47,6 +48,20 @@ impl Devices {
             error
         };
         select_all(self.iter_open().enumerate().map(|(index, device)| Box::pin(monitor_device(index, device)))).await.0
+    }
+
+    /// Reports a series of losses once it has ended, because each report makes the leaders scan their indexes.
+    async fn report_fragment_losses(&self, index: usize, target: &Target) -> Infallible {
+        let (mut reported_count, mut previous_count) = (0, 0);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let count = target.get_lost_fragment_count();
+            if count == previous_count && count != reported_count {
+                self.selector.record_fragment_loss(index);
+                reported_count = count;
+            }
+            previous_count = count;
+        }
     }
 
     async fn handle_transient_faults(&self, index: usize, Device { directory, target }: &Device) -> Infallible {

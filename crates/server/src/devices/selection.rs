@@ -106,6 +106,11 @@ impl TargetSelector {
         });
     }
 
+    /// Has the leaders compare this server with their indexes again, because a target has lost single fragments.
+    pub(super) fn record_fragment_loss(&self, index: usize) {
+        self.conditions.send_modify(|conditions| conditions[index].inventory_change_count += 1);
+    }
+
     /// Returns the active target for a fragment that may replace a corrupt copy: the one that reads would use.
     pub(crate) fn choose_repair_target(&self, scope: StripeScope, fragment: FragmentId) -> &Target {
         let holder_index = self

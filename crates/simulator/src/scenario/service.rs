@@ -150,6 +150,7 @@ pub(super) async fn handle_fragment_request(
             }
             Response::Repair(reply)
         }
+        FragmentRequest::RecordDamage(_) => Response::Done,
         FragmentRequest::FindMissing(mut fragments) => {
             fragments.retain(|&fragment| world.get_store(holder).get_bytes(scope, fragment).is_none());
             Response::Fragments(fragments)

@@ -229,6 +229,7 @@ fn a_fragment_that_compaction_cannot_read_stays_listed_until_it_is_stored_again(
     (1..FRAGMENT_COUNT).for_each(|number| delete_fragment(&target, number));
     wait_until(|| target.get_status().used_bytes == 2 * MIB as u64);
     assert!(matches!(read_fragment(&target, 0), Err(Error::Corrupt(_))));
+    assert!(target.get_lost_fragment_count() > 0 && !is_intact(&target, 0));
 
     start_store(&target, 0, 1, b"repaired", Priority::Maintenance).recv_timeout(TIMEOUT).unwrap().unwrap();
     assert_eq!(read_fragment(&target, 0), Ok(Bytes::from_static(b"repaired")));
@@ -315,4 +316,35 @@ fn writes_survive_the_replacement_of_the_head_by_an_older_copy() {
     append_record(&target, &mut replica, generate_bytes(2, 100));
     drop(target);
     assert_eq!(fixture.open_target().1, [replica]);
+}
+
+fn is_intact(target: &Target, number: u32) -> bool {
+    target.contains_intact_fragment(get_scope(number), get_copy(number, 0).fragment)
+}
+
+#[test]
+fn recorded_damage_outlives_restarts_until_the_fragment_is_stored_again_or_deleted() {
+    let fixture = Fixture::new();
+    let list_damaged = |target: &Target| Vec::from_iter((0..200).filter(|&number| !is_intact(target, number)));
+    let record_damage = |target: &Target, numbers: std::ops::Range<u32>| {
+        numbers.for_each(|number| {
+            block_on(target.record_damage(get_scope(number), get_copy(number, 0).fragment)).unwrap()
+        });
+    };
+    let (target, _) = fixture.open_target();
+    store_fragments(&target, 0..200, 10);
+    record_damage(&target, 0..100);
+    drop(target);
+
+    let (target, _) = fixture.open_target();
+    assert_eq!(list_damaged(&target), Vec::from_iter(0..100));
+    verify_fragments(&target, 0..200, 10);
+    store_fragments(&target, 0..50, 10);
+    drop(target);
+    record_damage(&fixture.open_target().0, 100..110);
+
+    let (target, _) = fixture.open_target();
+    assert_eq!(list_damaged(&target), Vec::from_iter(50..110));
+    (50..110).for_each(|number| delete_fragment(&target, number));
+    wait_until(|| !fixture.options.directory.join("damage").exists());
 }
