@@ -173,6 +173,17 @@ impl Maintenance {
         }
     }
 
+    /// Reports a copy that this holder cannot read to its leader, and returns true. Returns false if it is garbage.
+    pub async fn request_repair(&self, scope: StripeScope, copy: CopyId) -> Result<bool> {
+        let context = &self.context;
+        if context.get_catalog().is_deleted(scope.container)
+            || sweep::classify_copies(context, scope, &[copy]).await?.0 == [copy]
+        {
+            return Ok(false);
+        }
+        damage_reports::inform_leader(context, scope, copy.fragment).await.map(|()| true)
+    }
+
     /// Handles `Request::ReportInventoryChange`. A server that has never led `group` compares all holders anyway.
     pub fn handle_inventory_change(&self, group: GroupId, holder: ServerId) {
         if let Some(group) = self.context.get_group(group) {

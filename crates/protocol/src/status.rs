@@ -48,7 +48,7 @@ pub enum DeviceState {
     },
     /// It can be removed.
     Drained {
-        /// Count of the fragments that could not be copied. They are rebuilt after the removal.
+        /// Always 0, because a drain ends only once the unreadable fragments are rebuilt.
         unreadable_fragment_count: u64,
     },
     /// The server runs without it.

@@ -10,16 +10,18 @@ use std::time::Duration;
 
 use epochstore_maintenance::Maintenance;
 use epochstore_protocol::{CopyId, DeviceState, DeviceStatus, Error, StripeScope};
-use epochstore_storage::{Priority, Target};
+use epochstore_storage::{Access, Priority, Target};
 use epochstore_stripe::verify_fragment;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::inventory_reports::count_changes;
 use super::{Device, TargetSelector};
 
 /// Upper bound of the fragments in transit.
 const CONCURRENT_COPY_COUNT_MAX: usize = 16;
-/// The delay before a fragment that found no space is stored again.
+/// The delay before a fragment that found no space is stored again, or an unreadable one is read again.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Drain {
@@ -27,9 +29,10 @@ pub(crate) struct Drain {
     destinations: Vec<Target>,
     selector: Arc<TargetSelector>,
     maintenance: Maintenance,
-    /// One more than the fragments that remain, so that it is zero only when the drain has ended.
-    pending_count: AtomicU64,
-    unreadable_count: AtomicU64,
+    /// Upper bound of the fragments that the current pass has left.
+    remaining_count: AtomicU64,
+    /// The count of the destinations' inventory changes at the start of the last complete pass.
+    verified_change_count: Mutex<Option<u64>>,
 }
 
 impl Drain {
@@ -42,57 +45,107 @@ impl Drain {
     ) -> Arc<Self> {
         // The drain then waits while the device is detached.
         let source = Device { target: source.target.include_detached_fragments(), ..source };
-        let pending_count = (source.target.get_status().fragment_count + 1).into();
+        let remaining_count = source.target.get_status().fragment_count.into();
+        let verified_change_count = Mutex::default();
         let drain =
-            Arc::new(Self { source, destinations, selector, maintenance, pending_count, unreadable_count: 0.into() });
-        tokio::spawn(drain.clone().copy_fragments());
+            Arc::new(Self { source, destinations, selector, maintenance, remaining_count, verified_change_count });
+        tokio::spawn(drain.clone().run_passes());
         drain
     }
 
     pub(crate) fn get_status(&self) -> DeviceStatus {
-        self.source.get_status(match self.pending_count.load(Ordering::Acquire).checked_sub(1) {
-            Some(remaining_fragment_count) => DeviceState::Draining { remaining_fragment_count },
-            None => DeviceState::Drained { unreadable_fragment_count: self.unreadable_count.load(Ordering::Relaxed) },
+        let conditions = &self.selector.list_conditions()[..self.destinations.len()];
+        let is_drained = *self.verified_change_count.lock() == Some(count_changes(conditions))
+            && conditions.iter().all(|condition| condition.health.get_access() != Access::Suspended);
+        self.source.get_status(match is_drained {
+            true => DeviceState::Drained { unreadable_fragment_count: 0 },
+            false => DeviceState::Draining { remaining_fragment_count: self.remaining_count.load(Ordering::Relaxed) },
         })
     }
 
-    async fn copy_fragments(self: Arc<Self>) {
-        for scope in self.source.target.list_scopes() {
-            let stored = self.destinations.iter().flat_map(|target| target.list_copies(scope));
-            let generations: BTreeMap<_, _> = stored.map(|copy| (copy.fragment, copy.generation)).collect();
-            let drain_copy = |copy: CopyId| {
-                // A copy under a lower generation could be the subject of a delayed deletion.
-                let is_stored = generations.get(&copy.fragment).is_some_and(|&stored| stored >= copy.generation);
-                let drain = &*self;
-                async move {
-                    if !is_stored {
-                        drain.copy_fragment(scope, copy).await;
-                    }
-                    drain.pending_count.fetch_sub(1, Ordering::Relaxed);
-                }
+    /// Starts over whenever a destination loses fragments. Leaders do not rebuild those, because the source still has them.
+    async fn run_passes(self: Arc<Self>) {
+        let (mut receiver, destination_count) = (self.selector.watch_conditions(), self.destinations.len());
+        loop {
+            let change_count = count_changes(&receiver.borrow()[..destination_count]);
+            let run_pass = async {
+                self.copy_fragments().await;
+                *self.verified_change_count.lock() = Some(change_count);
+                tracing::info!(directory = %self.source.directory.display(), "the device is drained");
+                std::future::pending().await
             };
-            let copies = stream::iter(self.source.target.list_copies(scope));
-            copies.for_each_concurrent(CONCURRENT_COPY_COUNT_MAX, drain_copy).await;
-            tokio::task::yield_now().await;
+            tokio::select! {
+                () = run_pass => {}
+                _ = receiver.wait_for(|conditions| count_changes(&conditions[..destination_count]) != change_count) => {}
+            }
         }
-        self.pending_count.store(0, Ordering::Release);
-        tracing::info!(directory = %self.source.directory.display(), "the device is drained");
     }
 
-    async fn copy_fragment(&self, scope: StripeScope, copy: CopyId) {
+    /// Returns once the destinations have every fragment of the source that is not garbage.
+    async fn copy_fragments(&self) {
+        self.remaining_count.store(self.source.target.get_status().fragment_count, Ordering::Relaxed);
+        let mut unreadable = Vec::new();
+        for scope in self.source.target.list_scopes() {
+            unreadable.push((scope, self.drain_copies(scope, self.source.target.list_copies(scope)).await));
+            tokio::task::yield_now().await;
+        }
+        loop {
+            unreadable.retain(|(_, copies)| !copies.is_empty());
+            self.remaining_count
+                .store(unreadable.iter().map(|(_, copies)| copies.len() as u64).sum(), Ordering::Relaxed);
+            if unreadable.is_empty() {
+                return;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+            for (scope, copies) in &mut unreadable {
+                *copies = self.drain_copies(*scope, std::mem::take(copies)).await;
+            }
+        }
+    }
+
+    /// Returns those of `copies` that are unreadable and still needed.
+    async fn drain_copies(&self, scope: StripeScope, copies: Vec<CopyId>) -> Vec<CopyId> {
+        let mut generations = BTreeMap::new();
+        for target in &self.destinations {
+            let stored = target.list_copies(scope).into_iter();
+            let intact = stored.filter(|copy| target.contains_intact_fragment(scope, copy.fragment));
+            generations.extend(intact.map(|copy| (copy.fragment, copy.generation)));
+        }
+        let drain_copy = |copy: CopyId| {
+            // A copy under a lower generation could be the subject of a delayed deletion.
+            let is_stored = generations.get(&copy.fragment).is_some_and(|&stored| stored >= copy.generation);
+            async move {
+                if !is_stored && !self.copy_fragment(scope, copy).await {
+                    return Some(copy);
+                }
+                _ = self
+                    .remaining_count
+                    .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1));
+                None
+            }
+        };
+        let results = stream::iter(copies).map(drain_copy).buffer_unordered(CONCURRENT_COPY_COUNT_MAX);
+        results.filter_map(std::future::ready).collect().await
+    }
+
+    /// Returns whether the source's copy is no longer needed. If it is unreadable, the leader is asked to rebuild it.
+    async fn copy_fragment(&self, scope: StripeScope, copy: CopyId) -> bool {
         loop {
             let result = self.source.target.read_fragment(scope, copy.fragment, &[]).await;
             let bytes = match result.and_then(|bytes| verify_fragment(copy.fragment, &bytes).map(|_| bytes)) {
                 Ok(bytes) => bytes,
-                Err(Error::FragmentNotFound) => return,
+                Err(Error::FragmentNotFound) => return true,
                 Err(Error::Unavailable(_)) => {
                     tokio::time::sleep(RETRY_DELAY).await;
                     continue;
                 }
                 Err(error) => {
-                    tracing::warn!(?copy, %error, "cannot drain a fragment; it is rebuilt once the device is removed");
-                    self.unreadable_count.fetch_add(1, Ordering::Relaxed);
-                    return;
+                    if self.source.target.contains_intact_fragment(scope, copy.fragment) {
+                        tracing::warn!(?copy, %error, "cannot drain a fragment; it will be read again or rebuilt");
+                        // The next start repeats the drain, and so finds the damage again.
+                        _ = self.source.target.record_damage(scope, copy.fragment).await;
+                    }
+                    return self.maintenance.request_repair(scope, copy).await == Ok(false);
                 }
             };
             let (sender, receiver) = oneshot::channel();
@@ -101,7 +154,8 @@ impl Drain {
             target.store_fragment(scope, copy, &bytes, Priority::Client, move |result| _ = sender.send(result)).await;
             if let Ok(Ok(())) = receiver.await {
                 // The sweep finds a copy whose deletion arrived while it was in transit.
-                return self.maintenance.handle_store(scope, copy);
+                self.maintenance.handle_store(scope, copy);
+                return true;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }

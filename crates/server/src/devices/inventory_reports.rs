@@ -62,6 +62,6 @@ impl InventoryReporter {
     }
 }
 
-fn count_changes(conditions: &[DeviceCondition]) -> u64 {
+pub(super) fn count_changes(conditions: &[DeviceCondition]) -> u64 {
     conditions.iter().map(|condition| condition.inventory_change_count).sum()
 }
