@@ -18,6 +18,11 @@ corrupt fragment are still usable.
 **Cost and limits.** One request and one `fdatasync`, shared by concurrent ones, per damaged fragment. A client's report
 that no server has confirmed is still lost if its leader crashes; the next read or scrub repeats it.
 
+**A replaced case.** In the first version of partition_drops_corruption_reports, the holder had index replicas of most
+groups. Their reads waited until it was marked down, and then skipped it, so the case demanded the repair of fragments
+that nobody had read. In three runs, the repaired count equalled that of the corrupt blocks read before then (2, 2 and 1).
+The case now has one group, and a holder without a replica.
+
 **Tests.** Cases restart_forgets_found_corruption, compaction_hides_lost_fragments and
 partition_drops_corruption_reports. `recorded_damage_outlives_restarts_until_the_fragment_is_stored_again_or_deleted`,
 `damage_that_a_holder_has_recorded_is_repaired_after_a_restart_of_all_servers`,

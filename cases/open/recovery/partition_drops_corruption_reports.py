@@ -36,16 +36,21 @@ def check_behaviour(pool):
         array.write(index * 16 * MIB, (bytes(1000) + MARKER + make_values(index, BLOCK_BYTES).tobytes())[:BLOCK_BYTES])
     pool.run_command("wait", "--all-up", "--timeout", 60)
     status = servers.get_status()
-    holder = next(index for index in range(pool.server_count) if index != status["service_leader"])
+    # If the holder had an index replica, a read would wait until it is marked down, and then skip its fragments.
+    holder = min(status["servers"], key=lambda server: server["index_memory_bytes"])["id"]
+    leader = next(server["id"] for server in status["servers"] if server["led_group_count"] == 1)
+    port, group = servers.get_port(holder), FIRST_SERVER_GROUP_ID + holder
     corrupt_count = corrupt_data_fragments(servers.list_directories(holder)[0])
     if not IS_CONTROL:
-        port, group = servers.get_port(holder), FIRST_SERVER_GROUP_ID + holder
-        set_packet_rules(f"meta skgid >= {FIRST_SERVER_GROUP_ID} meta skgid != {group} th dport {port} drop")
+        # The partition starts with this link, so that the holder stays up until every fragment is read.
+        set_packet_rules(f"meta skgid {FIRST_SERVER_GROUP_ID + leader} tcp dport {port} drop")
     with ThreadPoolExecutor(BLOCK_COUNT) as executor:
         blocks = list(
             executor.map(lambda index: bytes(array.read(index * 16 * MIB, BLOCK_BYTES).value), range(BLOCK_COUNT))
         )
     assert_true(all(MARKER in block for block in blocks), "a read returned wrong bytes")
+    if not IS_CONTROL:
+        set_packet_rules(f"meta skgid >= {FIRST_SERVER_GROUP_ID} meta skgid != {group} th dport {port} drop")
     time.sleep(3)
     set_packet_rules()
     time.sleep(5)
@@ -64,4 +69,4 @@ def check_behaviour(pool):
 
 if __name__ == "__main__":
     enter_network_namespace()
-    run_case(check_behaviour, server_count=5)
+    run_case(check_behaviour, server_count=5, cluster_arguments=("--groups", 1))
