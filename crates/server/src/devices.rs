@@ -139,7 +139,7 @@ impl Devices {
         let ownership =
             Ownership::verify_devices(&devices, &replicas, config.get_advertised_address(), &create_node_options)?;
         let pool_device_index = pool_directory::select_device(&devices, create_node_options)?;
-        let replicas = futures::executor::block_on(replicas::distribute_replicas(&devices, replicas))?;
+        let replicas = replicas::distribute_replicas(&devices, replicas)?;
         Ok(RecoveredDevices { devices, replicas, pool_device_index, ownership })
     }
 

@@ -2,6 +2,7 @@
 
 use std::io::IoSlice;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use epochstore_protocol::{Error, Result, Span, draw_random_id};
@@ -160,15 +161,11 @@ impl Log {
         let preferred_bytes =
             self.shared.get_space().choose_segment_bytes(head_bytes, &self.shared.tuning).max(bytes_min);
         for (segment_bytes, is_spare) in [(preferred_bytes, false), (bytes_min, false), (bytes_min, true)] {
+            self.shared.is_allocation_refused.fetch_or(is_spare, Ordering::Relaxed);
             if is_spare && self.shared.disk.rename_file(FileId::Spare, FileId::Segment(self.next_slot))? {
                 self.has_spare = false;
             }
-            if let Some(file) = self.open_segment(self.next_slot, segment_bytes)? {
-                let pin = SegmentPin::new(self.next_slot);
-                self.next_slot = self.next_slot.checked_add(1).ok_or_else(|| {
-                    Error::Io(format!("{} has no unused segment number", self.shared.disk.path.display()))
-                })?;
-                self.shared.get_file_system_space(Duration::ZERO);
+            if let Some((pin, file)) = self.create_segment(segment_bytes)? {
                 return Ok(Some((pin, segment_bytes, file)));
             }
         }
@@ -180,6 +177,42 @@ impl Log {
     pub fn allocate_spare(&mut self) {
         self.has_spare =
             self.has_spare || self.shared.disk.open_for_writing(FileId::Spare, SEGMENT_BYTES_MIN.into()).is_ok();
+        if self.has_spare && self.shared.is_allocation_refused.swap(false, Ordering::Relaxed) {
+            self.shared.space_changed.notify_waiters();
+        }
+    }
+
+    /// Adds a free segment unless there are enough for a restart. Returns whether it has added one.
+    pub fn extend_restart_reserve(&mut self, now: Instant) -> Result<bool> {
+        let space = self.shared.get_space();
+        let missing_bytes = space.get_restart_bytes().saturating_sub(space.free_bytes);
+        let capacity_bytes =
+            space.capacity_bytes.unwrap_or(u64::MAX).saturating_sub(space.used_bytes + space.free_bytes);
+        let segment_bytes =
+            space.choose_segment_bytes(u32::try_from(missing_bytes / 4).unwrap_or(u32::MAX), &self.shared.tuning);
+        if missing_bytes == 0 || capacity_bytes.min(space.file_system.available_bytes) < segment_bytes.into() {
+            return Ok(false);
+        }
+        let Some((pin, _)) = self.create_segment(segment_bytes)? else { return Ok(false) };
+        self.shared.inventory.lock().segments.add_free(FreeSegment {
+            pin,
+            segment_bytes,
+            is_erased: true,
+            freed_at: now,
+        });
+        Ok(true)
+    }
+
+    /// Opens the segment with the next slot. Returns `None` if the file system is full.
+    fn create_segment(&mut self, segment_bytes: u32) -> Result<Option<(SegmentPin, DiskFile)>> {
+        let Some(file) = self.open_segment(self.next_slot, segment_bytes)? else { return Ok(None) };
+        let pin = SegmentPin::new(self.next_slot);
+        self.next_slot = self
+            .next_slot
+            .checked_add(1)
+            .ok_or_else(|| Error::Io(format!("{} has no unused segment number", self.shared.disk.path.display())))?;
+        self.shared.get_file_system_space(Duration::ZERO);
+        Ok(Some((pin, file)))
     }
 
     /// Returns `None`, and leaves no file, if the file system is full.
@@ -301,15 +334,19 @@ impl Log {
         Ok(Some(now))
     }
 
-    /// Deletes the oldest free segment if it has expired. Returns when to call this again. The last one is kept, so that
-    /// replica records have room when another process fills the file system.
+    /// Deletes the oldest free segment if it has expired. Returns when to call this again. The last one and those
+    /// for a restart are kept, so that replica records have room when another process fills the file system.
     pub fn delete_free_segment(&mut self, now: Instant) -> Result<Option<Instant>> {
-        let is_file_system_full = self.shared.get_space().is_file_system_full();
-        let retention = if is_file_system_full { Duration::ZERO } else { self.shared.tuning.free_segment_retention };
+        let space = self.shared.get_space();
+        let retention =
+            if space.is_file_system_full() { Duration::ZERO } else { self.shared.tuning.free_segment_retention };
         let mut inventory = self.shared.inventory.lock();
         let lists = [true, false].map(|is_erased| inventory.segments.get_free(is_erased));
         let oldest = lists.iter().filter_map(|list| list.front()).min_by_key(|free| free.freed_at);
         let Some(oldest) = oldest.filter(|_| lists[0].len() + lists[1].len() > 1) else { return Ok(None) };
+        if space.free_bytes < space.get_restart_bytes() + u64::from(oldest.segment_bytes) {
+            return Ok(None);
+        }
         let (expiry, is_erased) = (oldest.freed_at + retention, oldest.is_erased);
         if expiry > now {
             return Ok(Some(expiry));

@@ -61,6 +61,10 @@ pub struct Shared {
     pub space_changed: Notify,
     /// Asks the writer to store the superblock again and to leave the head segment. The scrub sets it.
     pub is_renewal_requested: AtomicBool,
+    /// Whether the file system refuses new segments. A quota or a lack of inodes does not show in its free space.
+    pub is_allocation_refused: AtomicBool,
+    /// Whether replica records wait for a segment that cannot be allocated.
+    pub is_waiting_for_space: AtomicBool,
     /// Since when the writer has had work without completing any.
     pub busy_since: Mutex<Option<Instant>>,
     pub commit_latency_microseconds: AtomicU64,
@@ -95,6 +99,8 @@ impl Shared {
             queued_record_bytes: AtomicU64::new(0),
             space_changed: Notify::new(),
             is_renewal_requested: AtomicBool::new(false),
+            is_allocation_refused: AtomicBool::new(false),
+            is_waiting_for_space: AtomicBool::new(false),
             busy_since: Mutex::new(None),
             commit_latency_microseconds: AtomicU64::new(0),
             commit_observer: OnceLock::new(),
@@ -117,7 +123,10 @@ impl Shared {
     pub fn get_space(&self) -> Space {
         let staged_bytes = self.staged_bytes.load(Ordering::Relaxed);
         let queued_record_bytes = self.queued_record_bytes.load(Ordering::Relaxed);
-        let file_system = self.get_file_system_space(FILE_SYSTEM_SPACE_LIFETIME);
+        let mut file_system = self.get_file_system_space(FILE_SYSTEM_SPACE_LIFETIME);
+        if self.is_allocation_refused.load(Ordering::Relaxed) {
+            file_system.total_bytes -= std::mem::take(&mut file_system.available_bytes);
+        }
         let inventory = self.inventory.lock();
         Space {
             capacity_bytes: self.capacity_bytes,

@@ -129,6 +129,12 @@ impl Space {
         self.iter_limits().map(get_level).max().unwrap_or_default()
     }
 
+    /// Returns the bytes of free segments that a restart needs besides the spare file. It stores a new image of every
+    /// replica before it removes the old one. They are part of the replica reserve.
+    pub fn get_restart_bytes(&self) -> u64 {
+        (2 * self.replica_bytes).saturating_sub(SEGMENT_BYTES_MIN.into())
+    }
+
     fn get_file_system_reserve(&self) -> u64 {
         (self.file_system.total_bytes / RESERVE_DIVISOR)
             .clamp(FILE_SYSTEM_RESERVE_BYTES_MIN, FILE_SYSTEM_RESERVE_BYTES_MAX)

@@ -501,6 +501,11 @@ impl Target {
         self.shared.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
+    /// Returns whether replica writes wait because the file system is full.
+    pub fn is_waiting_for_space(&self) -> bool {
+        self.shared.is_waiting_for_space.load(Ordering::Relaxed)
+    }
+
     /// Returns the totals from which the speed of the device follows.
     pub fn get_device_counters(&self) -> DeviceCounters {
         self.shared.get_device_counters()

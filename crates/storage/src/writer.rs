@@ -111,7 +111,9 @@ impl Writer {
 
             let next_commit = has_work.then(|| if is_blocked { now + ALLOCATION_RETRY_INTERVAL } else { now });
             let background_deadline = if is_closing { None } else { self.run_background_step(now)? };
-            if !is_blocked || self.replicas.is_empty() {
+            let is_waiting_for_space = is_blocked && !self.replicas.is_empty();
+            self.shared.is_waiting_for_space.store(is_waiting_for_space, Ordering::Relaxed);
+            if !is_waiting_for_space {
                 *self.shared.busy_since.lock() = None;
             }
             self.wait_for_work(next_commit.into_iter().chain(background_deadline).min());
@@ -161,7 +163,14 @@ impl Writer {
             self.log.allocate_spare();
             self.log.erase_free_segment(now)?
         };
-        let deadlines = [idle_deadline, self.log.delete_free_segment(now)?, self.compactor.run_step(now)];
+        let allocation_deadline = if self.shared.is_allocation_refused.load(Ordering::Relaxed) {
+            self.log.allocate_spare();
+            Some(now + ALLOCATION_RETRY_INTERVAL)
+        } else {
+            self.log.extend_restart_reserve(now)?.then_some(now)
+        };
+        let deadlines =
+            [idle_deadline, allocation_deadline, self.log.delete_free_segment(now)?, self.compactor.run_step(now)];
         Ok(deadlines.into_iter().flatten().min())
     }
 
@@ -179,7 +188,8 @@ impl Writer {
         self.fill_batch(&mut batch)?;
         if !batch.has_entries() && self.has_work() && !self.log.is_head_empty() {
             is_blocked = !self.log.start_segment(self.replicas.list_states())?;
-            if is_blocked {
+            // The spare file is only for replica records.
+            if self.shared.is_allocation_refused.load(Ordering::Relaxed) {
                 let path = self.shared.disk.path.display();
                 self.fail_backlog(&Error::NoSpace(format!("the file system of {path} is full")));
             }

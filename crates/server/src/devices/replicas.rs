@@ -5,14 +5,15 @@
 //! the group protocol removes whichever are obsolete.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use epochstore_group::{DecodedReplica, find_newest_replica};
-use epochstore_protocol::{GroupId, RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
-use futures::future::join_all;
-use tokio::sync::oneshot;
+use epochstore_protocol::{Error, GroupId, RecoveredReplica, ReplicaKey, ReplicaWrite, UsageLevel};
 
 use super::{Devices, Failure, TargetSelector};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type Writes = Vec<(ReplicaKey, ReplicaWrite)>;
 
@@ -22,7 +23,7 @@ pub(crate) fn locate_host(group: GroupId, target_count: usize) -> usize {
 }
 
 /// Takes the replicas of each open device, and returns those of each active one.
-pub(super) async fn distribute_replicas(
+pub(super) fn distribute_replicas(
     devices: &Devices,
     recovered: Vec<Vec<RecoveredReplica>>,
 ) -> Result<Vec<Vec<RecoveredReplica>>, Failure> {
@@ -47,22 +48,29 @@ pub(super) async fn distribute_replicas(
         }
         hosted[host_index].push(replica);
     }
-    write_durably(devices, additions).await?;
-    write_durably(devices, removals).await?;
+    write_durably(devices, additions)?;
+    write_durably(devices, removals)?;
     Ok(hosted)
 }
 
-async fn write_durably(devices: &Devices, writes_by_device: Vec<Writes>) -> Result<(), Failure> {
+fn write_durably(devices: &Devices, writes_by_device: Vec<Writes>) -> Result<(), Failure> {
     let batches = devices.iter_open().zip(writes_by_device).filter(|(_, writes)| !writes.is_empty());
-    let completions = batches.map(async |(device, writes)| {
-        let (sender, receiver) = oneshot::channel();
+    let completions = Vec::from_iter(batches.map(|(device, writes)| {
+        let (sender, receiver) = mpsc::channel();
         device.target.write_replicas(writes, move || _ = sender.send(()));
-        tokio::select! {
-            Ok(()) = receiver => Ok(()),
-            error = device.target.wait_for_failure() => Err(device.attribute_error(error)),
+        (device, receiver)
+    }));
+    for (device, receiver) in completions {
+        while receiver.recv_timeout(POLL_INTERVAL).is_err() {
+            let describe_shortage = || Error::NoSpace("the file system has no room for the index replicas".to_owned());
+            if let Some(error) =
+                device.target.get_failure().or(device.target.is_waiting_for_space().then(describe_shortage))
+            {
+                return Err(device.attribute_error(error));
+            }
         }
-    });
-    join_all(completions).await.into_iter().collect()
+    }
+    Ok(())
 }
 
 /// The stored replicas of one group host, which follow the most suitable device.
