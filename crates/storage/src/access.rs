@@ -36,6 +36,21 @@ impl Target {
         shared.space_changed.notify_waiters();
     }
 
+    /// Serves or refuses reads while the access is not `Open`, until that is set again.
+    pub fn set_readable(&self, is_readable: bool) {
+        self.shared.reader.set_refusal(self.shared.check_access().err().filter(|_| !is_readable));
+    }
+
+    /// Returns whether reads are served.
+    pub fn is_readable(&self) -> bool {
+        self.shared.reader.check_refusal().is_ok()
+    }
+
+    /// Returns how long the current reads have made no progress.
+    pub fn get_read_stall(&self) -> Duration {
+        self.shared.reader.get_stall_duration()
+    }
+
     /// Returns whether the access is [`Access::Open`].
     pub fn is_open(&self) -> bool {
         self.shared.access.is_open()
@@ -54,7 +69,7 @@ impl Target {
     /// Returns the longest time for which a write, a read or a probing load has made no progress.
     pub fn get_longest_stall(&self) -> Duration {
         let probing_stall = self.shared.disk.speed.get_probing_stall();
-        self.get_stall_duration().max(self.shared.reader.get_stall_duration()).max(probing_stall)
+        self.get_stall_duration().max(self.get_read_stall()).max(probing_stall)
     }
 
     /// Returns the last error once the reads of many different blocks have failed in a row, since the access was set.
@@ -62,9 +77,14 @@ impl Target {
         self.shared.reader.get_failure()
     }
 
-    /// Tests the device with a durable write, a read, and the reads that made it count as unreadable. It blocks.
+    /// Tests the device with a durable write and [`Self::probe_reads`]. It blocks.
     pub fn probe_device(&self) -> Result<()> {
         self.run_probing_load(SlowCause::CommitLatency, &mut |_| false)?;
+        self.probe_reads()
+    }
+
+    /// Reads the superblock, and repeats the reads that made the device count as unreadable. It blocks.
+    pub fn probe_reads(&self) -> Result<()> {
         self.shared.reader.repeat_failed_reads()?;
         read_superblock(&self.shared.disk).map(drop)
     }

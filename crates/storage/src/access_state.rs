@@ -10,6 +10,7 @@ pub enum Access {
     /// All.
     Open,
     /// Stores and reads fail with `Unavailable`, also those in progress. The fragments are still listed.
+    /// [`Target::set_readable`](crate::Target::set_readable) admits reads again.
     Suspended,
     /// Like `Suspended`, but the target also appears to have no fragments.
     Detached,

@@ -28,8 +28,12 @@ pub struct ReadMonitor {
 
 impl ReadMonitor {
     /// Fails while reads are refused.
+    pub fn check_refusal(&self) -> Result<()> {
+        self.refusal.clone().map_or(Ok(()), Err)
+    }
+
     pub fn register_read(&mut self, request: &ReadRequest) -> Result<()> {
-        self.refusal.clone().map_or(Ok(()), Err)?;
+        self.check_refusal()?;
         // Pruning only before the list grows takes constant time per read.
         if self.abort_handles.len() == self.abort_handles.capacity() {
             self.prune_handles();

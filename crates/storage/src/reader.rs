@@ -98,6 +98,10 @@ impl Reader {
         self.0.monitor.lock().get_failure()
     }
 
+    pub fn check_refusal(&self) -> Result<()> {
+        self.0.monitor.lock().check_refusal()
+    }
+
     /// Repeats the reads that caused the last failure, on the calling thread, except those of deleted files.
     pub fn repeat_failed_reads(&self) -> Result<()> {
         let (disk, locations) = (&self.0.disk, self.0.monitor.lock().unreadable_locations.clone());

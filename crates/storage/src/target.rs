@@ -310,7 +310,7 @@ impl Target {
             let location = inventory.fragments.get_copy(scope, fragment).ok_or(Error::FragmentNotFound)?.location;
             (inventory.segments.pin_segment(location.slot), inventory.segments.used[&location.slot].salt, location.span)
         };
-        self.shared.check_access()?;
+        self.shared.check_access().or_else(|_| self.shared.reader.check_refusal())?;
         if stored.length == 0 {
             return Err(Error::Corrupt(format!("{fragment:?} was missing from its segment file at compaction")));
         }

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use epochstore_pool::PoolNode;
-use epochstore_protocol::Error;
+use epochstore_protocol::{Error, Result};
 use epochstore_storage::Target;
 use futures::future::select_all;
 use tokio::sync::oneshot;
@@ -70,7 +70,12 @@ impl Devices {
         loop {
             tracing::error!(%directory, %error, "suspending a device");
             self.selector.set_health(index, DeviceHealth::Suspended(error.clone()));
-            let mut recovery = std::pin::pin!(wait_for_recovery(target));
+            let mut recovery = std::pin::pin!(async {
+                tokio::select! {
+                    () = wait_for_recovery(target) => {}
+                    never = serve_working_reads(target) => match never {},
+                }
+            });
             if timeout(DETACH_DELAY, &mut recovery).await.is_err() {
                 self.selector.set_health(index, DeviceHealth::Detached(error.clone()));
                 recovery.await;
@@ -122,7 +127,8 @@ impl Devices {
         let Some((_, (device, _))) = candidates.max_by_key(|(_, (_, condition))| condition.get_preference()) else {
             return false;
         };
-        timeout(PROBE_TIMEOUT, probe_device(&device.target)).await == Ok(true) && device.target.is_open()
+        timeout(PROBE_TIMEOUT, run_probe(&device.target, Target::probe_device)).await == Ok(true)
+            && device.target.is_open()
     }
 }
 
@@ -133,15 +139,32 @@ async fn wait_for_recovery(target: &Target) {
         // Without a timeout, at most one thread waits for the device.
         let start_time = Instant::now();
         let is_working = target.get_longest_stall() < CHECK_INTERVAL
-            && probe_device(target).await
+            && run_probe(target, Target::probe_device).await
             && start_time.elapsed() < CHECK_INTERVAL * FAULT_CHECK_COUNT;
         check_count = if is_working { check_count + 1 } else { 0 };
     }
 }
 
-/// Returns whether [`Target::probe_device`] has succeeded, on a thread of its own.
-async fn probe_device(target: &Target) -> bool {
+/// Admits reads on a suspended or detached device while they work, as they do on a frozen file system.
+async fn serve_working_reads(target: &Target) -> Infallible {
+    loop {
+        if target.get_read_stall() < CHECK_INTERVAL && run_probe(target, Target::probe_reads).await {
+            target.set_readable(true);
+            while target.is_readable() {
+                sleep(CHECK_INTERVAL).await;
+                if target.get_read_failure().is_some() || target.get_read_stall() >= CHECK_INTERVAL {
+                    target.set_readable(false);
+                }
+            }
+        } else {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns whether `probe` has succeeded, on a thread of its own.
+async fn run_probe(target: &Target, probe: fn(&Target) -> Result<()>) -> bool {
     let ((sender, receiver), target) = (oneshot::channel(), target.clone());
-    let _ = std::thread::Builder::new().name("probing-load".into()).spawn(move || sender.send(target.probe_device()));
+    let _ = std::thread::Builder::new().name("probing-load".into()).spawn(move || sender.send(probe(&target)));
     matches!(receiver.await, Ok(Ok(())))
 }
