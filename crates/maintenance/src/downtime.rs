@@ -67,7 +67,10 @@ pub(crate) fn update_downtimes(context: &Context) -> MapVersion {
     // Servers get equal shares, so this server's data is an estimate of any other's.
     let stored_bytes = context.stores.iter().map(|store| store.get_status().stored_bytes).sum();
     let placement = context.get_placement();
-    context.downtimes.lock().record_map(placement.get_map(), stored_bytes, Instant::now());
+    let mut downtimes = context.downtimes.lock();
+    // A server that is down in this process's first map may have been so for any time, so it gets no delay.
+    let is_first_map = downtimes.map_version == MapVersion::default();
+    downtimes.record_map(placement.get_map(), if is_first_map { 0 } else { stored_bytes }, Instant::now());
     placement.get_map().version
 }
 

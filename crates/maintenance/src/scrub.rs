@@ -38,6 +38,7 @@ const ATTEMPT_COUNT_MAX: usize = 8;
 /// A requested scrub waits this long for compaction to empty the damaged segments.
 const EVACUATION_TIMEOUT: Duration = Duration::from_secs(60);
 const EVACUATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const INVERSE_GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
 pub(crate) struct ScrubState {
     interval: Option<Duration>,
@@ -123,12 +124,21 @@ impl<'a> Scrub<'a> {
             let status = target.get_status();
             ScrubSize { item_count: status.fragment_count, byte_count: status.stored_bytes }
         };
-        let scopes = stream::iter(self.rotate_items(target.list_scopes()));
-        let copies = scopes.flat_map(|scope| {
-            stream::iter(target.iter_copies(scope, Generation(0))).map(move |copy| (scope, copy.fragment))
+        let iter_fragments = |scope| target.iter_copies(scope, Generation(0)).map(move |copy| (scope, copy.fragment));
+        let scopes = self.rotate_items(target.list_scopes());
+        // The pass starts inside its first scope, and ends with the rest of that.
+        let start = scopes.first().and_then(|&scope| {
+            let skipped_count =
+                self.compute_start_position(scopes.len()).fract() * iter_fragments(scope).count() as f64;
+            iter_fragments(scope).nth(skipped_count as usize)
         });
+        let is_skipped =
+            move |item: &(StripeScope, FragmentId)| start.is_some_and(|start| item.0 == start.0 && *item < start);
+        let skipped = scopes.first().copied().into_iter().flat_map(iter_fragments).take_while(is_skipped);
+        let copies =
+            stream::iter(scopes.into_iter().flat_map(iter_fragments).skip_while(is_skipped).chain(skipped)).boxed();
         let verify_item = |(scope, fragment)| self.verify_copy(target, scope, fragment);
-        self.verify_items(copies.boxed(), CONCURRENT_FRAGMENT_COUNT_MAX, get_size, verify_item).await
+        self.verify_items(copies, CONCURRENT_FRAGMENT_COUNT_MAX, get_size, verify_item).await
     }
 
     async fn verify_groups(&self) -> Result<()> {
@@ -165,9 +175,15 @@ impl<'a> Scrub<'a> {
 
     /// Starts at another item in each incarnation, so that frequent restarts leave no item unverified forever.
     fn rotate_items<T>(&self, mut items: Vec<T>) -> Vec<T> {
-        let first_index = (self.context.instance.incarnation.0 as usize).checked_rem(items.len()).unwrap_or(0);
+        let first_index = self.compute_start_position(items.len()) as usize;
         items.rotate_left(first_index);
         items
+    }
+
+    /// Returns a position below `item_count`. Multiples of the golden ratio spread those of any consecutive incarnations
+    /// evenly, so passes that each cover 1/n of the items leave no gap after about 2n restarts.
+    fn compute_start_position(&self, item_count: usize) -> f64 {
+        (f64::from(self.context.instance.incarnation.0) * INVERSE_GOLDEN_RATIO).fract() * item_count as f64
     }
 
     /// Calls `verify_item`, which returns the bytes that it has read, for each of `items`.

@@ -38,6 +38,8 @@ const REPEAT_DELAY: Duration = Duration::from_secs(20);
 const MAP_CHANGE_DELAY: Duration = Duration::from_secs(1);
 /// A copy is scheduled when it arrives, but listed only once it is durable. A due sweep waits this long for that.
 const DURABILITY_DELAY: Duration = Duration::from_secs(1);
+/// An undisturbed leader decides a copy within 75 s of its first sweep.
+const UNDECIDED_SECONDS_MAX: u32 = 100;
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// Upper bound of the copies in one request, which the leader classifies while commits wait.
 pub(crate) const BATCH_COUNT_MAX: Threshold<usize> = define_threshold!(2048, 1..=4);
@@ -185,8 +187,10 @@ async fn run_queue(context: &Context, queue: &SweepQueue, batch_delay: Option<Du
         let sweep_due_scope = async |(scope, sweep): (StripeScope, Sweep)| {
             let repeated_generation =
                 match sweep_scope(context, scope, sweep.first_generation, &|_| true, batch_delay).await {
-                    Ok(remainder) if remainder.has_misplaced_copies => Some(ALL_GENERATIONS),
-                    Ok(remainder) => remainder.first_undecided,
+                    Ok(remainder) => {
+                        expire_overdue_copies(context, scope.group, remainder.first_undecided).await;
+                        if remainder.has_misplaced_copies { Some(ALL_GENERATIONS) } else { remainder.first_undecided }
+                    }
                     Err(error) => {
                         tracing::debug!(group = %scope.group, %error, "a sweep failed and will be retried");
                         Some(sweep.first_generation)
@@ -203,6 +207,15 @@ async fn run_queue(context: &Context, queue: &SweepQueue, batch_delay: Option<Du
             () = queue.new_deadline.notified() => {}
             () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
         }
+    }
+}
+
+/// Moves the expiry fence if the leader's own timer is late, because each reconfiguration restarts that.
+async fn expire_overdue_copies(context: &Context, group: GroupId, first_undecided: Option<Generation>) {
+    let overdue = Generation(context.session.get_generation().0.saturating_sub(UNDECIDED_SECONDS_MAX));
+    if first_undecided.is_some_and(|first| first < overdue) {
+        // The next sweep repeats a failed request.
+        _ = context.session.call_group(group, GroupRequest::Expire(overdue)).await;
     }
 }
 
