@@ -6,6 +6,7 @@
 
 mod condition;
 mod drain;
+mod duplicates;
 mod inventory_reports;
 mod monitor;
 mod ownership;

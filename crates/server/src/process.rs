@@ -151,7 +151,7 @@ async fn serve_until_exit(config: &ServerConfig, key: PoolFile, recovered: Recov
         tracing::info!(server = %plane.instance.server, incarnation = %plane.instance.incarnation, "registered");
         plane.monitor_speed(service.link.wait().await.clone());
         service.set_data_plane(plane);
-        Ok(())
+        Ok(devices.delete_duplicates().await)
     };
     tokio::select! {
         Err(error) = start_data_plane => Err(error),

@@ -343,7 +343,13 @@ impl Target {
 
     /// Returns whether a durable copy of the fragment exists.
     pub fn contains_fragment(&self, scope: StripeScope, fragment: FragmentId) -> bool {
-        !self.are_fragments_hidden() && self.shared.inventory.lock().fragments.get_copy(scope, fragment).is_some()
+        self.find_copy(scope, fragment).is_some()
+    }
+
+    /// Returns the durable copy of the fragment, if there is one.
+    pub fn find_copy(&self, scope: StripeScope, fragment: FragmentId) -> Option<CopyId> {
+        let inventory = (!self.are_fragments_hidden()).then(|| self.shared.inventory.lock())?;
+        Some(inventory.fragments.get_copy(scope, fragment)?.id)
     }
 
     /// Like [`Self::contains_fragment`], but a copy that is known to be damaged does not count.
